@@ -1,0 +1,22 @@
+// Package failpoint marks the steps between which a crash must be survivable,
+// so that tests can crash, pause or panic there.
+package failpoint
+
+import "sync/atomic"
+
+var hook atomic.Pointer[func(name string)]
+
+// Reach reports that the caller is at the step called name, such as
+// "checkpoint/before-rename". Without a hook it costs one atomic load.
+func Reach(name string) {
+	if function := hook.Load(); function != nil {
+		(*function)(name)
+	}
+}
+
+// SetHook makes every Reach in the process call function until the returned
+// function is called.
+func SetHook(function func(name string)) (remove func()) {
+	hook.Store(&function)
+	return func() { hook.Store(nil) }
+}

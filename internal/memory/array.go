@@ -1,0 +1,87 @@
+package memory
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	smallGrowthBytes = 64 << 10
+	hugePageBytes    = 2 << 20
+)
+
+// Array is an off-heap array of pointer-free elements at a fixed address.
+// Address space for its full capacity is mapped at creation, and pages are
+// charged to a budget as it grows. New elements are zero.
+type Array[T any] struct {
+	// Items spans the full capacity and never moves, so readers may index it
+	// while a writer grows the array. Only elements below the length passed to
+	// a successful Grow may be accessed.
+	Items []T
+
+	budget       *Budget
+	mapping      []byte
+	chargedBytes int64
+}
+
+// NewArray maps an array of capacity elements and charges nothing yet. Its
+// first element is aligned to 2 MiB.
+func NewArray[T any](budget *Budget, capacity int) (*Array[T], error) {
+	var element T
+	size := roundUp(int64(capacity)*int64(unsafe.Sizeof(element)), hugePageBytes)
+	mapping, err := unix.Mmap(-1, 0, int(size+hugePageBytes), unix.PROT_READ|unix.PROT_WRITE, mapFlags)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes for %s: %w", size, budget.name, err)
+	}
+	address := int64(uintptr(unsafe.Pointer(&mapping[0])))
+	aligned := mapping[roundUp(address, hugePageBytes)-address:][:size]
+	adviseHugePages(aligned)
+	items := unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(aligned))), capacity)
+	return &Array[T]{Items: items, budget: budget, mapping: mapping}, nil
+}
+
+// Grow makes the first length elements accessible, or returns ErrExhausted.
+// Only one goroutine may call it at a time.
+func (a *Array[T]) Grow(length int) error {
+	var element T
+	size := int64(length) * int64(unsafe.Sizeof(element))
+	if length > len(a.Items) {
+		return fmt.Errorf("%w: %s array length %d exceeds capacity %d", ErrExhausted, a.budget.name, length, len(a.Items))
+	}
+	if size <= a.chargedBytes {
+		return nil
+	}
+	// Beyond the first 2 MiB, touching one byte makes a huge page resident.
+	if size <= hugePageBytes {
+		size = roundUp(size, smallGrowthBytes)
+	} else {
+		size = roundUp(size, hugePageBytes)
+	}
+	if err := a.budget.TryReserve(size - a.chargedBytes); err != nil {
+		return err
+	}
+	a.chargedBytes = size
+	return nil
+}
+
+// ChargedBytes returns the bytes that the array holds in its budget.
+func (a *Array[T]) ChargedBytes() int64 { return a.chargedBytes }
+
+// Close unmaps the array and releases its bytes. No goroutine may access Items
+// afterwards. Closing a nil or closed array does nothing.
+func (a *Array[T]) Close() {
+	if a == nil || a.mapping == nil {
+		return
+	}
+	if err := unix.Munmap(a.mapping); err != nil {
+		panic(fmt.Sprintf("unmap %d bytes of %s: %v", len(a.mapping), a.budget.name, err))
+	}
+	a.budget.Release(a.chargedBytes)
+	*a = Array[T]{}
+}
+
+func roundUp(value, multiple int64) int64 {
+	return (value + multiple - 1) / multiple * multiple
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package memory
+
+import "golang.org/x/sys/unix"
+
+const mapFlags = unix.MAP_ANON | unix.MAP_PRIVATE
+
+func adviseHugePages([]byte) {}

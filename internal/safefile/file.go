@@ -1,0 +1,91 @@
+package safefile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/failpoint"
+)
+
+// syncIntervalBytes spreads a large file's writeback over its creation, so
+// that its final sync does not delay the Raft log's.
+const syncIntervalBytes = 4 << 20
+
+// Write replaces the file at path atomically and durably. If encode fails, the
+// previous file stays in place.
+func Write(fs vfs.FS, path string, format Format, encode func(io.Writer) error) error {
+	temporaryPath := path + ".tmp"
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes})
+	if err = Encode(file, format, encode); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, fs.Remove(temporaryPath)))
+	}
+	failpoint.Reach(format.Name + "/before-rename")
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	failpoint.Reach(format.Name + "/after-rename")
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// Read decodes the file at path. A missing file gives an error that matches
+// fs.ErrNotExist.
+func Read(fs vfs.FS, path string, format Format, decode func(io.Reader) error) error {
+	file, err := fs.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(Decode(file, format, decode), file.Close()); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteBytes is Write for content that is already in memory.
+func WriteBytes(fs vfs.FS, path string, format Format, content []byte) error {
+	return Write(fs, path, format, func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return err
+	})
+}
+
+// ReadBytes returns the whole content of a small file.
+func ReadBytes(fs vfs.FS, path string, format Format) (content []byte, err error) {
+	err = Read(fs, path, format, func(reader io.Reader) (err error) {
+		content, err = io.ReadAll(reader)
+		return err
+	})
+	return content, err
+}
+
+// SyncDirectory makes the creates, renames and removals in a directory durable.
+func SyncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory creates a directory and any missing parents durably.
+func CreateDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(parent); err != nil && parent != path {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, parent)
+}
