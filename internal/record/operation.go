@@ -1,0 +1,82 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/lagbound/lagbound/internal/wire"
+)
+
+// OperationKind says what an Operation does. Its values are stored on disk.
+type OperationKind uint8
+
+const (
+	// Put creates or replaces a record.
+	Put OperationKind = 1
+	// Patch changes the named parts of an existing record.
+	Patch OperationKind = 2
+	// Delete removes a record.
+	Delete OperationKind = 3
+)
+
+const (
+	kindMask         = 3
+	hasIfVersionFlag = 1 << (iota + 1)
+	clearEmbeddingFlag
+	clearPayloadFlag
+)
+
+// Operation is one validated write. Equal operations have equal encodings. A
+// decoded Operation aliases its input.
+type Operation struct {
+	Kind OperationKind
+	Key  Key
+	ID   []byte
+	// With HasIfVersion, the record's version must be IfVersion; 0 means absent.
+	HasIfVersion bool
+	IfVersion    uint64
+	Fields       Fields
+	// A Patch leaves the embedding or payload unchanged if its value is empty and
+	// its Clear flag is false.
+	Embedding      Embedding
+	Payload        []byte
+	ClearEmbedding bool
+	ClearPayload   bool
+}
+
+// Append appends the encoding that ReadOperation reads.
+func (o *Operation) Append(buffer []byte) []byte {
+	flags := byte(o.Kind)
+	if o.HasIfVersion {
+		flags |= hasIfVersionFlag
+	}
+	if o.ClearEmbedding {
+		flags |= clearEmbeddingFlag
+	}
+	if o.ClearPayload {
+		flags |= clearPayloadFlag
+	}
+	buffer = append(append(buffer, flags), o.Key[:]...)
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.ID), o.IfVersion)
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, o.Fields), o.Embedding)
+	return wire.AppendBytes(buffer, o.Payload)
+}
+
+// ReadOperation reads one operation from decoder.
+func ReadOperation(decoder *wire.Decoder) Operation {
+	flags := decoder.ReadUint8()
+	if flags&kindMask == 0 {
+		decoder.Fail()
+	}
+	return Operation{
+		Kind:           OperationKind(flags & kindMask),
+		HasIfVersion:   flags&hasIfVersionFlag != 0,
+		ClearEmbedding: flags&clearEmbeddingFlag != 0,
+		ClearPayload:   flags&clearPayloadFlag != 0,
+		Key:            ReadKey(decoder),
+		ID:             decoder.ReadBytes(),
+		IfVersion:      decoder.ReadUvarint(),
+		Fields:         decoder.ReadBytes(),
+		Embedding:      decoder.ReadBytes(),
+		Payload:        decoder.ReadBytes(),
+	}
+}
