@@ -1,0 +1,98 @@
+package hnsw
+
+import "encoding/binary"
+
+// A checkpoint is little-endian:
+//
+//	header: version u32, dimensions u32, metric u32, seed u64
+//	blocks: length u32, then that many bytes of whole slots; length 0 ends the checkpoint
+//	slot:   state u8, generation u32; unless free: the code, then for each of
+//	        its layers an edge count u8 and the edges, u32 each
+//
+// It has no checksum: the enclosing file provides one.
+const (
+	checkpointVersion = 1
+	headerBytes       = 20
+	// A block ends with the slot that reaches targetBlockBytes.
+	targetBlockBytes = 64 << 10
+	maxBlockBytes    = 2 * targetBlockBytes
+)
+
+const (
+	stateFree byte = iota
+	stateLive
+	stateTombstone
+)
+
+// CheckpointWriter serializes a graph in slices, between which the graph may
+// change. Each slot is copied atomically, and Load repairs the edges.
+type CheckpointWriter struct {
+	graph       *Graph
+	nextSlot    uint32
+	wroteHeader bool
+	done        bool
+}
+
+// NewCheckpointWriter returns a writer positioned before the first slot.
+func (g *Graph) NewCheckpointWriter() *CheckpointWriter { return &CheckpointWriter{graph: g} }
+
+// AppendSlice appends the next part of the checkpoint to buffer and reports
+// whether it was the last. The part has at most maxBytes, or one slot if that
+// is larger. It is a writer method of the graph.
+func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, done bool) {
+	g, start, firstSlot := w.graph, len(buffer), w.nextSlot
+	if w.done {
+		return buffer, true
+	}
+	if !w.wroteHeader {
+		buffer = binary.LittleEndian.AppendUint32(buffer, checkpointVersion)
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.config.Dimensions))
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.config.Metric))
+		buffer = binary.LittleEndian.AppendUint64(buffer, g.edges.seed)
+		w.wroteHeader = true
+	}
+	// The reserve covers the largest slot, a block length and the terminator.
+	reserve := 5 + g.codes.GetSerializedSize() + layerCount*(1+4*upperDegree) + 4*(baseDegree-upperDegree) + 8
+	canAppend := func() bool {
+		return int(w.nextSlot) < g.slots.getCount() && (w.nextSlot == firstSlot || len(buffer)-start+reserve <= maxBytes)
+	}
+	for canAppend() {
+		buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+		blockStart := len(buffer)
+		for {
+			buffer = g.appendSlot(buffer, w.nextSlot)
+			w.nextSlot++
+			if len(buffer)-blockStart >= targetBlockBytes || !canAppend() {
+				break
+			}
+		}
+		binary.LittleEndian.PutUint32(buffer[blockStart-4:], uint32(len(buffer)-blockStart))
+	}
+	if w.done = int(w.nextSlot) == g.slots.getCount(); w.done {
+		buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+	}
+	return buffer, w.done
+}
+
+func (g *Graph) appendSlot(buffer []byte, slot uint32) []byte {
+	state := stateFree
+	if g.slots.live.contains(slot) {
+		state = stateLive
+	} else if g.slots.occupied.contains(slot) {
+		state = stateTombstone
+	}
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, state), g.GetGeneration(slot))
+	if state == stateFree {
+		return buffer
+	}
+	buffer = g.codes.AppendCode(buffer, slot)
+	var edgeBuffer [baseDegree]uint32
+	for layer := range g.edges.getLevel(slot) + 1 {
+		edges := g.edges.getRow(slot, layer).appendEdges(edgeBuffer[:0])
+		buffer = append(buffer, byte(len(edges)))
+		for _, edge := range edges {
+			buffer = binary.LittleEndian.AppendUint32(buffer, edge)
+		}
+	}
+	return buffer
+}

@@ -1,0 +1,191 @@
+// Package hnsw is an off-heap hierarchical navigable small world graph over
+// int8 codes, with lock-free readers and incremental repair after deletes.
+//
+// InsertBatch, Delete, Reclaim, CountUnreachable, FinishLoad and
+// CheckpointWriter.AppendSlice are writer methods: one goroutine calls them at
+// a time, concurrently with any number of Searchers.
+//
+// A slot is free, then live, then a tombstone, then retired (a tombstone that
+// the current sweep reclaims), then free again.
+package hnsw
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/vector"
+)
+
+const (
+	// NoSlot is a value that no slot has.
+	NoSlot = ^uint32(0)
+	// SlotLimit is the largest Config.MaxSlots.
+	SlotLimit = math.MaxInt32
+)
+
+// Config holds the parameters of a graph.
+type Config struct {
+	Dimensions int
+	Metric     vector.Metric
+	// MaxSlots reserves address space only. Memory is charged as slots are used.
+	MaxSlots int
+	Budget   *memory.Budget
+	// Workers is the maximum parallelism of InsertBatch, Reclaim and Load.
+	Workers int
+	// Seed selects the slots of the upper layers. Load uses the checkpoint's seed.
+	Seed uint64
+}
+
+// Stats counts a graph's slots by state.
+type Stats struct {
+	LiveCount       int
+	TombstoneCount  int // deleted and not yet reusable
+	FreeCount       int
+	SlotCount       int // high-water mark: the sum of the other counts
+	SweepInProgress bool
+}
+
+// Graph is a proximity graph with one slot per distinct code.
+type Graph struct {
+	config     Config
+	codes      *vector.CodeTable
+	edges      edgeTable
+	slots      slotTable
+	duplicates duplicateIndex
+	// entries holds two slots: see getEntries.
+	entries atomic.Uint64
+
+	readers   readerEpochs
+	searchers sync.Pool
+
+	workers      []*worker
+	sweep        sweep
+	reachability reachabilityScan
+	batch        insertBatch
+}
+
+// BytesPerSlot returns the amortized bytes charged per slot, for any metric.
+// A cosine graph charges 4 fewer.
+func BytesPerSlot(dimensions int) int {
+	const (
+		edgeBytes       = 4 * baseDegree
+		generationBytes = 4
+		duplicateBytes  = 4 + 4/slotsPerBucket
+		sharedBytes     = 5 // upper layers (4.27) and five bitsets (0.63)
+	)
+	return vector.GetBytesPerCode(dimensions) + edgeBytes + generationBytes + duplicateBytes + sharedBytes
+}
+
+// New returns an empty graph.
+func New(config Config) (*Graph, error) {
+	if config.MaxSlots < 1 || config.MaxSlots > SlotLimit {
+		return nil, fmt.Errorf("MaxSlots is %d, expected 1 to %d", config.MaxSlots, SlotLimit)
+	}
+	if config.Budget == nil {
+		return nil, errors.New("graph has no Budget")
+	}
+	codes, err := vector.NewCodeTable(config.Budget, config.Metric, config.Dimensions, config.MaxSlots)
+	if err != nil {
+		return nil, err
+	}
+	g := &Graph{config: config, codes: codes}
+	err = errors.Join(g.edges.initialize(config), g.slots.initialize(config),
+		g.duplicates.initialize(config, codes), g.reachability.initialize(config))
+	if err != nil {
+		g.Close()
+		return nil, err
+	}
+	g.setEntries(NoSlot, NoSlot)
+	for range max(1, config.Workers) {
+		g.workers = append(g.workers, newWorker(g))
+	}
+	return g, nil
+}
+
+// Close releases the graph's memory. Every Searcher must have been released.
+func (g *Graph) Close() {
+	g.codes.Close()
+	g.edges.close()
+	g.slots.close()
+	g.duplicates.close()
+	g.reachability.close()
+}
+
+// addSlot appends a free slot, or returns memory.ErrExhausted.
+func (g *Graph) addSlot() error {
+	slotCount := g.slots.getCount() + 1
+	if err := g.codes.Grow(slotCount); err != nil {
+		return err
+	}
+	err := errors.Join(g.edges.grow(slotCount), g.slots.grow(slotCount),
+		g.duplicates.grow(slotCount), g.reachability.grow(slotCount))
+	if err != nil {
+		return err
+	}
+	g.slots.count.Add(1)
+	return nil
+}
+
+// getEntries returns the slots where searches start, either of which may be
+// NoSlot. The root precedes every other unretired slot. The retired root is its
+// predecessor, kept while unretired slots may still have retired parents.
+func (g *Graph) getEntries() (root, retiredRoot uint32) {
+	entries := g.entries.Load()
+	return uint32(entries), uint32(entries >> 32)
+}
+
+func (g *Graph) setEntries(root, retiredRoot uint32) {
+	g.entries.Store(uint64(retiredRoot)<<32 | uint64(root))
+}
+
+// Delete turns a live slot into a tombstone, which searches traverse but do
+// not return. It does nothing if the slot is not live.
+func (g *Graph) Delete(slot uint32) {
+	if g.IsLive(slot) {
+		g.duplicates.remove(slot)
+		g.slots.markDeleted(slot)
+	}
+}
+
+// IsLive reports whether slot is in range and live. Any goroutine may call it.
+func (g *Graph) IsLive(slot uint32) bool {
+	return int(slot) < g.slots.getCount() && g.slots.live.contains(slot)
+}
+
+// GetGeneration returns a number that changes whenever slot is reused, or 0 if
+// slot is out of range. Any goroutine may call it.
+func (g *Graph) GetGeneration(slot uint32) uint32 {
+	if int(slot) >= g.slots.getCount() {
+		return 0
+	}
+	return g.slots.generations.Items[slot].Load()
+}
+
+// HasEmbedding reports whether the code of slot is the code of embedding. The
+// caller must be the writer, or run while the slot cannot be reused.
+func (g *Graph) HasEmbedding(slot uint32, embedding []float32) bool {
+	searcher := g.getPooledSearcher()
+	defer g.searchers.Put(searcher)
+	if int(slot) >= g.slots.getCount() || g.codes.Encode(&searcher.query.Code, embedding) != nil {
+		return false
+	}
+	code := g.codes.GetCode(slot)
+	return code.Equal(&searcher.query.Code)
+}
+
+// Stats returns the current counts. Any goroutine may call it.
+func (g *Graph) Stats() Stats {
+	liveCount, tombstoneCount := g.slots.getStateCounts()
+	slotCount := g.slots.getCount()
+	return Stats{
+		LiveCount:       liveCount,
+		TombstoneCount:  tombstoneCount,
+		FreeCount:       slotCount - liveCount - tombstoneCount,
+		SlotCount:       slotCount,
+		SweepInProgress: g.sweep.getPhase() != phaseIdle,
+	}
+}

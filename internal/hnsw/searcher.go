@@ -1,0 +1,130 @@
+package hnsw
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/vector"
+)
+
+// scanBatchSize is the number of slots that a scan prefetches ahead.
+const scanBatchSize = 32
+
+// Neighbor is a search result.
+type Neighbor struct {
+	Slot uint32
+	// Distance is approximate, in the units of vector.ComputeDistance.
+	Distance float32
+}
+
+// Searcher reads the graph for one query, on one goroutine. It never blocks the
+// writer, but no slot that it sees is reused until Release.
+type Searcher struct {
+	traversal traversal
+	query     vector.Query
+	epoch     uint32
+}
+
+// AcquireSearcher returns a pooled searcher for query. It panics unless query
+// is finite and has the graph's dimensions.
+func (g *Graph) AcquireSearcher(query []float32) *Searcher {
+	s := g.getPooledSearcher()
+	if err := g.codes.EncodeQuery(&s.query, query); err != nil {
+		panic(fmt.Sprintf("invalid query: %v", err))
+	}
+	s.epoch = g.readers.enter()
+	return s
+}
+
+func (g *Graph) getPooledSearcher() *Searcher {
+	if s, ok := g.searchers.Get().(*Searcher); ok {
+		return s
+	}
+	return &Searcher{traversal: traversal{graph: g}}
+}
+
+// Release ends the use of the searcher and of the slots that it returned.
+func (s *Searcher) Release() {
+	g := s.traversal.graph
+	g.readers.leave(s.epoch)
+	s.traversal.accept = nil
+	s.traversal.releaseLargeBuffers()
+	g.searchers.Put(s)
+}
+
+// Search appends up to ef live, accepted slots to results, nearest first.
+//
+// If accept is not nil, it filters a batch of slots in place and returns the
+// remainder. Rejected slots and tombstones are traversed. If maxVisits is not 0,
+// Search stops after about that many distance computations and returns what it
+// has, with complete false. Scratch memory is at most 40 bytes per visit.
+func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32) []uint32, maxVisits int) (neighbors []Neighbor, complete bool) {
+	t := &s.traversal
+	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
+		return results, true
+	}
+	t.begin(&s.query.Code, maxVisits)
+	t.descend(0, admitAll)
+	complete = t.searchLayer(0, ef, admitLive, accept)
+	for _, item := range t.beam.items {
+		results = append(results, Neighbor{Slot: item.getSlot(), Distance: item.getDistance()})
+	}
+	return results, complete
+}
+
+// ComputeDistances stores the approximate distance to each of slots.
+func (s *Searcher) ComputeDistances(slots []uint32, distances []float32) {
+	s.scanSlots(slots, func(start, end int) {
+		s.traversal.graph.codes.ComputeDistances(&s.query.Code, slots[start:end], distances[start:end])
+	})
+}
+
+// ComputeLowerBounds stores, for each of slots, a value that is at most
+// vector.ComputeDistance from the query to every embedding of that slot.
+func (s *Searcher) ComputeLowerBounds(slots []uint32, bounds []float32) {
+	s.scanSlots(slots, func(start, end int) {
+		s.traversal.graph.codes.ComputeLowerBounds(&s.query, slots[start:end], bounds[start:end])
+	})
+}
+
+// scanSlots calls compute for each batch of slots while the next one loads.
+func (s *Searcher) scanSlots(slots []uint32, compute func(start, end int)) {
+	if len(slots) == 0 {
+		return
+	}
+	g := s.traversal.graph
+	if highest := slices.Max(slots); int(highest) >= g.config.MaxSlots {
+		panic(fmt.Sprintf("slot is %d, expected less than MaxSlots %d", highest, g.config.MaxSlots))
+	}
+	g.codes.Prefetch(slots[:min(scanBatchSize, len(slots))])
+	for start := 0; start < len(slots); start += scanBatchSize {
+		end := min(start+scanBatchSize, len(slots))
+		g.codes.Prefetch(slots[end:min(end+scanBatchSize, len(slots))])
+		compute(start, end)
+	}
+}
+
+// readerEpochs counts the readers of the current and the previous epoch. The
+// writer advances the epoch only after the previous one has no readers.
+type readerEpochs struct {
+	current atomic.Uint32
+	counts  [2]atomic.Int64
+}
+
+func (r *readerEpochs) enter() uint32 {
+	for {
+		epoch := r.current.Load()
+		r.counts[epoch%2].Add(1)
+		if r.current.Load() == epoch {
+			return epoch
+		}
+		r.leave(epoch)
+	}
+}
+
+func (r *readerEpochs) leave(epoch uint32) { r.counts[epoch%2].Add(-1) }
+
+func (r *readerEpochs) advance() { r.current.Add(1) }
+
+func (r *readerEpochs) hasPreviousReaders() bool { return r.counts[(r.current.Load()+1)%2].Load() != 0 }

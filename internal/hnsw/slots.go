@@ -1,0 +1,151 @@
+package hnsw
+
+import (
+	"errors"
+	"iter"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/memory"
+)
+
+const slotsPerWord = 64
+
+func countWords(slotCount int) int { return (slotCount + slotsPerWord - 1) / slotsPerWord }
+
+// iterateSlots yields the slots whose bits are set in the word at wordIndex.
+func iterateSlots(wordIndex int, word uint64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for rest := word; rest != 0; rest &= rest - 1 {
+			if !yield(uint32(wordIndex*slotsPerWord + bits.TrailingZeros64(rest))) {
+				return
+			}
+		}
+	}
+}
+
+// bitset is an off-heap set of slots that is safe for concurrent use.
+type bitset struct {
+	array *memory.Array[atomic.Uint64]
+	words []atomic.Uint64
+}
+
+func (b *bitset) initialize(config Config) (err error) {
+	if b.array, err = memory.NewArray[atomic.Uint64](config.Budget, countWords(config.MaxSlots)); err == nil {
+		b.words = b.array.Items
+	}
+	return err
+}
+
+func (b *bitset) grow(slotCount int) error { return b.array.Grow(countWords(slotCount)) }
+
+func (b *bitset) contains(slot uint32) bool {
+	return b.words[slot/slotsPerWord].Load()>>(slot%slotsPerWord)&1 != 0
+}
+
+// add inserts slot and reports whether it was absent.
+func (b *bitset) add(slot uint32) bool {
+	mask := uint64(1) << (slot % slotsPerWord)
+	return b.words[slot/slotsPerWord].Or(mask)&mask == 0
+}
+
+func (b *bitset) remove(slot uint32) { b.words[slot/slotsPerWord].And(^(1 << (slot % slotsPerWord))) }
+
+// slotTable holds the state and generation of each slot.
+type slotTable struct {
+	occupied    bitset // every slot that is not free
+	live        bitset
+	retired     bitset
+	generations *memory.Array[atomic.Uint32]
+
+	count atomic.Int64
+	// stateCounts holds the tombstone count in its high half and the live count
+	// in its low half, so that Stats reads a consistent pair.
+	stateCounts atomic.Int64
+	// firstFreeWord is a lower bound on the first word with a free slot.
+	firstFreeWord int
+}
+
+const (
+	liveUnit      = 1
+	tombstoneUnit = 1 << 32
+)
+
+func (t *slotTable) initialize(config Config) (err error) {
+	t.generations, err = memory.NewArray[atomic.Uint32](config.Budget, config.MaxSlots)
+	return errors.Join(err, t.occupied.initialize(config), t.live.initialize(config), t.retired.initialize(config))
+}
+
+func (t *slotTable) grow(slotCount int) error {
+	return errors.Join(t.generations.Grow(slotCount), t.occupied.grow(slotCount), t.live.grow(slotCount), t.retired.grow(slotCount))
+}
+
+func (t *slotTable) close() {
+	t.generations.Close()
+	t.occupied.array.Close()
+	t.live.array.Close()
+	t.retired.array.Close()
+}
+
+func (t *slotTable) getCount() int { return int(t.count.Load()) }
+
+func (t *slotTable) getWordCount() int { return countWords(t.getCount()) }
+
+func (t *slotTable) getStateCounts() (liveCount, tombstoneCount int) {
+	counts := t.stateCounts.Load()
+	return int(counts % tombstoneUnit), int(counts / tombstoneUnit)
+}
+
+// getUnretiredWord returns the bits of the slots that outlast the current sweep.
+func (t *slotTable) getUnretiredWord(wordIndex int) uint64 {
+	return t.occupied.words[wordIndex].Load() &^ t.retired.words[wordIndex].Load()
+}
+
+// findFree returns the lowest free slot, which is the slot count if there is none.
+func (t *slotTable) findFree() uint32 {
+	for ; t.firstFreeWord < t.getWordCount(); t.firstFreeWord++ {
+		if free := ^t.occupied.words[t.firstFreeWord].Load(); free != 0 {
+			return uint32(t.firstFreeWord*slotsPerWord + bits.TrailingZeros64(free))
+		}
+	}
+	return uint32(t.getCount())
+}
+
+// cancelAllocation frees an occupied slot that was never live.
+func (t *slotTable) cancelAllocation(slot uint32) {
+	t.occupied.remove(slot)
+	t.firstFreeWord = min(t.firstFreeWord, int(slot/slotsPerWord))
+}
+
+func (t *slotTable) markLive(slot uint32) {
+	t.live.add(slot)
+	t.stateCounts.Add(liveUnit)
+}
+
+func (t *slotTable) markDeleted(slot uint32) {
+	t.live.remove(slot)
+	t.stateCounts.Add(tombstoneUnit - liveUnit)
+}
+
+// retireTombstones marks every tombstone as retired.
+func (t *slotTable) retireTombstones() {
+	for i := range t.getWordCount() {
+		if tombstones := t.occupied.words[i].Load() &^ t.live.words[i].Load(); tombstones != 0 {
+			t.retired.words[i].Store(tombstones)
+		}
+	}
+}
+
+// freeRetired makes every retired slot available for reuse.
+func (t *slotTable) freeRetired() {
+	var freedCount int64
+	for i := range t.getWordCount() {
+		if retired := t.retired.words[i].Load(); retired != 0 {
+			t.occupied.words[i].And(^retired)
+			t.retired.words[i].Store(0)
+			freedCount += int64(bits.OnesCount64(retired))
+		}
+	}
+	t.stateCounts.Add(-freedCount * tombstoneUnit)
+	t.firstFreeWord = 0
+}

@@ -1,0 +1,123 @@
+package hnsw
+
+// A spanning tree on layer 0 keeps every live slot reachable. Each unretired
+// slot except the root has an in-edge, marked with treeFlag, from a slot that
+// precedes it. The order is fixed, so a parent can be replaced without a cycle
+// check. Pruning never removes a tree edge.
+
+// maxChildren limits a slot's unretired children. Its retired children are
+// limited likewise, so all tree edges fit in a row.
+const maxChildren = baseDegree / 2
+
+// attachToTree gives child, which is not the root, a parent: the first suitable
+// one of candidates if there is any, otherwise a near slot of a higher layer.
+func (w *worker) attachToTree(child uint32, candidates []candidate) {
+	if w.attachToFirst(child, candidates) {
+		return
+	}
+	w.code = w.codes.GetCode(child)
+	w.traversal.begin(&w.code, maxLinkVisits)
+	w.traversal.descend(w.edges.getLevel(child), admitAll)
+	if !w.attachToFirst(child, w.traversal.beam.items) {
+		root, _ := w.getEntries()
+		w.attachBelow(root, child)
+	}
+}
+
+// reattachToTree gives child a parent among its own neighbors, if possible.
+func (w *worker) reattachToTree(child uint32) {
+	var buffer [baseDegree + upperDegree]uint32
+	edges := w.edges.getRow(child, 0).appendEdges(buffer[:0])
+	if level := w.edges.getLevel(child); level > 0 {
+		edges = w.edges.getRow(child, level).appendEdges(edges)
+	}
+	candidates := edges[:0]
+	for _, edge := range edges {
+		if w.canAdopt(edge&^treeFlag, child) {
+			candidates = append(candidates, edge)
+		}
+	}
+	var rankedBuffer [len(buffer)]candidate
+	w.attachToTree(child, append(rankedBuffer[:0], w.rankTargets(child, candidates)...))
+}
+
+func (w *worker) canAdopt(parent, child uint32) bool {
+	return !w.slots.retired.contains(parent) && w.edges.precedes(parent, child)
+}
+
+func (w *worker) attachToFirst(child uint32, candidates []candidate) bool {
+	for _, item := range candidates {
+		if parent := item.getSlot(); w.canAdopt(parent, child) && w.tryAdopt(parent, child) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *worker) tryAdopt(parent, child uint32) bool {
+	lock := w.edges.getLock(parent)
+	lock.Lock()
+	defer lock.Unlock()
+	return w.tryAdoptLocked(parent, child) == NoSlot
+}
+
+// tryAdoptLocked adds a tree edge and returns NoSlot. If parent has maxChildren
+// already, it returns a pseudo-random one of them instead.
+func (w *worker) tryAdoptLocked(parent, child uint32) uint32 {
+	var buffer [baseDegree]uint32
+	siblings := buffer[:0]
+	for _, edge := range w.edges.getRow(parent, 0).appendEdges(buffer[:0]) {
+		if edge == child|treeFlag {
+			return NoSlot
+		}
+		if edge&treeFlag != 0 && !w.slots.retired.contains(edge&^treeFlag) {
+			siblings = append(siblings, edge&^treeFlag)
+		}
+	}
+	if len(siblings) >= maxChildren {
+		return siblings[mixBits(uint64(parent)<<32|uint64(child))>>32%uint64(len(siblings))]
+	}
+	w.addEdgeLocked(parent, 0, child|treeFlag)
+	w.reachability.rescanSlot(parent)
+	return NoSlot
+}
+
+// attachBelow attaches child in the subtree of parent, which precedes it. Like
+// an insertion into a heap, it always succeeds: each step moves to a later parent.
+func (w *worker) attachBelow(parent, child uint32) {
+	for child != NoSlot {
+		parent, child = w.adoptOrDescend(parent, child)
+	}
+}
+
+// adoptOrDescend returns the pair that remains to be attached, if any.
+func (w *worker) adoptOrDescend(parent, child uint32) (nextParent, nextChild uint32) {
+	lock := w.edges.getLock(parent)
+	lock.Lock()
+	defer lock.Unlock()
+	sibling := w.tryAdoptLocked(parent, child)
+	if sibling == NoSlot {
+		return NoSlot, NoSlot
+	}
+	if w.edges.precedes(sibling, child) {
+		return sibling, child
+	}
+	row := w.edges.getRow(parent, 0)
+	index, _ := row.findTarget(sibling)
+	row[index].Store(sibling)
+	w.tryAdoptLocked(parent, child)
+	return child, sibling
+}
+
+// findRoot returns the unretired slot that precedes all others, or NoSlot.
+func (g *Graph) findRoot() uint32 {
+	root, rootLevel := NoSlot, -1
+	for wordIndex := range g.slots.getWordCount() {
+		for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)) {
+			if level := g.edges.getLevel(slot); level > rootLevel {
+				root, rootLevel = slot, level
+			}
+		}
+	}
+	return root
+}

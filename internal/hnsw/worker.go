@@ -1,0 +1,153 @@
+package hnsw
+
+import (
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/vector"
+)
+
+// maxRankedCount bounds the slots that a worker ranks at a time.
+const maxRankedCount = 128
+
+// worker holds the scratch memory of one goroutine of a writer method.
+type worker struct {
+	*Graph
+	traversal traversal
+	code      vector.Code // the target of traversal
+
+	ranked    [maxRankedCount]candidate
+	remaining [maxRankedCount]uint32
+	limits    [maxRankedCount]float32
+	distances [maxRankedCount]float32
+}
+
+func newWorker(g *Graph) *worker { return &worker{Graph: g, traversal: traversal{graph: g}} }
+
+// runWorkers calls work on up to workerCount workers, one of them on the
+// calling goroutine, to which it forwards any panic.
+func (g *Graph) runWorkers(workerCount int, work func(w *worker)) {
+	workerCount = min(workerCount, len(g.workers))
+	if workerCount <= 1 {
+		work(g.workers[0])
+		return
+	}
+	var (
+		group   sync.WaitGroup
+		failure atomic.Value
+	)
+	runWorker := func(w *worker) {
+		defer func() {
+			if value := recover(); value != nil {
+				failure.Store(fmt.Sprintf("graph worker: %v\n%s", value, debug.Stack()))
+			}
+		}()
+		work(w)
+	}
+	for _, w := range g.workers[1:workerCount] {
+		group.Go(func() { runWorker(w) })
+	}
+	runWorker(g.workers[0])
+	group.Wait()
+	if message := failure.Load(); message != nil {
+		panic(message)
+	}
+}
+
+// runForEach calls work for each index below count, in ascending order of
+// start, with one worker for every minPerWorker indexes.
+func (g *Graph) runForEach(count, minPerWorker int, work func(w *worker, index int)) {
+	var next atomic.Int64
+	g.runWorkers(count/minPerWorker, func(w *worker) {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			work(w, index)
+		}
+	})
+}
+
+// measureSlots returns the distances from source to slots, valid until the
+// worker's next computation.
+func (w *worker) measureSlots(source uint32, slots []uint32) []float32 {
+	code := w.codes.GetCode(source)
+	w.codes.ComputeDistances(&code, slots, w.distances[:])
+	return w.distances[:len(slots)]
+}
+
+// measureCandidates returns slots with their distances from source, unsorted
+// and valid until the next call.
+func (w *worker) measureCandidates(source uint32, slots []uint32) []candidate {
+	w.codes.Prefetch(slots)
+	for i, distance := range w.measureSlots(source, slots) {
+		w.ranked[i] = newCandidate(distance, slots[i])
+	}
+	return w.ranked[:len(slots)]
+}
+
+// rankTargets returns the targets of edges, nearest to source first, valid
+// until the next call of measureCandidates.
+func (w *worker) rankTargets(source uint32, edges []uint32) []candidate {
+	slots := w.remaining[:len(edges)]
+	for i, edge := range edges {
+		slots[i] = edge &^ treeFlag
+	}
+	ranked := w.measureCandidates(source, slots)
+	slices.Sort(ranked)
+	return ranked
+}
+
+// selectNeighbors appends to selected up to maxCount of the sorted candidates,
+// skipping each one that is nearer to a selected slot than to the source.
+func (w *worker) selectNeighbors(selected []uint32, candidates []candidate, maxCount int) []uint32 {
+	slots, limits := w.remaining[:len(candidates)], w.limits[:len(candidates)]
+	for i, item := range candidates {
+		slots[i], limits[i] = item.getSlot(), item.getDistance()
+	}
+	for len(slots) > 0 && len(selected) < maxCount {
+		nearest := slots[0]
+		selected = append(selected, nearest)
+		count := 0
+		for i, distance := range w.measureSlots(nearest, slots[1:]) {
+			limit := limits[i+1]
+			slots[count], limits[count] = slots[i+1], limit
+			count += convertToInt(distance >= limit)
+		}
+		slots = slots[:count]
+	}
+	return selected
+}
+
+// addEdges adds edges to the row of slot, pruning it whenever it is full.
+func (w *worker) addEdges(slot uint32, layer int, edges ...uint32) {
+	lock := w.edges.getLock(slot)
+	lock.Lock()
+	defer lock.Unlock()
+	for _, edge := range edges {
+		w.addEdgeLocked(slot, layer, edge)
+	}
+}
+
+func (w *worker) addEdgeLocked(slot uint32, layer int, edge uint32) {
+	row := w.edges.getRow(slot, layer)
+	if row.tryAppend(edge) {
+		return
+	}
+	var edgeBuffer, selectedBuffer, keptBuffer [baseDegree + 1]uint32
+	edges := append(row.appendEdges(edgeBuffer[:0]), edge)
+	selected := w.selectNeighbors(selectedBuffer[:0], w.rankTargets(slot, edges), len(row))
+	kept := keptBuffer[:0]
+	for _, edge := range edges {
+		if edge&treeFlag != 0 {
+			kept = append(kept, edge)
+		}
+	}
+	treeEdges := kept
+	for _, target := range selected {
+		if len(kept) < len(row) && !slices.Contains(treeEdges, target|treeFlag) {
+			kept = append(kept, target)
+		}
+	}
+	row.setEdges(kept)
+}

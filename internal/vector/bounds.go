@@ -1,0 +1,75 @@
+package vector
+
+import "math"
+
+const (
+	// maxComponentError bounds the quantization error of one component, in
+	// quantization steps. The excess over 0.5 covers floating-point rounding.
+	maxComponentError = 0.501
+	// roundingMargin bounds the relative error of the float32 scales.
+	roundingMargin = 1e-6
+)
+
+// Query is an encoded embedding with the error terms that lower bounds need.
+type Query struct {
+	Code
+	errorNorm   float64 // Euclidean norm of the quantization error, in steps
+	absoluteSum float64 // sum of the embedding's magnitudes
+}
+
+// EncodeQuery quantizes embedding into query, reusing the buffer of query.
+func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
+	if err := t.Encode(&query.Code, embedding); err != nil {
+		return err
+	}
+	var largest, absoluteSum, squaredError float64
+	for _, value := range embedding {
+		magnitude := math.Abs(float64(value))
+		absoluteSum += magnitude
+		if magnitude > largest {
+			largest = magnitude
+		}
+	}
+	if largest > 0 {
+		multiplier := maxComponent / largest
+		for i, value := range embedding {
+			difference := float64(value)*multiplier - float64(int8(query.components[i]))
+			squaredError += difference * difference
+		}
+	}
+	query.absoluteSum = absoluteSum
+	query.errorNorm = math.Sqrt(squaredError) + roundingMargin*maxComponent*math.Sqrt(float64(t.dimensions))
+	return nil
+}
+
+// ComputeLowerBounds stores, for each of slots, a value that is at most the
+// exact distance from the query to any embedding with that slot's code.
+func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
+	products := t.computeProducts(&query.Code, slots, bounds)
+	maxErrorNorm := maxComponentError * math.Sqrt(float64(t.dimensions))
+	queryScale := float64(query.scale)
+	for i, slot := range slots {
+		scale := float64(t.scales.Items[slot])
+		var bound float64
+		switch t.metric {
+		case Cosine:
+			// The triangle inequality holds for chords of the unit sphere, and
+			// the cosine distance is half the squared chord.
+			distance := 1 - roundingMargin - float64(products[i])*queryScale*scale
+			chord := math.Sqrt(2*max(0, distance)) - boundChord(query.errorNorm*queryScale) - boundChord(maxErrorNorm*scale)
+			if chord > 0 {
+				bound = chord * chord / 2
+			}
+		case L2:
+			errorNorm := (query.errorNorm*queryScale + maxErrorNorm*scale) / maxComponent
+			bound = max(0, t.computeEuclidean(&query.Code, slot, products[i])-errorNorm)
+		case Dot:
+			product := float64(products[i]) + query.errorNorm*math.Sqrt(float64(t.squaredNorms.Items[slot]))
+			bound = -scale / maxComponent * (product*queryScale/maxComponent + maxComponentError*query.absoluteSum)
+		}
+		bounds[i] = clampToFloat32(bound)
+	}
+}
+
+// boundChord returns an upper bound on the chord of an acute angle, given its sine.
+func boundChord(sine float64) float64 { return sine * (1 + sine*sine) }

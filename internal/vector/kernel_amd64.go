@@ -1,0 +1,33 @@
+package vector
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
+
+// GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
+var (
+	hasVNNI = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VNNI
+	hasAVX2 = cpu.X86.HasAVX2
+)
+
+func multiplyCodes(query, table []byte, slots []uint32, products []int32) {
+	switch {
+	case hasVNNI:
+		multiplyCodesVNNI(query, table, slots, products)
+	case hasAVX2:
+		multiplyCodesAVX2(query, table, slots, products)
+	default:
+		multiplyCodesPortable(query, table, slots, products)
+	}
+}
+
+//go:noescape
+func multiplyCodesVNNI(query, table []byte, slots []uint32, products []int32)
+
+//go:noescape
+func multiplyCodesAVX2(query, table []byte, slots []uint32, products []int32)
+
+//go:noescape
+func prefetchRows(table unsafe.Pointer, rowBytes int, rows []uint32)

@@ -1,0 +1,148 @@
+package vector
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"unsafe"
+
+	"github.com/lagbound/lagbound/internal/memory"
+)
+
+// CodeTable is an off-heap array of codes, indexed by slot. Any number of
+// goroutines may read slots that no goroutine is writing.
+type CodeTable struct {
+	metric     Metric
+	dimensions int
+	stride     int
+
+	components   *memory.Array[byte]
+	scales       *memory.Array[float32]
+	squaredNorms *memory.Array[uint32] // empty for Cosine
+}
+
+// GetBytesPerCode returns the bytes that a table charges per slot. A Cosine
+// table charges 4 fewer.
+func GetBytesPerCode(dimensions int) int { return getStride(dimensions) + 8 }
+
+func getStride(dimensions int) int {
+	return (dimensions + blockBytes - 1) / blockBytes * blockBytes
+}
+
+// NewCodeTable returns an empty table with address space for maxSlots codes.
+func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int) (*CodeTable, error) {
+	if dimensions < 1 || dimensions > MaxDimensions {
+		return nil, fmt.Errorf("dimensions is %d, expected 1 to %d", dimensions, MaxDimensions)
+	}
+	if metric.String() == "" {
+		return nil, fmt.Errorf("metric is %d, expected cosine, l2 or dot", metric)
+	}
+	t := &CodeTable{metric: metric, dimensions: dimensions, stride: getStride(dimensions)}
+	var errs [3]error
+	t.components, errs[0] = memory.NewArray[byte](budget, maxSlots*t.stride)
+	t.scales, errs[1] = memory.NewArray[float32](budget, maxSlots)
+	t.squaredNorms, errs[2] = memory.NewArray[uint32](budget, maxSlots)
+	if err := errors.Join(errs[:]...); err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// Grow makes the first slotCount slots accessible, or returns memory.ErrExhausted.
+func (t *CodeTable) Grow(slotCount int) error {
+	if err := t.scales.Grow(slotCount); err != nil {
+		return err
+	}
+	if t.metric != Cosine {
+		if err := t.squaredNorms.Grow(slotCount); err != nil {
+			return err
+		}
+	}
+	return t.components.Grow(slotCount * t.stride)
+}
+
+// Close releases the table's memory.
+func (t *CodeTable) Close() {
+	t.components.Close()
+	t.scales.Close()
+	t.squaredNorms.Close()
+}
+
+// GetCode returns the code of slot, which aliases the table's memory.
+func (t *CodeTable) GetCode(slot uint32) Code {
+	code := Code{components: t.components.Items[int(slot)*t.stride:][:t.stride], scale: t.scales.Items[slot]}
+	if t.metric != Cosine {
+		code.squaredNorm = t.squaredNorms.Items[slot]
+	}
+	return code
+}
+
+// SetCode copies code into slot.
+func (t *CodeTable) SetCode(slot uint32, code *Code) {
+	copy(t.components.Items[int(slot)*t.stride:], code.components)
+	t.scales.Items[slot] = code.scale
+	if t.metric != Cosine {
+		t.squaredNorms.Items[slot] = code.squaredNorm
+	}
+}
+
+// Prefetch starts loading the codes of slots into the CPU cache.
+func (t *CodeTable) Prefetch(slots []uint32) {
+	PrefetchRows(t.components.Items, t.stride, slots)
+	PrefetchRows(t.scales.Items, 1, slots)
+	if t.metric != Cosine {
+		PrefetchRows(t.squaredNorms.Items, 1, slots)
+	}
+}
+
+// PrefetchRows starts loading the given rows of table, each of rowLength
+// elements, into the CPU cache. It does nothing without assembly support.
+func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
+	var element T
+	prefetchRows(unsafe.Pointer(unsafe.SliceData(table)), rowLength*int(unsafe.Sizeof(element)), rows)
+}
+
+// ComputeDistances stores the approximate distance from code to each of slots,
+// in the units of ComputeDistance. Slots must be below the table's maxSlots.
+func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []float32) {
+	distances = distances[:len(slots)]
+	products := t.computeProducts(code, slots, distances)[:len(slots)]
+	scales := t.scales.Items
+	switch t.metric {
+	case Cosine:
+		scale := code.scale
+		for i, slot := range slots {
+			distance := 1 - float32(products[i])*(scale*scales[slot])
+			if distance < 0 {
+				distance = 0
+			}
+			distances[i] = distance
+		}
+	case L2:
+		for i, slot := range slots {
+			distances[i] = clampToFloat32(t.computeEuclidean(code, slot, products[i]))
+		}
+	case Dot:
+		factor := -float64(code.scale) / (maxComponent * maxComponent)
+		for i, slot := range slots {
+			distances[i] = clampToFloat32(factor * float64(scales[slot]) * float64(products[i]))
+		}
+	}
+}
+
+// computeProducts returns the integer dot products of code and slots. They
+// alias buffer, so that callers convert them in place.
+func (t *CodeTable) computeProducts(code *Code, slots []uint32, buffer []float32) []int32 {
+	products := unsafe.Slice((*int32)(unsafe.Pointer(unsafe.SliceData(buffer))), len(buffer))[:len(slots)]
+	multiplyCodes(code.components[:t.stride], t.components.Items, slots, products)
+	return products
+}
+
+// computeEuclidean uses float64 because squares of float32 values can overflow
+// or underflow, and the subtraction cancels for near vectors.
+func (t *CodeTable) computeEuclidean(code *Code, slot uint32, product int32) float64 {
+	a, b := float64(code.scale), float64(t.scales.Items[slot])
+	squared := a*a*float64(code.squaredNorm) + b*b*float64(t.squaredNorms.Items[slot]) - 2*a*b*float64(product)
+	return math.Sqrt(math.Abs(squared)) * (1.0 / maxComponent)
+}
