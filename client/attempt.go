@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+const (
+	// hedgeDelay is how long an attempt runs before another endpoint gets the same request.
+	hedgeDelay = 750 * time.Millisecond
+	// hedgeInterval separates a failed hedge from the next.
+	hedgeInterval = 100 * time.Millisecond
+	// probeInterval is how often the endpoint of an unhedged attempt is probed.
+	probeInterval = 250 * time.Millisecond
+	// initialSilenceTimeout is how long that endpoint may send no response at all.
+	initialSilenceTimeout = time.Second
+)
+
+var (
+	errEndpointSilent = errors.New("no response to health checks")
+	errHedgeWon       = errors.New("another endpoint responded first")
+)
+
+// method is a method expression of lagboundv1.LagboundClient.
+type method[Request, Response any] func(lagboundv1.LagboundClient, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+// rpc is one request, ready to be sent any number of times.
+type rpc[Request, Response any] struct {
+	method  method[Request, Response]
+	request Request
+	// isMutation makes a lost response OutcomeUnknown instead of Unavailable.
+	isMutation bool
+	// findRetryable returns a retryable failure inside a response. It may be nil.
+	findRetryable func(Response) *Error
+}
+
+// outcome is the result of one attempt.
+type outcome[Response any] struct {
+	response Response
+	failure  *Error
+	// isDuplicated means that a second copy of the request was sent, with an unknown effect.
+	isDuplicated bool
+}
+
+// send makes one gRPC call and updates the health of target.
+func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) outcome[Response] {
+	// gRPC sets receiver only once it has opened a stream. Before that, nothing was sent.
+	var receiver peer.Peer
+	response, err := r.method(target.service, ctx, r.request, grpc.Peer(&receiver))
+	var failure *Error
+	if err != nil {
+		failure = findServerError(err)
+	}
+	if err == nil || failure != nil {
+		target.lastResponse.Store(readClock())
+		return outcome[Response]{response: response, failure: failure}
+	}
+	if failure = checkRequest(any(r.request).(proto.Message), status.Code(err)); failure != nil {
+		return outcome[Response]{failure: failure}
+	}
+	failure = convertTransportError(err, target.address, r.isMutation && receiver.Addr != nil)
+	if cause := context.Cause(ctx); cause != nil {
+		failure.Message = fmt.Sprintf("endpoint %s: %s", target.address, cause)
+	} else if failure.IsRetryable() {
+		target.markDown()
+	}
+	return outcome[Response]{failure: failure}
+}
+
+// sendMonitored makes one call that may take any time, and abandons it if target
+// responds to nothing, health checks included, for silenceTimeout.
+func (r *rpc[Request, Response]) sendMonitored(ctx context.Context, target *endpoint, silenceTimeout time.Duration) outcome[Response] {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(probeInterval, func() {
+		// Counting intervals instead of reading the clock excludes pauses of this process.
+		for silence := probeInterval; silence < silenceTimeout; silence += probeInterval {
+			probeStart := readClock()
+			target.startProbe()
+			if !sleepFor(ctx, probeInterval) {
+				return
+			}
+			if target.lastResponse.Load() >= probeStart {
+				silence = 0
+			}
+		}
+		target.markDown()
+		cancel(errEndpointSilent)
+	})
+	defer timer.Stop()
+	return r.send(ctx, target)
+}
+
+// sendHedged makes one call. While it is slow, other endpoints get the same
+// request, one at a time, and the first final response is the outcome. This also
+// bypasses a node that responds to clients but is partitioned from its peers.
+func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointPool, target *endpoint) outcome[Response] {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	hedged := make(chan outcome[Response], 1)
+	timer := time.AfterFunc(hedgeDelay, func() {
+		result := r.runHedges(ctx, pool, target)
+		if result.failure == nil || !result.failure.IsRetryable() {
+			cancel(errHedgeWon)
+		}
+		hedged <- result
+	})
+	result := r.send(ctx, target)
+	if timer.Stop() {
+		return result
+	}
+	cancel(nil)
+	hedge := <-hedged
+	if result.failure != nil && errors.Is(context.Cause(ctx), errHedgeWon) {
+		target.markDown()
+		return hedge
+	}
+	result.isDuplicated = hedge.isDuplicated
+	return result
+}
+
+// runHedges returns the first final outcome from an endpoint other than slow, or
+// a retryable failure once ctx ends.
+func (r *rpc[Request, Response]) runHedges(ctx context.Context, pool *endpointPool, slow *endpoint) outcome[Response] {
+	isDuplicated := false
+	for {
+		delay := hedgeInterval
+		if target := pool.findHealthy(slow); target != nil {
+			isDuplicated = true
+			result := r.sendMonitored(ctx, target, initialSilenceTimeout)
+			failure := result.failure
+			if failure == nil && r.findRetryable != nil {
+				failure = r.findRetryable(result.response)
+			}
+			if failure == nil || !failure.IsRetryable() {
+				result.isDuplicated = true
+				return result
+			}
+			delay = max(delay, failure.RetryAfter)
+		}
+		if !sleepFor(ctx, addJitter(delay)) {
+			return outcome[Response]{failure: newError(Unavailable, "hedging was canceled"), isDuplicated: isDuplicated}
+		}
+	}
+}

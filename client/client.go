@@ -1,0 +1,98 @@
+// Package client is the Go client of a Lagbound cluster.
+//
+// A Client has one method per RPC of the lagbound.v1 service. It sends writes to
+// shard leaders, rotates reads over the endpoints, avoids endpoints that do not
+// respond, and retries whatever is safe to retry. Every error that a call
+// returns is an *Error.
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	// DefaultEndpoint is the gRPC address of the first node of `lagbound dev`.
+	DefaultEndpoint = "127.0.0.1:7401"
+	// DefaultTimeout is the default of Config.Timeout.
+	DefaultTimeout = 30 * time.Second
+	// MaxWriteTimeout limits every write, whatever its context's deadline. It is
+	// half the time for which the cluster keeps idempotency keys, so a retry never
+	// arrives after its key has expired.
+	MaxWriteTimeout = 5 * time.Minute
+)
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints lists the gRPC addresses of one or more nodes, as host:port.
+	Endpoints []string
+	// Token is sent as a bearer token with every call. Without TLS it is not encrypted.
+	Token string
+	// TLS secures the connections. Nil selects plaintext.
+	TLS *tls.Config
+	// Timeout limits a call, retries included, whose context has no deadline. For
+	// Verify, Init and Decommission, which take as long as their work does, it
+	// limits only the retries after the first failure. 0 selects DefaultTimeout.
+	Timeout time.Duration
+	// ConnectTimeout ends a call's retries early if no node has ever responded to
+	// this client. 0 applies no separate limit.
+	ConnectTimeout time.Duration
+	// DisableRetries sends each request once, without retries or hedging. Load
+	// generators and history checkers use it to observe every failure.
+	DisableRetries bool
+	// DisableRouting sends requests only to Endpoints, never directly to other
+	// nodes. Use it when the nodes are behind a proxy.
+	DisableRouting bool
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use, and a
+// program needs only one.
+type Client struct {
+	config Config
+	pool   *endpointPool
+	router *router
+}
+
+// New returns a client. It connects on first use, so it succeeds while the
+// cluster is down.
+func New(config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if config.Timeout == 0 {
+		config.Timeout = DefaultTimeout
+	}
+	pool, err := newEndpointPool(config)
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{config: config, pool: pool}
+	client.router = &router{client: client}
+	return client, nil
+}
+
+func (c *Config) validate() error {
+	if len(c.Endpoints) == 0 {
+		return errors.New("endpoints is empty, expected at least one host:port")
+	}
+	for _, address := range c.Endpoints {
+		if _, port, err := net.SplitHostPort(address); err != nil || !isValidPort(port) {
+			return fmt.Errorf("endpoint is %q, expected host:port, such as %s", address, DefaultEndpoint)
+		}
+	}
+	if c.Timeout < 0 || c.ConnectTimeout < 0 {
+		return fmt.Errorf("timeout is %s and connect timeout is %s, expected no negative duration", c.Timeout, c.ConnectTimeout)
+	}
+	return nil
+}
+
+func isValidPort(port string) bool {
+	number, err := net.LookupPort("tcp", port)
+	return err == nil && number > 0
+}
+
+// Close releases the connections. Calls in progress fail.
+func (c *Client) Close() error { return c.pool.close() }

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+const (
+	// A write that spreads over more than maxDirectLeaders leaders, with fewer than
+	// minIDsPerLeader ids each on average, goes to one node, which fans it out.
+	maxDirectLeaders = 8
+	minIDsPerLeader  = 4
+	// maxRequestsPerLeader bounds the requests that one large write has in flight.
+	maxRequestsPerLeader = 2
+)
+
+type writeRPC = rpc[*lagboundv1.WriteRequest, *lagboundv1.WriteResponse]
+
+// dispatchGroups sends groups in concurrent requests, and returns when each has
+// succeeded or finally failed.
+func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*idGroup) {
+	var leaders errgroup.Group
+	partitions := partitionByLeader(w.client.router.getTable(routeTTL), groups)
+	for leader, partition := range partitions {
+		batches := splitIntoBatches(partition)
+		if len(partitions) == 1 && len(batches) == 1 {
+			w.sendBatch(ctx, key, leader, partition)
+			return
+		}
+		leaders.Go(func() error {
+			var requests errgroup.Group
+			requests.SetLimit(maxRequestsPerLeader)
+			for _, batch := range batches {
+				requests.Go(func() error {
+					w.sendBatch(ctx, key, leader, batch)
+					return nil
+				})
+			}
+			return requests.Wait()
+		})
+	}
+	_ = leaders.Wait() // Failures are in the operations' states.
+}
+
+// partitionByLeader assigns each group an endpoint. The nil key means any endpoint.
+func partitionByLeader(table routeTable, groups []*idGroup) map[*endpoint][]*idGroup {
+	partitions := map[*endpoint][]*idGroup{}
+	var busiest *endpoint
+	for _, group := range groups {
+		leader := table.findLeader(group.operations[0].operation.GetId())
+		partitions[leader] = append(partitions[leader], group)
+		if len(partitions[leader]) > len(partitions[busiest]) {
+			busiest = leader
+		}
+	}
+	if len(partitions) > maxDirectLeaders && len(groups) < minIDsPerLeader*len(partitions) {
+		return map[*endpoint][]*idGroup{busiest: groups}
+	}
+	return partitions
+}
+
+// splitIntoBatches divides groups into sequences that each fit one request.
+func splitIntoBatches(groups []*idGroup) [][]*idGroup {
+	var batches [][]*idGroup
+	start, operationCount, byteCount := 0, 0, 0
+	for index, group := range groups {
+		if operationCount+len(group.operations) > MaxBatchSize || byteCount+group.byteCount > maxBatchBytes {
+			batches = append(batches, groups[start:index])
+			start, operationCount, byteCount = index, 0, 0
+		}
+		operationCount += len(group.operations)
+		byteCount += group.byteCount
+	}
+	return append(batches, groups[start:])
+}
+
+// sendBatch sends groups to target, or to any endpoint if it is nil, and retries
+// those that fail retryably. A retry resends every operation of an affected id.
+func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
+	pool := w.client.pool
+	if target == nil || !target.checkHealth() {
+		target = pool.selectEndpoint(target)
+	}
+	retries := retrier{client: w.client}
+	for {
+		w.attemptBatch(ctx, key, target, groups)
+		var remaining []*idGroup
+		var retryAfter time.Duration
+		isOnlyOverloaded := true
+		for _, group := range groups {
+			if failure := group.findFailure(); failure != nil && failure.IsRetryable() {
+				remaining = append(remaining, group)
+				retryAfter = max(retryAfter, failure.RetryAfter)
+				isOnlyOverloaded = isOnlyOverloaded && failure.Code == Overloaded
+			}
+		}
+		if !isOnlyOverloaded {
+			w.client.router.getTable(minRouteAge)
+			target = pool.selectEndpoint(target)
+		}
+		if groups = remaining; len(groups) == 0 || !retries.waitForRetry(ctx, retryAfter) {
+			return
+		}
+	}
+}
+
+// attemptBatch makes one attempt and records its outcome in each operation's state.
+func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
+	request := &lagboundv1.WriteRequest{IdempotencyKey: key, Operations: make([]*lagboundv1.Operation, 0, len(groups))}
+	states := make([]*operationState, 0, len(groups))
+	for _, group := range groups {
+		for _, state := range group.operations {
+			request.Operations = append(request.Operations, state.operation)
+			states = append(states, state)
+		}
+	}
+	remote := writeRPC{method: lagboundv1.LagboundClient.Write, request: request, isMutation: true, findRetryable: findRetryableResult}
+	var attempt outcome[*lagboundv1.WriteResponse]
+	if w.client.config.DisableRetries {
+		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)
+	} else {
+		attempt = remote.sendHedged(ctx, w.client.pool, target)
+	}
+	results := attempt.response.GetResults()
+	if attempt.failure == nil && len(results) != len(states) {
+		attempt.failure = newError(OutcomeUnknown, "endpoint %s returned %d results for %d operations", target.address, len(results), len(states))
+	}
+	for index, state := range states {
+		failure := attempt.failure
+		switch {
+		case state.result != nil:
+			continue
+		case failure == nil && results[index].GetError() == nil:
+			state.result = results[index]
+			continue
+		case failure == nil:
+			failure = decodeError(results[index].GetError())
+		}
+		state.mayBeApplied = state.mayBeApplied || attempt.isDuplicated || failure.Code == OutcomeUnknown
+		state.failure = selectFailure(ctx, state.failure, failure)
+	}
+}
+
+func findRetryableResult(response *lagboundv1.WriteResponse) *Error {
+	for _, result := range response.GetResults() {
+		if result.GetError() == nil {
+			continue
+		}
+		if failure := decodeError(result.GetError()); failure.IsRetryable() {
+			return failure
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+// readPolicy hedges and retries freely.
+var readPolicy = callPolicy{}
+
+// Get reads one record, linearizably. It fails with NotFound if the record is absent.
+func (c *Client) Get(ctx context.Context, request *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Get, request)
+}
+
+// Read reads up to 1,000 records, each linearizably.
+func (c *Client) Read(ctx context.Context, request *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Read, request)
+}
+
+// Query returns one page of the records that match a filter.
+func (c *Client) Query(ctx context.Context, request *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Query, request)
+}
+
+// Count counts the records that match a filter.
+func (c *Client) Count(ctx context.Context, request *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Count, request)
+}
+
+// Search returns the records nearest to an embedding.
+func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Search, request)
+}
+
+// CreatePurge starts a durable job that deletes the records matching a filter.
+// It is not retried after OutcomeUnknown, which could start a second job.
+func (c *Client) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+	policy := callPolicy{isMutation: true, isAtMostOnce: true}
+	if request.GetDryRun() {
+		policy = readPolicy
+	}
+	return call(ctx, c, policy, lagboundv1.LagboundClient.CreatePurge, request)
+}
+
+// GetPurge reports the progress of a purge.
+func (c *Client) GetPurge(ctx context.Context, request *lagboundv1.GetPurgeRequest) (*lagboundv1.GetPurgeResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.GetPurge, request)
+}
+
+// CancelPurge stops a purge. Records that it has deleted stay deleted.
+func (c *Client) CancelPurge(ctx context.Context, request *lagboundv1.CancelPurgeRequest) (*lagboundv1.CancelPurgeResponse, error) {
+	return call(ctx, c, callPolicy{isMutation: true}, lagboundv1.LagboundClient.CancelPurge, request)
+}
+
+// Verify compares every index with its base data, and replicas with each other.
+func (c *Client) Verify(ctx context.Context, request *lagboundv1.VerifyRequest) (*lagboundv1.VerifyResponse, error) {
+	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Verify, request)
+}
+
+// Status reports the nodes, shards and schema.
+func (c *Client) Status(ctx context.Context, request *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Status, request)
+}
+
+// GetRoutes reports which node leads each shard.
+func (c *Client) GetRoutes(ctx context.Context, request *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.GetRoutes, request)
+}
+
+// Init creates the cluster, and returns when it accepts writes. It succeeds if
+// the cluster exists with the same schema.
+func (c *Client) Init(ctx context.Context, request *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
+	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Init, request)
+}
+
+// Decommission moves every replica off a node, and returns when none is left.
+func (c *Client) Decommission(ctx context.Context, request *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
+	return call(ctx, c, callPolicy{isLongRunning: true, isMutation: true}, lagboundv1.LagboundClient.Decommission, request)
+}

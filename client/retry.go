@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	// maxBackoff is short so that writes resume soon after an election.
+	maxBackoff = 150 * time.Millisecond
+)
+
+// retrier decides whether and when one call makes another attempt.
+type retrier struct {
+	client       *Client
+	failureCount int
+	firstFailure time.Time
+}
+
+// waitForRetry sleeps until the next attempt is due, and reports whether to make it.
+func (r *retrier) waitForRetry(ctx context.Context, retryAfter time.Duration) bool {
+	config, pool := &r.client.config, r.client.pool
+	if config.DisableRetries || pool.isClosed.Load() {
+		return false
+	}
+	if r.failureCount == 0 {
+		r.firstFailure = time.Now()
+	}
+	elapsed := time.Since(r.firstFailure)
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline && elapsed >= config.Timeout {
+		return false
+	}
+	triedEveryEndpoint := r.failureCount+1 >= len(pool.configured)
+	if config.ConnectTimeout > 0 && elapsed >= config.ConnectTimeout && triedEveryEndpoint && !pool.hasResponded() {
+		return false
+	}
+	backoff := min(minBackoff<<min(r.failureCount, 8), maxBackoff)
+	r.failureCount++
+	return sleepFor(ctx, addJitter(max(backoff, retryAfter)))
+}
+
+// addJitter returns a random duration from delay to 1.5 times delay.
+func addJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/2+1) }
+
+// sleepFor reports whether duration elapsed before ctx ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// applyDefaultTimeout gives ctx a deadline if it has none.
+func (c *Client) applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.config.Timeout)
+}
+
+// callPolicy describes how an RPC other than Write may be repeated.
+type callPolicy struct {
+	// isLongRunning turns off hedging and the default timeout.
+	isLongRunning bool
+	// isMutation turns off hedging, and reports lost responses as OutcomeUnknown.
+	isMutation bool
+	// isAtMostOnce turns off retries after OutcomeUnknown.
+	isAtMostOnce bool
+}
+
+// call sends request until it succeeds, fails permanently or times out.
+func call[Request, Response any](ctx context.Context, c *Client, policy callPolicy, method method[Request, Response], request Request) (Response, error) {
+	if !policy.isLongRunning {
+		var cancel context.CancelFunc
+		ctx, cancel = c.applyDefaultTimeout(ctx)
+		defer cancel()
+	}
+	remote := rpc[Request, Response]{method: method, request: request, isMutation: policy.isMutation}
+	retries := retrier{client: c}
+	silenceTimeout := initialSilenceTimeout
+	var target *endpoint
+	var failure *Error
+	mayBeApplied := false
+	for {
+		target = c.pool.selectEndpoint(target)
+		var result outcome[Response]
+		if policy.isLongRunning || policy.isMutation || c.config.DisableRetries {
+			attemptStart := time.Now()
+			result = remote.sendMonitored(ctx, target, silenceTimeout)
+			if time.Since(attemptStart) >= silenceTimeout {
+				// A growing timeout lets the call finish on a slow network or a starved node.
+				silenceTimeout = min(2*silenceTimeout, 2*probeTimeout)
+			}
+		} else {
+			result = remote.sendHedged(ctx, c.pool, target)
+		}
+		if result.failure == nil {
+			return result.response, nil
+		}
+		mayBeApplied = mayBeApplied || policy.isMutation && result.failure.Code == OutcomeUnknown
+		failure = selectFailure(ctx, failure, result.failure)
+		if !failure.IsRetryable() || mayBeApplied && policy.isAtMostOnce || !retries.waitForRetry(ctx, failure.RetryAfter) {
+			failure.cause = ctx.Err()
+			if mayBeApplied {
+				failure = failure.markUnknown()
+			}
+			return result.response, failure
+		}
+	}
+}
+
+// selectFailure returns the failure to report after another attempt failed. An
+// attempt that the end of ctx interrupted says less than the one before it.
+func selectFailure(ctx context.Context, previous, latest *Error) *Error {
+	if previous != nil && ctx.Err() != nil && latest.IsRetryable() {
+		return previous
+	}
+	return latest
+}

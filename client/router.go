@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+const (
+	routeTTL = 2 * time.Second
+	// minRouteAge limits the refreshes that failures cause.
+	minRouteAge         = 100 * time.Millisecond
+	routeRefreshTimeout = 3 * time.Second
+)
+
+type route struct {
+	firstHash uint64
+	leader    *endpoint
+}
+
+// routeTable is sorted by firstHash, and immutable.
+type routeTable []route
+
+// findLeader returns the healthy leader of the shard that owns id, or nil.
+func (t routeTable) findLeader(id string) *endpoint {
+	hash := record.NewKey(id).Hash()
+	index := sort.Search(len(t), func(i int) bool { return t[i].firstHash > hash }) - 1
+	if index < 0 || t[index].leader == nil || !t[index].leader.checkHealth() {
+		return nil
+	}
+	return t[index].leader
+}
+
+// router caches the shard leaders. Routes only save a network hop, because any
+// node accepts any write, so no request waits for them.
+type router struct {
+	client       *Client
+	table        atomic.Pointer[routeTable]
+	lastRefresh  atomic.Int64
+	isRefreshing atomic.Bool
+}
+
+// getTable returns the cached routes, and refreshes them in the background if
+// they are older than maxAge.
+func (r *router) getTable(maxAge time.Duration) routeTable {
+	if r.client.config.DisableRouting {
+		return nil
+	}
+	lastRefresh := r.lastRefresh.Load()
+	if (lastRefresh == 0 || readClock()-lastRefresh > int64(maxAge)) && r.isRefreshing.CompareAndSwap(false, true) {
+		go r.refreshTable()
+	}
+	if table := r.table.Load(); table != nil {
+		return *table
+	}
+	return nil
+}
+
+func (r *router) refreshTable() {
+	defer r.isRefreshing.Store(false)
+	ctx, cancel := context.WithTimeout(context.Background(), routeRefreshTimeout)
+	defer cancel()
+	response, err := r.client.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
+	r.lastRefresh.Store(readClock())
+	if err != nil {
+		return // Writes work with stale routes or none, and report their own failures.
+	}
+	table := make(routeTable, len(response.GetRoutes()))
+	for i, entry := range response.GetRoutes() {
+		table[i] = route{firstHash: entry.GetFirstHash(), leader: r.client.pool.resolveAddress(entry.GetGrpcAddress())}
+	}
+	sort.Slice(table, func(i, j int) bool { return table[i].firstHash < table[j].firstHash })
+	r.table.Store(&table)
+	r.client.pool.removeExpired()
+}

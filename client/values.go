@@ -1,0 +1,84 @@
+package client
+
+import lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+
+// Fields maps field names to values.
+type Fields = map[string]*lagboundv1.Value
+
+// Filter maps field names to conditions, all of which must hold.
+type Filter = map[string]*lagboundv1.Condition
+
+// Scalar is a Go type that converts to a field value.
+type Scalar interface{ string | int | int64 }
+
+// Keyword returns a value for a keyword field.
+func Keyword(value string) *lagboundv1.Value {
+	return &lagboundv1.Value{Kind: &lagboundv1.Value_Keyword{Keyword: value}}
+}
+
+// Int64 returns a value for an int64 field.
+func Int64(value int64) *lagboundv1.Value {
+	return &lagboundv1.Value{Kind: &lagboundv1.Value_Int64{Int64: value}}
+}
+
+// Null returns the value that clears a field in a patch.
+func Null() *lagboundv1.Value { return &lagboundv1.Value{} }
+
+func newValue[T Scalar](value T) *lagboundv1.Value {
+	switch value := any(value).(type) {
+	case string:
+		return Keyword(value)
+	case int:
+		return Int64(int64(value))
+	default:
+		return Int64(value.(int64))
+	}
+}
+
+func newValueList[T Scalar](values []T) *lagboundv1.ValueList {
+	list := &lagboundv1.ValueList{Values: make([]*lagboundv1.Value, len(values))}
+	for i, value := range values {
+		list.Values[i] = newValue(value)
+	}
+	return list
+}
+
+// Equal matches a field that equals value.
+func Equal[T Scalar](value T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Eq: newValue(value)}
+}
+
+// In matches a field that equals one of values.
+func In[T Scalar](values ...T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{In: newValueList(values)}
+}
+
+// NotIn matches a field that is absent or equals none of values.
+func NotIn[T Scalar](values ...T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{NotIn: newValueList(values)}
+}
+
+// GreaterThan matches field > value.
+func GreaterThan[T Scalar](value T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Gt: newValue(value)}
+}
+
+// AtLeast matches field >= value.
+func AtLeast[T Scalar](value T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Gte: newValue(value)}
+}
+
+// LessThan matches field < value.
+func LessThan[T Scalar](value T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Lt: newValue(value)}
+}
+
+// AtMost matches field <= value.
+func AtMost[T Scalar](value T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Lte: newValue(value)}
+}
+
+// InRange matches start <= field < end.
+func InRange[T Scalar](start, end T) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Gte: newValue(start), Lt: newValue(end)}
+}

@@ -1,0 +1,244 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+const (
+	// MaxBatchSize is the number of operations that the cluster accepts in one request.
+	MaxBatchSize = record.MaxBatchSize
+	// maxBatchBytes is well below the cluster's limit on a request, so that several
+	// requests fit in a small node's memory at once.
+	maxBatchBytes = record.MaxRequestBytes / 4
+	// operationFramingBytes bounds the tag and length that precede an encoded operation.
+	operationFramingBytes = 6
+)
+
+// Write applies any number of operations, each atomic by itself. Those on one id
+// apply in order, and once one of them fails, so do the later ones.
+//
+// The response has one result per operation, and every failure to apply an
+// operation, network failures included, is in its result: check the results, for
+// example with GetFirstError. The error is non-nil only if the idempotency key is
+// invalid.
+//
+// Write generates an idempotency key unless the request has one. To settle an
+// OutcomeUnknown later, set the key and repeat the request within 10 minutes.
+func (c *Client) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	key := request.GetIdempotencyKey()
+	if len(key) > record.MaxIdempotencyKeyBytes || !utf8.ValidString(key) {
+		return nil, newError(InvalidArgument, "idempotency_key has %d bytes, expected at most %d bytes of UTF-8", len(key), record.MaxIdempotencyKeyBytes)
+	}
+	return c.writeOperations(ctx, request.GetOperations(), key), nil
+}
+
+func (c *Client) writeOperations(ctx context.Context, operations []*lagboundv1.Operation, key string) *lagboundv1.WriteResponse {
+	if key == "" {
+		key = rand.Text()
+	}
+	ctx, cancelDefault := c.applyDefaultTimeout(ctx)
+	defer cancelDefault()
+	ctx, cancel := context.WithTimeout(ctx, MaxWriteTimeout)
+	defer cancel()
+
+	write := &writeCall{client: c, operations: make([]operationState, len(operations))}
+	for stageIndex, stage := range write.planStages(operations) {
+		write.runStage(ctx, deriveStageKey(key, stageIndex), stage)
+	}
+	return write.buildResponse()
+}
+
+// deriveStageKey returns the idempotency key of a stage. The cluster identifies an
+// operation by its position among a request's operations on one id, so requests
+// that continue the same id need distinct keys.
+func deriveStageKey(key string, stageIndex int) string {
+	if stageIndex == 0 {
+		return key
+	}
+	return fmt.Sprintf("%x/%d", sha256.Sum256([]byte(key)), stageIndex)
+}
+
+// operationState is what the attempts so far say about one operation.
+type operationState struct {
+	operation *lagboundv1.Operation
+	// result is set once an attempt has succeeded, and is final.
+	result  *lagboundv1.OperationResult
+	failure *Error
+	// mayBeApplied is set once an attempt has had an unknown outcome.
+	mayBeApplied bool
+}
+
+// idGroup is a sequence of operations on one id, which every attempt sends together.
+type idGroup struct {
+	operations []*operationState
+	byteCount  int
+	stageIndex int
+	// previous holds the preceding operations on the id, if they need another request.
+	previous *idGroup
+}
+
+// findFailure returns the failure of the group's first unsuccessful operation, or nil.
+func (g *idGroup) findFailure() *Error {
+	for _, state := range g.operations {
+		if state.result == nil {
+			return state.failure
+		}
+	}
+	return nil
+}
+
+// writeCall is the state of one call to Write.
+type writeCall struct {
+	client     *Client
+	operations []operationState
+}
+
+// planStages groups operations by id. Stages run in order, and an id continues in
+// a later stage only if its operations exceed one request or cannot be encoded.
+// The plan depends on nothing but operations, so a repeated call repeats it.
+func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup {
+	stages := [][]*idGroup{make([]*idGroup, 0, len(operations))}
+	lastGroups := make(map[string]*idGroup, len(operations))
+	for index, operation := range operations {
+		state := &w.operations[index]
+		byteCount := proto.Size(operation) + operationFramingBytes
+		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
+		group := lastGroups[operation.GetId()]
+		if group == nil || state.failure != nil || len(group.operations) == MaxBatchSize || group.byteCount+byteCount > maxBatchBytes {
+			group = &idGroup{previous: group}
+			if group.previous != nil {
+				group.stageIndex = group.previous.stageIndex + 1
+			}
+			if group.stageIndex == len(stages) {
+				stages = append(stages, nil)
+			}
+			stages[group.stageIndex] = append(stages[group.stageIndex], group)
+			lastGroups[operation.GetId()] = group
+		}
+		group.operations = append(group.operations, state)
+		group.byteCount += byteCount
+	}
+	return stages
+}
+
+// checkEncodable rejects an operation that would make its whole request fail.
+func checkEncodable(operation *lagboundv1.Operation, byteCount int) *Error {
+	if byteCount > maxBatchBytes {
+		return newError(InvalidArgument, "operation has %d bytes, the limit is %d, of which %d for payload", byteCount, maxBatchBytes, record.MaxPayloadBytes)
+	}
+	if !utf8.ValidString(operation.GetId()) {
+		return newError(InvalidArgument, "id %.256q is not valid UTF-8", operation.GetId())
+	}
+	if !utf8.ValidString(operation.GetPayload()) {
+		return newError(InvalidArgument, "payload is not valid UTF-8")
+	}
+	for name, value := range operation.GetFields() {
+		if !utf8.ValidString(name) || !utf8.ValidString(value.GetKeyword()) {
+			return newError(InvalidArgument, "the name or value of field %.64q is not valid UTF-8", name)
+		}
+	}
+	return nil
+}
+
+// runStage sends the groups whose preceding operations succeeded, and fails the rest.
+func (w *writeCall) runStage(ctx context.Context, key string, groups []*idGroup) {
+	sendable := groups[:0]
+	for _, group := range groups {
+		blocker := group.operations[0].failure
+		if blocker == nil && group.previous != nil {
+			blocker = group.previous.findFailure()
+		}
+		if blocker == nil {
+			sendable = append(sendable, group)
+			continue
+		}
+		skipped := newError(blocker.Code, "not sent, because an earlier operation on the same id failed")
+		if skipped.Code == OutcomeUnknown {
+			skipped.Code = Unavailable
+		}
+		for _, state := range group.operations {
+			if state.failure == nil {
+				state.failure = skipped
+			}
+		}
+	}
+	w.dispatchGroups(ctx, key, sendable)
+}
+
+func (s *operationState) getFailure() *Error {
+	if s.mayBeApplied {
+		return s.failure.markUnknown()
+	}
+	return s.failure
+}
+
+func (w *writeCall) buildResponse() *lagboundv1.WriteResponse {
+	results := make([]*lagboundv1.OperationResult, len(w.operations))
+	for index := range w.operations {
+		state := &w.operations[index]
+		if results[index] = state.result; state.result == nil {
+			results[index] = &lagboundv1.OperationResult{Error: state.getFailure().encode()}
+		}
+	}
+	return &lagboundv1.WriteResponse{Results: results}
+}
+
+// writeOne applies one operation, and returns its failure as the error.
+func (c *Client) writeOne(ctx context.Context, operation *lagboundv1.Operation, key string) (*lagboundv1.OperationResult, error) {
+	response, err := c.Write(ctx, &lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{operation}, IdempotencyKey: key})
+	if err != nil {
+		return nil, err
+	}
+	result := response.GetResults()[0]
+	if result.GetError() != nil {
+		failure := decodeError(result.GetError())
+		failure.cause = ctx.Err()
+		return nil, failure
+	}
+	return result, nil
+}
+
+// Put creates or replaces a record. It is retried like a Write.
+func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
+	result, err := c.writeOne(ctx, &lagboundv1.Operation{
+		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: request.Id, IfVersion: request.IfVersion,
+		Fields: request.Fields, Embedding: request.Embedding, Payload: request.Payload,
+	}, request.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.PutResponse{Version: result.GetVersion()}, nil
+}
+
+// Patch changes the named parts of an existing record. It is retried like a Write.
+func (c *Client) Patch(ctx context.Context, request *lagboundv1.PatchRequest) (*lagboundv1.PatchResponse, error) {
+	result, err := c.writeOne(ctx, &lagboundv1.Operation{
+		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: request.Id, IfVersion: request.IfVersion,
+		Fields: request.Fields, Embedding: request.Embedding, Payload: request.Payload,
+		ClearEmbedding: request.ClearEmbedding, ClearPayload: request.ClearPayload,
+	}, request.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.PatchResponse{Version: result.GetVersion()}, nil
+}
+
+// Delete removes a record, and succeeds if it is absent. It is retried like a Write.
+func (c *Client) Delete(ctx context.Context, request *lagboundv1.DeleteRequest) (*lagboundv1.DeleteResponse, error) {
+	result, err := c.writeOne(ctx, &lagboundv1.Operation{
+		Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: request.Id, IfVersion: request.IfVersion,
+	}, request.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.DeleteResponse{Version: result.GetVersion(), Found: result.GetFound()}, nil
+}
