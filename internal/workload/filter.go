@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+// Range is the interval [Min, End). The zero value means no restriction.
+type Range struct{ Min, End int64 }
+
+func (r Range) contains(value int64) bool {
+	return r == Range{} || (r.Min <= value && value < r.End)
+}
+
+func (r Range) toProto() *lagboundv1.Condition {
+	return &lagboundv1.Condition{Gte: NewInt64(r.Min), Lt: NewInt64(r.End)}
+}
+
+// Filter is a conjunction over listing fields, evaluated independently of the
+// server's filter code. Zero-valued members do not restrict.
+type Filter struct {
+	Seller string
+	// Categories is sorted.
+	Categories       []string
+	Price, ExpiresAt Range
+}
+
+// Matches reports whether fields satisfy f.
+func (f *Filter) Matches(fields Fields) bool {
+	if !f.Price.contains(fields.Price) || !f.ExpiresAt.contains(fields.ExpiresAt) || (f.Seller != "" && f.Seller != fields.Seller) {
+		return false
+	}
+	_, found := slices.BinarySearch(f.Categories, fields.Category)
+	return found || len(f.Categories) == 0
+}
+
+// ToProto returns f as it appears in a request.
+func (f *Filter) ToProto() map[string]*lagboundv1.Condition {
+	conditions := map[string]*lagboundv1.Condition{}
+	if f.Seller != "" {
+		conditions[SellerField] = &lagboundv1.Condition{Eq: NewKeyword(f.Seller)}
+	}
+	if len(f.Categories) > 0 {
+		conditions[CategoryField] = &lagboundv1.Condition{In: NewKeywordList(f.Categories)}
+	}
+	if f.Price != (Range{}) {
+		conditions[PriceField] = f.Price.toProto()
+	}
+	if f.ExpiresAt != (Range{}) {
+		conditions[ExpiresAtField] = f.ExpiresAt.toProto()
+	}
+	return conditions
+}
+
+// NewKeywordList returns the operand of an in or not_in condition.
+func NewKeywordList(keywords []string) *lagboundv1.ValueList {
+	list := &lagboundv1.ValueList{}
+	for _, keyword := range keywords {
+		list.Values = append(list.Values, NewKeyword(keyword))
+	}
+	return list
+}
+
+// BuildPartitionFilter matches every generated listing of partition and no other record.
+func (g *Generator) BuildPartitionFilter(partition uint32) Filter {
+	return Filter{
+		Categories: slices.Sorted(slices.Values(g.categories)),
+		ExpiresAt:  Range{g.ComputePurgeCutoff(partition, 0), g.ComputePurgeCutoff(partition+1, 0)},
+	}
+}
+
+// BuildPurgeFilter matches the listings of partition that expire when epoch begins.
+func (g *Generator) BuildPurgeFilter(partition uint32, epoch uint8) Filter {
+	filter := g.BuildPartitionFilter(partition)
+	filter.ExpiresAt.End = g.ComputePurgeCutoff(partition, epoch)
+	return filter
+}
+
+// DrawSearchFilter returns a filter that matches fields: none half of the time,
+// otherwise the category, a price range, or both.
+func DrawSearchFilter(random *rand.Rand, fields Fields) Filter {
+	var filter Filter
+	choice := random.IntN(10)
+	if choice < 4 {
+		filter.Categories = []string{fields.Category}
+	}
+	if choice >= 2 && choice < 5 {
+		filter.Price = Range{fields.Price / 2, fields.Price * 2}
+	}
+	return filter
+}
+
+// DrawQueryFilter returns a filter that matches fields: the seller, or the
+// category with a minimum price.
+func DrawQueryFilter(random *rand.Rand, fields Fields) Filter {
+	if random.IntN(2) == 0 {
+		return Filter{Seller: fields.Seller}
+	}
+	return Filter{Categories: []string{fields.Category}, Price: Range{fields.Price - 1, fields.Price * 2}}
+}
+
+// FilterClass is a filter under which recall is measured.
+type FilterClass struct {
+	Name   string
+	Filter Filter
+	// Selectivity is the expected share of the listings that match.
+	Selectivity float64
+}
+
+// ListFilterClasses returns the unfiltered class and, for each selectivity from
+// 0.01% to 50%, a price filter, which is independent of the embeddings, and a
+// category filter, which correlates with them.
+func (g *Generator) ListFilterClasses() []FilterClass {
+	classes := []FilterClass{{Name: "unfiltered", Selectivity: 1}}
+	selectivities := []float64{0.0001, 0.001, 0.01, 0.1, 0.5}
+	for _, selectivity := range selectivities {
+		filter := Filter{Price: computeTopPriceRange(selectivity)}
+		classes = append(classes, FilterClass{fmt.Sprintf("price %g%%", 100*selectivity), filter, selectivity})
+	}
+	for _, selectivity := range selectivities {
+		classes = append(classes, FilterClass{fmt.Sprintf("category %g%%", 100*selectivity), g.buildCategoryFilter(selectivity), selectivity})
+	}
+	return classes
+}
+
+func computeTopPriceRange(share float64) Range {
+	return Range{computePriceQuantile(1 - share), maxPrice + 1}
+}
+
+// buildCategoryFilter takes the smallest categories until they cover
+// selectivity, and removes the excess with a price range.
+func (g *Generator) buildCategoryFilter(selectivity float64) Filter {
+	var filter Filter
+	coveredShare := 0.0
+	for category, share := range slices.Backward(g.config.Dataset.getCategoryShares()) {
+		filter.Categories = append(filter.Categories, g.categories[category])
+		if coveredShare += share; coveredShare >= 0.999*selectivity {
+			break
+		}
+	}
+	slices.Sort(filter.Categories)
+	if coveredShare > 1.05*selectivity {
+		filter.Price = computeTopPriceRange(selectivity / coveredShare)
+	}
+	return filter
+}
