@@ -1,0 +1,60 @@
+package localcluster
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+)
+
+const (
+	portsPerNode = 3
+	portStride   = 10
+	// Free ports come from below the ephemeral range, so that no outgoing
+	// connection takes the port of a node that is restarting.
+	firstFreePort = 10000
+	freePortCount = 21000
+)
+
+// The cursor starts at random, which separates concurrent processes, and only
+// advances, which separates the clusters of this process.
+var (
+	freePortOrigin = rand.Int64N(freePortCount)
+	freePortCursor atomic.Int64
+)
+
+// allocateAddresses returns the HTTP, gRPC and peer addresses of the node at index.
+func allocateAddresses(basePort, index int) ([portsPerNode]string, error) {
+	if basePort != 0 {
+		return checkPorts(basePort + portStride*index)
+	}
+	var addresses [portsPerNode]string
+	var err error
+	for range 100 {
+		offset := (freePortOrigin + freePortCursor.Add(portsPerNode)) % freePortCount
+		if addresses, err = checkPorts(firstFreePort + int(offset)); err == nil {
+			break
+		}
+	}
+	return addresses, err
+}
+
+// checkPorts returns consecutive loopback addresses from firstPort if all are free.
+func checkPorts(firstPort int) (addresses [portsPerNode]string, err error) {
+	for i := range addresses {
+		port := firstPort + i
+		if port < 1 || port > math.MaxUint16 {
+			return addresses, fmt.Errorf("port %d is out of range, expected a base port that keeps every port from 1 to %d", port, math.MaxUint16)
+		}
+		addresses[i] = fmt.Sprintf("127.0.0.1:%d", port)
+		listener, err := net.Listen("tcp", addresses[i])
+		if err != nil {
+			return addresses, fmt.Errorf("port %d is not available, choose another base port: %w", port, err)
+		}
+		if err := listener.Close(); err != nil {
+			return addresses, err
+		}
+	}
+	return addresses, nil
+}
