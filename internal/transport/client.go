@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	connectTimeout    = 2 * time.Second
+	reconnectInterval = 150 * time.Millisecond
+)
+
+// notSentError wraps the error of a call that never reached a handler.
+type notSentError struct{ cause error }
+
+func (e notSentError) Error() string              { return e.cause.Error() }
+func (e notSentError) Unwrap() error              { return e.cause }
+func (e notSentError) GRPCStatus() *status.Status { return status.Convert(e.cause) }
+
+// WasNotSent reports whether err proves that the call never reached the peer's
+// handler, so that repeating it cannot apply it twice.
+func WasNotSent(err error) bool {
+	return errors.As(err, &notSentError{})
+}
+
+// GetConnection returns a handle for calls to node. It connects on first use,
+// follows address changes, and fails fast while the node is unreachable.
+func (t *Transport) GetConnection(node NodeID) grpc.ClientConnInterface {
+	return &client{transport: t, recipient: node}
+}
+
+// GetConnectionByAddress returns a handle for calls to whichever node listens
+// at address.
+func (t *Transport) GetConnectionByAddress(address string) grpc.ClientConnInterface {
+	return &client{transport: t, address: address}
+}
+
+// client sets either recipient or address.
+type client struct {
+	transport *Transport
+	recipient NodeID
+	address   string
+}
+
+var unaryDescription = &grpc.StreamDesc{}
+
+// Invoke runs a unary call as a stream, to tell a failure to open the stream
+// from a failure after the request was sent.
+func (c *client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	stream, err := c.NewStream(ctx, unaryDescription, method, options...)
+	if err != nil {
+		return err
+	}
+	if err := stream.SendMsg(request); err != nil {
+		return err
+	}
+	err = stream.RecvMsg(reply)
+	if status.Code(err) == codes.FailedPrecondition && len(stream.Trailer().Get(refusalTrailer)) > 0 {
+		return notSentError{err}
+	}
+	return err
+}
+
+func (c *client) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	t, address := c.transport, c.address
+	if address == "" {
+		if address = t.getAddress(c.recipient); address == "" {
+			return nil, notSentError{status.Errorf(codes.Unavailable, "node %s has no known address", c.recipient)}
+		}
+	}
+	connection, err := t.openConnection(address)
+	if err != nil {
+		return nil, notSentError{status.Errorf(codes.Unavailable, "connect to %s: %v", address, err)}
+	}
+	header := identity{t.clusterID.Load(), t.config.NodeID, c.recipient, t.config.AdvertiseAddress}.encode()
+	stream, err := connection.NewStream(metadata.AppendToOutgoingContext(ctx, identityHeader, header), description, method, options...)
+	if err != nil {
+		return nil, notSentError{err}
+	}
+	return stream, nil
+}
+
+func (t *Transport) openConnection(address string) (*grpc.ClientConn, error) {
+	t.mutex.RLock()
+	connection := t.connections[address]
+	t.mutex.RUnlock()
+	if connection != nil {
+		return connection, nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		return nil, net.ErrClosed
+	}
+	if connection := t.connections[address]; connection != nil {
+		return connection, nil
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(newCredentials(t.config.ClientTLS)),
+		grpc.WithContextDialer(t.config.Dial),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: reconnectInterval / 8, Multiplier: 1.6, Jitter: 0.2, MaxDelay: reconnectInterval},
+			MinConnectTimeout: connectTimeout,
+		}),
+	)
+	if err == nil {
+		t.connections[address] = connection
+	}
+	return connection, err
+}
+
+// dialTCP starts another attempt every reconnectInterval and returns the first
+// result. The kernel alone retransmits a lost SYN only after a second.
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	type result struct {
+		connection net.Conn
+		err        error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result)
+	ticker := time.NewTicker(reconnectInterval)
+	defer ticker.Stop()
+	for {
+		go func() {
+			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			select {
+			case results <- result{connection, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = connection.Close() // Nothing was sent on it.
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.connection, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+		}
+	}
+}

@@ -1,0 +1,191 @@
+// Package transport carries gRPC calls between nodes. Every call names its
+// protocol version, cluster, sender and intended recipient, and the recipient
+// refuses a mismatch before any handler runs.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+// MaxMessageBytes is the largest message that a call may carry.
+const MaxMessageBytes = 20 << 20
+
+const (
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 4 << 20
+	maxStreamsPerPeer     = 1024
+	streamWorkerCount     = 32
+
+	// keepaliveInterval is the smallest interval that gRPC allows a client.
+	keepaliveInterval = 10 * time.Second
+	// keepaliveTimeout also limits how long TCP data may stay unacknowledged.
+	keepaliveTimeout = 2 * time.Second
+)
+
+// NodeID identifies one data directory of one node. Zero means none.
+type NodeID uint64
+
+// String returns the ID as 16 hexadecimal digits.
+func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Config describes the local end of a Transport.
+type Config struct {
+	NodeID NodeID
+	// Listener is closed by Transport.Close.
+	Listener net.Listener
+	// AdvertiseAddress defaults to the address of Listener.
+	AdvertiseAddress string
+	// ServerTLS and ClientTLS are nil for plaintext.
+	ServerTLS, ClientTLS *tls.Config
+	Logger               *slog.Logger
+	// Dial replaces the TCP dialer, so that tests can inject network faults.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Transport is a node's peer server and its connections to other nodes. It is
+// safe for concurrent use.
+type Transport struct {
+	config    Config
+	server    *grpc.Server
+	clusterID atomic.Uint64
+
+	mutex       sync.RWMutex
+	addresses   map[NodeID]string
+	connections map[string]*grpc.ClientConn
+	isClosed    bool
+}
+
+// New returns a Transport that accepts no call until Serve.
+func New(config Config) *Transport {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = config.Listener.Addr().String()
+	}
+	if config.Dial == nil {
+		config.Dial = dialTCP
+	}
+	t := &Transport{
+		config:      config,
+		addresses:   map[NodeID]string{config.NodeID: config.AdvertiseAddress},
+		connections: map[string]*grpc.ClientConn{},
+	}
+	t.server = grpc.NewServer(
+		grpc.Creds(newCredentials(config.ServerTLS)),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerPeer),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.UnaryInterceptor(t.interceptUnary),
+		grpc.StreamInterceptor(t.interceptStream),
+	)
+	return t
+}
+
+func newCredentials(config *tls.Config) credentials.TransportCredentials {
+	if config == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(config)
+}
+
+// RegisterService adds a peer service. It must be called before Serve.
+func (t *Transport) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	t.server.RegisterService(description, implementation)
+}
+
+// Serve blocks while it accepts calls, and returns nil after Close.
+func (t *Transport) Serve() error {
+	if err := t.server.Serve(t.config.Listener); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// Close cancels all calls in both directions and waits for running handlers.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.isClosed = true
+	for address := range t.connections {
+		t.closeConnectionLocked(address)
+	}
+	t.mutex.Unlock()
+	t.server.Stop()
+	// Stop has closed the listener already unless Serve was never called.
+	if err := t.config.Listener.Close(); err != nil && !errors.Is(err, net.ErrClosed) {
+		t.config.Logger.Warn("closing the peer listener failed", "error", err)
+	}
+}
+
+// NodeID returns the local node's ID.
+func (t *Transport) NodeID() NodeID { return t.config.NodeID }
+
+// SetClusterID sets the cluster that this node belongs to. Until then the ID is
+// zero, which matches every cluster.
+func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }
+
+// SetAddress sets the peer address of node.
+func (t *Transport) SetAddress(node NodeID, address string) {
+	if t.getAddress(node) == address {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.addresses[node]
+	t.addresses[node] = address
+	t.closeIfUnusedLocked(previous)
+}
+
+// RemoveNode forgets the address of node and closes its connection, unless
+// another node has the same address.
+func (t *Transport) RemoveNode(node NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	address := t.addresses[node]
+	delete(t.addresses, node)
+	t.closeIfUnusedLocked(address)
+}
+
+func (t *Transport) getAddress(node NodeID) string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.addresses[node]
+}
+
+func (t *Transport) closeIfUnusedLocked(address string) {
+	for _, other := range t.addresses {
+		if other == address {
+			return
+		}
+	}
+	t.closeConnectionLocked(address)
+}
+
+func (t *Transport) closeConnectionLocked(address string) {
+	connection := t.connections[address]
+	if connection == nil {
+		return
+	}
+	delete(t.connections, address)
+	if err := connection.Close(); err != nil {
+		t.config.Logger.Warn("closing a peer connection failed", "address", address, "error", err)
+	}
+}
