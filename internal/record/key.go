@@ -4,10 +4,12 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/wire"
 )
@@ -72,3 +74,20 @@ func (r Range) Divide(count int) []Range {
 }
 
 func (r Range) String() string { return fmt.Sprintf("%016x-%016x", r.First, r.Last) }
+
+// Complement returns, in order, the parts of FullRange that are in none of the
+// given disjoint ranges.
+func Complement(ranges []Range) []Range {
+	var gaps []Range
+	first := uint64(0)
+	for _, keyRange := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int { return cmp.Compare(a.First, b.First) }) {
+		if keyRange.First > first {
+			gaps = append(gaps, Range{First: first, Last: keyRange.First - 1})
+		}
+		if keyRange.Last == math.MaxUint64 {
+			return gaps
+		}
+		first = keyRange.Last + 1
+	}
+	return append(gaps, Range{First: first, Last: math.MaxUint64})
+}

@@ -1,0 +1,72 @@
+// Package admission decides whether a shard leader may log a write without
+// putting the lag bound or the memory cap at risk. It performs no I/O, and takes
+// the time as an argument.
+//
+// Work is measured in weight, which accumulates over a shard's life. Each
+// replica reports the weight that its index has reached, and a window: the
+// weight that it can drain in a fraction of the lag bound. A leader admits writes
+// while they stay inside the windows of a majority.
+package admission
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	operationWeight = 2
+	embeddingWeight = 8
+	deleteWeight    = 4
+
+	// FieldBytesPerWeight ties the window to index memory: operations of weight w
+	// add about w*FieldBytesPerWeight bytes to the keyword dictionaries at most.
+	FieldBytesPerWeight = 32
+)
+
+// ComputeWeight estimates the relative work of applying and indexing one change.
+func ComputeWeight(isDelete, hasEmbedding bool, fieldBytes int) uint64 {
+	weight := operationWeight + uint64(fieldBytes/FieldBytesPerWeight)
+	if isDelete {
+		weight += deleteWeight
+	}
+	if hasEmbedding {
+		weight += embeddingWeight
+	}
+	return weight
+}
+
+const (
+	// initialRate is low enough for a slow machine, and the first batches replace it.
+	initialRate = 50_000
+	initialBusy = 20 * time.Millisecond
+	// meterHorizon is the amount of busy time that a Meter averages over.
+	meterHorizon = 500 * time.Millisecond
+)
+
+// Meter estimates the capacity of a pipeline stage: the weight it completes per
+// second of busy time. Its zero value is ready for concurrent use.
+type Meter struct {
+	mutex  sync.Mutex
+	weight float64
+	busy   time.Duration
+}
+
+// Record adds a period in which the stage was busy and completed weight.
+func (m *Meter) Record(weight uint64, busy time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.weight += float64(weight)
+	// One stall, such as a process pause, may halve the estimate but not erase it.
+	m.busy += min(busy, meterHorizon)
+	if m.busy > meterHorizon {
+		m.weight *= float64(meterHorizon) / float64(m.busy)
+		m.busy = meterHorizon
+	}
+}
+
+// GetRate returns the estimate in weight per second.
+func (m *Meter) GetRate() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return (m.weight + initialRate*initialBusy.Seconds()) / (m.busy + initialBusy).Seconds()
+}

@@ -1,0 +1,119 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/wire"
+)
+
+// A log entry is entryVersion, a Header, and length-prefixed commands. A
+// command's first byte is its kind.
+const entryVersion = 1
+
+const (
+	writeKind = iota + 1
+	purgeKind
+	splitKind
+	checksumKind
+)
+
+// Header carries the leader's observations, so that all replicas decide alike.
+type Header struct {
+	// ElapsedMillis is the monotonic time since the previous entry that the
+	// leader of Term proposed.
+	Term, ElapsedMillis uint64
+	// RecordLimit is the record count at which creates fail.
+	RecordLimit uint64
+	// With KeywordsFull, operations that set a keyword fail. With DiskFull, all
+	// but deletes do.
+	KeywordsFull, DiskFull bool
+}
+
+// Command is one request in a log entry: *Write, *Purge, *Split or *Checksum.
+type Command interface {
+	// GetWeight returns the command's admission weight.
+	GetWeight() uint64
+	// GetSize returns roughly the size of the command's encoding.
+	GetSize() int
+
+	appendTo(buffer []byte) []byte
+	applyTo(*transaction) (Result, error)
+}
+
+// IsExclusive reports whether command needs a log entry to itself, because it
+// acts on the stored content of the shard at exactly its own index.
+func IsExclusive(command Command) bool {
+	switch command.(type) {
+	case *Split, *Checksum:
+		return true
+	default:
+		return false
+	}
+}
+
+// EncodeEntry returns the log entry that Machine.Apply reads.
+func EncodeEntry(header Header, commands []Command) []byte {
+	size := 64
+	for _, command := range commands {
+		size += command.GetSize()
+	}
+	buffer := append(make([]byte, 0, size), entryVersion)
+	for _, value := range []uint64{header.Term, header.ElapsedMillis, header.RecordLimit} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	buffer = wire.AppendBool(wire.AppendBool(buffer, header.KeywordsFull), header.DiskFull)
+	for _, command := range commands {
+		buffer = command.appendTo(buffer)
+	}
+	return buffer
+}
+
+func decodeEntry(data []byte) (Header, []Command, error) {
+	decoder := wire.NewDecoder(data)
+	if version := decoder.ReadUint8(); version != entryVersion {
+		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads version %d", safefile.ErrUnsupportedVersion, version, entryVersion)
+	}
+	header := Header{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()}
+	var commands []Command
+	for decoder.HasMore() {
+		switch decoder.ReadUint8() {
+		case writeKind:
+			commands = append(commands, readWrite(&decoder))
+		case purgeKind:
+			commands = append(commands, readPurge(&decoder))
+		case splitKind:
+			commands = append(commands, readSplit(&decoder))
+		case checksumKind:
+			commands = append(commands, &Checksum{ID: decoder.ReadUint64()})
+		default:
+			decoder.Fail()
+		}
+	}
+	return header, commands, decoder.Err()
+}
+
+func computeWeight(operation *record.Operation) uint64 {
+	return admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
+}
+
+// Checksum asks every replica to keep a snapshot for comparison. ID is not 0.
+type Checksum struct{ ID uint64 }
+
+// GetWeight implements Command.
+func (*Checksum) GetWeight() uint64 { return 0 }
+
+// GetSize implements Command.
+func (*Checksum) GetSize() int { return 9 }
+
+func (c *Checksum) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, checksumKind), c.ID)
+}
+
+func (c *Checksum) applyTo(t *transaction) (Result, error) {
+	t.commit.ChecksumID = c.ID
+	return Result{}, nil
+}
