@@ -1,0 +1,40 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// PlaceMetadata returns the voters of the metadata group: 1 below three nodes,
+// 3 below five, and otherwise 5, in as many zones as possible. It keeps the
+// current voters where it can.
+func (c *Cluster) PlaceMetadata(current []NodeID) []NodeID {
+	p := newPlanner(c)
+	var candidates []*Node
+	for i := range c.Nodes {
+		if node := &c.Nodes[i]; !node.Decommissioning {
+			candidates = append(candidates, node)
+		}
+	}
+	voterCount := min(5, len(candidates)-1+len(candidates)%2)
+	if len(p.eligible) < 5 {
+		voterCount = min(3, voterCount)
+	}
+	candidates = filter(candidates, func(node *Node) bool { return node.isLive() || slices.Contains(current, node.ID) })
+	if len(candidates) == 0 {
+		return current
+	}
+	var voters []NodeID
+	for range min(voterCount, len(candidates)) {
+		best := slices.MinFunc(candidates, func(a, b *Node) int {
+			return cmp.Or(
+				compareBools(!p.isEligible(a.ID), !p.isEligible(b.ID)),
+				cmp.Compare(p.countInZone(voters, a.Zone), p.countInZone(voters, b.Zone)),
+				compareBools(!slices.Contains(current, a.ID), !slices.Contains(current, b.ID)))
+		})
+		voters = append(voters, best.ID)
+		candidates = filter(candidates, func(node *Node) bool { return node != best })
+	}
+	slices.Sort(voters)
+	return voters
+}

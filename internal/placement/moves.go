@@ -1,0 +1,155 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// repairShards replaces target nodes that are gone, down for ReplaceAfter or
+// decommissioning, in that order. It returns the shards that no node has room for.
+func (p *planner) repairShards() (blocked []*Shard) {
+	for _, isDraining := range []bool{false, true} {
+		for i := range p.Shards {
+			shard := &p.Shards[i]
+			index := slices.IndexFunc(shard.Target, func(id NodeID) bool {
+				return !p.isEligible(id) && p.nodesByID[id].isLive() == isDraining
+			})
+			if index < 0 || !p.hasQuorum(shard) {
+				continue
+			}
+			source := shard.Target[index]
+			if isDraining && !shard.isSettled(source) {
+				continue
+			}
+			switch destination := p.findReplacement(shard, source); {
+			case destination == nil:
+				blocked = append(blocked, shard)
+			case p.canStartMove(shard, destination):
+				p.moveReplica(shard, source, destination)
+			}
+		}
+	}
+	return blocked
+}
+
+// findReplacement returns the best node with room for source's replica, or nil.
+func (p *planner) findReplacement(shard *Shard, source NodeID) *Node {
+	candidates := filter(p.eligible, func(node *Node) bool { return p.canReceive(node, shard, repairFillLimit) })
+	if len(candidates) == 0 {
+		return nil
+	}
+	remaining := excludeNode(shard.Target, source)
+	exceedsZoneLimit := func(node *Node) bool { return p.countInZone(remaining, node.Zone) >= p.zoneLimit }
+	return slices.MinFunc(candidates, func(a, b *Node) int {
+		return cmp.Or(
+			compareBools(exceedsZoneLimit(a), exceedsZoneLimit(b)),
+			compareBools(!shard.hasReplica(a.ID), !shard.hasReplica(b.ID)),
+			compareBools(a.Copyset != shard.Copyset, b.Copyset != shard.Copyset),
+			compareLoads(p.getLoad(a, shard.Fraction), p.getLoad(b, shard.Fraction)))
+	})
+}
+
+func (p *planner) canReceive(node *Node, shard *Shard, fillLimit float64) bool {
+	if !node.isLive() || slices.Contains(shard.Target, node.ID) {
+		return false
+	}
+	return shard.hasReplica(node.ID) || (!node.Full && float64(shard.RecordCount) <= p.getFreeRecordCount(node, fillLimit))
+}
+
+// canStartMove reports whether destination and the live nodes of shard, one of
+// which sends the snapshot, are below maxMovesPerNode.
+func (p *planner) canStartMove(shard *Shard, destination *Node) bool {
+	return !slices.ContainsFunc(append(listHolders(shard), destination.ID), func(id NodeID) bool {
+		return p.nodesByID[id].isLive() && p.usage[id].moveCount >= maxMovesPerNode
+	})
+}
+
+func (p *planner) moveReplica(shard *Shard, source NodeID, destination *Node) {
+	if !shard.hasReplica(destination.ID) {
+		p.usage[destination.ID].recordCount += shard.RecordCount
+	}
+	p.usage[destination.ID].fraction += shard.Fraction
+	if sourceUsage := p.usage[source]; sourceUsage != nil {
+		sourceUsage.fraction -= shard.Fraction
+	}
+	shard.Target = append(excludeNode(shard.Target, source), destination.ID)
+	for _, id := range listHolders(shard) {
+		if holderUsage := p.usage[id]; holderUsage != nil {
+			holderUsage.moveCount++
+		}
+	}
+}
+
+// balanceReplicas moves one replica of each settled shard that can improve.
+// Waiting until all replicas serve keeps a majority of indexes available.
+func (p *planner) balanceReplicas() {
+	// Shards that have begun to change copysets finish before others begin.
+	for _, phase := range []struct{ isScattered, isAway bool }{{true, true}, {false, true}, {false, false}} {
+		for i := range p.Shards {
+			shard := &p.Shards[i]
+			if shard.Splitting || !shard.isSettled(0) || slices.ContainsFunc(shard.Target, func(id NodeID) bool { return !p.isEligible(id) }) {
+				continue
+			}
+			insideCount := p.copysets[shard.Copyset].countReplicas(shard)
+			isAway := insideCount < len(shard.Target)
+			if isAway != phase.isAway || (isAway && insideCount > 0) != phase.isScattered {
+				continue
+			}
+			if source, destination := p.findBalancingMove(shard, isAway); source != nil && p.canStartMove(shard, destination) {
+				p.moveReplica(shard, source.ID, destination)
+			}
+		}
+	}
+}
+
+// findBalancingMove returns the best move that spreads shard over more zones,
+// or else brings it into its copyset, or else evens out that copyset's nodes.
+// No move concentrates the shard in a zone.
+func (p *planner) findBalancingMove(shard *Shard, isAway bool) (bestSource, bestDestination *Node) {
+	bestGain := 0.0
+	for _, id := range shard.Target {
+		source, remaining := p.nodesByID[id], excludeNode(shard.Target, id)
+		isRequired := source.Copyset != shard.Copyset || p.countInZone(shard.Target, source.Zone) > p.zoneLimit
+		for _, destination := range p.copysets[shard.Copyset].nodes {
+			if !p.canReceive(destination, shard, balanceFillLimit) || p.countInZone(remaining, destination.Zone) >= p.zoneLimit {
+				continue
+			}
+			gain := p.getLoad(source, 0) / p.getLoad(destination, shard.Fraction)
+			if (isRequired || (!isAway && hysteresis*gain > 1)) && compareLoads(gain, bestGain) > 0 {
+				bestSource, bestDestination, bestGain = source, destination, gain
+			}
+		}
+	}
+	return bestSource, bestDestination
+}
+
+// balanceLeaders gives every shard a preferred leader in its Target, and evens
+// out the share of the key space that each node leads.
+func (p *planner) balanceLeaders() {
+	ledFractions := map[NodeID]float64{}
+	for i := range p.Shards {
+		shard := &p.Shards[i]
+		if p.isEligible(shard.PreferredLeader) && slices.Contains(shard.Target, shard.PreferredLeader) {
+			ledFractions[shard.PreferredLeader] += shard.Fraction
+		} else {
+			shard.PreferredLeader = 0
+		}
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for i := range p.Shards {
+			shard := &p.Shards[i]
+			candidates := filter(shard.Target, func(id NodeID) bool { return p.isEligible(id) && p.nodesByID[id].isLive() })
+			if len(candidates) == 0 {
+				continue
+			}
+			best := slices.MinFunc(candidates, func(a, b NodeID) int { return compareLoads(ledFractions[a], ledFractions[b]) })
+			current := shard.PreferredLeader
+			if current == 0 || ledFractions[best]+shard.Fraction < hysteresis*ledFractions[current] {
+				ledFractions[current] -= shard.Fraction
+				ledFractions[best] += shard.Fraction
+				shard.PreferredLeader, hasChanged = best, true
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxPendingSplits bounds the splits in progress in the cluster.
+	maxPendingSplits = 8
+	// A shard splits above this share of the smallest node's capacity, so that
+	// a node that is two thirds full can re-create any replica.
+	shardSizeLimit = 1.0 / 3
+	// A shard that fits on no node splits down to this share.
+	blockedShardSizeLimit = 1.0 / 32
+	// A grown cluster splits shards, up to maxShardsPerNode, while a copyset
+	// carries more than imbalanceLimit times the mean load.
+	imbalanceLimit   = 1.1
+	maxShardsPerNode = 2
+)
+
+func (p *planner) countPendingSplits() int {
+	return count(p.Shards, func(shard Shard) bool { return shard.Splitting })
+}
+
+func (p *planner) startSplit(shard *Shard) {
+	if pendingCount := p.countPendingSplits(); pendingCount < maxPendingSplits && len(p.Shards)+pendingCount < MaxShardCount {
+		shard.Splitting = true
+	}
+}
+
+// splitOversizedShards splits the shards that would be hard to re-create, and
+// the blocked ones whose parts would fit. Neither helps while every node holds
+// every shard.
+func (p *planner) splitOversizedShards(blocked []*Shard) {
+	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int { return cmp.Compare(a.Capacity, b.Capacity) }).Capacity)
+	for _, shard := range blocked {
+		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity && p.sumFreeRecords(shard) >= float64(shard.RecordCount) {
+			p.startSplit(shard)
+		}
+	}
+	if len(p.eligible) == p.ReplicaCount {
+		return
+	}
+	for i := range p.Shards {
+		if shard := &p.Shards[i]; float64(shard.RecordCount) > shardSizeLimit*smallestCapacity && shard.isSettled(0) {
+			p.startSplit(shard)
+		}
+	}
+}
+
+// sumFreeRecords returns the room on the nodes that could receive a part of shard.
+func (p *planner) sumFreeRecords(shard *Shard) (freeRecordCount float64) {
+	for _, node := range p.eligible {
+		if node.isLive() && !node.Full && !shard.hasReplica(node.ID) {
+			freeRecordCount += max(0, p.getFreeRecordCount(node, repairFillLimit))
+		}
+	}
+	return freeRecordCount
+}
+
+// splitForGrowth splits the largest shards of a cluster that has outgrown its
+// shard count, and reports whether any split is pending. Splits precede moves,
+// because they copy no data and make the moves smaller.
+func (p *planner) splitForGrowth() bool {
+	if len(p.eligible) > p.InitialNodeCount {
+		for _, shard := range p.findGrowthSplits() {
+			if shard.isSettled(0) {
+				p.startSplit(shard)
+			}
+		}
+	}
+	return slices.ContainsFunc(p.Shards, func(shard Shard) bool { return shard.Splitting && p.hasQuorum(&shard) })
+}
+
+func (p *planner) findGrowthSplits() []*Shard {
+	if p.countPendingSplits() > 0 {
+		return nil
+	}
+	var shards []*Shard
+	var totalCapacity float64
+	sets := p.listCopysets()
+	for _, set := range sets {
+		shards = append(shards, set.shards...)
+		totalCapacity += set.capacity
+	}
+	splitCount := len(p.eligible) - len(shards)
+	if splitCount <= 0 {
+		busiest := slices.MaxFunc(sets, func(a, b *copyset) int { return compareLoads(a.getLoad(0), b.getLoad(0)) })
+		if len(shards) >= maxShardsPerNode*len(p.eligible) || busiest.getLoad(0) <= imbalanceLimit/totalCapacity {
+			return nil
+		}
+		shards, splitCount = slices.Clone(busiest.shards), 1
+	}
+	slices.SortStableFunc(shards, func(a, b *Shard) int { return compareLoads(b.Fraction, a.Fraction) })
+	largest := filter(shards, func(shard *Shard) bool { return shard.Fraction > 0.6*shards[0].Fraction })
+	return largest[:min(splitCount, len(largest))]
+}
