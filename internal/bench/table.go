@@ -1,0 +1,104 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// WriteTable writes the report, without its timeline, as aligned text.
+func (r *Report) WriteTable(output io.Writer) error {
+	w := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	environment := r.Environment
+	fmt.Fprintf(w, "%d nodes, %d shards, %d listings of %d dimensions (%s), seed %d, partition %d/%d, driver %s\n",
+		environment.NodeCount, environment.ShardCount, r.Config.RecordCount, environment.Dimensions, environment.Metric,
+		r.Config.Seed, r.Config.Partition, r.Config.PartitionCount, environment.Driver)
+	writePhase(w, "load", r.Load)
+	writeRecall(w, "recall after load", r.RecallAfterLoad)
+	writePhase(w, "run ("+r.Config.Traffic.Mix.Name+")", r.Run)
+	r.writeEvents(w)
+	if s := r.SearchOnly; s != nil {
+		fmt.Fprintf(w, "\nsearches only: %.0f/s, %.0f us of CPU each, p50 %.1f ms, p99 %.1f ms, %.1f%% unserved\n",
+			s.SearchesPerSecond, s.CPUMicrosecondsPerSearch, s.Requests.P50Ms, s.Requests.P99Ms, 100*s.Requests.computeUnservedShare())
+	}
+	writeRecall(w, "recall", r.Recall)
+	fmt.Fprintln(w, "\nnode\tpeak RSS\tlimit\tdisk\tCPU s\trestarts")
+	for _, node := range r.Nodes {
+		fmt.Fprintf(w, "%s\t%.1f MiB\t%s\t%s\t%.1f\t%d\n", node.Name, float64(node.PeakMemoryBytes)/(1<<20),
+			humanize.IBytes(node.MemoryLimitBytes), humanize.IBytes(node.DiskBytes), node.CPUSeconds, node.RestartCount)
+	}
+	r.writeVerdict(w)
+	return w.Flush()
+}
+
+func writePhase(w io.Writer, title string, phase *WritePhase) {
+	if phase == nil {
+		return
+	}
+	fmt.Fprintf(w, "\n%s: %.0f searchable changes/s, %.1f us of CPU per change (%d changes in %.1f s, %d purged, %.1f CPU s)\n", title,
+		phase.ChangesPerSecond, phase.CPUMicrosecondsPerChange, phase.ChangeCount, phase.SecondsUntilSearchable, phase.PurgedCount, phase.CPUSeconds)
+	fmt.Fprintln(w, "period\trequest\tsucceeded\tper s\trefused\tfailed\tunsent\tp50 ms\tp99 ms\tp99.9 ms\tmax ms")
+	for _, period := range slices.Concat([]Period{phase.Total}, phase.Periods) {
+		label := fmt.Sprintf("%s (%.1f s)", period.Name, period.Seconds)
+		for _, requestType := range requestTypes {
+			if s, ok := period.Requests[requestType]; ok {
+				fmt.Fprintf(w, "%s\t%s\t%d\t%.0f\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n", label, requestType, s.Succeeded,
+					divide(float64(s.Succeeded), period.Seconds), s.Refused, s.Failed, s.Unsent, s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+				label = ""
+			}
+		}
+		fmt.Fprintf(w, "%s\tlag-server\t\t\t\t\t\t\t\t\t%d\n", label, period.MaxServerLagMs)
+	}
+}
+
+func (r *Report) writeEvents(w io.Writer) {
+	if r.Run != nil {
+		fmt.Fprintf(w, "longest write outage: %.0f ms\n", r.Run.LongestWriteOutageMs)
+	}
+	for _, purge := range r.Purges {
+		fmt.Fprintf(w, "purge at %.1f s: %d listings in %.1f s\n", purge.StartSecond, purge.DeletedCount, purge.Seconds)
+	}
+	for _, kill := range r.Kills {
+		recovery := "not ready before the next kill"
+		if kill.ReadySeconds != nil {
+			recovery = fmt.Sprintf("ready %.1f s after the restart", *kill.ReadySeconds)
+		}
+		fmt.Fprintf(w, "kill of %s at %.1f s: %s\n", kill.Node, kill.Second, recovery)
+	}
+}
+
+func writeRecall(w io.Writer, title string, results []RecallResult) {
+	if len(results) > 0 {
+		fmt.Fprintf(w, "\n%s\tmatches\trecall@10\tp50 ms\tp99 ms\n", title)
+	}
+	for _, result := range results {
+		fmt.Fprintf(w, "%s\t%d\t%.4f\t%.1f\t%.1f\n", result.Class, result.MatchCount, result.Recall, result.P50Ms, result.P99Ms)
+	}
+}
+
+func (r *Report) writeVerdict(w io.Writer) {
+	if b := r.ReadBack; b != nil {
+		fmt.Fprintf(w, "\nread-back: %d live and %d deleted ids in %.1f s\n", b.LiveCount, b.DeletedCount, b.Seconds)
+	}
+	if v := r.Verify; v != nil {
+		fmt.Fprintf(w, "verify: consistent %t, %d records in %.1f s\n", v.Consistent, v.RecordCount, v.Seconds)
+	}
+	fmt.Fprintln(w, "\ncondition\tmet\tactual")
+	for _, condition := range r.Conditions {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", condition.Name, map[bool]string{true: "yes", false: "NO"}[condition.IsMet], condition.Actual)
+	}
+	for _, violation := range r.Violations {
+		fmt.Fprintln(w, "VIOLATION in", violation)
+	}
+	switch {
+	case r.Error != "":
+		fmt.Fprintln(w, "The benchmark stopped early:", r.Error)
+	case r.IsValid:
+		fmt.Fprintln(w, "The run counts.")
+	default:
+		fmt.Fprintln(w, "The run does not count.")
+	}
+}

@@ -1,0 +1,24 @@
+# Checking every answer of a benchmark
+
+## Problem
+
+A throughput figure counts only if no answer was wrong. The checker has to keep up with hundreds of
+thousands of changes a second over 15,000,000 listings, and one false alarm voids a run.
+
+## Options
+
+Only the chosen design was built. The others were rejected on paper.
+
+| question | rejected | chosen |
+|---|---|---|
+| Expected contents | Storing records: 256 bytes of embedding each, or 3 KiB at 768 dimensions. | Contents are a function of the seed and three counters: 24 bytes per slot. |
+| Order of writes to one id | Recording a history for a linearizability checker: memory grows with the run. One lane per id range: no id gets more than its lane's share, which flattens the Zipf head. | A batch owns its ids until it completes, and other batches redraw. At low concurrency the distribution is nearly exact. |
+| Which versions a read may see | Wall-clock windows, which need slack and then miss short staleness. | Reads take tickets from a counter. A superseded state is kept only while an older ticket is active, so the check is exact and the memory is that of the reads in flight. |
+| Short results | Counting matches in the model per request: a scan of the model. | Each request is built around one known listing, which the answer must contain if it has room. |
+| Purge victims | Patching `expires_at` of the victims first, which adds writes to the measurement. | Exponential lifetimes: a fixed step of the cutoff matches the same fraction at every purge, and new listings never match. |
+| Recall with several drivers | Sending every model to one driver. | The server's exact search, which each driver checks against brute force over its own listings. |
+
+## Numbers
+
+Building one create, with its protobuf messages, on one core of a shared AMD EPYC virtual machine:
+2.9 us at 64 dimensions and 12 us at 768 (`go test ./internal/workload -bench BuildCreate`).
