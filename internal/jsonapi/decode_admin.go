@@ -1,0 +1,82 @@
+package jsonapi
+
+import (
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+var (
+	purgeKeys  = []string{"filter", "dry_run"}
+	schemaKeys = []string{"dimensions", "metric", "fields"}
+	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes"}
+)
+
+// DecodeCreatePurgeRequest decodes the body that starts a purge.
+func DecodeCreatePurgeRequest(input Input) (*lagboundv1.CreatePurgeRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.CreatePurgeRequest) error {
+		// A null dry_run is an error, since taking it as false would delete records.
+		return d.readObject(purgeKeys, func(key string) (err error) {
+			if key == "filter" {
+				request.Filter, err = d.readFilter()
+			} else {
+				request.DryRun, err = d.readBool()
+			}
+			return err
+		})
+	})
+}
+
+// DecodeVerifyRequest decodes the body of a verify, which is empty or {}.
+func DecodeVerifyRequest(input Input) (*lagboundv1.VerifyRequest, error) {
+	return decode(input, func(d *decoder, _ *lagboundv1.VerifyRequest) error { return d.readObject(nil, nil) })
+}
+
+// DecodeSchema decodes a schema file, in which every key is optional.
+func DecodeSchema(data []byte) (*lagboundv1.Schema, error) {
+	return decode(NewInput(data), (*decoder).readSchema)
+}
+
+func (d *decoder) readSchema(schema *lagboundv1.Schema) error {
+	return d.readOptions(schemaKeys, func(key string) (err error) {
+		switch key {
+		case "dimensions":
+			schema.Dimensions, err = readUnsigned[uint32](d)
+		case "metric":
+			schema.Metric, err = d.readString()
+		case "fields":
+			schema.Fields, err = readFieldMap(d, (*decoder).readString)
+		}
+		return err
+	})
+}
+
+// DecodeInitRequest decodes the body that creates a cluster.
+func DecodeInitRequest(input Input) (*lagboundv1.InitRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.InitRequest) error {
+		return d.readOptions(initKeys, func(key string) (err error) {
+			switch key {
+			case "schema":
+				request.Schema = &lagboundv1.Schema{}
+				err = d.readSchema(request.Schema)
+			case "shards":
+				request.Shards, err = readUnsigned[uint32](d)
+			case "replicas":
+				request.Replicas, err = readUnsigned[uint32](d)
+			case "lag_bound_ms":
+				request.LagBoundMs, err = readUnsigned[uint64](d)
+			case "expect_nodes":
+				request.ExpectNodes, err = readUnsigned[uint32](d)
+			}
+			return err
+		})
+	})
+}
+
+// DecodeDecommissionRequest decodes the body that drains a node.
+func DecodeDecommissionRequest(input Input) (*lagboundv1.DecommissionRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.DecommissionRequest) error {
+		return d.readOptions([]string{"name"}, func(string) (err error) {
+			request.Name, err = d.readString()
+			return err
+		})
+	})
+}
