@@ -27,7 +27,8 @@ func (l openLoop) run(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var inFlightCount atomic.Int64
-	for offset := 0.0; l.rate > 0 && offset < l.duration.Seconds(); {
+	const roundingError = 1e-7 // Accumulated in offset, in seconds.
+	for offset := 0.0; l.rate > 0 && offset+roundingError < l.duration.Seconds(); {
 		scheduled := l.start.Add(time.Duration(offset * float64(time.Second)))
 		if !sleepFor(ctx, time.Until(scheduled)) {
 			return

@@ -15,8 +15,9 @@ const (
 	FashionMNISTDirectory = "/usr/share/datasets/fashion-mnist"
 	// FashionMNISTRecordCount is the number of training images.
 	FashionMNISTRecordCount = 60_000
+	// FashionMNISTDimensions is the number of pixels of an image.
+	FashionMNISTDimensions = 28 * 28
 
-	fashionDimensions = 28 * 28
 	fashionLabelCount = 10
 	maxIDXFileBytes   = 64 << 20
 	idxUnsignedByte   = 0x0800
@@ -32,16 +33,16 @@ type fashionDataset struct {
 func LoadFashionMNIST(directory string) (Dataset, error) {
 	var d fashionDataset
 	var err error
-	if d.images, err = readIDXFile(filepath.Join(directory, "train-images-idx3-ubyte.gz"), 3, fashionDimensions); err != nil {
+	if d.images, err = readIDXFile(filepath.Join(directory, "train-images-idx3-ubyte.gz"), 3, FashionMNISTDimensions); err != nil {
 		return nil, err
 	}
-	if d.queries, err = readIDXFile(filepath.Join(directory, "t10k-images-idx3-ubyte.gz"), 3, fashionDimensions); err != nil {
+	if d.queries, err = readIDXFile(filepath.Join(directory, "t10k-images-idx3-ubyte.gz"), 3, FashionMNISTDimensions); err != nil {
 		return nil, err
 	}
 	if d.labels, err = readIDXFile(filepath.Join(directory, "train-labels-idx1-ubyte.gz"), 1, 1); err != nil {
 		return nil, err
 	}
-	if imageCount := len(d.images) / fashionDimensions; len(d.labels) != imageCount || slices.Max(d.labels) >= fashionLabelCount {
+	if imageCount := len(d.images) / FashionMNISTDimensions; len(d.labels) != imageCount || slices.Max(d.labels) >= fashionLabelCount {
 		return nil, fmt.Errorf("%s has %d labels up to %d; expected %d labels below %d",
 			directory, len(d.labels), slices.Max(d.labels), imageCount, fashionLabelCount)
 	}
@@ -73,7 +74,7 @@ func readIDXFile(path string, axisCount, itemBytes int) ([]byte, error) {
 	return data[headerBytes:], nil
 }
 
-func (d *fashionDataset) GetDimensions() int { return fashionDimensions }
+func (d *fashionDataset) GetDimensions() int { return FashionMNISTDimensions }
 
 func (d *fashionDataset) getCategoryShares() []float64 {
 	return slices.Repeat([]float64{1.0 / fashionLabelCount}, fashionLabelCount)
@@ -97,11 +98,11 @@ func (d *fashionDataset) fillEmbedding(embedding []float32, listing Listing, num
 }
 
 func (d *fashionDataset) fillQuery(embedding []float32, index uint64, _ stream) {
-	fillPixels(embedding, d.queries, int(index%uint64(len(d.queries)/fashionDimensions)))
+	fillPixels(embedding, d.queries, int(index%uint64(len(d.queries)/FashionMNISTDimensions)))
 }
 
 func fillPixels(embedding []float32, images []byte, index int) {
-	for i, pixel := range images[index*fashionDimensions:][:fashionDimensions] {
+	for i, pixel := range images[index*FashionMNISTDimensions:][:FashionMNISTDimensions] {
 		embedding[i] = float32(pixel)
 	}
 }

@@ -159,9 +159,9 @@ func TestLoadFashionMNIST(t *testing.T) {
 	_, err := LoadFashionMNIST(directory)
 	require.ErrorContains(t, err, "dataset-fashion-mnist")
 
-	images := append(bytes.Repeat([]byte{1}, fashionDimensions), bytes.Repeat([]byte{2}, fashionDimensions)...)
+	images := append(bytes.Repeat([]byte{1}, FashionMNISTDimensions), bytes.Repeat([]byte{2}, FashionMNISTDimensions)...)
 	writeIDXFile(t, filepath.Join(directory, "train-images-idx3-ubyte.gz"), []uint32{2, 28, 28}, images)
-	writeIDXFile(t, filepath.Join(directory, "t10k-images-idx3-ubyte.gz"), []uint32{1, 28, 28}, images[:fashionDimensions])
+	writeIDXFile(t, filepath.Join(directory, "t10k-images-idx3-ubyte.gz"), []uint32{1, 28, 28}, images[:FashionMNISTDimensions])
 	labelPath := filepath.Join(directory, "train-labels-idx1-ubyte.gz")
 	writeIDXFile(t, labelPath, []uint32{2}, []byte{4})
 	_, err = LoadFashionMNIST(directory)
@@ -171,9 +171,9 @@ func TestLoadFashionMNIST(t *testing.T) {
 	dataset, err := LoadFashionMNIST(directory)
 	require.NoError(t, err)
 	generator := NewGenerator(Config{Dataset: dataset, PartitionCount: 1})
-	require.Equal(t, slices.Repeat([]float32{2}, fashionDimensions), generator.ComputeEmbedding(newListing(1)))
+	require.Equal(t, slices.Repeat([]float32{2}, FashionMNISTDimensions), generator.ComputeEmbedding(newListing(1)))
 	require.Equal(t, "bench-c9", generator.ComputeFields(newListing(1)).Category)
-	require.Equal(t, slices.Repeat([]float32{1}, fashionDimensions), generator.ComputeQuery(7))
+	require.Equal(t, slices.Repeat([]float32{1}, FashionMNISTDimensions), generator.ComputeQuery(7))
 }
 
 func BenchmarkBuildCreate(b *testing.B) {
