@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,56 +12,45 @@ const maxListedCount = 10
 // CheckDecommission returns an error if the other nodes cannot take over the
 // replicas of the node with the given id, and of those already decommissioning.
 func (c *Cluster) CheckDecommission(id NodeID) error {
-	trial := c.clone()
-	newPlanner(trial).nodesByID[id].Decommissioning = true
-	p := newPlanner(trial)
+	trial := *c
+	trial.Nodes = slices.Clone(c.Nodes)
+	newPlanner(&trial).nodesByID[id].Decommissioning = true
+	p := newPlanner(&trial)
 	name := p.nodesByID[id].Name
 	if remainingCount := count(p.eligible, (*Node).isLive); remainingCount < c.ReplicaCount {
 		return fmt.Errorf("decommissioning %s would leave %d live nodes, fewer than the %d replicas of each shard; add a node first",
 			name, remainingCount, c.ReplicaCount)
 	}
-	for i := range trial.Shards {
-		if shard := &trial.Shards[i]; shard.hasReplica(id) && !p.hasQuorum(shard) {
+	for i := range c.Shards {
+		if shard := &c.Shards[i]; shard.hasReplica(id) && !p.hasQuorum(shard) {
 			return fmt.Errorf("%s cannot be decommissioned while shard %d has only %d of its %d replicas on live nodes",
 				name, shard.ID, p.countLive(shard.Voters), len(shard.Voters))
 		}
 	}
-	for _, node := range trial.Nodes {
-		if !node.Decommissioning {
+	isLeaving := func(other NodeID) bool { return p.nodesByID[other] != nil && p.nodesByID[other].Decommissioning }
+	if required, available := p.findShortage(isLeaving); required > available {
+		return fmt.Errorf("decommissioning %s needs room for %.0f records, and the nodes that could take them have room for %.0f; add a node first",
+			name, required, available)
+	}
+	return nil
+}
+
+// findShortage compares the records on the leaving nodes with the room for them
+// on the others, for each shard and in total. It returns the first comparison
+// that fails, or else the totals. Shards split as needed, so they are divisible.
+func (p *planner) findShortage(isLeaving func(NodeID) bool) (required, available float64) {
+	for i := range p.Shards {
+		shard := &p.Shards[i]
+		shardRequired := float64(count(shard.Target, isLeaving)) * float64(shard.RecordCount)
+		if shardRequired == 0 {
 			continue
 		}
-		if shard := p.evacuateNode(node.ID); shard != nil {
-			return fmt.Errorf("decommissioning %s would leave no node with room for the %d records of shard %d; add a node first",
-				name, shard.RecordCount, shard.ID)
+		if shardAvailable := p.sumFreeRecords(shard.hasReplica); shardRequired > shardAvailable {
+			return shardRequired, shardAvailable
 		}
+		required += shardRequired
 	}
-	return nil
-}
-
-func (c *Cluster) clone() *Cluster {
-	clone := *c
-	clone.Nodes, clone.Shards = slices.Clone(c.Nodes), slices.Clone(c.Shards)
-	return &clone
-}
-
-// evacuateNode moves all replicas off a node, largest first, regardless of
-// maxMovesPerNode. It returns a shard that fits nowhere, or nil.
-func (p *planner) evacuateNode(id NodeID) *Shard {
-	var shards []*Shard
-	for i := range p.Shards {
-		if slices.Contains(p.Shards[i].Target, id) {
-			shards = append(shards, &p.Shards[i])
-		}
-	}
-	slices.SortStableFunc(shards, func(a, b *Shard) int { return cmp.Compare(b.RecordCount, a.RecordCount) })
-	for _, shard := range shards {
-		destination := p.findReplacement(shard, id)
-		if destination == nil {
-			return shard
-		}
-		p.moveReplica(shard, id, destination)
-	}
-	return nil
+	return required, p.sumFreeRecords(isLeaving)
 }
 
 // GetWarnings describes the conditions that need an operator's attention.
@@ -104,12 +92,7 @@ func (p *planner) listIrreplaceableNodes() (names []string) {
 		return nil
 	}
 	for _, node := range p.Nodes {
-		trial := *p
-		trial.Cluster, trial.usage = p.clone(), make(map[NodeID]*usage, len(p.usage))
-		for id, nodeUsage := range p.usage {
-			trial.usage[id] = new(*nodeUsage)
-		}
-		if trial.evacuateNode(node.ID) != nil {
+		if required, available := p.findShortage(func(id NodeID) bool { return id == node.ID }); required > available {
 			names = append(names, node.Name)
 		}
 	}

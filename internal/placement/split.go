@@ -35,7 +35,7 @@ func (p *planner) startSplit(shard *Shard) {
 func (p *planner) splitOversizedShards(blocked []*Shard) {
 	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int { return cmp.Compare(a.Capacity, b.Capacity) }).Capacity)
 	for _, shard := range blocked {
-		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity && p.sumFreeRecords(shard) >= float64(shard.RecordCount) {
+		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity && p.sumFreeRecords(shard.hasReplica) >= float64(shard.RecordCount) {
 			p.startSplit(shard)
 		}
 	}
@@ -49,11 +49,12 @@ func (p *planner) splitOversizedShards(blocked []*Shard) {
 	}
 }
 
-// sumFreeRecords returns the room on the nodes that could receive a part of shard.
-func (p *planner) sumFreeRecords(shard *Shard) (freeRecordCount float64) {
+// sumFreeRecords returns the room on the nodes that are not excluded, less what
+// the smallest shards could leave unused.
+func (p *planner) sumFreeRecords(isExcluded func(NodeID) bool) (freeRecordCount float64) {
 	for _, node := range p.eligible {
-		if node.isLive() && !node.Full && !shard.hasReplica(node.ID) {
-			freeRecordCount += max(0, p.getFreeRecordCount(node, repairFillLimit))
+		if node.isLive() && !node.Full && !isExcluded(node.ID) {
+			freeRecordCount += max(0, p.getFreeRecordCount(node, repairFillLimit-blockedShardSizeLimit))
 		}
 	}
 	return freeRecordCount
