@@ -59,7 +59,7 @@ func (p *planner) canReceive(node *Node, shard *Shard, fillLimit float64) bool {
 // canStartMove reports whether destination and the live nodes of shard, one of
 // which sends the snapshot, are below maxMovesPerNode.
 func (p *planner) canStartMove(shard *Shard, destination *Node) bool {
-	return !slices.ContainsFunc(append(listHolders(shard), destination.ID), func(id NodeID) bool {
+	return !p.hasMoved[shard] && !slices.ContainsFunc(append(listHolders(shard), destination.ID), func(id NodeID) bool {
 		return p.nodesByID[id].isLive() && p.usage[id].moveCount >= maxMovesPerNode
 	})
 }
@@ -72,6 +72,7 @@ func (p *planner) moveReplica(shard *Shard, source NodeID, destination *Node) {
 	if sourceUsage := p.usage[source]; sourceUsage != nil {
 		sourceUsage.fraction -= shard.Fraction
 	}
+	p.hasMoved[shard] = true
 	shard.Target = append(excludeNode(shard.Target, source), destination.ID)
 	for _, id := range listHolders(shard) {
 		if holderUsage := p.usage[id]; holderUsage != nil {

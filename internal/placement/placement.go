@@ -156,10 +156,12 @@ type planner struct {
 	// zoneLimit is the fewest replicas of a shard that some zone must hold.
 	zoneLimit int
 	copysets  map[int]*copyset
+	// hasMoved marks the shards whose Target this decision has changed.
+	hasMoved map[*Shard]bool
 }
 
 func newPlanner(cluster *Cluster) *planner {
-	p := &planner{Cluster: cluster, nodesByID: map[NodeID]*Node{}, usage: map[NodeID]*usage{}, zoneLimit: 1}
+	p := &planner{Cluster: cluster, nodesByID: map[NodeID]*Node{}, usage: map[NodeID]*usage{}, hasMoved: map[*Shard]bool{}, zoneLimit: 1}
 	for i := range cluster.Nodes {
 		node := &cluster.Nodes[i]
 		p.nodesByID[node.ID], p.usage[node.ID] = node, &usage{}

@@ -84,9 +84,8 @@ func TestLostNodeIsReplacedAfterReplaceAfter(t *testing.T) {
 		}
 		require.Zero(t, s.moveCount)
 		require.Contains(t, strings.Join(s.GetWarnings(), "\n"), "under-replicated shards")
-		moveCount := s.converge()
-		s.logSummary("loss", moveCount)
-		require.LessOrEqual(t, moveCount, 12)
+		s.logSummary("loss", s.converge())
+		require.LessOrEqual(t, s.movedFraction, (9+2*3.0)/60, "the broken copyset has 9 replicas, and its 2 survivors take 3 each")
 		for _, shard := range s.Shards {
 			require.NotContains(t, shard.Voters, s.Nodes[7].ID)
 			require.True(t, shard.isSettled(0))

@@ -25,6 +25,8 @@ type simulation struct {
 	recordCount float64
 	lastNodeID  NodeID
 	moveCount   int
+	// movedFraction sums the key space of all moved replicas.
+	movedFraction float64
 }
 
 func newSimulation(t *testing.T, seed uint64, zones []string, nodeCount, replicaCount int) *simulation {
@@ -142,6 +144,7 @@ func (s *simulation) checkDecisions(before *Cluster) {
 			continue
 		}
 		s.moveCount++
+		s.movedFraction += shard.Fraction
 		require.Len(s.t, slices.Compact(slices.Sorted(slices.Values(shard.Target))), s.ReplicaCount)
 		require.True(s.t, p.hasQuorum(shard), "shard %d moves without a quorum", shard.ID)
 		added := filter(shard.Target, func(id NodeID) bool { return !slices.Contains(previous.Target, id) })
