@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+func TestNewRejectsInvalidEndpoints(t *testing.T) {
+	for _, endpoints := range [][]string{nil, {""}, {"localhost"}, {"http://localhost:7401"}, {"localhost:99999"}} {
+		_, err := New(Config{Endpoints: endpoints})
+		require.ErrorContains(t, err, "host:port")
+	}
+}
+
+func TestReadsRotateAndPermanentErrorsAreNotRetried(t *testing.T) {
+	store := newFakeStore()
+	first, second := (&fakeNode{store: store}).start(t), (&fakeNode{store: store}).start(t)
+	client := newTestClient(t, Config{}, first.address, second.address)
+	for range 10 {
+		_, err := client.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+		require.EqualError(t, err, `NOT_FOUND: id "a" is absent`)
+	}
+	require.Positive(t, first.callCount.Load())
+	require.Positive(t, second.callCount.Load())
+	require.Less(t, first.callCount.Load()+second.callCount.Load(), int64(20))
+}
+
+func TestCallsBypassPausedEndpoint(t *testing.T) {
+	calls := map[string]func(*Client) error{
+		"Put": func(client *Client) error {
+			_, err := client.Put(t.Context(), &lagboundv1.PutRequest{Id: "a"})
+			return err
+		},
+		"GetRoutes": func(client *Client) error {
+			_, err := client.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+			return err
+		},
+		"Verify": func(client *Client) error {
+			_, err := client.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+			return err
+		},
+	}
+	for name, callMethod := range calls {
+		t.Run(name, func(t *testing.T) {
+			node := (&fakeNode{store: newFakeStore()}).start(t)
+			proxy := startProxy(t, node.address)
+			client := newTestClient(t, Config{DisableRouting: true}, proxy.address, node.address)
+			require.NoError(t, callMethod(client))
+			proxy.isPaused.Store(true)
+			for range 4 {
+				require.NoError(t, callMethod(client))
+			}
+			require.True(t, client.pool.configured[0].isDown.Load())
+		})
+	}
+}
+
+func TestSlowVerifyOutlivesTimeout(t *testing.T) {
+	node := (&fakeNode{store: newFakeStore(), onVerify: func(ctx context.Context) error {
+		sleepFor(ctx, 2*initialSilenceTimeout)
+		return ctx.Err()
+	}}).start(t)
+	client := newTestClient(t, Config{Timeout: time.Millisecond, DisableRetries: true}, node.address)
+	_, err := client.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+	require.NoError(t, err)
+}
+
+func TestCreatePurgeIsNotRepeatedAfterUnknownOutcome(t *testing.T) {
+	node := (&fakeNode{store: newFakeStore()}).start(t)
+	_, err := newTestClient(t, Config{}, node.address).CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{})
+	require.Equal(t, OutcomeUnknown, GetCode(err))
+	require.EqualValues(t, 1, node.callCount.Load())
+}
+
+func TestErrorCarriesRetryDelayAndRequestCarriesToken(t *testing.T) {
+	node := (&fakeNode{store: newFakeStore(), onVerify: func(ctx context.Context) error {
+		return apierror.NewOverloaded(120*time.Millisecond, "%s", metadata.ValueFromIncomingContext(ctx, "authorization"))
+	}}).start(t)
+	_, err := newTestClient(t, Config{DisableRetries: true, Token: "t1"}, node.address).Verify(t.Context(), &lagboundv1.VerifyRequest{})
+	require.Equal(t, &Error{Code: Overloaded, Message: "[Bearer t1]", RetryAfter: 120 * time.Millisecond}, err)
+}
+
+func TestUnreachableClusterEndsRetries(t *testing.T) {
+	node := (&fakeNode{store: newFakeStore()}).start(t)
+	node.server.Stop()
+	_, err := newTestClient(t, Config{Timeout: time.Hour, ConnectTimeout: time.Millisecond}, node.address).Put(t.Context(), &lagboundv1.PutRequest{Id: "a"})
+	require.Equal(t, Unavailable, GetCode(err))
+	require.ErrorContains(t, err, node.address)
+
+	_, err = newTestClient(t, Config{Timeout: 100 * time.Millisecond}, node.address).Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+	require.Equal(t, Unavailable, GetCode(err))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestUnsendableRequestIsInvalid(t *testing.T) {
+	client := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address)
+	for _, id := range []string{"\xff", strings.Repeat("a", record.MaxRequestBytes+1)} {
+		_, err := client.Get(t.Context(), &lagboundv1.GetRequest{Id: id})
+		require.Equal(t, InvalidArgument, GetCode(err), err)
+	}
+}

@@ -1,0 +1,37 @@
+# Client retries, hedging and routing
+
+## Problem
+
+Writes must resume within 1.5 s of a leader fault. A paused or partitioned node keeps its TCP connections open, so
+nothing fails and the client has to notice by itself. But `verify`, `init` and exact searches are legitimately slow,
+and a retry must never apply a write twice or report "not applied" for one that was.
+
+## Options for an endpoint that does not answer
+
+These were compared by reasoning, and only the chosen ones were built.
+
+| option | result |
+|---|---|
+| gRPC keepalive | grpc-go's client pings at most every 10 s. Too slow. |
+| A timeout per attempt, doubling from 1 s | A 3 s search would run for 1 + 2 + 3 s and discard two attempts. |
+| Health probes while a call waits | Fits calls of any length. Misses a node that answers clients but is cut off from its peers. |
+| Hedging after 750 ms, keeping the first attempt | Handles both faults, and never discards work. Doubles the cost of a slow call, and needs an idempotent request. |
+
+Chosen: hedging for reads and writes. Probes (every 250 ms, abandon after 1 s without any response, doubling on each
+retry) for `Verify`, `Init`, `Decommission`, purge mutations, and everything under `DisableRetries`.
+
+## What the caller is told
+
+An attempt counts as sent only if gRPC opened a stream, so a refused connection is `UNAVAILABLE`. Once an attempt had
+an unknown outcome, or a hedge was sent, every failure is `OUTCOME_UNKNOWN`, even `VERSION_CONFLICT`: the first copy may
+still be in a paused node's socket buffer. Writes end after 5 minutes, half the lifetime of an idempotency key.
+
+The cluster identifies an operation by key, id and position among that id's operations. So requests of one `Write`
+share a key, and only an id that exceeds one request continues under a derived key.
+
+## One request per leader, or fan-out by a node
+
+With L leaders, direct routing costs the cluster L inbound RPCs. Fan-out costs it L inbound and L - 1 outbound, plus a
+hop, and saves the client L - 1 RPCs and connections. Direct routing is therefore the default. A write goes to one node
+only above 8 leaders with fewer than 4 ids each, where the client's cost is almost all per-RPC overhead. These two
+thresholds are estimates and have not been measured.
