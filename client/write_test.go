@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -189,4 +190,27 @@ func TestSmallBatchOverManyLeadersIsOneRequest(t *testing.T) {
 	}
 	require.Equal(t, 1, countPartitions(50))
 	require.Equal(t, 60, countPartitions(1000))
+}
+
+// BenchmarkWrite includes the cost of a server that only decodes and answers.
+func BenchmarkWrite(b *testing.B) {
+	node := (&fakeNode{store: newFakeStore(), onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		result := &lagboundv1.OperationResult{Version: 1}
+		return &lagboundv1.WriteResponse{Results: slices.Repeat([]*lagboundv1.OperationResult{result}, len(request.Operations))}, nil
+	}}).start(b)
+	client := newTestClient(b, Config{}, node.address)
+	for _, operationCount := range []int{1, 4, 16, 1000} {
+		var operations []*lagboundv1.Operation
+		for i := range operationCount {
+			operations = append(operations, &lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: strconv.Itoa(i), Fields: Fields{"price": Int64(4200)},
+			})
+		}
+		b.Run(strconv.Itoa(operationCount), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				require.NoError(b, GetFirstError(writeOperations(b, client, operations...)))
+			}
+		})
+	}
 }

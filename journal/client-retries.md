@@ -33,5 +33,13 @@ share a key, and only an id that exceeds one request continues under a derived k
 
 With L leaders, direct routing costs the cluster L inbound RPCs. Fan-out costs it L inbound and L - 1 outbound, plus a
 hop, and saves the client L - 1 RPCs and connections. Direct routing is therefore the default. A write goes to one node
-only above 8 leaders with fewer than 4 ids each, where the client's cost is almost all per-RPC overhead. These two
-thresholds are estimates and have not been measured.
+only above 8 leaders with fewer than 4 ids each, where the client's cost is almost all per-RPC overhead.
+
+`BenchmarkWrite` (price patches, client and a trivial server on one core of a shared AMD EPYC VM, three runs):
+
+| operations per request | 1 | 4 | 16 | 1,000 |
+|---|---|---|---|---|
+| microseconds per request | 73-76 | 84-89 | 128-129 | 3,711-3,771 |
+
+So an RPC costs about as much as 19 operations, and is over 80% of a request of 4. The thresholds themselves are
+estimates: they have not been compared on a large cluster.
