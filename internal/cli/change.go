@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+// writeFlags are the flags that put, patch and delete share.
+type writeFlags struct {
+	ID string `arg:"" help:"The record's id."`
+	clientFlags
+	IfVersion      *uint64 `placeholder:"N" help:"Fail unless the record has this version. 0 requires it to be absent."`
+	IdempotencyKey string  `placeholder:"KEY" help:"Makes repeating this command safe for 10 minutes."`
+}
+
+// changeFlags are the flags that put and patch share.
+type changeFlags struct {
+	writeFlags
+	Body      string   `arg:"" optional:"" help:"The change in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
+	Field     []string `short:"f" sep:"none" placeholder:"NAME=VALUE" help:"A field, typed by the cluster's schema. Repeatable."`
+	Embedding *string  `placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
+	Payload   *string  `placeholder:"JSON" help:"Any JSON value, or @FILE, or - for standard input."`
+}
+
+func (f *changeFlags) isEmpty() bool {
+	return f.Body == "" && len(f.Field) == 0 && f.Embedding == nil && f.Payload == nil
+}
+
+// overrideChange applies the flags to a change decoded from the body.
+func (f *changeFlags) overrideChange(ctx context.Context, streams *streams, change *lagboundv1.PatchRequest) (err error) {
+	change.Id, change.IdempotencyKey = f.ID, f.IdempotencyKey
+	overrideWith(&change.IfVersion, f.IfVersion)
+	if f.Embedding != nil {
+		if change.Embedding, err = readEmbedding(streams, *f.Embedding); err != nil {
+			return err
+		}
+		change.ClearEmbedding = change.Embedding == nil
+	}
+	if f.Payload != nil {
+		if change.Payload, err = readPayload(streams, *f.Payload); err != nil {
+			return err
+		}
+		change.ClearPayload = change.Payload == ""
+	}
+	if change.Fields == nil {
+		change.Fields = client.Fields{}
+	}
+	if len(f.Field) == 0 {
+		return nil
+	}
+	status, err := callCluster(ctx, &f.clientFlags, (*client.Client).Status, &lagboundv1.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	fields, err := parseFields(f.Field, status.GetSchema().GetFields())
+	maps.Copy(change.Fields, fields)
+	return err
+}
+
+// parseFields converts NAME=VALUE assignments to the types in fieldTypes.
+func parseFields(assignments []string, fieldTypes map[string]string) (client.Fields, error) {
+	fields := client.Fields{}
+	for _, assignment := range assignments {
+		name, text, hasValue := strings.Cut(assignment, "=")
+		switch {
+		case !hasValue:
+			return nil, newInvalidArgument("--field is %q, expected NAME=VALUE", assignment)
+		case fields[name] != nil:
+			return nil, newInvalidArgument("--field %s is given twice", name)
+		case fieldTypes[name] == record.Keyword.String():
+			fields[name] = client.Keyword(text)
+		case fieldTypes[name] == record.Int64.String():
+			number, err := strconv.ParseInt(text, 10, 64)
+			if err != nil {
+				return nil, newInvalidArgument("--field %s is %q, expected an int64: a 64-bit integer without a fraction", name, text)
+			}
+			fields[name] = client.Int64(number)
+		default:
+			return nil, newInvalidArgument("field %q is not in the schema, expected one of: %s", name, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
+		}
+	}
+	return fields, nil
+}

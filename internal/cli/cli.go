@@ -1,0 +1,127 @@
+// Package cli implements the commands of the lagbound binary, one per file.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+)
+
+// Exit statuses.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// commands lists every command. Each has a Run method, whose parameters may be a
+// context.Context, which a signal cancels, and the *streams.
+type commands struct {
+	Dev  devCommand  `cmd:"" group:"Run a cluster" help:"Run a local cluster until interrupted."`
+	Init initCommand `cmd:"" group:"Run a cluster" help:"Create a cluster from running nodes." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.
+
+	Put    putCommand    `cmd:"" group:"Read and write" help:"Create or replace a record."`
+	Get    getCommand    `cmd:"" group:"Read and write" help:"Read a record."`
+	Patch  patchCommand  `cmd:"" group:"Read and write" help:"Change parts of a record."`
+	Delete deleteCommand `cmd:"" group:"Read and write" help:"Delete a record."`
+	Query  queryCommand  `cmd:"" group:"Read and write" help:"List the records that match a filter."`
+	Count  countCommand  `cmd:"" group:"Read and write" help:"Count the records that match a filter."`
+	Search searchCommand `cmd:"" group:"Read and write" help:"Find the records nearest to an embedding or to a record."`
+	Purge  purgeCommand  `cmd:"" group:"Read and write" help:"Delete every record that matches a filter."`
+
+	Status       statusCommand       `cmd:"" group:"Operate" help:"Show the nodes, shards and schema."`
+	Verify       verifyCommand       `cmd:"" group:"Operate" help:"Check every index and replica against the base data." set:"timeout=0"`
+	Decommission decommissionCommand `cmd:"" group:"Operate" help:"Move every replica off a node." set:"timeout=0"`
+	Version      versionCommand      `cmd:"" group:"Operate" help:"Print the version."`
+}
+
+// streams holds the standard streams of one invocation.
+type streams struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+}
+
+// Run runs one command line, without the program name, and returns the exit status.
+func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// After the first signal, a second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+
+	hasPrintedHelp := false
+	parser := kong.Must(&commands{},
+		kong.Name("lagbound"),
+		kong.Description("A replicated store whose field and vector indexes stay within a lag bound and a memory cap.\n\nTo try it: lagbound dev --sample"),
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { hasPrintedHelp = true }),
+		kong.DefaultEnvars("LAGBOUND"),
+		kong.WithHyphenPrefixedParameters(true),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Vars{"endpoint": client.DefaultEndpoint, "timeout": "10s", "connect_timeout": "500ms"},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(&streams{stdin: stdin, stdout: stdout, stderr: stderr}),
+	)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parsed, err := parser.Parse(arguments)
+	if hasPrintedHelp {
+		return 0
+	}
+	if err != nil {
+		fmt.Fprintf(stderr, "lagbound: %s\nRun %q for usage.\n", escapeLines(err.Error()), getHelpCommand(err))
+		return exitUsage
+	}
+	if err := parsed.Run(); err != nil {
+		printError(stderr, err, isJSONSelected(parsed))
+		return exitFailure
+	}
+	return 0
+}
+
+func getHelpCommand(err error) string {
+	words := []string{"--help"}
+	if parseError, ok := errors.AsType[*kong.ParseError](err); ok && parseError.Context != nil {
+		for node := parseError.Context.Selected(); node != nil && node.Parent != nil; node = node.Parent {
+			words = append([]string{node.Name}, words...)
+		}
+	}
+	return "lagbound " + strings.Join(words, " ")
+}
+
+func isJSONSelected(parsed *kong.Context) bool {
+	for _, flag := range parsed.Flags() {
+		if flag.Name == "json" {
+			return parsed.FlagValue(flag) == true
+		}
+	}
+	return false
+}
+
+// printError prints an error that has a code in the HTTP form if asJSON is set,
+// and any other as text.
+func printError(stderr io.Writer, err error, asJSON bool) {
+	coded, _ := errors.AsType[*apierror.Error](err)
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		coded = &apierror.Error{Code: failure.Code, Message: failure.Message, RetryAfter: failure.RetryAfter}
+	}
+	if asJSON && coded != nil {
+		fmt.Fprintf(stderr, "%s\n", jsonapi.AppendError(nil, coded))
+		return
+	}
+	fmt.Fprintf(stderr, "lagbound: %s\n", escapeLines(err.Error()))
+}
+
+func newInvalidArgument(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+)
+
+type countCommand struct {
+	indexFlags
+	clientFlags
+}
+
+func (c *countCommand) Run(ctx context.Context, streams *streams) error {
+	request, err := decodeBody(streams, c.Body, jsonapi.DecodeCountRequest)
+	if err != nil {
+		return err
+	}
+	overrideWith(&request.Consistency, c.getConsistency())
+	overrideWith(&request.AllowPartial, c.AllowPartial)
+	if err := c.overrideFilter(streams, &request.Filter); err != nil {
+		return err
+	}
+	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Count, request)
+	if err != nil {
+		return err
+	}
+	streams.warnIfPartial(response.GetMissingShards())
+	return c.printResponse(streams, response, fmt.Sprintln(response.GetCount()))
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+)
+
+// clientFlags are the flags of every command that calls a cluster.
+type clientFlags struct {
+	Endpoints      []string      `group:"Connection" default:"${endpoint}" placeholder:"HOST:PORT" help:"gRPC addresses of one or more nodes (default ${default})."`
+	Timeout        time.Duration `group:"Connection" default:"${timeout}" help:"Limit on each request, retries included. 0 applies no limit to verify, init and decommission."`
+	ConnectTimeout time.Duration `group:"Connection" default:"${connect_timeout}" help:"Limit on retries while no node has responded."`
+	JSON           bool          `name:"json" help:"Print JSON, in the form of the HTTP API."`
+}
+
+func (f *clientFlags) connect() (*client.Client, error) {
+	return client.New(client.Config{Endpoints: f.Endpoints, Timeout: f.Timeout, ConnectTimeout: f.ConnectTimeout, DisableRouting: true})
+}
+
+// callCluster makes one call, given as a method expression of client.Client.
+func callCluster[Request, Response any](ctx context.Context, flags *clientFlags,
+	method func(*client.Client, context.Context, Request) (Response, error), request Request,
+) (response Response, err error) {
+	connection, err := flags.connect()
+	if err != nil {
+		return response, err
+	}
+	defer connection.Close()
+	if flags.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, flags.Timeout, fmt.Errorf("no response within --timeout %s", flags.Timeout))
+		defer cancel()
+	}
+	return method(connection, ctx, request)
+}
+
+// printResponse prints response with --json, and otherwise text.
+func (f *clientFlags) printResponse(streams *streams, response proto.Message, text string) error {
+	if f.JSON {
+		return jsonapi.WriteResponse(streams.stdout, response)
+	}
+	_, err := fmt.Fprint(streams.stdout, text)
+	return err
+}
+
+// byteSize is a flag value such as 512MiB, 6.4GB or a plain number of bytes.
+type byteSize int64
+
+func (s *byteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if err != nil || size == 0 || size > math.MaxInt64 {
+		return fmt.Errorf("size is %q, expected a positive size such as 512MiB or 8GB", text)
+	}
+	*s = byteSize(size)
+	return nil
+}
+
+// overrideWith sets *target to value, unless value is zero: a flag that is given
+// takes precedence over the JSON body.
+func overrideWith[T comparable](target *T, value T) {
+	var zero T
+	if value != zero {
+		*target = value
+	}
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+)
+
+const purgePollInterval = 200 * time.Millisecond
+
+type purgeCommand struct {
+	clientFlags
+	Start  purgeStartCommand  `cmd:"" default:"withargs" help:"Start a purge. The word start is optional."`
+	Status purgeStatusCommand `cmd:"" help:"Show the progress of a purge."`
+	Cancel purgeCancelCommand `cmd:"" help:"Stop a purge. Records that it has deleted stay deleted."`
+}
+
+// Help adds the common forms to the command's help.
+func (*purgeCommand) Help() string {
+	return `Examples:
+
+    lagbound purge --filter '{"seller": "s9"}' --dry-run
+    lagbound purge --filter '{"seller": "s9"}' --wait`
+}
+
+type purgeStartCommand struct {
+	Body string `arg:"" optional:"" help:"The request in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
+	filterFlag
+	DryRun bool `help:"Only count the matching records."`
+	Wait   bool `help:"Return when the purge has ended."`
+}
+
+func (c *purgeStartCommand) Run(ctx context.Context, streams *streams, parent *purgeCommand) error {
+	request, err := decodeBody(streams, c.Body, jsonapi.DecodeCreatePurgeRequest)
+	if err != nil {
+		return err
+	}
+	overrideWith(&request.DryRun, c.DryRun)
+	if err := c.overrideFilter(streams, &request.Filter); err != nil {
+		return err
+	}
+	if len(request.Filter) == 0 {
+		return newInvalidArgument("the filter is empty, expected --filter with at least one condition")
+	}
+	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).CreatePurge, request)
+	if err != nil {
+		return err
+	}
+	if request.DryRun {
+		return parent.printResponse(streams, response, fmt.Sprintf("Matching records: %d. Nothing was deleted.\n", response.GetCount()))
+	}
+	text := fmt.Sprintf("Started purge %s.\n", escapeText(response.GetPurgeId()))
+	if !c.Wait {
+		return parent.printResponse(streams, response, text)
+	}
+	fmt.Fprint(streams.stderr, text)
+	return parent.printProgress(ctx, streams, response.GetPurgeId(), true)
+}
+
+type purgeStatusCommand struct {
+	PurgeID string `arg:"" help:"The ID that purge printed."`
+	Wait    bool   `help:"Return when the purge has ended."`
+}
+
+func (c *purgeStatusCommand) Run(ctx context.Context, streams *streams, parent *purgeCommand) error {
+	return parent.printProgress(ctx, streams, c.PurgeID, c.Wait)
+}
+
+type purgeCancelCommand struct {
+	PurgeID string `arg:"" help:"The ID that purge printed."`
+}
+
+func (c *purgeCancelCommand) Run(ctx context.Context, streams *streams, parent *purgeCommand) error {
+	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).CancelPurge, &lagboundv1.CancelPurgeRequest{PurgeId: c.PurgeID})
+	if err != nil {
+		return err
+	}
+	return parent.printResponse(streams, response, formatPurge(c.PurgeID, response.GetState(), response.GetDeletedCount()))
+}
+
+// printProgress prints the state of a purge. With shouldWait, it first waits for
+// the purge to end, and fails if it was canceled.
+func (c *purgeCommand) printProgress(ctx context.Context, streams *streams, purgeID string, shouldWait bool) error {
+	connection, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	for {
+		response, err := connection.GetPurge(ctx, &lagboundv1.GetPurgeRequest{PurgeId: purgeID})
+		if err != nil {
+			return fmt.Errorf("get the state of purge %s: %w", purgeID, err)
+		}
+		if !shouldWait || response.GetState() != lagboundv1.PurgeState_PURGE_STATE_RUNNING {
+			err := c.printResponse(streams, response, formatPurge(purgeID, response.GetState(), response.GetDeletedCount()))
+			if err == nil && shouldWait && response.GetState() != lagboundv1.PurgeState_PURGE_STATE_DONE {
+				return fmt.Errorf("purge %s was canceled before it finished", purgeID)
+			}
+			return err
+		}
+		select {
+		case <-time.After(purgePollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("interrupted; purge %s continues in the cluster", purgeID)
+		}
+	}
+}
+
+func formatPurge(purgeID string, state lagboundv1.PurgeState, deletedCount uint64) string {
+	return fmt.Sprintf("Purge %s is %s. Deleted records: %d.\n", escapeText(purgeID), formatState(state), deletedCount)
+}

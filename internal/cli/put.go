@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+)
+
+type putCommand struct {
+	changeFlags
+}
+
+func (c *putCommand) Run(ctx context.Context, streams *streams) error {
+	if c.isEmpty() {
+		return newInvalidArgument("the record is empty, expected a body (- reads standard input, {} is an empty record), --field, --embedding or --payload")
+	}
+	body, err := decodeBody(streams, c.Body, jsonapi.DecodePutRequest)
+	if err != nil {
+		return err
+	}
+	change := &lagboundv1.PatchRequest{Fields: body.Fields, Embedding: body.Embedding, Payload: body.Payload, IfVersion: body.IfVersion}
+	if err := c.overrideChange(ctx, streams, change); err != nil {
+		return err
+	}
+	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Put, &lagboundv1.PutRequest{
+		Id: change.Id, Fields: change.Fields, Embedding: change.Embedding, Payload: change.Payload,
+		IfVersion: change.IfVersion, IdempotencyKey: change.IdempotencyKey,
+	})
+	if err != nil {
+		return err
+	}
+	return c.printResponse(streams, response, fmt.Sprintf("Stored %s at version %d.\n", escapeText(c.ID), response.GetVersion()))
+}

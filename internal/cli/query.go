@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+)
+
+type queryCommand struct {
+	indexFlags
+	clientFlags
+	OrderBy       string  `placeholder:"FIELD" help:"Sort by this field."`
+	Descending    bool    `help:"Sort from the highest value."`
+	Limit         *uint32 `placeholder:"N" help:"Records per page (default 100, at most 1000)."`
+	Cursor        string  `help:"Continue from the previous page of the same query."`
+	WithEmbedding bool    `help:"Return embeddings."`
+}
+
+func (c *queryCommand) Run(ctx context.Context, streams *streams) error {
+	request, err := c.buildRequest(streams)
+	if err != nil {
+		return err
+	}
+	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Query, request)
+	if err != nil {
+		return err
+	}
+	streams.warnIfPartial(response.GetMissingShards())
+	text := formatRecords(response.GetRecords())
+	if cursor := response.GetNextCursor(); cursor != "" {
+		text += fmt.Sprintf("\nNext page: --cursor %s\n", escapeText(formatCommand(cursor)))
+	}
+	return c.printResponse(streams, response, text)
+}
+
+func (c *queryCommand) buildRequest(streams *streams) (*lagboundv1.QueryRequest, error) {
+	request, err := decodeBody(streams, c.Body, jsonapi.DecodeQueryRequest)
+	if err != nil {
+		return nil, err
+	}
+	if c.OrderBy != "" {
+		request.OrderBy = &lagboundv1.OrderBy{Field: c.OrderBy}
+	}
+	if c.Descending {
+		if request.OrderBy == nil {
+			return nil, newInvalidArgument("--descending requires --order-by")
+		}
+		request.OrderBy.Descending = true
+	}
+	overrideWith(&request.Limit, c.Limit)
+	overrideWith(&request.Cursor, c.Cursor)
+	overrideWith(&request.Consistency, c.getConsistency())
+	overrideWith(&request.AllowPartial, c.AllowPartial)
+	overrideWith(&request.WithEmbedding, c.WithEmbedding)
+	return request, c.overrideFilter(streams, &request.Filter)
+}

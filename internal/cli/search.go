@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"context"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+)
+
+type searchCommand struct {
+	indexFlags
+	clientFlags
+	Embedding     *string `xor:"target" placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
+	LikeID        string  `xor:"target" placeholder:"ID" help:"Search near this record's embedding, and leave the record out."`
+	K             *uint32 `short:"k" placeholder:"N" help:"Number of results (default 10, at most 1000)."`
+	EF            *uint32 `name:"ef" placeholder:"N" help:"Beam width of the graph search. Larger values raise recall and cost."`
+	Exact         bool    `help:"Return the true nearest records instead of searching the graph."`
+	WithEmbedding bool    `help:"Return embeddings."`
+}
+
+func (c *searchCommand) Run(ctx context.Context, streams *streams) error {
+	request, err := c.buildRequest(streams)
+	if err != nil {
+		return err
+	}
+	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Search, request)
+	if err != nil {
+		return err
+	}
+	streams.warnIfPartial(response.GetMissingShards())
+	return c.printResponse(streams, response, formatRecords(response.GetRecords()))
+}
+
+func (c *searchCommand) buildRequest(streams *streams) (*lagboundv1.SearchRequest, error) {
+	request, err := decodeBody(streams, c.Body, jsonapi.DecodeSearchRequest)
+	if err != nil {
+		return nil, err
+	}
+	if c.Embedding != nil {
+		if request.Embedding, err = readEmbedding(streams, *c.Embedding); err != nil {
+			return nil, err
+		}
+	}
+	overrideWith(&request.LikeId, c.LikeID)
+	if len(request.Embedding) == 0 && request.LikeId == "" {
+		return nil, newInvalidArgument("the search has no target, expected --embedding or --like-id")
+	}
+	overrideWith(&request.K, c.K)
+	overrideWith(&request.Ef, c.EF)
+	overrideWith(&request.Exact, c.Exact)
+	overrideWith(&request.Consistency, c.getConsistency())
+	overrideWith(&request.AllowPartial, c.AllowPartial)
+	overrideWith(&request.WithEmbedding, c.WithEmbedding)
+	return request, c.overrideFilter(streams, &request.Filter)
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+)
+
+type statusCommand struct {
+	clientFlags
+}
+
+func (c *statusCommand) Run(ctx context.Context, streams *streams) error {
+	status, err := callCluster(ctx, &c.clientFlags, (*client.Client).Status, &lagboundv1.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	var summary table
+	summary.addRow("Records", status.GetRecordCount())
+	summary.addRow("Index lag", fmt.Sprintf("%d ms (bound %d ms)", status.GetMaxIndexLagMs(), status.GetLagBoundMs()))
+	summary.addRow("Tombstones", status.GetTombstoneCount())
+	summary.addRow("Schema", formatSchema(status.GetSchema()))
+	for _, warning := range status.GetWarnings() {
+		summary.addRow("Warning", warning)
+	}
+	return c.printResponse(streams, status, summary.String()+"\n"+formatNodes(status.GetNodes())+"\n"+formatShards(status.GetShards()))
+}
+
+func formatSchema(schema *lagboundv1.Schema) string {
+	var fields []string
+	for _, name := range slices.Sorted(maps.Keys(schema.GetFields())) {
+		fields = append(fields, fmt.Sprintf("%s (%s)", name, schema.GetFields()[name]))
+	}
+	return fmt.Sprintf("%d dimensions, %s; %s", schema.GetDimensions(), schema.GetMetric(), cmp.Or(strings.Join(fields, ", "), "no fields"))
+}
+
+func formatNodes(nodes []*lagboundv1.NodeStatus) string {
+	var rows table
+	rows.addRow("NODE", "STATE", "ZONE", "GRPC", "REPLICAS", "RECORDS", "MEMORY", "DISK")
+	for _, member := range nodes {
+		records, memory, disk := absentCell, absentCell, absentCell
+		if member.GetState() != lagboundv1.NodeState_NODE_STATE_DOWN {
+			records = fmt.Sprintf("%d of %d", member.GetRecordCount(), member.GetRecordCapacity())
+			memory = humanize.IBytes(member.GetMemoryBytes()) + " of " + humanize.IBytes(member.GetMemoryLimitBytes())
+			disk = humanize.IBytes(member.GetDiskBytes())
+		}
+		rows.addRow(member.GetName(), formatState(member.GetState()), cmp.Or(member.GetZone(), absentCell),
+			member.GetGrpcAddress(), member.GetReplicaCount(), records, memory, disk)
+	}
+	return rows.String()
+}
+
+func formatShards(shards []*lagboundv1.ShardStatus) string {
+	var rows table
+	rows.addRow("SHARD", "LEADER", "RECORDS", "REPLICAS (INDEX LAG)")
+	for _, shard := range shards {
+		var replicas []string
+		for _, replica := range shard.GetReplicas() {
+			detail := formatState(replica.GetState())
+			if replica.GetState() == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
+				detail = fmt.Sprintf("%d ms", replica.GetIndexLagMs())
+			}
+			replicas = append(replicas, fmt.Sprintf("%s (%s)", replica.GetNode(), detail))
+		}
+		rows.addRow(shard.GetId(), cmp.Or(shard.GetLeader(), absentCell), shard.GetRecordCount(), strings.Join(replicas, ", "))
+	}
+	return rows.String()
+}
