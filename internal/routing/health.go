@@ -1,0 +1,125 @@
+package routing
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	// suspectInterval is the time between probes of a suspect node.
+	suspectInterval = 500 * time.Millisecond
+	// probeTimeout is how long a live node may take to send its report.
+	probeTimeout = time.Second
+	// reportInterval is the least time between background requests for one node's report.
+	reportInterval = 50 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+// readClock returns monotonic nanoseconds.
+func readClock() int64 { return int64(time.Since(processStart)) }
+
+type nodeHealth struct {
+	// suspect nodes get reads only if no other node can serve them.
+	suspect atomic.Bool
+	// lastBarrier is the readClock of the last reply that passed a read barrier.
+	lastBarrier   atomic.Int64
+	reportPending atomic.Bool
+}
+
+func (r *Router) getHealth(node transport.NodeID) *nodeHealth {
+	health, found := r.health.Load(node)
+	if !found {
+		health, _ = r.health.LoadOrStore(node, &nodeHealth{})
+	}
+	return health.(*nodeHealth)
+}
+
+func (r *Router) isSuspect(node transport.NodeID) bool { return r.getHealth(node).suspect.Load() }
+
+// markSuspect steers reads away from node until it answers a probe.
+func (r *Router) markSuspect(node transport.NodeID) {
+	health := r.getHealth(node)
+	if !health.suspect.CompareAndSwap(false, true) {
+		return
+	}
+	r.healthVersion.Add(1)
+	r.probes.start(func(ctx context.Context) {
+		for Sleep(ctx, suspectInterval) {
+			if r.GetTable().State.FindNode(node) == nil || r.fetchReport(ctx, node) {
+				break
+			}
+		}
+		health.suspect.Store(false)
+		r.healthVersion.Add(1)
+	})
+}
+
+// fetchReport applies the report of node, and reports whether it answered.
+func (r *Router) fetchReport(ctx context.Context, node transport.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	report, err := r.GetClient(node).GetReport(ctx, &peerpb.GetReportRequest{})
+	r.ApplyReport(report)
+	return err == nil
+}
+
+// RefreshShard asks the replicas of shard for their views in the background.
+// Concurrent requests for one node's view share a call.
+func (r *Router) RefreshShard(shard *Shard) {
+	for _, node := range shard.ListNodes() {
+		if health := r.getHealth(node); health.reportPending.CompareAndSwap(false, true) {
+			r.probes.start(func(ctx context.Context) {
+				r.fetchReport(ctx, node)
+				Sleep(ctx, reportInterval)
+				health.reportPending.Store(false)
+			})
+		}
+	}
+}
+
+// WaitUntilUnresponsive returns once node has failed maxFailures consecutive
+// probes, or ctx has ended. It bounds calls whose duration cannot be predicted.
+func (r *Router) WaitUntilUnresponsive(ctx context.Context, node transport.NodeID, maxFailures int) {
+	for failureCount := 0; ctx.Err() == nil; Sleep(ctx, suspectInterval) {
+		if r.fetchReport(ctx, node) {
+			failureCount = 0
+		} else if failureCount++; failureCount == maxFailures {
+			return
+		}
+	}
+}
+
+// taskGroup runs goroutines until it is stopped.
+type taskGroup struct {
+	mutex   sync.Mutex
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+func newTaskGroup() *taskGroup {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &taskGroup{ctx: ctx, cancel: cancel}
+}
+
+// start runs task, unless the group is stopped.
+func (g *taskGroup) start(task func(context.Context)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.ctx.Err() == nil {
+		g.running.Go(func() { task(g.ctx) })
+	}
+}
+
+func (g *taskGroup) stop() {
+	g.mutex.Lock()
+	g.cancel()
+	g.mutex.Unlock()
+	g.running.Wait()
+}

@@ -1,0 +1,140 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	// leaderCheckDelay is how long a call to a leader runs before its shards are
+	// watched for a new one. No election ends sooner.
+	leaderCheckDelay    = 200 * time.Millisecond
+	leaderCheckInterval = 25 * time.Millisecond
+	leaderCallTimeout   = 5 * time.Second
+)
+
+// LeaderCall is one call to the node that leads Shards.
+type LeaderCall struct {
+	Shards []*Shard
+	// Repeatable calls are abandoned as soon as one shard has another leader.
+	// Others continue while they can still settle the outcome for any shard.
+	Repeatable bool
+}
+
+// CallLeader runs send on the calling goroutine. If it is slow, its context ends
+// once other leaders are known, or after a timeout. The error is Unavailable if
+// the call certainly had no effect, and OutcomeUnknown if it may have had one,
+// unless the node itself reported another code.
+func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(context.Context, peerpb.DataClient) error) *apierror.Error {
+	node := call.Shards[0].Leader
+	if err := ctx.Err(); err != nil {
+		return apierror.From(err, apierror.Unavailable)
+	}
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(leaderCheckDelay, func() {
+		r.waitForOtherLeader(callContext, call)
+		cancel()
+	})
+	defer timer.Stop()
+	err := send(callContext, r.GetClient(node))
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() == nil && node != r.self {
+		r.markSuspect(node)
+	}
+	code := apierror.OutcomeUnknown
+	if transport.WasNotSent(err) {
+		code = apierror.Unavailable
+	}
+	cause := *apierror.From(err, code)
+	cause.Message = "the call to node " + r.GetTable().GetNodeName(node) + " failed: " + cause.Message
+	return &cause
+}
+
+func (r *Router) waitForOtherLeader(ctx context.Context, call LeaderCall) {
+	for deadline := time.Now().Add(leaderCallTimeout); time.Now().Before(deadline); {
+		table, changedCount := r.GetTable(), 0
+		for _, called := range call.Shards {
+			if shard := table.FindShard(called.Range.First); shard.Leader != called.Leader && shard.Term > called.Term {
+				changedCount++
+			} else {
+				r.RefreshShard(shard)
+			}
+		}
+		if changedCount == len(call.Shards) || changedCount > 0 && call.Repeatable || !Sleep(ctx, leaderCheckInterval) {
+			return
+		}
+	}
+}
+
+// CheckRouteChanged reports whether the table has a better route than failed,
+// so that a retry need not wait. Otherwise it starts looking for one.
+func (r *Router) CheckRouteChanged(failed *Shard) bool {
+	shard := r.GetTable().FindShard(failed.Range.First)
+	if shard.Leader != failed.Leader || shard.Range != failed.Range {
+		return true
+	}
+	r.RefreshShard(shard)
+	return false
+}
+
+// ShardStep makes one call to the leader of the shard that has exactly keyRange.
+// It reports whether the shard needs no further call.
+type ShardStep func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (done bool, refusal *peerpb.Refusal, err error)
+
+// StepShards repeats step on every shard in keyRange, concurrently, until it is
+// done. The ranges that are done partition keyRange, whatever splits happen. A
+// failed step is repeated if shouldRetry agrees. Both run concurrently.
+func (r *Router) StepShards(ctx context.Context, keyRange record.Range, step ShardStep, shouldRetry func(*apierror.Error) bool) error {
+	for failureCount := 0; ; {
+		shards := r.GetTable().FindOverlapping(keyRange)
+		if len(shards) > 1 {
+			failures := make([]error, len(shards))
+			RunParallel(len(shards), func(i int) { failures[i] = r.StepShards(ctx, shards[i].Range, step, shouldRetry) })
+			return errors.Join(failures...)
+		}
+		shard := &shards[0]
+		done, err := r.stepShard(ctx, shard, step)
+		if err == nil {
+			if done {
+				return nil
+			}
+			failureCount = 0
+			continue
+		}
+		changed := r.CheckRouteChanged(shard)
+		if !shouldRetry(err) || ctx.Err() != nil || !Sleep(ctx, err.RetryAfter) || !changed && !WaitBeforeRetry(ctx, failureCount+2) {
+			return NewShardError(shard.ID, err)
+		}
+		failureCount++
+	}
+}
+
+func (r *Router) stepShard(ctx context.Context, shard *Shard, step ShardStep) (bool, *apierror.Error) {
+	var done bool
+	var refusal *peerpb.Refusal
+	cause := r.CallLeader(ctx, LeaderCall{Shards: []*Shard{shard}}, func(ctx context.Context, client peerpb.DataClient) (err error) {
+		done, refusal, err = step(ctx, client, shard.Range)
+		return err
+	})
+	if cause == nil && refusal != nil {
+		r.ApplyHints(refusal.Shards...)
+		cause = GetRefusalError(refusal)
+	}
+	return done, cause
+}
+
+// NewShardError returns cause with the ID of the shard that it concerns.
+func NewShardError(shardID uint64, cause *apierror.Error) *apierror.Error {
+	err := apierror.New(cause.Code, "shard %d: %s", shardID, cause.Message)
+	err.RetryAfter = cause.RetryAfter
+	return err
+}

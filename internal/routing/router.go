@@ -1,0 +1,147 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+// Transport is the part of *transport.Transport that a Router uses.
+type Transport interface {
+	NodeID() transport.NodeID
+	GetConnection(transport.NodeID) grpc.ClientConnInterface
+}
+
+// Router holds a node's routing table and its view of other nodes' health. It
+// is safe for concurrent use.
+type Router struct {
+	getState  func() *cluster.State
+	transport Transport
+	self      transport.NodeID
+	local     peerpb.DataClient
+
+	// tableMutex serializes replacements of table.
+	tableMutex sync.Mutex
+	table      atomic.Pointer[Table]
+	covers     atomic.Pointer[coverCache]
+
+	// health maps each transport.NodeID to a *nodeHealth.
+	health sync.Map
+	// healthVersion rises whenever a node becomes or stops being a suspect.
+	healthVersion atomic.Uint64
+	probes        *taskGroup
+}
+
+// NewRouter returns a router over the metadata that getState returns. Calls to
+// the node itself go to localData without serialization.
+func NewRouter(getState func() *cluster.State, peers Transport, localData peerpb.DataServer) *Router {
+	return &Router{
+		getState: getState, transport: peers, self: peers.NodeID(),
+		local: localClient{localData}, probes: newTaskGroup(),
+	}
+}
+
+// Close stops the router's background probes.
+func (r *Router) Close() { r.probes.stop() }
+
+// GetTable returns the current table, or nil before the cluster is initialized.
+func (r *Router) GetTable() *Table {
+	if table := r.table.Load(); table != nil && table.State == r.getState() {
+		return table
+	}
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	return r.refreshTableLocked()
+}
+
+func (r *Router) refreshTableLocked() *Table {
+	table := r.table.Load()
+	if state := r.getState(); state != nil && (table == nil || table.State != state) {
+		table = table.applyState(state)
+		r.table.Store(table)
+	}
+	return table
+}
+
+// ApplyHints merges replicas' views of their shards into the table.
+func (r *Router) ApplyHints(hints ...*peerpb.ShardInfo) {
+	if len(hints) == 0 {
+		return
+	}
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	table := r.refreshTableLocked()
+	if table == nil {
+		return
+	}
+	for _, hint := range hints {
+		table = table.applyHint(hint)
+	}
+	r.table.Store(table)
+}
+
+// ApplyReport merges the shards of a node's report into the table.
+func (r *Router) ApplyReport(report *peerpb.NodeReport) {
+	for _, replica := range report.GetReplicas() {
+		r.ApplyHints(replica.GetShard())
+	}
+}
+
+// GetClient returns the data service of node.
+func (r *Router) GetClient(node transport.NodeID) peerpb.DataClient {
+	if node == r.self {
+		return r.local
+	}
+	return peerpb.NewDataClient(r.transport.GetConnection(node))
+}
+
+// GetNodeName returns the name of node, or its ID if the metadata lacks it.
+func (t *Table) GetNodeName(node transport.NodeID) string {
+	if member := t.State.FindNode(node); member != nil {
+		return member.Name
+	}
+	return fmt.Sprintf("%016x", uint64(node))
+}
+
+// Sleep waits for duration, and reports false if ctx ended first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// WaitBeforeRetry sleeps for a time that grows with attemptCount up to 32 ms,
+// which is short beside an election. It reports false if ctx ended first.
+func WaitBeforeRetry(ctx context.Context, attemptCount int) bool {
+	return Sleep(ctx, time.Millisecond<<min(attemptCount, 5))
+}
+
+// RunParallel calls task with each index below count, and waits for all calls.
+// One of them runs on the calling goroutine.
+func RunParallel(count int, task func(index int)) {
+	if count <= 1 {
+		if count == 1 {
+			task(0)
+		}
+		return
+	}
+	var group sync.WaitGroup
+	for i := 1; i < count; i++ {
+		group.Go(func() { task(i) })
+	}
+	task(0)
+	group.Wait()
+}
