@@ -1,0 +1,105 @@
+// Package coordinator serves the public interface on any node. It validates a
+// request, sends its parts to the nodes that hold the shards, and merges their
+// answers. Indexes only propose candidates: every record that it returns was
+// read from the base store after the request began.
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/purge"
+	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+// retryTimeout is how long a request waits for an unavailable shard. It covers
+// two elections.
+const retryTimeout = 3 * time.Second
+
+// Cluster is the part of *cluster.Manager that a Coordinator uses.
+type Cluster interface {
+	purge.Cluster
+	CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport
+	GetWarnings(map[transport.NodeID]*peerpb.NodeReport) []string
+	Init(context.Context, *lagboundv1.InitRequest) (created bool, err error)
+	Decommission(ctx context.Context, name string) error
+}
+
+// Config holds a Coordinator's dependencies.
+type Config struct {
+	Cluster   Cluster
+	Transport routing.Transport
+	// LocalData is called directly, without serialization. It may retain the bytes
+	// of a request, and must not reuse those of a response.
+	LocalData peerpb.DataServer
+	// Budget is charged for candidates and records while a response is assembled.
+	Budget *memory.Budget
+	Logger *slog.Logger
+}
+
+// Coordinator implements lagboundv1.LagboundServer. Every error that it returns
+// is an *apierror.Error.
+type Coordinator struct {
+	lagboundv1.UnimplementedLagboundServer
+	cluster      Cluster
+	budget       *memory.Budget
+	router       *routing.Router
+	purges       *purge.Manager
+	retryTimeout time.Duration
+	// lastRouteRefresh is when GetRoutes last collected reports.
+	lastRouteRefresh atomic.Pointer[time.Time]
+}
+
+// New returns a coordinator, and starts running purges whenever this node leads
+// the metadata group.
+func New(config Config) *Coordinator {
+	router := routing.NewRouter(config.Cluster.GetState, config.Transport, config.LocalData)
+	return &Coordinator{
+		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
+		purges: purge.NewManager(config.Cluster, router, config.Logger),
+	}
+}
+
+// Close stops the coordinator's background work.
+func (c *Coordinator) Close() {
+	c.purges.Close()
+	c.router.Close()
+}
+
+func (c *Coordinator) getTable() (*routing.Table, error) {
+	if table := c.router.GetTable(); table != nil {
+		return table, nil
+	}
+	return nil, apierror.New(apierror.Unavailable,
+		"this node is not in an initialized cluster: run `lagbound init --endpoints GRPC_ADDR` once, or check its --join addresses")
+}
+
+// Init creates the cluster.
+func (c *Coordinator) Init(ctx context.Context, message *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
+	created, err := c.cluster.Init(ctx, message)
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return &lagboundv1.InitResponse{Created: created}, nil
+}
+
+// Decommission returns once the named node holds no replica.
+func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	if message.Name == "" {
+		return nil, apierror.New(apierror.InvalidArgument, "name is empty, expected the name of a node")
+	}
+	if err := c.cluster.Decommission(ctx, message.Name); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return &lagboundv1.DecommissionResponse{}, nil
+}

@@ -1,0 +1,200 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/routing"
+)
+
+// dispatcher sends the operations of one request to shard leaders.
+type dispatcher struct {
+	router         *routing.Router
+	idempotencyKey []byte
+	retryTimeout   time.Duration
+}
+
+// attempt is the retry state of a set of operations.
+type attempt struct {
+	deadline time.Time
+	count    int
+}
+
+// shardBatch is the pending operations of one shard, in request order. The first
+// chunkSize of them go into the next call.
+type shardBatch struct {
+	shard      *routing.Shard
+	operations []*operation
+	chunkSize  int
+}
+
+// dispatch finishes operations with one call for each leader. A leader's retries
+// and later chunks do not wait for other leaders.
+func (d *dispatcher) dispatch(ctx context.Context, operations []*operation, current attempt) {
+	operations = slices.DeleteFunc(operations, (*operation).failIfPreviousFailed)
+	if len(operations) == 0 {
+		return
+	}
+	batches := groupByShard(d.router.GetTable(), operations)
+	if len(batches) == 1 {
+		d.sendBatches(ctx, batches, current)
+		return
+	}
+	var groups [][]shardBatch
+	for _, batch := range batches {
+		index := slices.IndexFunc(groups, func(group []shardBatch) bool { return group[0].shard.Leader == batch.shard.Leader })
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], batch)
+	}
+	routing.RunParallel(len(groups), func(i int) { d.sendBatches(ctx, groups[i], current) })
+}
+
+// groupByShard is a stable counting sort.
+func groupByShard(table *routing.Table, operations []*operation) []shardBatch {
+	if len(operations) == 1 || len(table.Shards) == 1 {
+		return []shardBatch{{shard: table.FindShard(operations[0].hash), operations: operations}}
+	}
+	scratch := make([]int32, len(operations)+len(table.Shards))
+	shardIndexes, counts := scratch[:len(operations)], scratch[len(operations):]
+	for i, pending := range operations {
+		shardIndexes[i] = int32(table.FindIndex(pending.hash))
+		counts[shardIndexes[i]]++
+	}
+	sorted := make([]*operation, len(operations))
+	batches := make([]shardBatch, 0, min(len(operations), len(table.Shards)))
+	offsets, offset := counts, int32(0)
+	for i, count := range counts {
+		if count > 0 {
+			batches = append(batches, shardBatch{shard: &table.Shards[i], operations: sorted[offset : offset+count]})
+		}
+		offsets[i] = offset
+		offset += count
+	}
+	for i, pending := range operations {
+		sorted[offsets[shardIndexes[i]]] = pending
+		offsets[shardIndexes[i]]++
+	}
+	return batches
+}
+
+// encodeChunk sets chunkSize, and returns that chunk as a message.
+func (b *shardBatch) encodeChunk(idempotencyKey []byte) *peerpb.ShardWrite {
+	size, hasOrdinals := 0, false
+	for _, pending := range b.operations {
+		if b.chunkSize > 0 && size+len(pending.encoded) > peerpb.MaxShardWriteBytes {
+			break
+		}
+		b.chunkSize++
+		size += len(pending.encoded)
+		hasOrdinals = hasOrdinals || pending.ordinal > 0
+	}
+	write := &peerpb.ShardWrite{IdempotencyKey: idempotencyKey, Operations: b.operations[0].encoded}
+	if b.chunkSize > 1 {
+		write.Operations = make([]byte, 0, size)
+		for _, pending := range b.operations[:b.chunkSize] {
+			write.Operations = append(write.Operations, pending.encoded...)
+		}
+	}
+	if hasOrdinals {
+		write.Ordinals = make([]uint32, b.chunkSize)
+		for i := range write.Ordinals {
+			write.Ordinals[i] = b.operations[i].ordinal
+		}
+	}
+	return write
+}
+
+// sendBatches sends the first chunk of each batch to their common leader, and
+// dispatches what is then left.
+func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, current attempt) {
+	response, callError := d.callLeader(ctx, batches)
+	var remaining []*operation
+	hasRetry, mustWait := false, false
+	for i := range batches {
+		batch := &batches[i]
+		cause := callError
+		if cause == nil {
+			cause = d.applyResult(batch, response.Results[i])
+		}
+		if cause == nil {
+			remaining = append(remaining, batch.operations[batch.chunkSize:]...)
+			continue
+		}
+		if cause.Code == apierror.OutcomeUnknown {
+			for _, pending := range batch.operations[:batch.chunkSize] {
+				pending.mayBeApplied = true
+			}
+		}
+		isRetryable := cause.Code == apierror.Unavailable || cause.Code == apierror.OutcomeUnknown && d.idempotencyKey != nil
+		// The first retry after a wrong guess of the leader must not wait.
+		routeChanged := cause.Code != apierror.Overloaded && d.router.CheckRouteChanged(batch.shard)
+		if !isRetryable || ctx.Err() != nil || time.Now().After(current.deadline) {
+			batch.fail(routing.NewShardError(batch.shard.ID, cause))
+			continue
+		}
+		remaining = append(remaining, batch.operations...)
+		hasRetry, mustWait = true, mustWait || !routeChanged
+	}
+	if len(remaining) == 0 {
+		return
+	}
+	if !hasRetry {
+		current = attempt{deadline: time.Now().Add(d.retryTimeout)}
+	} else if mustWait {
+		routing.WaitBeforeRetry(ctx, current.count)
+		current.count++
+	}
+	d.dispatch(ctx, remaining, current)
+}
+
+func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*peerpb.WriteResponse, *apierror.Error) {
+	message := &peerpb.WriteRequest{Writes: make([]*peerpb.ShardWrite, len(batches))}
+	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
+	for i := range batches {
+		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey), batches[i].shard
+	}
+	var response *peerpb.WriteResponse
+	cause := d.router.CallLeader(ctx, call, func(ctx context.Context, client peerpb.DataClient) (err error) {
+		response, err = client.Write(ctx, message)
+		return err
+	})
+	if cause == nil && len(response.Results) != len(batches) {
+		cause = apierror.New(apierror.OutcomeUnknown, "the leader returned %d results, expected %d", len(response.Results), len(batches))
+	}
+	return response, cause
+}
+
+// applyResult finishes the batch's first chunk, or returns why it is unfinished.
+func (d *dispatcher) applyResult(batch *shardBatch, result *peerpb.ShardWriteResult) *apierror.Error {
+	if result.Refusal != nil {
+		d.router.ApplyHints(result.Refusal.Shards...)
+		return routing.GetRefusalError(result.Refusal)
+	}
+	chunk := batch.operations[:batch.chunkSize]
+	if len(result.Versions) != len(chunk) || len(result.Found) != len(chunk) ||
+		slices.ContainsFunc(result.Errors, func(failure *peerpb.OperationError) bool { return int(failure.Index) >= len(chunk) }) {
+		return apierror.New(apierror.OutcomeUnknown, "the leader's result does not match the %d operations sent", len(chunk))
+	}
+	for i, pending := range chunk {
+		pending.version, pending.found = result.Versions[i], result.Found[i]
+	}
+	for _, failure := range result.Errors {
+		chunk[failure.Index].fail(apierror.FromProto(failure.Error))
+	}
+	return nil
+}
+
+// fail ends all operations of the batch. Those after the first chunk were not sent.
+func (b *shardBatch) fail(cause *apierror.Error) {
+	for i, pending := range b.operations {
+		if i == b.chunkSize && cause.Code == apierror.OutcomeUnknown {
+			cause = apierror.New(apierror.Unavailable, "not applied, because the outcome of earlier operations is unknown: %s", cause.Message)
+		}
+		pending.fail(cause)
+	}
+}

@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/vector"
+	"github.com/lagbound/lagbound/internal/wire"
+)
+
+func computeDistance(a, b record.Embedding) float32 {
+	return vector.ComputeDistance(vector.L2, a.Decode(nil), b.Decode(nil))
+}
+
+func (s *fakeServer) Read(ctx context.Context, message *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
+	return serveCall(ctx, s, message, func(response *peerpb.ReadResponse) {
+		size := 0
+		for keyBytes := range slices.Chunk(message.Keys, record.KeySize) {
+			key, stored := record.Key(keyBytes), &peerpb.StoredRecord{}
+			if refusal := s.checkRange(s.data.findShard(key.Hash()).keyRange, false); refusal != nil {
+				response.Refusals = append(response.Refusals, refusal)
+			} else if row, found := s.data.rows[key]; found {
+				stored.Record = row.base.Append(nil)
+				if message.WithEmbedding {
+					stored.Embedding = row.embedding
+				}
+				if len(message.DistanceFrom) > 0 && row.base.HasEmbedding {
+					stored.Distance = computeDistance(message.DistanceFrom, row.embedding)
+				}
+			}
+			if size += len(stored.Record) + len(stored.Embedding); size > int(message.MaxBytes) && len(response.Records) > 0 {
+				return
+			}
+			response.Records = append(response.Records, stored)
+		}
+	})
+}
+
+// scanIndex visits the matching index rows of the ranges that the node serves.
+func (s *fakeServer) scanIndex(scope *peerpb.Scope, visit func(record.Key, fakeRow)) (served []record.Range, refusals []*peerpb.Refusal) {
+	for _, keyRange := range scope.Ranges {
+		if refusal := s.checkRange(keyRange.ToRange(), false); refusal != nil {
+			refusals = append(refusals, refusal)
+		} else {
+			served = append(served, keyRange.ToRange())
+		}
+	}
+	filter, err := record.DecodeFilter(scope.Filter)
+	if err != nil {
+		panic(err)
+	}
+	index := s.data.rows
+	if s.data.frozenIndex != nil {
+		index = s.data.frozenIndex
+	}
+	for key, row := range index {
+		if routing.ContainsKey(served, key) && filter.Matches(row.base.Fields) {
+			visit(key, row)
+		}
+	}
+	return served, refusals
+}
+
+func (s *fakeServer) Count(ctx context.Context, message *peerpb.CountRequest) (*peerpb.CountResponse, error) {
+	return serveCall(ctx, s, message, func(response *peerpb.CountResponse) {
+		_, response.Refusals = s.scanIndex(message.Scope, func(record.Key, fakeRow) { response.Count++ })
+	})
+}
+
+// Search gives exact scans lower bounds that are loose enough to scramble the order.
+func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
+	return serveCall(ctx, s, message, func(response *peerpb.SearchResponse) {
+		var candidates []rank
+		compareRanks := new(searchRanking).compareRanks
+		_, response.Refusals = s.scanIndex(message.Scope, func(key record.Key, row fakeRow) {
+			if !row.base.HasEmbedding {
+				return
+			}
+			candidate := rank{Position: record.Position{Key: key}, distance: computeDistance(message.Embedding, row.embedding)}
+			if message.Exact {
+				candidate.distance -= float32(key[15])
+			}
+			if len(message.AfterKey) == 0 || compareRanks(candidate, rank{record.Position{Key: record.Key(message.AfterKey)}, message.AfterDistance}) > 0 {
+				candidates = append(candidates, candidate)
+			}
+		})
+		slices.SortFunc(candidates, compareRanks)
+		for _, candidate := range candidates[:min(len(candidates), int(message.Limit))] {
+			response.Keys, response.Distances = append(response.Keys, candidate.Key[:]...), append(response.Distances, candidate.distance)
+		}
+	})
+}
+
+func (s *fakeServer) Query(ctx context.Context, message *peerpb.QueryRequest) (*peerpb.QueryResponse, error) {
+	return serveCall(ctx, s, message, func(response *peerpb.QueryResponse) {
+		order := record.Order{HasField: message.OrderField != nil, Field: record.FieldID(message.GetOrderField()), Descending: message.Descending}
+		decoder := wire.NewDecoder(message.After)
+		after := record.ReadPosition(&decoder)
+		var positions []record.Position
+		var served []record.Range
+		served, response.Refusals = s.scanIndex(message.Scope, func(key record.Key, row fakeRow) {
+			if position := order.GetPosition(key, row.base.Fields); len(message.After) == 0 || order.Compare(position, after) > 0 {
+				positions = append(positions, position)
+			}
+		})
+		slices.SortFunc(positions, order.Compare)
+		for _, position := range positions[:min(len(positions), int(message.Limit))] {
+			response.Positions = position.Append(response.Positions)
+		}
+		for _, keyRange := range served {
+			response.Watermarks = append(response.Watermarks, &peerpb.Watermark{Range: peerpb.NewRange(keyRange), Sequence: s.data.version})
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"context"
+	"strconv"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/request"
+)
+
+// A purge that is being canceled may still delete, so it counts as running.
+var purgeStates = map[cluster.PurgeState]lagboundv1.PurgeState{
+	cluster.PurgeRunning:   lagboundv1.PurgeState_PURGE_STATE_RUNNING,
+	cluster.PurgeCanceling: lagboundv1.PurgeState_PURGE_STATE_RUNNING,
+	cluster.PurgeDone:      lagboundv1.PurgeState_PURGE_STATE_DONE,
+	cluster.PurgeCanceled:  lagboundv1.PurgeState_PURGE_STATE_CANCELED,
+}
+
+// CreatePurge starts a purge, or with dry_run counts what it would delete.
+func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	filter, err := request.ParsePurgeFilter(session.schema, message.Filter)
+	if err != nil {
+		return nil, err
+	}
+	if message.DryRun {
+		response, err := session.countMatches(ctx, &request.Selection{Filter: filter, EncodedFilter: filter.Encode()})
+		if err != nil {
+			return nil, err
+		}
+		return &lagboundv1.CreatePurgeResponse{Count: response.Count}, nil
+	}
+	id, err := c.purges.CreateJob(ctx, filter)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.CreatePurgeResponse{PurgeId: strconv.FormatUint(id, 10)}, nil
+}
+
+func (c *Coordinator) parsePurgeID(text string) (uint64, error) {
+	if _, err := c.getTable(); err != nil {
+		return 0, err
+	}
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, apierror.New(apierror.NotFound, "purge_id %.64q names no purge", text)
+	}
+	return id, nil
+}
+
+// GetPurge reports the progress of a purge.
+func (c *Coordinator) GetPurge(ctx context.Context, message *lagboundv1.GetPurgeRequest) (*lagboundv1.GetPurgeResponse, error) {
+	id, err := c.parsePurgeID(message.PurgeId)
+	if err != nil {
+		return nil, err
+	}
+	job, err := c.purges.GetJob(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.GetPurgeResponse{State: purgeStates[job.State], DeletedCount: job.DeletedCount}, nil
+}
+
+// CancelPurge returns once the purge can delete no further record.
+func (c *Coordinator) CancelPurge(ctx context.Context, message *lagboundv1.CancelPurgeRequest) (*lagboundv1.CancelPurgeResponse, error) {
+	id, err := c.parsePurgeID(message.PurgeId)
+	if err != nil {
+		return nil, err
+	}
+	job, err := c.purges.CancelJob(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.CancelPurgeResponse{State: purgeStates[job.State], DeletedCount: job.DeletedCount}, nil
+}

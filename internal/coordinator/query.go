@@ -1,0 +1,155 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/wire"
+)
+
+// queryRanking ranks records by position. It is immutable during a query.
+type queryRanking struct{ *request.Query }
+
+func (r queryRanking) newRequest(ranges []record.Range, plan scan) *peerpb.QueryRequest {
+	message := &peerpb.QueryRequest{Scope: newScope(&r.Selection, ranges), Descending: r.Order.Descending, Limit: uint32(plan.limit)}
+	if r.Order.HasField {
+		message.OrderField = new(uint32(r.Order.Field))
+	}
+	if plan.after != nil {
+		message.After = plan.after.Append(nil)
+	} else if r.Cursor != nil {
+		message.After = r.Cursor.Position.Append(nil)
+	}
+	if r.Cursor != nil {
+		for _, watermark := range r.Cursor.Watermarks {
+			if slices.ContainsFunc(ranges, watermark.Range.ToRange().Overlaps) {
+				message.Scope.MinWatermarks = append(message.Scope.MinWatermarks, watermark)
+			}
+		}
+	}
+	return message
+}
+
+func (r queryRanking) fetchCandidates(ctx context.Context, client peerpb.DataClient, ranges []record.Range, plan scan) (scanReply, []*peerpb.Refusal, error) {
+	response, err := client.Query(ctx, r.newRequest(ranges, plan))
+	if err != nil {
+		return scanReply{}, nil, err
+	}
+	reply := scanReply{scan: plan, watermarks: response.Watermarks}
+	reply.candidates = make([]rank, 0, min(plan.limit, len(response.Positions)/record.KeySize))
+	decoder := wire.NewDecoder(response.Positions)
+	for decoder.HasMore() {
+		reply.candidates = append(reply.candidates, rank{Position: record.ReadPosition(&decoder)})
+	}
+	if decoder.Err() != nil {
+		return scanReply{}, nil, newMalformedResponseError("query candidates")
+	}
+	return reply, response.Refusals, nil
+}
+
+func (queryRanking) canResume(scan) bool { return true }
+
+func (r queryRanking) compareRanks(a, b rank) int { return r.Order.Compare(a.Position, b.Position) }
+
+func (r queryRanking) rankRecord(key record.Key, base record.Record, _ *peerpb.StoredRecord) (rank, bool) {
+	position := r.Order.GetPosition(key, base.Fields)
+	isAfterCursor := r.Cursor == nil || r.Order.Compare(position, r.Cursor.Position) > 0
+	return rank{Position: position}, isAfterCursor && r.Filter.Matches(base.Fields)
+}
+
+// isSettled keeps a record that moved beyond the frontier from ending a page:
+// its position would become a cursor that skips the unread candidates.
+func (r queryRanking) isSettled(last, frontier rank, _ int) bool {
+	return r.compareRanks(last, frontier) <= 0
+}
+
+// Query returns one page of the records that match a filter.
+func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	defer session.memory.release()
+	query, err := request.ParseQuery(session.schema, session.clusterID, message)
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise a record edited just before paging began could move behind the
+	// cursor when the index catches up.
+	query.Strong = query.Strong || query.Order.HasField && query.Cursor == nil
+	collector := &collector{
+		session: session, ranking: queryRanking{query}, callTimeout: session.indexTimeout,
+		read:        baseRead{withEmbedding: message.WithEmbedding},
+		resultLimit: query.Limit, firstBatchSize: query.Limit, firstScanLimit: query.Limit + max(4, query.Limit/8),
+	}
+	response := &lagboundv1.QueryResponse{}
+	response.MissingShards, err = session.runOnAvailableShards(ctx, query.AllowPartial, func(ranges []record.Range) error {
+		return collector.collect(ctx, ranges)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.NextCursor = encodeNextCursor(query, collector)
+	if response.Records, err = collector.convertHits(); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// encodeNextCursor returns "" if no record follows the collected page.
+func encodeNextCursor(query *request.Query, page *collector) string {
+	if remaining, _ := page.findFrontier(); remaining == nil && page.matchCount <= query.Limit {
+		return ""
+	}
+	cursor := request.Cursor{Position: page.hits[query.Limit-1].Position}
+	if query.Cursor != nil {
+		cursor.Watermarks = query.Cursor.Watermarks
+	} else if query.Strong {
+		cursor.Watermarks = page.watermarks
+	}
+	return query.EncodeCursor(cursor)
+}
+
+// Count counts the records that match a filter.
+func (c *Coordinator) Count(ctx context.Context, message *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	selection, err := request.ParseSelection(session.schema, message)
+	if err != nil {
+		return nil, err
+	}
+	return session.countMatches(ctx, &selection)
+}
+
+func (s *session) countMatches(ctx context.Context, selection *request.Selection) (*lagboundv1.CountResponse, error) {
+	// Counted rows are not validated against the base store, so only an index that
+	// has caught up counts no deleted record.
+	selection.Strong = true
+	var count uint64
+	missingShards, err := s.runOnAvailableShards(ctx, selection.AllowPartial, func(ranges []record.Range) error {
+		gather := routing.Gather[uint64]{
+			Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
+			Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (uint64, []*peerpb.Refusal, error) {
+				response, err := client.Count(ctx, &peerpb.CountRequest{Scope: newScope(selection, ranges)})
+				return response.GetCount(), response.GetRefusals(), err
+			},
+		}
+		parts, failures := gather.Run(ctx, s.router.Assign(ranges))
+		count = 0
+		for _, part := range parts {
+			count += part.Response
+		}
+		return s.checkFailures(failures)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.CountResponse{Count: count, MissingShards: missingShards}, nil
+}

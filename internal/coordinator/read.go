@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/routing"
+)
+
+const (
+	// typicalRecordBytes is the size, without the embedding, that the first round
+	// of a read allows for each record.
+	typicalRecordBytes = 2 << 10
+	// maxRoundBytes bounds the responses of one round.
+	maxRoundBytes = 4 << 20
+)
+
+// baseRead describes a read of base records.
+type baseRead struct {
+	keys          []record.Key
+	withEmbedding bool
+	distanceFrom  record.Embedding
+	// assignments are the nodes to ask first, and cover all keys. Nil lets the
+	// router choose.
+	assignments []routing.Assignment
+}
+
+// readReply is one node's records, with the indexes in baseRead.keys that it was asked for.
+type readReply struct {
+	indexes []int
+	records []*peerpb.StoredRecord
+}
+
+// readRecords calls visit for each key whose record exists. It reads in rounds
+// of bounded size, so that visit can charge or drop records as they arrive.
+func (s *session) readRecords(ctx context.Context, read baseRead, visit func(int, record.Record, *peerpb.StoredRecord) error) error {
+	pending, isRead := make([]int, len(read.keys)), make([]bool, len(read.keys))
+	for i := range pending {
+		pending[i] = i
+	}
+	recordBytes := typicalRecordBytes
+	if read.withEmbedding {
+		recordBytes += 4 * s.schema.Dimensions
+	}
+	roundBytes := int(min(maxRoundBytes, s.memory.budget.Limit()/8))
+	for ; len(pending) > 0; recordBytes = roundBytes {
+		recordBytes = max(1, min(recordBytes, roundBytes/len(pending), 2*record.MaxPayloadBytes))
+		if err := s.memory.reserveHeadroom(recordBytes * len(pending)); err != nil {
+			return err
+		}
+		parts, failures := s.readRound(ctx, read, pending, recordBytes)
+		if err := s.checkFailures(failures); err != nil {
+			return err
+		}
+		for _, part := range parts {
+			for i, stored := range part.Response.records {
+				index := part.Response.indexes[i]
+				if !routing.ContainsKey(part.Ranges, read.keys[index]) {
+					continue
+				}
+				isRead[index] = true
+				if err := visitStoredRecord(index, stored, visit); err != nil {
+					return err
+				}
+			}
+		}
+		// A call that lost to a hedge may still be reading pending.
+		pending = slices.DeleteFunc(slices.Clone(pending), func(index int) bool { return isRead[index] })
+	}
+	return nil
+}
+
+func visitStoredRecord(index int, stored *peerpb.StoredRecord, visit func(int, record.Record, *peerpb.StoredRecord) error) error {
+	if len(stored.GetRecord()) == 0 {
+		return nil
+	}
+	base, err := record.DecodeRecord(stored.Record)
+	if err != nil {
+		return newMalformedResponseError("records")
+	}
+	return visit(index, base, stored)
+}
+
+// readRound reads as many of the pending keys as fit in recordBytes for each.
+func (s *session) readRound(ctx context.Context, read baseRead, pending []int, recordBytes int) ([]routing.Part[readReply], []routing.Failure) {
+	gather := routing.Gather[readReply]{
+		Router: s.router, PassesBarrier: true, CallTimeout: retryTimeout, RetryTimeout: s.retryTimeout,
+		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (readReply, []*peerpb.Refusal, error) {
+			reply := readReply{indexes: slices.DeleteFunc(slices.Clone(pending), func(index int) bool {
+				return !routing.ContainsKey(ranges, read.keys[index])
+			})}
+			if len(reply.indexes) == 0 {
+				return reply, nil, nil
+			}
+			message := &peerpb.ReadRequest{
+				Keys:          make([]byte, 0, len(reply.indexes)*record.KeySize),
+				WithEmbedding: read.withEmbedding, DistanceFrom: read.distanceFrom, MaxBytes: uint32(recordBytes * len(reply.indexes)),
+			}
+			for _, index := range reply.indexes {
+				message.Keys = append(message.Keys, read.keys[index][:]...)
+			}
+			response, err := client.Read(ctx, message)
+			reply.records = response.GetRecords()
+			if err == nil && (len(reply.records) > len(reply.indexes) || len(reply.records)+len(response.Refusals) == 0) {
+				err = newMalformedResponseError("records")
+			}
+			return reply, response.GetRefusals(), err
+		},
+	}
+	return gather.Run(ctx, s.assignKeys(read, pending))
+}
+
+// assignKeys returns assignments for the shards of the pending keys only.
+func (s *session) assignKeys(read baseRead, pending []int) []routing.Assignment {
+	if len(read.assignments) == 1 {
+		return read.assignments
+	}
+	if read.assignments != nil {
+		return slices.DeleteFunc(slices.Clone(read.assignments), func(assignment routing.Assignment) bool {
+			return !slices.ContainsFunc(pending, func(index int) bool { return routing.ContainsKey(assignment.Ranges, read.keys[index]) })
+		})
+	}
+	table := s.router.GetTable()
+	var ranges []record.Range
+	for _, index := range pending {
+		if key := read.keys[index]; !routing.ContainsKey(ranges, key) {
+			ranges = append(ranges, table.FindShard(key.Hash()).Range)
+		}
+	}
+	return s.router.Assign(ranges)
+}
+
+// readMessages returns the record of each key, or nil.
+func (s *session) readMessages(ctx context.Context, keys []record.Key, withEmbedding bool) ([]*lagboundv1.Record, error) {
+	messages := make([]*lagboundv1.Record, len(keys))
+	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
+		if err := s.memory.charge(measureRecord(stored)); err != nil {
+			return err
+		}
+		messages[index] = request.NewRecordMessage(s.schema, base, stored.Embedding)
+		return nil
+	})
+	return messages, err
+}
+
+// getRecord returns the record called id with its embedding. parameter names id in errors.
+func (s *session) getRecord(ctx context.Context, parameter, id string) (*lagboundv1.Record, error) {
+	if err := request.ValidateID(parameter, id); err != nil {
+		return nil, err
+	}
+	messages, err := s.readMessages(ctx, []record.Key{record.NewKey(id)}, true)
+	if err != nil {
+		return nil, err
+	}
+	if messages[0] == nil {
+		return nil, apierror.New(apierror.NotFound, "%s %q names no record", parameter, id)
+	}
+	return messages[0], nil
+}
+
+// Get reads one record, linearizably.
+func (c *Coordinator) Get(ctx context.Context, message *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	defer session.memory.release()
+	found, err := session.getRecord(ctx, "id", message.Id)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.GetResponse{Record: found}, nil
+}
+
+// Read reads several records, each linearizably.
+func (c *Coordinator) Read(ctx context.Context, message *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	defer session.memory.release()
+	keys, err := request.ParseIDs(message.Ids)
+	if err != nil {
+		return nil, err
+	}
+	records, err := session.readMessages(ctx, keys, message.WithEmbedding)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]lagboundv1.ReadResult, len(records))
+	response := &lagboundv1.ReadResponse{Records: make([]*lagboundv1.ReadResult, len(records))}
+	for i, found := range records {
+		results[i].Record = found
+		response.Records[i] = &results[i]
+	}
+	return response, nil
+}

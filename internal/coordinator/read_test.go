@@ -1,0 +1,159 @@
+package coordinator
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+func (f *fixture) countListings() uint64 {
+	f.t.Helper()
+	response, err := f.Count(f.t.Context(), &lagboundv1.CountRequest{})
+	require.NoError(f.t, err)
+	return response.Count
+}
+
+func TestGetReturnsWhatWasPut(t *testing.T) {
+	f := newFixture(t, 5)
+	fields := map[string]*lagboundv1.Value{"price": newInt64(-5), "seller": {Kind: &lagboundv1.Value_Keyword{Keyword: "é"}}}
+	put, err := f.Put(t.Context(), &lagboundv1.PutRequest{Id: "..", Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`})
+	require.NoError(t, err)
+	response, err := f.Get(t.Context(), &lagboundv1.GetRequest{Id: ".."})
+	require.NoError(t, err)
+	expected := &lagboundv1.Record{Id: "..", Version: put.Version, Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`}
+	require.Equal(t, expected.String(), response.Record.String())
+
+	deleted, err := f.Delete(t.Context(), &lagboundv1.DeleteRequest{Id: ".."})
+	require.NoError(t, err)
+	require.True(t, deleted.Found)
+	_, err = f.Get(t.Context(), &lagboundv1.GetRequest{Id: ".."})
+	requireCode(t, apierror.NotFound, err)
+}
+
+func TestReadReturnsLargeRecordsInOrderWithinBudget(t *testing.T) {
+	f := newFixture(t, 5)
+	ids := listIDs(0, 60)
+	for _, id := range ids {
+		put := newPut(id, 1)
+		put.Payload = strconv.Quote(strings.Repeat("x", 60<<10))
+		f.mustWrite(put)
+	}
+	message := &lagboundv1.ReadRequest{Ids: append([]string{"absent", "m7"}, ids...)}
+	response, err := f.Read(t.Context(), message)
+	require.NoError(t, err)
+	require.Nil(t, response.Records[0].Record)
+	for i, id := range message.Ids[1:] {
+		require.Equal(t, id, response.Records[i+1].Record.GetId())
+	}
+
+	require.NoError(t, f.budget.TryReserve(30<<20))
+	_, err = f.Read(t.Context(), message)
+	requireCode(t, apierror.Overloaded, err)
+	f.budget.Release(30 << 20)
+
+	f.budget = memory.NewBudget("requests", 4<<20)
+	_, err = f.Read(t.Context(), message)
+	require.True(t, requireCode(t, apierror.InvalidArgument, err).TooLarge)
+	require.Zero(t, f.budget.Used())
+}
+
+func TestReadsGoAroundFailedReplicas(t *testing.T) {
+	faults := map[string]func(*fixture){
+		"paused local node": func(f *fixture) { f.change(func(data *fakeData) { data.paused[1] = true }) },
+		"paused peers":      func(f *fixture) { f.change(func(data *fakeData) { data.paused[3], data.paused[4] = true, true }) },
+		"killed peers":      func(f *fixture) { f.transports[3].Close(); f.transports[4].Close() },
+		"unannounced split": func(f *fixture) { f.change(func(data *fakeData) { data.splitShard(0); data.splitShard(2) }) },
+		"unannounced move": func(f *fixture) {
+			f.change(func(data *fakeData) { data.shards[0].members = []transport.NodeID{2, 3, 4} })
+		},
+		"refused ranges": func(f *fixture) {
+			f.change(func(data *fakeData) {
+				data.refuse = func(node transport.NodeID, shard *fakeShard) *apierror.Error {
+					if node != shard.members[1] {
+						return apierror.New(apierror.Unavailable, "recovering")
+					}
+					return nil
+				}
+			})
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 6)
+			f.loadListings(300)
+			injectFault(f)
+			require.EqualValues(t, 300, f.countListings())
+			require.Equal(t, listIDs(0, 10), f.searchOrigin(&lagboundv1.SearchRequest{}))
+			response, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: listIDs(0, 300)})
+			require.NoError(t, err)
+			for i, id := range listIDs(0, 300) {
+				require.Equal(t, id, response.Records[i].Record.GetId())
+			}
+		})
+	}
+}
+
+func TestPausedReplicaIsAvoidedAfterHedge(t *testing.T) {
+	f := newFixture(t, 3)
+	f.loadListings(10)
+	f.change(func(data *fakeData) { data.paused[1] = true })
+	for range 5 {
+		require.EqualValues(t, 10, f.countListings())
+	}
+	require.Len(t, takeCalls[*peerpb.CountRequest](f)[1], 1)
+}
+
+func TestAllowPartialListsMissingShards(t *testing.T) {
+	f := newFixture(t, 6)
+	f.retryTimeout = 100 * time.Millisecond
+	f.loadListings(300)
+	var expectedCount uint64
+	f.change(func(data *fakeData) {
+		data.paused[2], data.paused[3], data.paused[4] = true, true, true
+		expectedCount = 300 - data.countRows(data.shards[1].keyRange)
+	})
+	_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})
+	require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "shard 2")
+
+	count, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2}, count.MissingShards)
+	require.Equal(t, expectedCount, count.Count)
+
+	page, err := f.Query(t.Context(), &lagboundv1.QueryRequest{AllowPartial: true, Limit: new(uint32(1000))})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2}, page.MissingShards)
+	require.Len(t, page.Records, int(expectedCount))
+}
+
+// The index answers, and the base store then refuses.
+func TestAllowPartialCoversValidationReads(t *testing.T) {
+	f := newFixture(t, 3)
+	f.loadListings(100)
+	f.change(func(data *fakeData) {
+		data.afterCall = func(fakeCall) error {
+			data.refuse = refuseAll(apierror.Unavailable)
+			return nil
+		}
+	})
+	response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin, AllowPartial: true})
+	require.NoError(t, err)
+	require.Empty(t, response.Records)
+	require.Equal(t, []uint64{1, 2, 3}, response.MissingShards)
+}
+
+func TestAllowPartialDoesNotHideOverload(t *testing.T) {
+	f := newFixture(t, 3)
+	f.change(func(data *fakeData) { data.refuse = refuseAll(apierror.Overloaded) })
+	_, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+	requireCode(t, apierror.Overloaded, err)
+}

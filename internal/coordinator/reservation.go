@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/peerpb"
+)
+
+const (
+	// reservationStep keeps a request from touching the shared budget per record.
+	reservationStep = 16 << 10
+	// recordOverheadBytes estimates the messages and the field map of one record.
+	recordOverheadBytes = 768
+	overloadRetryDelay  = 50 * time.Millisecond
+)
+
+// reservation is one request's share of the budget. It is not safe for
+// concurrent use.
+type reservation struct {
+	budget *memory.Budget
+	// usedBytes is what the request holds, and is at most reservedBytes.
+	usedBytes, reservedBytes int64
+}
+
+// charge accounts for size more bytes, or for fewer if size is negative. One
+// request may hold three quarters of the budget, which leaves room for the
+// responses that it is waiting for.
+func (r *reservation) charge(size int) error {
+	r.usedBytes += int64(size)
+	if limit := r.budget.Limit() / 4 * 3; r.usedBytes > limit {
+		err := apierror.New(apierror.InvalidArgument, "the response needs more than %d bytes, the limit for one request at "+
+			"this node's --memory-limit: ask for fewer records (ids, limit or k), or omit with_embedding", limit)
+		err.TooLarge = true
+		return err
+	}
+	return r.reserveHeadroom(0)
+}
+
+// reserveHeadroom makes sure that size bytes are reserved beyond those in use.
+func (r *reservation) reserveHeadroom(size int) error {
+	shortfall := r.usedBytes + int64(size) - r.reservedBytes
+	if shortfall <= 0 {
+		return nil
+	}
+	if r.reservedBytes > 0 {
+		shortfall = max(shortfall, reservationStep)
+	}
+	if err := r.budget.TryReserve(shortfall); err != nil {
+		return apierror.NewOverloaded(overloadRetryDelay, "%v", err)
+	}
+	r.reservedBytes += shortfall
+	return nil
+}
+
+func (r *reservation) release() {
+	r.budget.Release(r.reservedBytes)
+	r.usedBytes, r.reservedBytes = 0, 0
+}
+
+func measureRecord(stored *peerpb.StoredRecord) int {
+	return recordOverheadBytes + len(stored.Record) + len(stored.Embedding)
+}

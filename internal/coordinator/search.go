@@ -1,0 +1,153 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+)
+
+const (
+	// exactSearchTimeout bounds one scan of a node's rows.
+	exactSearchTimeout = time.Minute
+	// distanceTolerance is the relative error that approximate distances are allowed
+	// before a search suspects stale embeddings and reads on.
+	distanceTolerance = 0.1
+	// maxRerankFactor bounds that extra reading, as a multiple of the first batch.
+	maxRerankFactor = 8
+	// minShareEf is the narrowest beam that dividing a search among nodes leads to.
+	minShareEf = 16
+)
+
+// searchRanking ranks records by distance. It is immutable during a search.
+type searchRanking struct {
+	*request.Search
+	likeKey     record.Key
+	rerankCount int
+}
+
+// computeEf returns the beam width for one node, or 0 for the index's default.
+// The width that a graph needs falls more slowly than its share of the result.
+func (r *searchRanking) computeEf(plan scan) int {
+	ef := r.Ef
+	if ef == 0 {
+		if plan.share > 0.5 || plan.limit > r.rerankCount {
+			return 0
+		}
+		ef = r.rerankCount * 5 / 2
+	}
+	return max(plan.limit, min(ef, minShareEf), int(math.Round(float64(ef)*math.Pow(plan.share, 0.4))))
+}
+
+func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataClient, ranges []record.Range, plan scan) (scanReply, []*peerpb.Refusal, error) {
+	// Only an exact scan can resume, so a graph search that has run out of
+	// candidates goes on as one.
+	message := &peerpb.SearchRequest{
+		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
+		Limit: uint32(plan.limit), Ef: uint32(r.computeEf(plan)), Exact: r.Exact || plan.continued,
+	}
+	if plan.after != nil {
+		message.AfterDistance, message.AfterKey = plan.after.distance, plan.after.Key[:]
+	}
+	response, err := client.Search(ctx, message)
+	if err != nil {
+		return scanReply{}, nil, err
+	}
+	if len(response.Keys) != record.KeySize*len(response.Distances) {
+		return scanReply{}, nil, newMalformedResponseError("search candidates")
+	}
+	reply := scanReply{scan: plan, candidates: make([]rank, len(response.Distances))}
+	for i, distance := range response.Distances {
+		reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), distance
+	}
+	return reply, response.Refusals, nil
+}
+
+func (r *searchRanking) canResume(plan scan) bool { return r.Exact || plan.continued }
+
+func (r *searchRanking) compareRanks(a, b rank) int {
+	if a.distance != b.distance {
+		return cmp.Compare(a.distance, b.distance)
+	}
+	return a.Key.Compare(b.Key)
+}
+
+func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *peerpb.StoredRecord) (rank, bool) {
+	matches := base.HasEmbedding && (r.LikeID == "" || key != r.likeKey) && r.Filter.Matches(base.Fields)
+	return rank{Position: record.Position{Key: key}, distance: stored.Distance}, matches
+}
+
+func (r *searchRanking) isSettled(last, frontier rank, readCount int) bool {
+	if r.Exact {
+		return r.compareRanks(last, frontier) <= 0
+	}
+	excess := float64(last.distance) - float64(frontier.distance)
+	return excess <= distanceTolerance*math.Abs(float64(frontier.distance)) || readCount >= maxRerankFactor*r.rerankCount
+}
+
+// newSearchRanking validates message, and looks up the embedding of like_id.
+func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.SearchRequest) (*searchRanking, error) {
+	search, err := request.ParseSearch(s.schema, message)
+	if err != nil {
+		return nil, err
+	}
+	ranking := &searchRanking{Search: search, rerankCount: search.K + max(4, search.K/4)}
+	if search.LikeID == "" {
+		return ranking, nil
+	}
+	example, err := s.getRecord(ctx, "like_id", search.LikeID)
+	if err != nil {
+		return nil, err
+	}
+	if len(example.Embedding) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "like_id %q names a record without an embedding, expected one with an embedding", search.LikeID)
+	}
+	search.Embedding = search.Embedding.AppendValues(example.Embedding)
+	ranking.likeKey = record.NewKey(search.LikeID)
+	ranking.rerankCount++
+	return ranking, nil
+}
+
+// Search returns the records nearest to an embedding.
+func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	defer session.memory.release()
+	ranking, err := session.newSearchRanking(ctx, message)
+	if err != nil {
+		return nil, err
+	}
+	collector := &collector{
+		session: session, ranking: ranking, callTimeout: session.indexTimeout,
+		read:        baseRead{withEmbedding: message.WithEmbedding, distanceFrom: ranking.Embedding},
+		resultLimit: ranking.K, firstBatchSize: ranking.rerankCount, firstScanLimit: ranking.rerankCount,
+	}
+	if ranking.Exact {
+		// A longer list costs little beside a second scan of every row.
+		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
+	}
+	response := &lagboundv1.SearchResponse{}
+	response.MissingShards, err = session.runOnAvailableShards(ctx, ranking.AllowPartial, func(ranges []record.Range) error {
+		return collector.collect(ctx, ranges)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if response.Records, err = collector.convertHits(); err != nil {
+		return nil, err
+	}
+	distances := make([]float32, len(response.Records))
+	for i, found := range response.Records {
+		distances[i] = collector.hits[i].distance
+		found.Distance = &distances[i]
+	}
+	return response, nil
+}

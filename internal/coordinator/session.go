@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/routing"
+)
+
+// partialRetryTimeout replaces retryTimeout with allow_partial, whose caller
+// prefers a quick answer to a complete one.
+const partialRetryTimeout = 500 * time.Millisecond
+
+var allRanges = []record.Range{record.FullRange}
+
+// session is the state of one read, query, count or search.
+type session struct {
+	router       *routing.Router
+	schema       *record.Schema
+	clusterID    uint64
+	memory       reservation
+	retryTimeout time.Duration
+	// indexTimeout bounds a call that may wait for a builder.
+	indexTimeout time.Duration
+	// failures are the ranges that made the last step fail.
+	failures []routing.Failure
+}
+
+// startSession returns a session whose memory the caller must release.
+func (c *Coordinator) startSession() (*session, error) {
+	table, err := c.getTable()
+	if err != nil {
+		return nil, err
+	}
+	return &session{
+		router: c.router, schema: table.State.Schema, clusterID: table.State.ClusterID, memory: reservation{budget: c.budget},
+		retryTimeout: c.retryTimeout, indexTimeout: table.State.LagBound + c.retryTimeout,
+	}, nil
+}
+
+// checkFailures returns nil if there are no failures. Otherwise it returns the
+// error of one, preferring any that allow_partial cannot excuse.
+func (s *session) checkFailures(failures []routing.Failure) error {
+	if len(failures) == 0 {
+		return nil
+	}
+	s.failures = failures
+	failure := failures[max(0, slices.IndexFunc(failures, func(failure routing.Failure) bool {
+		return failure.Error.Code != apierror.Unavailable
+	}))]
+	return routing.NewShardError(s.router.GetTable().FindShard(failure.Range.First).ID, failure.Error)
+}
+
+// runOnAvailableShards calls run for all keys. With allowPartial, it calls it
+// again without the shards that were unavailable, and returns their IDs. A shard
+// therefore contributes either all its matches or none.
+func (s *session) runOnAvailableShards(ctx context.Context, allowPartial bool, run func([]record.Range) error) ([]uint64, error) {
+	if allowPartial {
+		s.retryTimeout = min(s.retryTimeout, partialRetryTimeout)
+	}
+	var missingShards []uint64
+	for ranges := allRanges; ; {
+		s.failures, s.memory.usedBytes = nil, 0
+		err := run(ranges)
+		if err == nil {
+			slices.Sort(missingShards)
+			return slices.Compact(missingShards), nil
+		}
+		cause, _ := errors.AsType[*apierror.Error](err)
+		if !allowPartial || len(s.failures) == 0 || cause.Code != apierror.Unavailable || ctx.Err() != nil {
+			return nil, err
+		}
+		table := s.router.GetTable()
+		for _, failure := range s.failures {
+			for _, shard := range table.FindOverlapping(failure.Range) {
+				missingShards = append(missingShards, shard.ID)
+				ranges, _ = routing.RemoveRange(ranges, shard.Range)
+			}
+		}
+	}
+}
+
+func newScope(selection *request.Selection, ranges []record.Range) *peerpb.Scope {
+	scope := &peerpb.Scope{Filter: selection.EncodedFilter, Strong: selection.Strong, Ranges: make([]*peerpb.Range, len(ranges))}
+	messages := make([]peerpb.Range, len(ranges))
+	for i, keyRange := range ranges {
+		messages[i].First, messages[i].Last = keyRange.First, keyRange.Last
+		scope.Ranges[i] = &messages[i]
+	}
+	return scope
+}
+
+func newMalformedResponseError(what string) error {
+	return apierror.New(apierror.Unavailable, "a replica returned malformed %s", what)
+}

@@ -1,0 +1,159 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+// routeRefreshInterval is the least time between two GetRoutes calls that ask every node.
+const routeRefreshInterval = time.Second
+
+type nodeReports = map[transport.NodeID]*peerpb.NodeReport
+
+// collectReports returns the reachable nodes' reports and a table that includes them.
+func (c *Coordinator) collectReports(ctx context.Context) (nodeReports, *routing.Table) {
+	reports := c.cluster.CollectReports(ctx)
+	for _, report := range reports {
+		c.router.ApplyReport(report)
+	}
+	return reports, c.router.GetTable()
+}
+
+// GetRoutes returns the address of each shard's leader.
+func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
+	table, err := c.getTable()
+	if err != nil {
+		return nil, err
+	}
+	last := c.lastRouteRefresh.Load()
+	if (last == nil || time.Since(*last) > routeRefreshInterval) && c.lastRouteRefresh.CompareAndSwap(last, new(time.Now())) {
+		_, table = c.collectReports(ctx)
+	}
+	response := &lagboundv1.GetRoutesResponse{}
+	for _, shard := range table.Shards {
+		route := &lagboundv1.Route{FirstHash: shard.Range.First}
+		if leader := table.State.FindNode(shard.Leader); leader != nil {
+			route.GrpcAddress = leader.GRPCAddress
+		}
+		response.Routes = append(response.Routes, route)
+	}
+	return response, nil
+}
+
+// Status reports the nodes, shards and schema.
+func (c *Coordinator) Status(ctx context.Context, _ *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	reports, table := c.collectReports(ctx)
+	response := &lagboundv1.StatusResponse{
+		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
+		Warnings: c.cluster.GetWarnings(reports),
+	}
+	replicaCounts := map[string]uint32{}
+	for i := range table.Shards {
+		shard := describeShard(table, &table.Shards[i], reports)
+		response.Shards = append(response.Shards, shard)
+		response.RecordCount += shard.RecordCount
+		for _, replica := range shard.Replicas {
+			replicaCounts[replica.Node]++
+			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
+				response.MaxIndexLagMs = max(response.MaxIndexLagMs, replica.IndexLagMs)
+			}
+		}
+	}
+	for _, member := range table.State.Nodes {
+		node := describeNode(member, reports[member.ID])
+		node.ReplicaCount = replicaCounts[member.Name]
+		response.Nodes = append(response.Nodes, node)
+		response.TombstoneCount += node.TombstoneCount
+	}
+	slices.SortFunc(response.Nodes, func(a, b *lagboundv1.NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(response.Shards, func(a, b *lagboundv1.ShardStatus) int { return cmp.Compare(a.Id, b.Id) })
+	return response, nil
+}
+
+func describeSchema(schema *record.Schema) *lagboundv1.Schema {
+	message := &lagboundv1.Schema{Dimensions: uint32(schema.Dimensions), Metric: schema.Metric.String(), Fields: map[string]string{}}
+	for _, field := range schema.Fields {
+		message.Fields[field.Name] = field.Type.String()
+	}
+	return message
+}
+
+// describeNode takes a nil report for an unreachable node.
+func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.NodeStatus {
+	node := &lagboundv1.NodeStatus{
+		Name: member.Name, Zone: member.Zone, GrpcAddress: member.GRPCAddress, HttpAddress: member.HTTPAddress,
+		State:            lagboundv1.NodeState_NODE_STATE_LIVE,
+		MemoryLimitBytes: cmp.Or(report.GetMemoryLimitBytes(), uint64(member.MemoryLimit)),
+		MemoryBytes:      report.GetMemoryBytes(), PeakMemoryBytes: report.GetPeakMemoryBytes(), CpuSeconds: report.GetCpuSeconds(),
+		RecordCapacity: report.GetRecordCapacity(), TombstoneCount: report.GetTombstoneCount(), DiskBytes: report.GetDiskBytes(),
+	}
+	if report == nil {
+		node.State = lagboundv1.NodeState_NODE_STATE_DOWN
+	} else if member.Decommissioning {
+		node.State = lagboundv1.NodeState_NODE_STATE_DECOMMISSIONING
+	}
+	for _, replica := range report.GetReplicas() {
+		node.RecordCount += replica.RecordCount
+	}
+	return node
+}
+
+func findReplica(report *peerpb.NodeReport, shardID uint64) *peerpb.ReplicaReport {
+	for _, replica := range report.GetReplicas() {
+		if replica.GetShard().GetId() == shardID {
+			return replica
+		}
+	}
+	return nil
+}
+
+// describeShard takes the members and the record count from the replica that has
+// applied the most. It names a leader only if that node confirms it.
+func describeShard(table *routing.Table, shard *routing.Shard, reports nodeReports) *lagboundv1.ShardStatus {
+	var newest *peerpb.ReplicaReport
+	for _, report := range reports {
+		if replica := findReplica(report, shard.ID); replica != nil && (newest == nil || replica.Shard.AppliedIndex > newest.Shard.AppliedIndex) {
+			newest = replica
+		}
+	}
+	status := &lagboundv1.ShardStatus{Id: shard.ID, RecordCount: newest.GetRecordCount()}
+	if findReplica(reports[shard.Leader], shard.ID).GetShard().GetLeader() == uint64(shard.Leader) && shard.Leader != 0 {
+		status.Leader = table.GetNodeName(shard.Leader)
+	}
+	members := shard.Voters
+	if newest != nil {
+		members = listMemberNodes(newest.Shard)
+	}
+	for _, node := range members {
+		replica := findReplica(reports[node], shard.ID)
+		state := lagboundv1.ReplicaState_REPLICA_STATE_RECOVERING
+		if reports[node] == nil {
+			state = lagboundv1.ReplicaState_REPLICA_STATE_DOWN
+		} else if replica.GetServing() {
+			state = lagboundv1.ReplicaState_REPLICA_STATE_SERVING
+		}
+		status.Replicas = append(status.Replicas, &lagboundv1.ReplicaStatus{Node: table.GetNodeName(node), State: state, IndexLagMs: replica.GetIndexLagMs()})
+	}
+	slices.SortFunc(status.Replicas, func(a, b *lagboundv1.ReplicaStatus) int { return cmp.Compare(a.Node, b.Node) })
+	return status
+}
+
+func listMemberNodes(shard *peerpb.ShardInfo) []transport.NodeID {
+	nodes := make([]transport.NodeID, len(shard.GetMembers()))
+	for i, member := range shard.GetMembers() {
+		nodes[i] = transport.NodeID(member.Node)
+	}
+	return nodes
+}

@@ -1,0 +1,151 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	// Verify gives up once it has made minVerifyAttempts and verifyRetryFactor times
+	// the retry timeout has passed, which is time for a replica to finish moving.
+	minVerifyAttempts = 3
+	verifyRetryFactor = 5
+	// maxProbeFailures consecutive failed probes abandon a node's verification.
+	maxProbeFailures = 3
+)
+
+// Verify compares every index with its base data, and replicas with each other.
+// If any replica cannot be checked, it fails with Unavailable.
+func (c *Coordinator) Verify(ctx context.Context, _ *lagboundv1.VerifyRequest) (*lagboundv1.VerifyResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(verifyRetryFactor * c.retryTimeout)
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := c.verifyOnce(ctx)
+		if err == nil {
+			return response, nil
+		}
+		if attemptCount >= minVerifyAttempts && time.Now().After(deadline) || !routing.Sleep(ctx, c.retryTimeout/3) {
+			return nil, apierror.New(apierror.Unavailable, "verify could not check every replica: %s", apierror.From(err, apierror.Unavailable).Message)
+		}
+	}
+}
+
+func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
+	checksumID := rand.Uint64()
+	shardIDs, err := c.startChecksums(ctx, checksumID)
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.Collect(maps.Keys(shardIDs))
+	responses := make([]*peerpb.VerifyResponse, len(nodes))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, node := range nodes {
+		group.Go(func() (err error) {
+			responses[i], err = c.verifyNode(ctx, node, &peerpb.VerifyRequest{ChecksumId: checksumID, ShardIds: shardIDs[node]})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return summarizeVerification(responses), nil
+}
+
+// startChecksums returns the shards that each node held at their checksums' log
+// indexes. It does not repeat a call whose outcome is unknown: two checksums under
+// one ID could make equal replicas look different.
+func (c *Coordinator) startChecksums(ctx context.Context, checksumID uint64) (map[transport.NodeID][]uint64, error) {
+	var mutex sync.Mutex
+	shardIDs := map[transport.NodeID][]uint64{}
+	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
+		response, err := client.StartChecksum(ctx, &peerpb.StartChecksumRequest{Range: peerpb.NewRange(keyRange), ChecksumId: checksumID})
+		if err != nil || response.Refusal != nil {
+			return false, response.GetRefusal(), err
+		}
+		if len(response.Shard.GetMembers()) == 0 || response.Shard.Range.ToRange() != keyRange {
+			return false, nil, apierror.New(apierror.OutcomeUnknown, "the checksum does not cover range %s", keyRange)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, node := range listMemberNodes(response.Shard) {
+			shardIDs[node] = append(shardIDs[node], response.Shard.Id)
+		}
+		return true, nil, nil
+	}
+	deadline := time.Now().Add(c.retryTimeout)
+	err := c.router.StepShards(ctx, record.FullRange, step, func(cause *apierror.Error) bool {
+		return cause.Code != apierror.OutcomeUnknown && time.Now().Before(deadline)
+	})
+	return shardIDs, err
+}
+
+// verifyNode waits for as long as node responds to probes, since the duration
+// grows with its data.
+func (c *Coordinator) verifyNode(ctx context.Context, node transport.NodeID, message *peerpb.VerifyRequest) (*peerpb.VerifyResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		c.router.WaitUntilUnresponsive(ctx, node, maxProbeFailures)
+		cancel()
+	}()
+	name := c.router.GetTable().GetNodeName(node)
+	response, err := c.router.GetClient(node).Verify(ctx, message)
+	if err != nil {
+		return nil, apierror.New(apierror.Unavailable, "node %s: %s", name, apierror.From(err, apierror.Unavailable).Message)
+	}
+	for _, id := range message.ShardIds {
+		if !slices.ContainsFunc(response.Checksums, func(checksum *peerpb.ShardChecksum) bool { return checksum.ShardId == id }) {
+			return nil, apierror.New(apierror.Unavailable, "node %s returned no checksum of shard %d", name, id)
+		}
+	}
+	return response, nil
+}
+
+// summarizeVerification counts as diverged each replica that differs from the
+// most common content of its shard.
+func summarizeVerification(responses []*peerpb.VerifyResponse) *lagboundv1.VerifyResponse {
+	type content struct {
+		checksum    string
+		recordCount uint64
+	}
+	summary := &lagboundv1.VerifyResponse{}
+	replicaCounts := map[uint64]map[content]uint64{}
+	for _, response := range responses {
+		summary.MissingCount += response.MissingCount
+		summary.StaleCount += response.StaleCount
+		summary.DuplicateCount += response.DuplicateCount
+		summary.UnreachableCount += response.UnreachableCount
+		for _, checksum := range response.Checksums {
+			if replicaCounts[checksum.ShardId] == nil {
+				replicaCounts[checksum.ShardId] = map[content]uint64{}
+			}
+			replicaCounts[checksum.ShardId][content{string(checksum.Checksum), checksum.RecordCount}]++
+			summary.DivergedReplicaCount++
+		}
+	}
+	for _, counts := range replicaCounts {
+		common := slices.MaxFunc(slices.Collect(maps.Keys(counts)), func(a, b content) int {
+			return cmp.Or(cmp.Compare(counts[a], counts[b]), cmp.Compare(a.recordCount, b.recordCount))
+		})
+		summary.RecordCount += common.recordCount
+		summary.DivergedReplicaCount -= counts[common]
+	}
+	summary.Consistent = summary.MissingCount+summary.StaleCount+summary.DuplicateCount+summary.UnreachableCount+summary.DivergedReplicaCount == 0
+	return summary
+}

@@ -1,0 +1,177 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+)
+
+// operation is one write on its way to a shard leader. Operations on one id are
+// in one shard, so one goroutine handles them, in order.
+type operation struct {
+	hash    uint64
+	encoded []byte
+	// previous is the request's preceding operation on the same id, and ordinal is
+	// the number of those.
+	previous *operation
+	ordinal  uint32
+	// mayBeApplied is set once an attempt ends with an unknown outcome.
+	mayBeApplied bool
+
+	found   bool
+	version uint64
+	err     *apierror.Error
+}
+
+// fail ends the operation. After an unknown outcome only success is definite,
+// because the earlier attempt may still be applied.
+func (o *operation) fail(cause *apierror.Error) {
+	if o.mayBeApplied && cause.Code != apierror.OutcomeUnknown {
+		cause = apierror.New(apierror.OutcomeUnknown, "an attempt may have been applied, and its retry failed with %v", cause)
+	}
+	o.err = cause
+}
+
+// failIfPreviousFailed ends the operation if it would overtake a failed one.
+func (o *operation) failIfPreviousFailed() bool {
+	if o.previous == nil || o.previous.err == nil {
+		return false
+	}
+	cause := o.previous.err
+	code := cause.Code
+	if code == apierror.OutcomeUnknown {
+		code = apierror.Unavailable
+	}
+	o.fail(&apierror.Error{Code: code, RetryAfter: cause.RetryAfter, Message: "not applied, because an earlier operation on the same id failed"})
+	return true
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(request.OperationEncoder) }}
+
+// encodeOperations validates messages. An invalid one gets its error, and the
+// others are encoded into one buffer of about size bytes.
+func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, size int) []operation {
+	encoder := encoderPool.Get().(*request.OperationEncoder)
+	defer encoderPool.Put(encoder)
+	operations := make([]operation, len(messages))
+	latest := make(map[record.Key]*operation, len(messages))
+	buffer := make([]byte, 0, size)
+	for i, message := range messages {
+		current, key := &operations[i], record.NewKey(message.GetId())
+		current.hash = key.Hash()
+		if current.previous = latest[key]; current.previous != nil {
+			current.ordinal = current.previous.ordinal + 1
+		}
+		latest[key] = current
+		encoded, err := encoder.Append(buffer, schema, key, message)
+		if err != nil {
+			current.fail(apierror.From(err, apierror.InvalidArgument))
+			continue
+		}
+		current.encoded, buffer = encoded[:len(encoded):len(encoded)], encoded[len(encoded):]
+	}
+	return operations
+}
+
+// applyOperations returns one finished operation for each message.
+func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv1.Operation, idempotencyKey string) ([]operation, error) {
+	table, err := c.getTable()
+	if err != nil {
+		return nil, err
+	}
+	size, err := request.MeasureOperations(messages)
+	if err != nil {
+		return nil, err
+	}
+	dispatcher := dispatcher{router: c.router, retryTimeout: c.retryTimeout}
+	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
+		return nil, err
+	}
+	operations := encodeOperations(table.State.Schema, messages, size)
+	pending := make([]*operation, 0, len(operations))
+	for i := range operations {
+		if operations[i].err == nil {
+			pending = append(pending, &operations[i])
+		}
+	}
+	dispatcher.dispatch(ctx, pending, attempt{deadline: time.Now().Add(c.retryTimeout)})
+	return operations, nil
+}
+
+func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Operation, idempotencyKey string) (*operation, error) {
+	operations, err := c.applyOperations(ctx, []*lagboundv1.Operation{message}, idempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	if operations[0].err != nil {
+		return nil, operations[0].err
+	}
+	return &operations[0], nil
+}
+
+// Write applies a batch of operations, each atomic by itself.
+func (c *Coordinator) Write(ctx context.Context, message *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	operations, err := c.applyOperations(ctx, message.Operations, message.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]lagboundv1.OperationResult, len(operations))
+	response := &lagboundv1.WriteResponse{Results: make([]*lagboundv1.OperationResult, len(operations))}
+	// Neighbors that were refused together share a message, so that refusal is cheap.
+	var lastError *apierror.Error
+	var lastMessage *lagboundv1.Error
+	for i := range operations {
+		finished, result := &operations[i], &results[i]
+		response.Results[i] = result
+		if finished.err == nil {
+			result.Version, result.Found = finished.version, finished.found
+			continue
+		}
+		if finished.err != lastError {
+			lastError, lastMessage = finished.err, finished.err.ToProto()
+		}
+		result.Error = lastMessage
+	}
+	return response, nil
+}
+
+// Put creates or replaces a record.
+func (c *Coordinator) Put(ctx context.Context, message *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
+	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
+		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: message.IfVersion,
+		Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
+	}, message.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.PutResponse{Version: result.version}, nil
+}
+
+// Patch changes the named parts of an existing record.
+func (c *Coordinator) Patch(ctx context.Context, message *lagboundv1.PatchRequest) (*lagboundv1.PatchResponse, error) {
+	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
+		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: message.Id, IfVersion: message.IfVersion,
+		Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
+		ClearEmbedding: message.ClearEmbedding, ClearPayload: message.ClearPayload,
+	}, message.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.PatchResponse{Version: result.version}, nil
+}
+
+// Delete removes a record, and succeeds if it is absent.
+func (c *Coordinator) Delete(ctx context.Context, message *lagboundv1.DeleteRequest) (*lagboundv1.DeleteResponse, error) {
+	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
+		Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: message.Id, IfVersion: message.IfVersion,
+	}, message.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.DeleteResponse{Version: result.version, Found: result.found}, nil
+}

@@ -1,0 +1,151 @@
+package coordinator
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const noError = lagboundv1.ErrorCode_ERROR_CODE_UNSPECIFIED
+
+// loseWriteResponses makes the next count writes fail after they are applied.
+func loseWriteResponses(count int, then func()) func(fakeCall) error {
+	return func(call fakeCall) error {
+		if _, isWrite := call.message.(*peerpb.WriteRequest); !isWrite || count == 0 {
+			return nil
+		}
+		count--
+		then()
+		return errors.New("connection reset")
+	}
+}
+
+func refuseAll(code apierror.Code) func(transport.NodeID, *fakeShard) *apierror.Error {
+	return func(transport.NodeID, *fakeShard) *apierror.Error {
+		return &apierror.Error{Code: code, Message: "injected", RetryAfter: 120 * time.Millisecond}
+	}
+}
+
+func TestWriteSendsOneCallPerLeader(t *testing.T) {
+	f := newFixture(t, 3)
+	f.change(func(data *fakeData) { data.splitShard(1); data.shards[2].electLeader(1) })
+	f.loadListings(200)
+	takeCalls[*peerpb.WriteRequest](f)
+	f.loadListings(200)
+	calls := takeCalls[*peerpb.WriteRequest](f)
+	require.Len(t, calls, 2)
+	for _, node := range []transport.NodeID{1, 2} {
+		require.Len(t, calls[node], 1)
+		require.Len(t, calls[node][0].Writes, 2)
+	}
+	f.change(func(data *fakeData) { require.EqualValues(t, 400, data.version) })
+}
+
+func TestWriteKeepsOrderAndOrdinalsAcrossChunks(t *testing.T) {
+	f := newFixture(t, 1)
+	var operations []*lagboundv1.Operation
+	for i := range 40 {
+		operations = append(operations, newPut("a", int64(i)))
+		operations[i].Payload = strconv.Quote(strings.Repeat("x", 60<<10))
+	}
+	for i, result := range f.writeBatch("key", operations...) {
+		require.EqualValues(t, i+1, result.Version)
+	}
+	calls := takeCalls[*peerpb.WriteRequest](f)[1]
+	require.Len(t, calls, 3)
+	for _, call := range calls {
+		require.LessOrEqual(t, len(call.Writes[0].Operations), peerpb.MaxShardWriteBytes)
+	}
+	require.EqualValues(t, 40, f.writeBatch("key", operations...)[39].Version)
+
+	operations[0].IfVersion = new(uint64(999))
+	operations[39].Id = "b"
+	codes := listCodes(f.writeBatch("", operations...))
+	require.Equal(t, []apierror.Code{apierror.VersionConflict, noError}, codes[38:])
+}
+
+func TestInvalidOperationFailsOnlyItsID(t *testing.T) {
+	f := newFixture(t, 3)
+	results := f.writeBatch("", newPut("a", 1), newPut("a", 2, 1), newPut("b", 1), newPut("a", 3), nil)
+	invalid := apierror.InvalidArgument
+	require.Equal(t, []apierror.Code{noError, invalid, noError, invalid, invalid}, listCodes(results))
+	f.change(func(data *fakeData) { require.EqualValues(t, 2, data.version) })
+}
+
+func TestLostResponseIsUnknownWithoutKeyAndRetriedWithOne(t *testing.T) {
+	f := newFixture(t, 3)
+	id := f.findIDs(2, 1)[0]
+	f.change(func(data *fakeData) { data.afterCall = loseWriteResponses(2, func() {}) })
+	require.Equal(t, apierror.OutcomeUnknown, f.writeBatch("", newPut(id, 1))[0].Error.GetCode())
+	require.EqualValues(t, 2, f.writeBatch("key", newPut(id, 2))[0].Version)
+	require.Len(t, takeCalls[*peerpb.WriteRequest](f)[2], 3)
+	f.change(func(data *fakeData) { require.EqualValues(t, 2, data.version) })
+}
+
+func TestRefusedRetryKeepsOutcomeUnknown(t *testing.T) {
+	for _, code := range []apierror.Code{apierror.Unavailable, apierror.Overloaded} {
+		t.Run(code.String(), func(t *testing.T) {
+			f := newFixture(t, 3)
+			f.retryTimeout = 200 * time.Millisecond
+			f.change(func(data *fakeData) { data.afterCall = loseWriteResponses(1, func() { data.refuse = refuseAll(code) }) })
+			require.Equal(t, apierror.OutcomeUnknown, f.writeBatch("key", newPut("a", 1))[0].Error.GetCode())
+			require.Equal(t, code, f.writeBatch("other", newPut("a", 1))[0].Error.GetCode())
+		})
+	}
+}
+
+func TestOverloadedWriteIsNotRetried(t *testing.T) {
+	f := newFixture(t, 1)
+	f.change(func(data *fakeData) { data.refuse = refuseAll(apierror.Overloaded) })
+	_, err := f.Delete(t.Context(), &lagboundv1.DeleteRequest{Id: "a", IdempotencyKey: "key"})
+	require.Equal(t, 120*time.Millisecond, requireCode(t, apierror.Overloaded, err).RetryAfter)
+	require.Len(t, takeCalls[*peerpb.WriteRequest](f)[1], 1)
+}
+
+func TestWriteFindsLeaderAfterKill(t *testing.T) {
+	f := newFixture(t, 5)
+	f.transports[2].Close()
+	f.change(func(data *fakeData) { data.shards[1].electLeader(4) })
+	f.mustWrite(newPut(f.findIDs(2, 1)[0], 1))
+}
+
+func TestWriteThatWasNeverSentIsUnavailable(t *testing.T) {
+	f := newFixture(t, 3)
+	f.retryTimeout = 100 * time.Millisecond
+	f.transports[2].Close()
+	results := f.writeBatch("", newPut(f.findIDs(2, 1)[0], 1), newPut(f.findIDs(1, 1)[0], 1))
+	require.Equal(t, []apierror.Code{apierror.Unavailable, noError}, listCodes(results))
+}
+
+// The coordinator's node holds no replica of shard 2, so it must ask the other members.
+func TestWriteAbandonsPausedLeader(t *testing.T) {
+	f := newFixture(t, 5)
+	id := f.findIDs(2, 1)[0]
+	f.change(func(data *fakeData) { data.paused[2] = true; data.shards[1].electLeader(3) })
+	require.EqualValues(t, 1, f.writeBatch("key", newPut(id, 1))[0].Version)
+	f.change(func(data *fakeData) { data.paused[3] = true; data.shards[1].electLeader(4) })
+	require.Equal(t, apierror.OutcomeUnknown, f.writeBatch("", newPut(id, 2))[0].Error.GetCode())
+	f.mustWrite(newPut(id, 3))
+}
+
+func TestRequestsBeforeInitAreUnavailable(t *testing.T) {
+	f := newFixture(t, 1)
+	f.metadata.state.Store(nil)
+	for _, method := range lagboundv1.Lagbound_ServiceDesc.Methods {
+		_, err := method.Handler(f.Coordinator, t.Context(), func(any) error { return nil }, nil)
+		if method.MethodName == "Init" {
+			require.NoError(t, err)
+		} else {
+			require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "lagbound init", method.MethodName)
+		}
+	}
+}
