@@ -41,6 +41,7 @@ type commands struct {
 
 	Status       statusCommand       `cmd:"" group:"Operate" help:"Show the nodes, shards and schema."`
 	Verify       verifyCommand       `cmd:"" group:"Operate" help:"Check every index and replica against the base data." set:"timeout=0"`
+	Bench        benchCommand        `cmd:"" group:"Operate" help:"Measure a cluster under a generated workload, and check every answer." set:"timeout=1m"`
 	Decommission decommissionCommand `cmd:"" group:"Operate" help:"Move every replica off a node." set:"timeout=0"`
 	Version      versionCommand      `cmd:"" group:"Operate" help:"Print the version."`
 }

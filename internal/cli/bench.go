@@ -1,0 +1,255 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/bench"
+	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/workload"
+)
+
+const fashionDataset = "fashion-mnist"
+
+type benchCommand struct {
+	Data    benchDataFlags    `embed:"" group:"Data"`
+	Traffic benchTrafficFlags `embed:"" group:"Traffic"`
+	Events  benchEventFlags   `embed:"" group:"Burst and purge"`
+	Local   benchLocalFlags   `embed:"" group:"Local cluster"`
+
+	RecallQueries      int           `group:"Measurement" default:"200" help:"Searches per filter class. 0 skips recall."`
+	RecallAfterLoad    bool          `group:"Measurement" help:"Also measure recall before the run (implied by fashion-mnist)."`
+	SearchOnlyDuration time.Duration `group:"Measurement" default:"5s" help:"Length of the phase that measures CPU per search. 0 skips it."`
+	WriteTimeout       time.Duration `group:"Measurement" default:"1m" help:"Limit on a write with its retries, and on a purge job without progress."`
+	SettleTimeout      time.Duration `group:"Measurement" default:"2m" help:"Limit on the wait for tombstones to be reclaimed and for nodes to recover."`
+	Output             string        `group:"Measurement" placeholder:"FILE" help:"Also write the report to FILE as JSON."`
+	initFlags
+	clientFlags
+}
+
+type benchDataFlags struct {
+	Records    *int   `placeholder:"N" help:"Listings to load, over all partitions (default 1000000; 60000 for fashion-mnist)."`
+	Dataset    string `default:"clustered" enum:"clustered,fashion-mnist" help:"Embeddings: clustered or fashion-mnist."`
+	DatasetDir string `placeholder:"DIR" help:"Directory of the Fashion-MNIST files (default: that of Debian's dataset-fashion-mnist)."`
+	Seed       uint64 `default:"1" help:"Seed of the listings and requests."`
+	Partition  string `default:"0/1" placeholder:"I/N" help:"Run as driver I, from 0, of N that share the cluster."`
+}
+
+type benchTrafficFlags struct {
+	Mix         string         `default:"marketplace" help:"marketplace, churn, create, price-edit or read-dominated."`
+	Duration    *time.Duration `placeholder:"DURATION" help:"Length of the run (default 1m; 0 for fashion-mnist)."`
+	Rate        *float64       `placeholder:"N" xor:"rate" help:"Changes a second (default 18000; 1000 for read-dominated)."`
+	ClosedLoop  bool           `xor:"rate" help:"Write as fast as --concurrency writers can, to find the capacity."`
+	SearchRate  *float64       `placeholder:"N" help:"Searches a second (default 200; 2000 for read-dominated)."`
+	QueryRate   *float64       `placeholder:"N" help:"Field queries a second (default 200; 2000 for read-dominated)."`
+	ReadRate    *float64       `placeholder:"N" help:"Key reads a second (default 1000; 10000 for read-dominated)."`
+	ProbeRate   float64        `default:"2" help:"Lag probes a second."`
+	BatchSize   int            `default:"100" help:"Changes per write."`
+	Concurrency int            `default:"16" help:"Requests in flight in the load, client purges, the search-only phase and --closed-loop."`
+	MaxInFlight int            `default:"1024" help:"Limit on scheduled requests of each type in flight. Further ones count as unsent."`
+	K           int            `default:"10" help:"Results per search, except in the recall phase."`
+	EF          uint32         `name:"ef" placeholder:"N" help:"Beam width of searches (default: the cluster's)."`
+}
+
+type benchEventFlags struct {
+	BurstFactor    float64         `placeholder:"X" help:"Multiply --rate by X during a burst."`
+	BurstStart     *time.Duration  `placeholder:"TIME" help:"Start of the burst (default: a third of --duration)."`
+	BurstLength    *time.Duration  `placeholder:"DURATION" help:"Length of the burst (default: a third of --duration)."`
+	PurgeFraction  *float64        `placeholder:"X" help:"Share of the listings that each purge deletes (default 0; 0.5 for fashion-mnist)."`
+	PurgeStart     []time.Duration `placeholder:"TIME" help:"Start of each purge (default: half of --duration)."`
+	PurgeMethod    string          `default:"job" enum:"job,client" help:"job, or client for batches of deletes at full speed."`
+	PurgeSelection string          `default:"random" enum:"random,nearest" help:"random, or the listings nearest one point."`
+}
+
+type benchLocalFlags struct {
+	Nodes        int           `placeholder:"N" help:"Start a cluster of N nodes instead of using --endpoints."`
+	DataDir      string        `placeholder:"DIR" help:"Empty directory for the nodes' data and logs (default: a temporary one, kept only after a failure)."`
+	MemoryLimit  byteSize      `placeholder:"SIZE" help:"Limit on each node's resident memory (default 512MiB)."`
+	CPUsPerNode  int           `name:"cpus-per-node" placeholder:"N" help:"Pin each node to N CPUs of its own, and the driver to the rest."`
+	Kill         []string      `placeholder:"NODE@TIME" help:"SIGKILL a node, or all, and restart it: n1@30s, all@2m."`
+	KillDowntime time.Duration `default:"2s" help:"Time from a kill to the restart."`
+}
+
+func (c *benchCommand) Run(ctx context.Context, streams *streams) (err error) {
+	config, err := c.buildConfig(streams)
+	if err != nil {
+		return err
+	}
+	// Opening the file first reports a bad path before the benchmark instead of after it.
+	jsonOutput := io.Discard
+	if c.Output != "" {
+		file, createErr := os.Create(c.Output)
+		if createErr != nil {
+			return fmt.Errorf("--output: %w", createErr)
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		jsonOutput = file
+	}
+	run := func(ctx context.Context, config bench.Config) error {
+		report, err := bench.Run(ctx, config)
+		if report == nil {
+			return err
+		}
+		if report.ViolationCount > 0 {
+			err = errors.Join(err, fmt.Errorf("the benchmark found %d violations", report.ViolationCount))
+		}
+		if c.JSON {
+			jsonOutput = io.MultiWriter(jsonOutput, streams.stdout)
+		} else {
+			err = errors.Join(err, report.WriteTable(streams.stdout))
+		}
+		return errors.Join(err, json.NewEncoder(jsonOutput).Encode(report))
+	}
+	if c.Local.Nodes == 0 {
+		return run(ctx, config)
+	}
+	return c.runWithLocalCluster(ctx, streams, config, run)
+}
+
+// getOrDefault returns the value of an optional flag.
+func getOrDefault[T any](flag *T, fallback T) T {
+	if flag == nil {
+		return fallback
+	}
+	return *flag
+}
+
+func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
+	config := bench.Config{
+		Client: client.Config{Endpoints: c.Endpoints, Timeout: c.Timeout, ConnectTimeout: c.ConnectTimeout}, Progress: streams.stderr,
+		Seed: c.Data.Seed, RecallQueryCount: c.RecallQueries, RecallAfterLoad: c.RecallAfterLoad,
+		SearchOnlyDuration: c.SearchOnlyDuration, WriteTimeout: c.WriteTimeout, SettleTimeout: c.SettleTimeout,
+	}
+	recordCount, duration, purgeFraction := 1_000_000, time.Minute, 0.0
+	if c.Data.Dataset == fashionDataset {
+		recordCount, duration, purgeFraction = workload.FashionMNISTRecordCount, 0, 0.5
+		config.FashionDirectory, config.RecallAfterLoad = cmp.Or(c.Data.DatasetDir, workload.FashionMNISTDirectory), true
+	}
+	config.RecordCount = getOrDefault(c.Data.Records, recordCount)
+	var err error
+	if config.Traffic, err = c.Traffic.buildTraffic(duration); err != nil {
+		return config, err
+	}
+	if config.Burst, config.Purge, err = c.Events.buildEvents(config.Traffic.Duration, purgeFraction); err != nil {
+		return config, err
+	}
+	indexText, countText, _ := strings.Cut(c.Data.Partition, "/")
+	if config.Partition, err = strconv.Atoi(indexText); err == nil {
+		config.PartitionCount, err = strconv.Atoi(countText)
+	}
+	if err != nil {
+		return config, fmt.Errorf("--partition is %q; expected I/N, such as 0/4", c.Data.Partition)
+	}
+	for _, text := range c.Local.Kill {
+		kill, err := bench.ParseKill(text, c.Local.KillDowntime)
+		if err != nil {
+			return config, err
+		}
+		config.Kills = append(config.Kills, kill)
+	}
+	switch local := c.Local; {
+	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 || len(local.Kill) > 0):
+		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --kill and the flags of a new cluster require --nodes")
+	case local.Nodes != 0 && config.PartitionCount > 1:
+		return config, fmt.Errorf("--partition is %s; several drivers require --endpoints instead of --nodes", c.Data.Partition)
+	}
+	return config, config.Validate()
+}
+
+func (f *benchTrafficFlags) buildTraffic(defaultDuration time.Duration) (bench.Traffic, error) {
+	mix, err := workload.FindMix(f.Mix)
+	return bench.Traffic{
+		Mix: mix, Duration: getOrDefault(f.Duration, defaultDuration),
+		Rates: workload.Rates{
+			Changes: getOrDefault(f.Rate, mix.DefaultRates.Changes), Searches: getOrDefault(f.SearchRate, mix.DefaultRates.Searches),
+			Queries: getOrDefault(f.QueryRate, mix.DefaultRates.Queries), Reads: getOrDefault(f.ReadRate, mix.DefaultRates.Reads),
+		},
+		ClosedLoop: f.ClosedLoop, Concurrency: f.Concurrency, MaxInFlight: f.MaxInFlight, BatchSize: f.BatchSize,
+		SearchK: f.K, SearchEF: f.EF, ProbeRate: f.ProbeRate,
+	}, err
+}
+
+func (f *benchEventFlags) buildEvents(duration time.Duration, defaultFraction float64) (burst bench.Burst, purge bench.PurgeSchedule, err error) {
+	if f.BurstFactor != 0 {
+		burst = bench.Burst{Factor: f.BurstFactor, Start: getOrDefault(f.BurstStart, duration/3), Length: getOrDefault(f.BurstLength, duration/3)}
+	} else if f.BurstStart != nil || f.BurstLength != nil {
+		return burst, purge, errors.New("--burst-start and --burst-length require --burst-factor")
+	}
+	purge = bench.PurgeSchedule{
+		Fraction: getOrDefault(f.PurgeFraction, defaultFraction), Starts: f.PurgeStart,
+		ByClient: f.PurgeMethod == "client", Nearest: f.PurgeSelection == "nearest",
+	}
+	if purge.Fraction == 0 && (purge.ByClient || purge.Nearest) {
+		return burst, purge, errors.New("--purge-method and --purge-selection require --purge-fraction")
+	}
+	if purge.Fraction > 0 && len(purge.Starts) == 0 {
+		purge.Starts = []time.Duration{duration / 2}
+	}
+	return burst, purge, nil
+}
+
+// runWithLocalCluster calls run with a new cluster. A node that exits by itself cancels it.
+func (c *benchCommand) runWithLocalCluster(ctx context.Context, streams *streams, config bench.Config, run func(context.Context, bench.Config) error) error {
+	request, err := (&devCommand{Nodes: c.Local.Nodes, initFlags: c.initFlags}).buildInitRequest(streams)
+	if err != nil {
+		return err
+	}
+	if c.Data.Dataset == fashionDataset {
+		request.Schema.Dimensions = cmp.Or(request.Schema.Dimensions, workload.FashionMNISTDimensions)
+		request.Schema.Metric = cmp.Or(request.Schema.Metric, "l2")
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	directory, err := prepareBenchDirectory(c.Local.DataDir)
+	if err != nil {
+		return err
+	}
+	runContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	startContext, cancelStart := context.WithTimeout(runContext, devStartTimeout)
+	defer cancelStart()
+	fmt.Fprintf(streams.stderr, "starting %d nodes in %s\n", c.Local.Nodes, directory)
+	config.Local, err = bench.StartLocalCluster(startContext, localcluster.Config{
+		Binary: binary, Directory: directory, NodeCount: c.Local.Nodes, MemoryLimit: int64(c.Local.MemoryLimit),
+		OnExit: func(_ *localcluster.Node, exitError error) { cancel(exitError) },
+	}, c.Local.CPUsPerNode, config.Kills, request)
+	if err == nil {
+		config.Client.Endpoints = config.Local.GetEndpoints()
+		err = run(runContext, config)
+		config.Local.Kill()
+	} else {
+		err = cmp.Or(context.Cause(runContext), err)
+	}
+	if entries, _ := os.ReadDir(directory); err != nil && ctx.Err() == nil && len(entries) > 0 {
+		fmt.Fprintf(streams.stderr, "the nodes' data and logs are in %s\n", directory)
+	} else if c.Local.DataDir == "" {
+		err = errors.Join(err, os.RemoveAll(directory))
+	}
+	return err
+}
+
+// prepareBenchDirectory returns directory if it is empty or absent, or a temporary one for "".
+func prepareBenchDirectory(directory string) (string, error) {
+	if directory == "" {
+		return os.MkdirTemp("", "lagbound-bench-")
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return "", fmt.Errorf("--data-dir: %w", err)
+	}
+	if len(entries) > 0 {
+		return "", fmt.Errorf("--data-dir %s has %d entries; expected an empty directory", directory, len(entries))
+	}
+	return directory, nil
+}
