@@ -1,0 +1,77 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/lagbound/lagbound/internal/transport"
+	"github.com/lagbound/lagbound/internal/wal"
+)
+
+// campaignStaggerTicks separates the early campaigns of a group's voters, so
+// that they do not split the vote.
+const campaignStaggerTicks = 3
+
+// electionState schedules campaigns ahead of the election timeout, for when a
+// replica has reason to believe that there is no leader. PreVote makes a wrong
+// guess harmless.
+type electionState struct {
+	// Early campaigns run from startTick for electionTicks, while the term stays.
+	startTick int64
+	term      uint64
+	voteFloor wal.EntryID
+}
+
+// getVoterRank returns how many voters other than excluded precede this replica.
+func (g *Group) getVoterRank(excluded uint64) (rank int64) {
+	for _, member := range g.applied.Members {
+		if member.isVoter() && member.ReplicaID < g.replicaID && member.ReplicaID != excluded {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (g *Group) scheduleCampaign(delayTicks int64) {
+	g.election.startTick, g.election.term = g.host.tick.Load()+delayTicks, g.hardState.Term
+}
+
+func (g *Group) scheduleFirstCampaign() {
+	if rank := g.getVoterRank(raft.None); rank == 0 {
+		g.scheduleCampaign(0)
+		g.campaignEarly()
+	} else if g.hardState.Term > initialTerm {
+		g.scheduleCampaign(rank * campaignStaggerTicks)
+	}
+}
+
+// handleStreamLoss reacts to the end of node's message stream, which is the
+// first sign that its process has died.
+func (g *Group) handleStreamLoss(node transport.NodeID) {
+	leader := g.softState.Lead
+	if g.isLeader() || g.findRoute(leader) != node {
+		return
+	}
+	if err := g.node.ForgetLeader(); err != nil {
+		g.logger.Debug("could not forget the leader", "error", err)
+	}
+	g.scheduleCampaign(1 + g.getVoterRank(leader)*campaignStaggerTicks)
+}
+
+func (g *Group) campaignEarly() {
+	if g.softState.Lead != raft.None || g.hardState.Term != g.election.term || !g.applied.findReplica(g.replicaID).isVoter() {
+		return
+	}
+	if err := g.node.Campaign(); err != nil {
+		g.logger.Debug("could not campaign", "error", err)
+	}
+}
+
+func (g *Group) tickFollower(tick int64) {
+	if elapsed := tick - g.election.startTick; elapsed >= 0 && elapsed < electionTicks && elapsed%2 == 0 {
+		g.campaignEarly()
+	}
+	g.node.Tick()
+	if tick-g.leadership.lastTick > proposalGraceTicks {
+		g.failProposals()
+	}
+}

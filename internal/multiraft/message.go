@@ -1,0 +1,207 @@
+package multiraft
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wal"
+)
+
+type messageKind uint64
+
+const (
+	kindRaft messageKind = iota
+	// kindCommitNotice is an empty MsgApp that needs no acknowledgment.
+	kindCommitNotice
+	// kindNoReplica tells a leader that the node lacks the addressed replica.
+	kindNoReplica
+	// kindRemoved tells a replica that its group has removed it.
+	kindRemoved
+)
+
+const (
+	flagReject = 1 << iota
+	flagDraining
+)
+
+// A frame is the sender's wal.Stamp followed by any number of messages.
+const frameHeaderBytes = 16
+
+var errInvalidMessage = errors.New("invalid Raft message")
+
+// message is the unit of the peer stream. For kindNoReplica and kindRemoved,
+// raft holds only From and To.
+type message struct {
+	kind  messageKind
+	group GroupID
+	// isDraining means that the sender is shutting down and will not lead.
+	isDraining bool
+	raft       *raftpb.Message
+}
+
+func putStamp(frame []byte, stamp wal.Stamp) {
+	binary.LittleEndian.PutUint64(frame, stamp.Epoch)
+	binary.LittleEndian.PutUint64(frame[8:], stamp.Counter)
+}
+
+func (e message) appendTo(frame []byte) []byte {
+	m, flags := e.raft, uint64(0)
+	if m.GetReject() {
+		flags |= flagReject
+	}
+	if e.isDraining {
+		flags |= flagDraining
+	}
+	frame = varint.Append(frame, uint64(e.kind), uint64(e.group), flags, uint64(m.GetType()),
+		m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
+	frame = varint.Append(varint.AppendBytes(frame, m.GetContext()), uint64(len(m.GetEntries())))
+	for _, entry := range m.GetEntries() {
+		frame = varint.AppendBytes(varint.Append(frame, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+	}
+	return frame
+}
+
+// decodeFrame calls visitStamp and then visit for each message, which does not
+// alias frame. It stops at the first invalid message.
+func decodeFrame(frame []byte, visitStamp func(wal.Stamp), visit func(message)) error {
+	if len(frame) < frameHeaderBytes {
+		return fmt.Errorf("%w: the frame has %d bytes, expected at least %d", errInvalidMessage, len(frame), frameHeaderBytes)
+	}
+	visitStamp(wal.Stamp{Epoch: binary.LittleEndian.Uint64(frame), Counter: binary.LittleEndian.Uint64(frame[8:])})
+	for reader := (varint.Reader{Unread: frame[frameHeaderBytes:]}); len(reader.Unread) > 0; {
+		incoming := readMessage(&reader)
+		if reader.Err != nil {
+			return fmt.Errorf("%w: %w", errInvalidMessage, reader.Err)
+		}
+		if m := incoming.raft; !incoming.isValid() {
+			return fmt.Errorf("%w: kind %d, type %s, group %d, from %d, to %d, term %d", errInvalidMessage,
+				incoming.kind, m.GetType(), incoming.group, m.GetFrom(), m.GetTo(), m.GetTerm())
+		}
+		visit(incoming)
+	}
+	return nil
+}
+
+func readMessage(reader *varint.Reader) message {
+	incoming := message{kind: messageKind(reader.ReadUint()), group: GroupID(reader.ReadUint())}
+	flags := reader.ReadUint()
+	// The message and the targets of its pointer fields share one allocation.
+	storage := &struct {
+		message raftpb.Message
+		values  [7]uint64
+		kind    raftpb.MessageType
+		reject  bool
+	}{kind: raftpb.MessageType(reader.ReadUint()), reject: flags&flagReject != 0}
+	m, values := &storage.message, &storage.values
+	for i := range values {
+		values[i] = reader.ReadUint()
+	}
+	m.Type, m.Reject, m.To, m.From, m.Term = &storage.kind, &storage.reject, &values[0], &values[1], &values[2]
+	m.LogTerm, m.Index, m.Commit, m.RejectHint = &values[3], &values[4], &values[5], &values[6]
+	m.Context = bytes.Clone(reader.ReadBytes())
+	count := reader.ReadCount(3)
+	if count > maxMessageEntries {
+		*reader = varint.Reader{Err: varint.ErrMalformed}
+	} else if count > 0 {
+		m.Entries = make([]*raftpb.Entry, count)
+	}
+	for i := range m.Entries {
+		id := wal.EntryID{Index: m.GetIndex() + uint64(i) + 1, Term: reader.ReadUint()}
+		m.Entries[i] = wal.NewEntry(id, raftpb.EntryType(reader.ReadUint()), bytes.Clone(reader.ReadBytes()))
+	}
+	incoming.raft, incoming.isDraining = m, flags&flagDraining != 0
+	return incoming
+}
+
+// maxMessageEntries exceeds what fits in maxAppendBytes, since Raft counts at
+// least 4 bytes per entry.
+const maxMessageEntries = maxAppendBytes / 4
+
+// isValid makes the checks that need no replica state.
+func (e message) isValid() bool {
+	m := e.raft
+	if m.GetTo() == 0 || m.GetFrom() == 0 || m.GetTo() == m.GetFrom() || e.kind > kindRemoved ||
+		max(m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()) > maxRaftValue {
+		return false
+	}
+	if e.kind == kindNoReplica || e.kind == kindRemoved {
+		return true
+	}
+	// Raft takes a message without a term for a local one.
+	if (m.GetTerm() == 0) != (m.GetType() == raftpb.MsgReadIndex) {
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		return hasValidEntries(m)
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return len(m.GetContext()) == 0 || len(m.GetContext()) == 8
+	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+		return len(m.GetEntries()) == 1 && len(m.GetEntries()[0].GetData()) == 8
+	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+		return true
+	}
+	return false
+}
+
+func hasValidEntries(m *raftpb.Message) bool {
+	term := m.GetLogTerm()
+	for _, entry := range m.GetEntries() {
+		if entry.GetTerm() < term || len(entry.GetData()) > MaxCommandBytes || (entry.GetType() != raftpb.EntryNormal && !isMembershipEntry(entry)) {
+			return false
+		}
+		term = entry.GetTerm()
+	}
+	return term <= m.GetTerm()
+}
+
+// handshake is the first and only reply on a message stream.
+type handshake struct {
+	// witnessed is the latest stamp that the caller has sent to this node.
+	witnessed wal.Stamp
+	// lastEntries holds this node's last entry by group.
+	lastEntries map[uint64]wal.EntryID
+}
+
+func (s handshake) encode() []byte {
+	data := varint.Append(nil, s.witnessed.Epoch, s.witnessed.Counter, uint64(len(s.lastEntries)))
+	for group, last := range s.lastEntries {
+		data = varint.Append(data, group, last.Index, last.Term)
+	}
+	return data
+}
+
+func (s *handshake) decode(data []byte) error {
+	reader := varint.Reader{Unread: data}
+	*s = handshake{wal.Stamp{Epoch: reader.ReadUint(), Counter: reader.ReadUint()}, map[uint64]wal.EntryID{}}
+	for range reader.ReadCount(3) {
+		group := reader.ReadUint()
+		s.lastEntries[group] = wal.EntryID{Index: reader.ReadUint(), Term: reader.ReadUint()}
+	}
+	return reader.Finish()
+}
+
+// snapshotHeader is the first message of a snapshot stream.
+type snapshotHeader struct {
+	group     GroupID
+	replicaID uint64
+	state     AppliedState
+}
+
+func (s snapshotHeader) encode() []byte {
+	return s.state.appendTo(varint.Append(nil, uint64(s.group), s.replicaID))
+}
+
+func (s *snapshotHeader) decode(data []byte) error {
+	reader := varint.Reader{Unread: data}
+	s.group, s.replicaID = GroupID(reader.ReadUint()), reader.ReadUint()
+	if err := s.state.UnmarshalBinary(reader.Unread); err != nil {
+		return err
+	}
+	return s.state.validate()
+}

@@ -1,0 +1,166 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/wal"
+)
+
+// writeState tracks a group's writes to the log.
+type writeState struct {
+	pendingCount int
+	// progressTick is when a write last completed, or began with none pending.
+	progressTick int64
+	// The remaining fields describe the input being handled.
+	reservedBytes int64
+	// isAcknowledgment means that an empty append can only announce a commit.
+	isAcknowledgment bool
+	isCommitNotice   bool
+}
+
+// stepRaft steps a message. Raft refuses only responses from former members,
+// which are safe to ignore.
+func (g *Group) stepRaft(m *raftpb.Message) {
+	if err := g.node.Step(m); err != nil {
+		g.logger.Debug("ignored a Raft message", "type", m.GetType(), "from", m.GetFrom(), "error", err)
+	}
+}
+
+// handleReady queues everything that Raft has produced. It never waits.
+func (g *Group) handleReady() {
+	for g.node != nil && g.node.HasReady() {
+		ready := g.node.Ready()
+		if state := ready.HardState; state != nil {
+			g.hardState.Term, g.hardState.Vote, g.hardState.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+		}
+		if count := len(ready.Entries); count > 0 {
+			g.lastIndex = ready.Entries[count-1].GetIndex()
+		}
+		if ready.SoftState != nil {
+			g.handleSoftState(*ready.SoftState)
+		}
+		if ready.SoftState != nil || ready.HardState != nil {
+			g.publishStatus()
+		}
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				g.queueWrite(m, ready.MustSync)
+			case raft.LocalApplyThread:
+				g.applier.queue = append(g.applier.queue, m)
+				g.applier.wake()
+			default:
+				g.sendMessage(m)
+			}
+		}
+		for _, read := range ready.ReadStates {
+			g.confirmBarrier(read)
+		}
+	}
+	g.host.unsyncedQuota.release(g.writes.reservedBytes)
+	g.writes.reservedBytes, g.writes.isAcknowledgment, g.writes.isCommitNotice = 0, false, false
+}
+
+func (g *Group) handleSoftState(state raft.SoftState) {
+	wasLeader, previousLeader := g.isLeader(), g.softState.Lead
+	g.softState = state
+	if g.isLeader() && !wasLeader {
+		g.beginLeadership()
+	}
+	if state.Lead != previousLeader && state.Lead != raft.None {
+		g.logger.Info("the group has a leader", "leader", g.findRoute(state.Lead), "term", g.hardState.Term)
+		g.resendBarrier()
+	}
+}
+
+// queueWrite handles a MsgStorageAppend. A new commit index alone is not
+// written: it is stored with the next entries.
+func (g *Group) queueWrite(m *raftpb.Message, mustSync bool) {
+	responses := m.GetResponses()
+	write := wal.Write{Group: g.log, Entries: m.GetEntries()}
+	if mustSync {
+		write.State = g.hardState
+	} else {
+		responses = slices.DeleteFunc(responses, g.isRedundantResponse)
+		if len(responses) == 0 {
+			return
+		}
+		if g.writes.pendingCount == 0 {
+			g.deliverResponses(responses)
+			return
+		}
+	}
+	reservedBytes := g.writes.reservedBytes
+	g.writes.reservedBytes = 0
+	write.Done = func() {
+		g.host.unsyncedQuota.release(reservedBytes)
+		g.completeWrite(responses)
+	}
+	if g.writes.pendingCount++; g.writes.pendingCount == 1 {
+		g.writes.progressTick = g.host.tick.Load()
+	}
+	g.host.log.Append(write)
+}
+
+// isRedundantResponse applies to an output that writes nothing.
+func (g *Group) isRedundantResponse(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgStorageAppendResp ||
+		(g.writes.isCommitNotice && m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() != 0)
+}
+
+func (g *Group) completeWrite(responses []*raftpb.Message) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.writes.pendingCount--
+	g.writes.progressTick = g.host.tick.Load()
+	g.runLocked(func() {
+		g.writes.isAcknowledgment = true
+		g.deliverResponses(responses)
+	})
+}
+
+func (g *Group) deliverResponses(responses []*raftpb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == g.replicaID {
+			g.stepRaft(m)
+		} else {
+			g.sendMessage(m)
+		}
+	}
+}
+
+func (g *Group) sendMessage(m *raftpb.Message) {
+	outgoing := message{kind: kindRaft, group: g.id, raft: m}
+	isDeferred := false
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		if len(m.GetEntries()) == 0 && g.writes.isAcknowledgment {
+			outgoing.kind, isDeferred = kindCommitNotice, true
+		}
+	case raftpb.MsgHeartbeat:
+		// Periodic heartbeats leave together at the end of the tick.
+		if isDeferred = len(m.GetContext()) == 0; !isDeferred {
+			g.leadership.lastReadSequence = binary.LittleEndian.Uint64(m.GetContext())
+		}
+	case raftpb.MsgPreVote:
+		if g.host.isDraining.Load() || g.isBelowVoteFloor(wal.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
+			return
+		}
+	case raftpb.MsgReadIndex:
+		// Raft forwards the requests of other replicas too, but their terms are
+		// unknown here.
+		if m.GetFrom() != g.replicaID {
+			return
+		}
+		m.LogTerm = new(g.hardState.Term)
+	case raftpb.MsgReadIndexResp:
+		m.Index = new(g.raiseReadIndex(m.GetIndex()))
+	}
+	if !g.host.send(g.findRoute(m.GetTo()), outgoing, isDeferred) && m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0 {
+		g.node.ReportUnreachable(m.GetTo())
+	}
+}

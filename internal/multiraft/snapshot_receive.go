@@ -1,0 +1,239 @@
+package multiraft
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/wal"
+)
+
+// snapshotSlots bounds the concurrent transfers of a node.
+type snapshotSlots struct {
+	sendCount atomic.Int32
+
+	mutex     sync.Mutex
+	receiving map[GroupID]bool
+
+	// creating holds a channel for each group that Install is creating, which is
+	// closed when Install has returned. Host.creationMutex guards it.
+	creating map[GroupID]chan struct{}
+}
+
+func (s *snapshotSlots) acquire(id GroupID) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.receiving[id] || len(s.receiving) >= maxConcurrentSnapshots {
+		return fmt.Errorf("the node is receiving %d snapshots; the limit is %d, and one per group", len(s.receiving), maxConcurrentSnapshots)
+	}
+	s.receiving[id] = true
+	return nil
+}
+
+func (s *snapshotSlots) release(id GroupID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.receiving, id)
+}
+
+// installRequest asks a group's apply goroutine to install a snapshot.
+type installRequest struct {
+	state  AppliedState
+	staged StagedSnapshot
+	result chan error
+}
+
+// installedSnapshot is a snapshot that has replaced the replica's data already.
+type installedSnapshot struct{ machine StateMachine }
+
+func (s installedSnapshot) Install() (StateMachine, error) { return s.machine, nil }
+func (s installedSnapshot) Discard()                       {}
+
+// receiveSnapshot replies once the replica durably holds the snapshot's index.
+// A snapshot holds only committed state, so the sender's term does not matter.
+func (h *Host) receiveSnapshot(stream grpc.ServerStream, abort func()) error {
+	reader := &chunkReader{stream: stream, timeout: time.AfterFunc(snapshotStallTimeout, abort)}
+	defer reader.timeout.Stop()
+	var header snapshotHeader
+	if err := stream.RecvMsg(consumer(header.decode)); err != nil {
+		return err
+	}
+	if err := h.checkSnapshot(header); err != nil {
+		return err
+	}
+	if err := h.snapshots.acquire(header.group); err != nil {
+		return err
+	}
+	defer h.snapshots.release(header.group)
+	reader.timeout.Stop()
+	staged, err := h.config.StageSnapshot(header.group, header.state, reader)
+	if err != nil {
+		return err
+	}
+	// Only a cleanly ended stream is complete.
+	if _, err := io.Copy(io.Discard, reader); err != nil {
+		staged.Discard()
+		return err
+	}
+	failpoint.Reach("multiraft/after-stage")
+	if err := h.deliverSnapshot(header, staged); err != nil {
+		return err
+	}
+	return stream.SendMsg([]byte{})
+}
+
+func (h *Host) checkSnapshot(header snapshotHeader) error {
+	stored, g := h.log.GetState(uint64(header.group)), h.findGroup(header.group)
+	switch {
+	case h.ctx.Err() != nil || !h.startup.isComplete():
+		return errors.New("the node is starting or has stopped")
+	case header.replicaID == 0 || header.state.findNode(h.config.Transport.NodeID()).ReplicaID != header.replicaID:
+		return fmt.Errorf("the snapshot does not list this node as replica %d", header.replicaID)
+	case isTombstoned(stored, header.replicaID):
+		return fmt.Errorf("replica %d was removed from group %d", header.replicaID, header.group)
+	case g != nil && g.replicaID != header.replicaID:
+		return fmt.Errorf("replica %d of group %d is not destroyed yet", g.replicaID, header.group)
+	case g != nil && g.GetStatus().IsLeader:
+		return fmt.Errorf("replica %d leads group %d", g.replicaID, header.group)
+	}
+	return nil
+}
+
+// deliverSnapshot installs or discards staged.
+func (h *Host) deliverSnapshot(header snapshotHeader, staged StagedSnapshot) error {
+	g, err := h.prepareReplica(header)
+	if err != nil {
+		staged.Discard()
+		return err
+	}
+	if g != nil {
+		return <-g.requestInstall(header.state, staged)
+	}
+	failpoint.Reach("multiraft/before-install")
+	machine, err := staged.Install()
+	failpoint.Reach("multiraft/after-install")
+	return <-h.finishReplica(header, machine, err)
+}
+
+// prepareReplica returns the running replica. If there is none, it records the
+// replica ID in the log, so that StartGroup accepts the replica after a crash
+// that follows Install.
+func (h *Host) prepareReplica(header snapshotHeader) (*Group, error) {
+	h.creationMutex.Lock()
+	defer h.creationMutex.Unlock()
+	if err := h.checkSnapshot(header); err != nil {
+		return nil, err
+	}
+	if g := h.findGroup(header.group); g != nil {
+		return g, nil
+	}
+	log := h.log.GetGroup(uint64(header.group))
+	if log.GetState().ReplicaID != header.replicaID {
+		if err := log.Reset(wal.State{ReplicaID: header.replicaID}, wal.EntryID{}); err != nil {
+			return nil, err
+		}
+	} else if base, _ := log.GetBounds(); header.state.Index < base.Index {
+		return nil, fmt.Errorf("the snapshot has index %d, and the log starts after %d", header.state.Index, base.Index)
+	}
+	h.snapshots.creating[header.group] = make(chan struct{})
+	return nil, nil
+}
+
+// finishReplica starts the replica that Install has created.
+func (h *Host) finishReplica(header snapshotHeader, machine StateMachine, err error) <-chan error {
+	h.creationMutex.Lock()
+	defer h.creationMutex.Unlock()
+	defer close(h.snapshots.creating[header.group])
+	delete(h.snapshots.creating, header.group)
+	if err == nil {
+		if g := h.findGroup(header.group); g != nil {
+			// StartGroup ran during Install. That replica has applied nothing.
+			return g.requestInstall(header.state, installedSnapshot{machine})
+		}
+		if _, err = h.startGroupLocked(header.group, machine, header.state, nil); err != nil {
+			h.fail(err)
+		}
+	}
+	result := make(chan error, 1)
+	result <- err
+	return result
+}
+
+func (g *Group) requestInstall(state AppliedState, staged StagedSnapshot) <-chan error {
+	request := &installRequest{state, staged, make(chan error, 1)}
+	g.mutex.Lock()
+	err := g.stopErr
+	if err == nil {
+		g.applier.install = request
+		g.applier.wake()
+	}
+	g.mutex.Unlock()
+	if err != nil {
+		staged.Discard()
+		request.result <- err
+	}
+	return request.result
+}
+
+// installSnapshot suspends Raft, moves the state machine ahead, and then
+// restarts Raft in the same way as after a crash.
+func (g *Group) installSnapshot(request *installRequest) error {
+	g.mutex.Lock()
+	g.suspendLocked()
+	g.mutex.Unlock()
+	machine, state := g.applier.machine, g.applied
+	err := g.host.log.Sync()
+	_, isInstalled := request.staged.(installedSnapshot)
+	if err != nil || (!isInstalled && (request.state.Index <= state.Index || g.containsEntry(request.state))) {
+		request.staged.Discard()
+	} else {
+		failpoint.Reach("multiraft/before-install")
+		if machine, err = request.staged.Install(); err != nil {
+			return fmt.Errorf("install the snapshot at index %d: %w", request.state.Index, err)
+		}
+		failpoint.Reach("multiraft/after-install")
+		state = request.state
+		err = g.reconcileLog(state)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.applier.machine, g.applied = machine, state
+	if err != nil || g.stopErr != nil {
+		return err
+	}
+	if err := g.startNode(); err != nil {
+		return err
+	}
+	g.runLocked(g.releaseBarriers)
+	return nil
+}
+
+// chunkReader reads a stream's messages as bytes. timeout runs while it waits.
+type chunkReader struct {
+	stream  grpc.ServerStream
+	timeout *time.Timer
+	unread  bytes.Buffer
+	err     error
+}
+
+func (r *chunkReader) Read(data []byte) (int, error) {
+	for r.unread.Len() == 0 && r.err == nil {
+		r.timeout.Reset(snapshotStallTimeout)
+		r.err = r.stream.RecvMsg(consumer(func(chunk []byte) error {
+			_, err := r.unread.Write(chunk)
+			return err
+		}))
+		r.timeout.Stop()
+	}
+	if r.unread.Len() == 0 {
+		return 0, r.err
+	}
+	return r.unread.Read(data)
+}

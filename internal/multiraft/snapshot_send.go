@@ -1,0 +1,181 @@
+package multiraft
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+)
+
+const (
+	maxConcurrentSnapshots = 2 // In each direction.
+	snapshotChunkBytes     = 128 << 10
+	snapshotStallTimeout   = 20 * time.Second
+	snapshotInstallTimeout = 5 * time.Minute
+
+	// missingVoterTicks lets a voter create its replica by bootstrap or split
+	// before the leader sends it a snapshot.
+	missingVoterTicks       = 20
+	minSnapshotBackoffTicks = 4
+	maxSnapshotBackoffTicks = 60
+	// minCatchUpTicks, plus twice the transfer's duration, is how long the log is
+	// kept for a follower after its snapshot.
+	minCatchUpTicks = 600
+)
+
+// startTransfers sends a snapshot to each responsive follower that has no
+// replica or needs truncated entries.
+func (g *Group) startTransfers(tick int64) {
+	base, _ := g.log.GetBounds()
+	for replicaID, f := range g.leadership.followers {
+		member := g.applied.findReplica(replicaID)
+		isMissing := tick-f.lastMissingTick <= responsiveTicks && (member.Learner || tick-f.firstMissingTick >= missingVoterTicks)
+		isTruncated := tick-f.responseTick <= responsiveTicks && f.next <= base.Index
+		if (isMissing || isTruncated) && f.cancelTransfer == nil && tick >= f.nextSnapshotTick {
+			g.startTransfer(member, f, tick)
+		}
+	}
+}
+
+func (g *Group) startTransfer(member Member, f *follower, startTick int64) {
+	sendCount := &g.host.snapshots.sendCount
+	if sendCount.Load() >= maxConcurrentSnapshots {
+		return
+	}
+	sendCount.Add(1) // Only the ticker adds.
+	g.transfers.Add(1)
+	ctx, cancel := context.WithCancel(g.host.ctx)
+	f.cancelTransfer = cancel
+	release := func() {
+		cancel()
+		sendCount.Add(-1)
+		g.transfers.Done()
+	}
+	machine := g.applier.machine
+	if !g.host.spawn(func() {
+		defer release()
+		index, err := g.sendSnapshot(ctx, machine, member)
+		g.finishTransfer(member, f, startTick, index, err)
+	}) {
+		release()
+	}
+}
+
+func (g *Group) finishTransfer(member Member, f *follower, startTick int64, index uint64, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	tick := g.host.tick.Load()
+	f.cancelTransfer = nil
+	if err != nil {
+		g.logger.Info("a snapshot transfer failed and will be retried", "peer", member.Node, "error", err)
+		f.snapshotBackoffTicks = min(max(2*f.snapshotBackoffTicks, minSnapshotBackoffTicks), maxSnapshotBackoffTicks)
+		f.nextSnapshotTick = tick + f.snapshotBackoffTicks
+		return
+	}
+	g.logger.Info("sent a snapshot", "peer", member.Node, "index", index)
+	f.snapshotBackoffTicks, f.nextSnapshotTick, f.lastMissingTick = 0, tick+responsiveTicks, 0
+	f.match, f.responseTick, f.catchUpTick = index, tick, tick+minCatchUpTicks+2*(tick-startTick)
+	g.runLocked(func() {
+		// The follower has stored a committed index, which holds in any term.
+		if g.isLeader() {
+			g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &member.ReplicaID, To: &g.replicaID, Term: new(g.hardState.Term), Index: &index})
+		}
+	})
+}
+
+func (g *Group) cancelTransfers() {
+	for _, f := range g.leadership.followers {
+		if f.cancelTransfer != nil {
+			f.cancelTransfer()
+		}
+	}
+}
+
+// limitTruncation lowers index to keep the entries that follow a snapshot which
+// is in transfer, or whose recipient is still catching up.
+func (g *Group) limitTruncation(index uint64) uint64 {
+	limit, tick := index, g.host.tick.Load()
+	for _, f := range g.leadership.followers {
+		switch {
+		case f.cancelTransfer != nil:
+			return 0
+		case tick < f.catchUpTick && tick-f.responseTick <= 4*electionTicks:
+			limit = min(limit, f.match)
+		}
+	}
+	return limit
+}
+
+// sendSnapshot returns once the recipient has durably stored the returned index.
+func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, member Member) (index uint64, err error) {
+	snapshot, err := machine.OpenSnapshot()
+	if err != nil {
+		return 0, fmt.Errorf("open the snapshot: %w", err)
+	}
+	defer func() { err = errors.Join(err, snapshot.Close()) }()
+	header := snapshotHeader{g.id, member.ReplicaID, snapshot.GetState()}
+	if header.state.findReplica(member.ReplicaID).ReplicaID == 0 {
+		machine.RequestFlush()
+		return 0, fmt.Errorf("the snapshot at index %d predates replica %d", header.state.Index, member.ReplicaID)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timeout := time.AfterFunc(snapshotStallTimeout, cancel)
+	defer timeout.Stop()
+	stream, err := g.host.openStream(ctx, member.Node, snapshotMethod)
+	if err != nil {
+		return 0, err
+	}
+	writer := &chunkWriter{stream: stream, timeout: timeout}
+	// When the recipient ends the stream, only RecvMsg returns the reason.
+	if err := writer.writeSnapshot(header, snapshot); err != nil && !writer.isRefused {
+		return 0, err
+	}
+	timeout.Reset(snapshotInstallTimeout)
+	return header.state.Index, stream.RecvMsg(consumer(discardData))
+}
+
+// chunkWriter sends a byte stream as messages, and restarts timeout after each.
+type chunkWriter struct {
+	stream    grpc.ClientStream
+	timeout   *time.Timer
+	isRefused bool
+}
+
+// writeSnapshot half-closes the stream only if the snapshot is complete.
+func (w *chunkWriter) writeSnapshot(header snapshotHeader, snapshot Snapshot) error {
+	if err := w.sendChunk(header.encode()); err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(w, snapshotChunkBytes)
+	if _, err := snapshot.WriteTo(buffered); err != nil {
+		return err
+	}
+	if err := buffered.Flush(); err != nil {
+		return err
+	}
+	return w.stream.CloseSend()
+}
+
+func (w *chunkWriter) Write(data []byte) (written int, err error) {
+	for chunk := range slices.Chunk(data, snapshotChunkBytes) {
+		if err := w.sendChunk(chunk); err != nil {
+			return written, err
+		}
+		written += len(chunk)
+	}
+	return written, nil
+}
+
+func (w *chunkWriter) sendChunk(chunk []byte) error {
+	err := w.stream.SendMsg(chunk)
+	w.isRefused = errors.Is(err, io.EOF)
+	w.timeout.Reset(snapshotStallTimeout)
+	return err
+}

@@ -1,0 +1,247 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sort"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/varint"
+)
+
+// EntryOverheadBytes estimates the heap that an entry takes beside its data.
+const EntryOverheadBytes = 160
+
+// EntryID identifies an entry.
+type EntryID struct{ Index, Term uint64 }
+
+// State is a replica's identity and Raft hard state.
+type State struct {
+	ReplicaID          uint64
+	Term, Vote, Commit uint64
+	// IsRemoved marks a tombstone: no replica ID up to ReplicaID may return.
+	IsRemoved bool
+}
+
+// position locates an entry's record.
+type position struct{ segment, offset, size uint32 }
+
+// GroupLog is one group's view of a Log, and implements the read methods of
+// raft.Storage. It reflects a write slightly before the write is durable, and
+// the entries of a write may be read only once its Done is called.
+type GroupLog struct {
+	log *Log
+	id  uint64
+
+	mutex sync.Mutex
+	state State
+	// base is the entry before the first.
+	base      EntryID
+	positions []position
+	// termStarts holds the first entry of each term that differs from base's.
+	termStarts []EntryID
+	// cache is sorted by index and may have gaps.
+	cache []*raftpb.Entry
+}
+
+// GetState returns the latest stored state.
+func (g *GroupLog) GetState() State {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.state
+}
+
+// GetBounds returns the entry before the first, and the last entry.
+func (g *GroupLog) GetBounds() (base, last EntryID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.base, EntryID{g.getLastIndex(), g.getTerm(g.getLastIndex())}
+}
+
+// Reset durably discards all entries, restarts the log after base, and stores
+// state.
+func (g *GroupLog) Reset(state State, base EntryID) error {
+	return g.log.appendAndWait(Write{Group: g, State: state, base: &base})
+}
+
+// FirstIndex implements raft.Storage.
+func (g *GroupLog) FirstIndex() (uint64, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.base.Index + 1, nil
+}
+
+// LastIndex implements raft.Storage.
+func (g *GroupLog) LastIndex() (uint64, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.getLastIndex(), nil
+}
+
+// Term implements raft.Storage.
+func (g *GroupLog) Term(index uint64) (uint64, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if index < g.base.Index {
+		return 0, raft.ErrCompacted
+	}
+	if index > g.getLastIndex() {
+		return 0, raft.ErrUnavailable
+	}
+	return g.getTerm(index), nil
+}
+
+// Entries implements raft.Storage. A damaged entry gives ErrCorrupt.
+func (g *GroupLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if low <= g.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	if high > g.getLastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	entries := make([]*raftpb.Entry, 0, min(high-low, 64))
+	cached := g.cache[g.searchCache(low):]
+	for index, size := low, uint64(0); index < high; index++ {
+		location := g.positions[index-g.base.Index-1]
+		if size += uint64(location.size) + EntryOverheadBytes; size > maxBytes && index > low {
+			break
+		}
+		if len(cached) > 0 && cached[0].GetIndex() == index {
+			entries, cached = append(entries, cached[0]), cached[1:]
+			continue
+		}
+		entry, err := g.readEntry(index, location)
+		if err != nil {
+			return nil, fmt.Errorf("read entry %d of group %d from segment %d: %w", index, g.id, location.segment, err)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (g *GroupLog) readEntry(index uint64, location position) (*raftpb.Entry, error) {
+	data := make([]byte, location.size)
+	if err := g.log.findSegment(location.segment).readAt(data, int64(location.offset)); err != nil {
+		return nil, err
+	}
+	end := len(data) - checksumBytes
+	if crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
+		return nil, fmt.Errorf("%w: checksum mismatch at offset %d", ErrCorrupt, location.offset)
+	}
+	stored, err := readRecord(&varint.Reader{Unread: data})
+	if err != nil || stored.owner != g.id || stored.id != (EntryID{index, g.getTerm(index)}) {
+		return nil, fmt.Errorf("%w: offset %d holds entry %+v of group %d", ErrCorrupt, location.offset, stored.id, stored.owner)
+	}
+	return NewEntry(stored.id, stored.entryType, stored.data), nil
+}
+
+// GetExpiredIndex returns the last index that lies outside the retained
+// segments, or zero if there is none.
+func (g *GroupLog) GetExpiredIndex() uint64 {
+	current := g.log.GetSegmentNumber()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if count := g.searchPositions(current - min(current, retainedSegmentCount)); count > 0 {
+		return g.base.Index + uint64(count)
+	}
+	return 0
+}
+
+// Truncate discards the entries through index. Their disk space is reclaimed
+// when the next segment starts, and until then they return after a restart.
+func (g *GroupLog) Truncate(index uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if index <= g.base.Index || index > g.getLastIndex() {
+		return
+	}
+	g.positions = slices.Clone(g.positions[index-g.base.Index:])
+	g.base = EntryID{index, g.getTerm(index)}
+	g.termStarts = slices.DeleteFunc(g.termStarts, func(start EntryID) bool { return start.Index <= index })
+	g.evictRange(0, g.searchCache(index+1))
+}
+
+// EvictEntries drops the cached entries through index.
+func (g *GroupLog) EvictEntries(index uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.evictRange(0, g.searchCache(index+1))
+}
+
+// cacheEntries caches as many of the newly written entries as fit.
+func (g *GroupLog) cacheEntries(entries []*raftpb.Entry) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.evictRange(g.searchCache(entries[0].GetIndex()), len(g.cache))
+	for _, entry := range entries {
+		index, size := entry.GetIndex(), int64(len(entry.GetData()))+EntryOverheadBytes
+		// A later write of the same frame may have replaced the entry.
+		isCurrent := index > g.base.Index && index <= g.getLastIndex() && g.getTerm(index) == entry.GetTerm()
+		if !isCurrent || g.log.cachedBytes.Load()+size > g.log.config.CacheBytes {
+			return
+		}
+		g.log.cachedBytes.Add(size)
+		g.cache = append(g.cache, entry)
+	}
+}
+
+func (g *GroupLog) evictRange(start, end int) {
+	for _, entry := range g.cache[start:end] {
+		g.log.cachedBytes.Add(-int64(len(entry.GetData())) - EntryOverheadBytes)
+	}
+	g.cache = slices.Delete(g.cache, start, end)
+}
+
+// searchCache returns the number of cached entries below index.
+func (g *GroupLog) searchCache(index uint64) int {
+	return sort.Search(len(g.cache), func(i int) bool { return g.cache[i].GetIndex() >= index })
+}
+
+// searchPositions returns the number of entries in segments below number.
+func (g *GroupLog) searchPositions(number uint32) int {
+	return sort.Search(len(g.positions), func(i int) bool { return g.positions[i].segment >= number })
+}
+
+func (g *GroupLog) getLastIndex() uint64 { return g.base.Index + uint64(len(g.positions)) }
+
+func (g *GroupLog) getTerm(index uint64) uint64 {
+	for _, start := range slices.Backward(g.termStarts) {
+		if start.Index <= index {
+			return start.Term
+		}
+	}
+	return g.base.Term
+}
+
+func (g *GroupLog) applyRecord(next record) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch next.kind {
+	case recordState:
+		g.state = next.state
+	case recordBase:
+		g.base, g.positions, g.termStarts = next.id, nil, nil
+		g.evictRange(0, len(g.cache))
+	case recordEntry:
+		index := next.id.Index
+		if index <= g.base.Index || index-1 > g.getLastIndex() {
+			return fmt.Errorf("%w: entry %d of group %d does not continue its log (%d, %d]", ErrCorrupt, index, g.id, g.base.Index, g.getLastIndex())
+		}
+		if index <= g.getLastIndex() {
+			g.termStarts = slices.DeleteFunc(g.termStarts, func(start EntryID) bool { return start.Index >= index })
+			g.evictRange(g.searchCache(index), len(g.cache))
+		}
+		g.positions = append(g.positions[:index-g.base.Index-1], next.position)
+		if g.getTerm(index) != next.id.Term {
+			g.termStarts = append(g.termStarts, next.id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/varint"
+)
+
+// replaySegments rebuilds the in-memory tables from the newest checkpoint, the
+// older segments that it lists, and the frames that follow it.
+func (l *Log) replaySegments() error {
+	numbers, err := l.listSegmentNumbers()
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	newest, err := l.openSegment(slices.Max(numbers), 0)
+	if err != nil {
+		return err
+	}
+	// After a process crash, what is replayed may be only in the page cache.
+	if err := l.syncSegment(newest.number); err != nil {
+		return err
+	}
+	reader, err := newFrameReader(newest)
+	if err != nil {
+		return err
+	}
+	if err := l.loadCheckpoint(reader.payload, newest.number); err != nil {
+		return err
+	}
+	if err := l.replayNewestSegment(reader); err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if !slices.ContainsFunc(l.segments, func(s *segment) bool { return s.number == number }) {
+			err = errors.Join(err, l.config.FS.Remove(l.getPath(formatSegmentName(number))))
+		}
+	}
+	return err
+}
+
+func (l *Log) listSegmentNumbers() (numbers []uint32, err error) {
+	names, err := l.config.FS.List(l.config.Directory)
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && name == formatSegmentName(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+// openSegment adds a segment to l.segments, keeping them in order.
+func (l *Log) openSegment(number uint32, size int64) (*segment, error) {
+	file, err := l.config.FS.Open(l.getPath(formatSegmentName(number)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, number)
+	} else if err != nil {
+		return nil, err
+	}
+	opened := &segment{number: number, size: size, file: file}
+	l.segments = slices.Insert(l.segments, max(0, len(l.segments)-1), opened)
+	return opened, nil
+}
+
+func (l *Log) syncSegment(number uint32) error {
+	file, err := l.config.FS.OpenReadWrite(l.getPath(formatSegmentName(number)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), safefile.SyncDirectory(l.config.FS, l.config.Directory))
+}
+
+func (l *Log) loadCheckpoint(payload []byte, number uint32) error {
+	reader := &varint.Reader{Unread: payload}
+	l.stamps.readCheckpoint(reader)
+	storedNumber := reader.ReadUint()
+	entryCounts := map[*GroupLog]uint64{}
+	for range reader.ReadCount(10) {
+		group := l.GetGroup(reader.ReadUint())
+		group.state, group.base = readState(reader), EntryID{reader.ReadUint(), reader.ReadUint()}
+		entryCounts[group] = reader.ReadUint()
+		for range reader.ReadCount(2) {
+			group.termStarts = append(group.termStarts, EntryID{reader.ReadUint(), reader.ReadUint()})
+		}
+	}
+	for range reader.ReadCount(2) {
+		older, err := l.openSegment(uint32(reader.ReadUint()), int64(reader.ReadUint()))
+		if err != nil {
+			return err
+		}
+		if err := l.locateEntries(older, entryCounts); err != nil {
+			return err
+		}
+	}
+	if reader.Finish() != nil || storedNumber != uint64(number) || len(l.stamps.epochs) == 0 {
+		return fmt.Errorf("%w: segment %d has an invalid checkpoint", ErrCorrupt, number)
+	}
+	for group, expected := range entryCounts {
+		if uint64(len(group.positions)) != expected {
+			return fmt.Errorf("%w: group %d has %d entries before segment %d, expected %d", ErrCorrupt, group.id, len(group.positions), number, expected)
+		}
+	}
+	return nil
+}
+
+// locateEntries fills the position tables from a segment that precedes the
+// checkpoint. The last record of each index is the current one, and these come
+// in order of index, so any record that leaves a gap was replaced later.
+func (l *Log) locateEntries(older *segment, entryCounts map[*GroupLog]uint64) error {
+	visit := func(next record) error {
+		if group := l.groups[next.owner]; group != nil && next.kind == recordEntry && next.id.Index > group.base.Index {
+			if slot := next.id.Index - group.base.Index - 1; slot < entryCounts[group] && slot <= uint64(len(group.positions)) {
+				group.positions = append(group.positions[:slot], next.position)
+			}
+		}
+		return nil
+	}
+	reader, err := newFrameReader(older)
+	for err == nil && reader.offset < older.size {
+		if err = reader.readSyncedFrame(); err == nil {
+			err = scanRecords(reader.payload, older.number, reader.getPayloadOffset(), visit)
+		}
+	}
+	return err
+}
+
+func (l *Log) replayNewestSegment(reader *frameReader) error {
+	for {
+		if err := reader.readFrame(); errors.Is(err, errInvalidFrame) {
+			reader.segment.size = reader.offset
+			return reader.checkTornTail()
+		} else if err != nil {
+			return err
+		}
+		if err := l.applyRecords(reader.payload, reader.segment.number, reader.getPayloadOffset()); err != nil {
+			return err
+		}
+		l.stamps.setCounter(reader.counter)
+	}
+}

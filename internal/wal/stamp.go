@@ -1,0 +1,132 @@
+package wal
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/varint"
+)
+
+const maxEpochCount = 1024
+
+// Stamp names a durable point in the history of one log. Peers keep the latest
+// stamp that they have seen, so that a log restored from an older copy can be
+// recognized.
+type Stamp struct {
+	// Epoch is random and changes with every Open.
+	Epoch uint64
+	// Counter rises with every sync of Raft state and with every Open.
+	Counter uint64
+}
+
+// stampBook holds this log's history and the stamps witnessed of other logs.
+type stampBook struct {
+	mutex sync.Mutex
+	// epochs holds the last stamp of each recent epoch, oldest first.
+	epochs    []Stamp
+	witnessed map[uint64]Stamp
+	unsaved   map[uint64]Stamp
+}
+
+// GetStamp returns a stamp that covers every write whose Done was called.
+func (l *Log) GetStamp() Stamp {
+	l.stamps.mutex.Lock()
+	defer l.stamps.mutex.Unlock()
+	return l.stamps.epochs[len(l.stamps.epochs)-1]
+}
+
+// ContainsStamp reports whether stamp, which GetStamp once returned, is in this
+// log's history. If it is not, the log has lost synced writes.
+func (l *Log) ContainsStamp(stamp Stamp) bool {
+	l.stamps.mutex.Lock()
+	defer l.stamps.mutex.Unlock()
+	epochs := l.stamps.epochs
+	for _, last := range epochs {
+		if last.Epoch == stamp.Epoch {
+			return stamp.Counter <= last.Counter
+		}
+	}
+	isForgotten := len(epochs) == maxEpochCount && stamp.Counter < epochs[0].Counter
+	return stamp == Stamp{} || isForgotten
+}
+
+// WitnessStamp records a stamp of node's log. It becomes durable with the next
+// frame.
+func (l *Log) WitnessStamp(node uint64, stamp Stamp) {
+	l.stamps.mutex.Lock()
+	defer l.stamps.mutex.Unlock()
+	if stamp.Counter > l.stamps.witnessed[node].Counter {
+		l.stamps.witnessed[node], l.stamps.unsaved[node] = stamp, stamp
+	}
+}
+
+// GetWitnessedStamp returns the latest stamp recorded for node, or zero.
+func (l *Log) GetWitnessedStamp(node uint64) Stamp {
+	l.stamps.mutex.Lock()
+	defer l.stamps.mutex.Unlock()
+	return l.stamps.witnessed[node]
+}
+
+// FlushStamps starts a frame if any witnessed stamp is not durable yet.
+func (l *Log) FlushStamps() {
+	l.stamps.mutex.Lock()
+	defer l.stamps.mutex.Unlock()
+	if len(l.stamps.unsaved) > 0 {
+		l.wakeWriter()
+	}
+}
+
+func (b *stampBook) beginEpoch() {
+	next := Stamp{Epoch: rand.Uint64() | 1, Counter: 1}
+	if len(b.epochs) > 0 {
+		next.Counter += b.epochs[len(b.epochs)-1].Counter
+	}
+	b.epochs = append(b.epochs[max(0, len(b.epochs)+1-maxEpochCount):], next)
+}
+
+func (b *stampBook) setCounter(counter uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.epochs[len(b.epochs)-1].Counter = counter
+}
+
+func (b *stampBook) appendUnsaved(frame []byte) []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for node, stamp := range b.unsaved {
+		frame = varint.Append(frame, recordStamp, node, stamp.Epoch, stamp.Counter)
+	}
+	clear(b.unsaved)
+	return frame
+}
+
+func (b *stampBook) restoreWitnessed(node uint64, stamp Stamp) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if stamp.Counter > b.witnessed[node].Counter {
+		b.witnessed[node] = stamp
+	}
+}
+
+func (b *stampBook) appendCheckpoint(frame []byte) []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	frame = varint.Append(frame, uint64(len(b.epochs)))
+	for _, stamp := range b.epochs {
+		frame = varint.Append(frame, stamp.Epoch, stamp.Counter)
+	}
+	frame = varint.Append(frame, uint64(len(b.witnessed)))
+	for node, stamp := range b.witnessed {
+		frame = varint.Append(frame, node, stamp.Epoch, stamp.Counter)
+	}
+	return frame
+}
+
+func (b *stampBook) readCheckpoint(reader *varint.Reader) {
+	for range reader.ReadCount(2) {
+		b.epochs = append(b.epochs, Stamp{reader.ReadUint(), reader.ReadUint()})
+	}
+	for range reader.ReadCount(3) {
+		b.restoreWitnessed(reader.ReadUint(), Stamp{reader.ReadUint(), reader.ReadUint()})
+	}
+}
