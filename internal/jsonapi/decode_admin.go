@@ -25,9 +25,9 @@ func DecodeCreatePurgeRequest(input Input) (*lagboundv1.CreatePurgeRequest, erro
 	})
 }
 
-// DecodeVerifyRequest decodes the body of a verify, which is empty or {}.
-func DecodeVerifyRequest(input Input) (*lagboundv1.VerifyRequest, error) {
-	return decode(input, func(d *decoder, _ *lagboundv1.VerifyRequest) error { return d.readObject(nil, nil) })
+// DecodeEmptyRequest decodes a body that takes no keys, so is empty or {}.
+func DecodeEmptyRequest[Request any](input Input) (*Request, error) {
+	return decode(input, func(d *decoder, _ *Request) error { return d.readObject(nil, nil) })
 }
 
 // DecodeSchema decodes a schema file, in which every key is optional.

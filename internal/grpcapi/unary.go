@@ -1,0 +1,81 @@
+package grpcapi
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/internal/auth"
+	"github.com/lagbound/lagbound/internal/inflight"
+)
+
+// unaryMethod wraps a generated handler. An interceptor would run too late: after
+// the request has been read and decoded.
+type unaryMethod struct {
+	server  *server
+	role    auth.Role
+	class   inflight.Class
+	handler grpc.MethodHandler
+}
+
+// call is the state of one unary call, from admission until its response has
+// been written to the socket.
+type call struct {
+	server      *server
+	connection  *connection
+	reservation *inflight.Reservation
+	isProtected bool
+}
+
+func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	if err := m.server.authorize(ctx, m.role); err != nil {
+		return err
+	}
+	reservation, err := m.server.limiter.Admit(ctx, m.class)
+	if err != nil {
+		return err
+	}
+	c := &call{server: m.server, connection: getConnection(ctx), reservation: reservation}
+	response, err := m.invoke(ctx, service, c)
+	if err != nil {
+		c.release()
+		return err
+	}
+	err = stream.SendMsg(response)
+	if err != nil || ctx.Err() != nil {
+		// grpc-go may drop the response of a canceled call without releasing it.
+		response.abandon()
+	}
+	return err
+}
+
+func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {
+	response, err := m.handler(service, ctx, func(request any) error { return c.readRequest(ctx, request.(proto.Message)) }, nil)
+	switch {
+	case err == nil:
+		return c.encodeResponse(response.(proto.Message))
+	case m.role == auth.Anonymous:
+		// The health protocol defines its own status codes.
+		return nil, err
+	default:
+		return nil, m.class.ConvertError(err)
+	}
+}
+
+// protectConnection is called once the client has sent its request or a prefix
+// of it, so connections that only trickle bytes are evicted like idle ones.
+func (c *call) protectConnection() {
+	if !c.isProtected {
+		c.isProtected = true
+		c.connection.slot.BeginRequest()
+	}
+}
+
+func (c *call) release() {
+	c.reservation.Release()
+	if c.isProtected {
+		c.connection.slot.EndRequest()
+	}
+}

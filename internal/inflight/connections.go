@@ -1,0 +1,127 @@
+package inflight
+
+import (
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	// minIdleDuration protects a connection whose next request is on its way.
+	minIdleDuration = 250 * time.Millisecond
+	// A new connection waits this long for a slot.
+	maxConnectionWait      = 3 * time.Second
+	connectionPollInterval = 2 * time.Millisecond
+)
+
+type connectionSet struct {
+	maxCount int
+
+	mutex       sync.Mutex
+	open        map[*Connection]struct{}
+	waiterCount int
+	// waitMutex queues the waiters, so that only one polls.
+	waitMutex sync.Mutex
+}
+
+// Connection is an open client connection. While it has no request in progress,
+// it may be closed to make room for a new one.
+type Connection struct {
+	set    *connectionSet
+	closer io.Closer
+	// set.mutex guards these fields.
+	requestCount int
+	idleSince    time.Time
+}
+
+// AddConnection registers a connection. At the limit it closes the one that has
+// been idle longest, waiting for one if needed. It returns nil if that fails.
+func (l *Limiter) AddConnection(closer io.Closer) *Connection {
+	set := &l.connections
+	connection := &Connection{set: set, closer: closer}
+	if connection.tryAdd() {
+		return connection
+	}
+	defer set.addWaiters(-1)
+	if set.addWaiters(1) > set.maxCount {
+		return nil
+	}
+	deadline := time.Now().Add(maxConnectionWait)
+	set.waitMutex.Lock()
+	defer set.waitMutex.Unlock()
+	for !connection.tryAdd() {
+		if time.Now().After(deadline) {
+			return nil
+		}
+		l.recordShortage()
+		time.Sleep(connectionPollInterval)
+	}
+	return connection
+}
+
+// IsAtConnectionLimit reports whether a new connection would displace another.
+func (l *Limiter) IsAtConnectionLimit() bool {
+	l.connections.mutex.Lock()
+	defer l.connections.mutex.Unlock()
+	return len(l.connections.open) >= l.connections.maxCount
+}
+
+func (s *connectionSet) addWaiters(delta int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waiterCount += delta
+	return s.waiterCount
+}
+
+func (c *Connection) tryAdd() bool {
+	var evicted *Connection
+	c.set.mutex.Lock()
+	if len(c.set.open) >= c.set.maxCount {
+		evicted = c.set.findEvictableLocked()
+		delete(c.set.open, evicted)
+	}
+	hasSlot := len(c.set.open) < c.set.maxCount
+	if hasSlot {
+		c.idleSince = time.Now()
+		c.set.open[c] = struct{}{}
+	}
+	c.set.mutex.Unlock()
+	if evicted != nil {
+		// An error means that the connection is already closed.
+		_ = evicted.closer.Close()
+	}
+	return hasSlot
+}
+
+func (s *connectionSet) findEvictableLocked() (oldest *Connection) {
+	cutoff := time.Now().Add(-minIdleDuration)
+	for connection := range s.open {
+		if connection.requestCount == 0 && connection.idleSince.Before(cutoff) {
+			oldest, cutoff = connection, connection.idleSince
+		}
+	}
+	return oldest
+}
+
+// BeginRequest protects the connection from eviction until EndRequest.
+func (c *Connection) BeginRequest() {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	c.requestCount++
+}
+
+// EndRequest undoes one BeginRequest.
+func (c *Connection) EndRequest() {
+	now := time.Now()
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	c.requestCount--
+	c.idleSince = now
+}
+
+// Remove frees the slot of a closed connection. Further calls do nothing.
+func (c *Connection) Remove() {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	delete(c.set.open, c)
+}
