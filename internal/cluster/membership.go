@@ -1,0 +1,255 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/placement"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	maxNodeCount = 1000
+	maxNameBytes = 128
+	// A node keeps its name if it answers one of probeCount probes.
+	probeCount    = 4
+	probeInterval = 250 * time.Millisecond
+	joinTimeout   = 15 * time.Second
+)
+
+func newDescriptor(node Node) *peerpb.NodeDescriptor {
+	return &peerpb.NodeDescriptor{
+		Id: uint64(node.ID), Name: node.Name, Zone: node.Zone, MemoryLimit: node.MemoryLimit,
+		PeerAddress: node.PeerAddress, GrpcAddress: node.GRPCAddress, HttpAddress: node.HTTPAddress,
+	}
+}
+
+func newNode(descriptor *peerpb.NodeDescriptor) Node {
+	return Node{
+		ID: transport.NodeID(descriptor.GetId()), Name: descriptor.GetName(), Zone: descriptor.GetZone(), MemoryLimit: descriptor.GetMemoryLimit(),
+		PeerAddress: descriptor.GetPeerAddress(), GRPCAddress: descriptor.GetGrpcAddress(), HTTPAddress: descriptor.GetHttpAddress(),
+	}
+}
+
+// inheritFrom returns n with the fields that the cluster has assigned to previous.
+func (n Node) inheritFrom(previous *Node) Node {
+	n.Decommissioning, n.Copyset = previous.Decommissioning, previous.Copyset
+	return n
+}
+
+func validateNode(node Node) error {
+	switch {
+	case node.Name == "" || len(node.Name) > maxNameBytes || !utf8.ValidString(node.Name):
+		return apierror.New(apierror.InvalidArgument, "node name is %.200q, expected 1 to %d bytes of UTF-8", node.Name, maxNameBytes)
+	case len(node.Zone) > maxNameBytes || !utf8.ValidString(node.Zone):
+		return apierror.New(apierror.InvalidArgument, "zone is %.200q, expected at most %d bytes of UTF-8", node.Zone, maxNameBytes)
+	case node.ID == 0 || node.PeerAddress == "":
+		return apierror.New(apierror.InvalidArgument, "node %s has ID %d and peer address %q, expected both to be set", node.Name, node.ID, node.PeerAddress)
+	case max(len(node.PeerAddress), len(node.GRPCAddress), len(node.HTTPAddress)) > maxAddressBytes:
+		return apierror.New(apierror.InvalidArgument, "an address of node %s exceeds the limit of %d bytes", node.Name, maxAddressBytes)
+	}
+	return nil
+}
+
+// joinCluster asks the member at address to admit this node.
+func (m *Manager) joinCluster(address string) {
+	ctx, cancel := context.WithTimeout(m.lifetime, joinTimeout)
+	defer cancel()
+	response, err := m.getClientByAddress(address).Join(ctx, &peerpb.JoinRequest{Node: newDescriptor(m.config.Self)})
+	if err == nil {
+		err = m.adoptBytes(response.State)
+	}
+	if err == nil || m.lifetime.Err() != nil {
+		return
+	}
+	if refusal := apierror.From(err, apierror.Unavailable); refusal.Code == apierror.InvalidArgument {
+		err = m.fail(fmt.Errorf("%w: %s", ErrJoinRefused, refusal.Message))
+	}
+	m.config.Logger.Warn("cannot join the cluster", "member_address", address, "error", err)
+}
+
+func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*peerpb.JoinResponse, error) {
+	node := newNode(request.Node)
+	if err := validateNode(node); err != nil {
+		return nil, err
+	}
+	// A node that init listed needs no metadata leader, which may depend on it.
+	if current := m.localCopy.current.Load(); current != nil && current.FindNode(node.ID) != nil {
+		return &peerpb.JoinResponse{State: current.data}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout+probeCount*callTimeout)
+	defer cancel()
+	state, err := m.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var deadID transport.NodeID
+	if namesake := state.FindNodeByName(node.Name); namesake != nil && namesake.ID != node.ID && !state.hasDeparted(node.ID) {
+		// Two live nodes cannot have one address.
+		if namesake.PeerAddress != node.PeerAddress && m.probeNode(ctx, namesake.ID) {
+			return nil, apierror.New(apierror.InvalidArgument,
+				"the name %s belongs to the live node at %s; choose another --name", node.Name, namesake.PeerAddress)
+		}
+		deadID = namesake.ID
+	}
+	if _, err := m.Update(ctx, func(state *State) error { return state.admitNode(node, deadID) }); err != nil {
+		return nil, err
+	}
+	return &peerpb.JoinResponse{State: m.localCopy.current.Load().data}, nil
+}
+
+// probeNode reports whether the node with the given id answers.
+func (m *Manager) probeNode(ctx context.Context, id transport.NodeID) bool {
+	for range probeCount {
+		if len(m.pollNodes(ctx, []transport.NodeID{id}, false)) > 0 {
+			return true
+		}
+		waitForEvent(ctx, nil, probeInterval)
+	}
+	return false
+}
+
+func (s *State) hasDeparted(id transport.NodeID) bool {
+	return slices.Contains(s.RetiredNodes, id) || slices.Contains(s.DecommissionedNodes, id)
+}
+
+// admitNode adds node, or lets it replace deadID, which has the same name.
+func (s *State) admitNode(node Node, deadID transport.NodeID) error {
+	namesake := s.FindNodeByName(node.Name)
+	switch {
+	case s.FindNode(node.ID) != nil || s.hasDeparted(node.ID):
+		return nil
+	case namesake == nil && len(s.Nodes) >= maxNodeCount:
+		return apierror.New(apierror.InvalidArgument, "the cluster has reached the limit of %d nodes", maxNodeCount)
+	case namesake == nil:
+		s.Nodes = append(s.Nodes, node)
+		return nil
+	case namesake.ID != deadID:
+		return apierror.New(apierror.Unavailable, "another node has just joined under the name %s", node.Name)
+	}
+	s.RetiredNodes = append(s.RetiredNodes, deadID)
+	*namesake = node.inheritFrom(namesake)
+	for _, shard := range s.listGroups() {
+		// Retirement makes the old data directory useless, and it may be the only
+		// way to regain this majority.
+		if slices.Contains(shard.Members, deadID) && 2*s.countListedNodes(shard.Members) <= len(shard.Members) {
+			return apierror.New(apierror.Unavailable,
+				"an empty node cannot replace %s: group %d would keep %d of its %d replicas, which is no majority; start %s on its previous data directory",
+				node.Name, shard.ID, s.countListedNodes(shard.Members), len(shard.Members), node.Name)
+		}
+		if index := slices.Index(shard.Target, deadID); index >= 0 {
+			shard.Target[index] = node.ID
+		}
+		if shard.PreferredLeader == deadID {
+			shard.PreferredLeader = node.ID
+		}
+	}
+	return nil
+}
+
+func (s *State) countListedNodes(ids []transport.NodeID) (listedCount int) {
+	for _, id := range ids {
+		if s.FindNode(id) != nil {
+			listedCount++
+		}
+	}
+	return listedCount
+}
+
+// runDescriptorLoop records this node's addresses, name, zone and memory limit
+// if they changed in a restart.
+func (m *Manager) runDescriptorLoop() {
+	self := m.config.Self
+	isOutdated := func(state *State) bool {
+		recorded := state.FindNode(self.ID)
+		return recorded != nil && *recorded != self.inheritFrom(recorded)
+	}
+	recordSelf := func(state *State) error {
+		if namesake := state.FindNodeByName(self.Name); namesake != nil && namesake.ID != self.ID && isOutdated(state) {
+			return m.fail(fmt.Errorf("%w: the data directory is that of node %s, and the name %s belongs to another node",
+				ErrJoinRefused, state.FindNode(self.ID).Name, self.Name))
+		}
+		if recorded := state.FindNode(self.ID); recorded != nil {
+			*recorded = self.inheritFrom(recorded)
+		}
+		return nil
+	}
+	for {
+		if state := m.GetState(); state != nil && isOutdated(state) {
+			m.updateInBackground("record this node's addresses", recordSelf)
+		}
+		if !waitForEvent(m.lifetime, nil, m.config.PollInterval) {
+			return
+		}
+	}
+}
+
+// updateInBackground is Update for loops, which try again after an error.
+func (m *Manager) updateInBackground(purpose string, mutate func(*State) error) {
+	ctx, cancel := context.WithTimeout(m.lifetime, updateTimeout)
+	defer cancel()
+	if _, err := m.Update(ctx, mutate); err != nil && m.lifetime.Err() == nil {
+		m.config.Logger.Warn("cannot "+purpose, "error", err)
+	}
+}
+
+// Decommission moves every replica off the node called name, and returns once
+// that node has left the cluster. The moves continue if ctx ends first.
+func (m *Manager) Decommission(ctx context.Context, name string) error {
+	id, err := m.startDecommission(ctx, name)
+	if err != nil {
+		return err
+	}
+	for {
+		changed := m.localCopy.watch()
+		state := m.GetState()
+		if node := state.FindNodeByName(name); node == nil || (node.ID != id && !node.Decommissioning) {
+			return nil
+		}
+		if ctx.Err() != nil || m.lifetime.Err() != nil {
+			return apierror.New(apierror.OutcomeUnknown, "node %s is still moving its replicas; repeat the request to wait for it", name)
+		}
+		waitForEvent(ctx, changed, m.config.PollInterval)
+	}
+}
+
+func (m *Manager) startDecommission(ctx context.Context, name string) (id transport.NodeID, err error) {
+	reports := m.CollectReports(ctx)
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	_, err = m.Update(ctx, func(state *State) error {
+		node := state.FindNodeByName(name)
+		if node == nil {
+			return apierror.New(apierror.NotFound, "the cluster has no node called %.200q", name)
+		}
+		if id = node.ID; node.Decommissioning {
+			return nil
+		}
+		if err := m.newReportedModel(state, reports).CheckDecommission(placement.NodeID(id)); err != nil {
+			return apierror.New(apierror.InvalidArgument, "%v", err)
+		}
+		node.Decommissioning = true
+		return nil
+	})
+	return id, err
+}
+
+// removeDrainedNodes ends the decommissioning of nodes that hold no replica.
+func (s *State) removeDrainedNodes(reports map[transport.NodeID]*peerpb.NodeReport) {
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(node Node) bool {
+		// A shard that was split off and not yet observed may have any members.
+		isDrained := node.Decommissioning && len(reports[node.ID].GetReplicas()) == 0 &&
+			!slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
+				return shard.NextReplicaID == 0 || shard.hasReplica(node.ID) || slices.Contains(shard.Target, node.ID)
+			})
+		if isDrained {
+			s.DecommissionedNodes = append(s.DecommissionedNodes, node.ID)
+		}
+		return isDrained
+	})
+}

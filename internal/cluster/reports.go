@@ -1,0 +1,146 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const pollTimeout = 500 * time.Millisecond
+
+// CollectReports asks every node for its report now, in parallel. Nodes that do
+// not answer within half a second are absent.
+func (m *Manager) CollectReports(ctx context.Context) map[transport.NodeID]*peerpb.NodeReport {
+	state := m.GetState()
+	if state == nil {
+		return nil
+	}
+	return extractReports(m.pollNodes(ctx, listNodeIDs(state.Nodes), false))
+}
+
+// GetWarnings describes the conditions that need an operator's attention.
+func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) []string {
+	state := m.GetState()
+	if state == nil {
+		return nil
+	}
+	warnings := m.newReportedModel(state, reports).GetWarnings()
+	voters := state.Metadata.Members
+	liveVoters := slices.DeleteFunc(slices.Clone(voters), func(id transport.NodeID) bool { return reports[id] == nil })
+	if 2*len(liveVoters) <= len(voters) {
+		warnings = append(warnings, fmt.Sprintf(
+			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
+	}
+	return warnings
+}
+
+func (m *Manager) pollNodes(ctx context.Context, ids []transport.NodeID, asLeader bool) map[transport.NodeID]*peerpb.PollResponse {
+	request := &peerpb.PollRequest{}
+	if asLeader {
+		request.Leader = uint64(m.config.Self.ID)
+	}
+	responses, err := callInParallel(ctx, pollTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
+		if id == m.config.Self.ID {
+			return m.servePoll(ctx, request)
+		}
+		return m.getClient(id).Poll(ctx, request)
+	})
+	if err != nil {
+		m.config.Logger.Debug("a node did not answer a poll", "error", err)
+	}
+	return responses
+}
+
+func (m *Manager) servePoll(ctx context.Context, request *peerpb.PollRequest) (response *peerpb.PollResponse, err error) {
+	if request.Leader != 0 {
+		m.leaderHint.Store(request.Leader)
+		m.recordLeaderContact()
+	}
+	response = &peerpb.PollResponse{StateVersion: m.getStateVersion()}
+	if response.StateVersion == 0 {
+		return response, nil
+	}
+	if group := m.getMetadataGroup(); group != nil {
+		response.MetadataGroup = NewShardInfo(uint64(MetadataGroup), nil, group.GetStatus())
+	}
+	if response.Report, err = m.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{}); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// NewShardInfo describes a replica with the given Raft status.
+func NewShardInfo(id uint64, keyRange *peerpb.Range, status multiraft.Status) *peerpb.ShardInfo {
+	info := &peerpb.ShardInfo{
+		Id: id, Range: keyRange, Leader: uint64(status.Leader), Term: status.Term,
+		AppliedIndex: status.AppliedIndex, NextReplicaId: status.NextReplicaID,
+	}
+	for _, member := range status.Members {
+		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
+	}
+	return info
+}
+
+func extractReports(responses map[transport.NodeID]*peerpb.PollResponse) map[transport.NodeID]*peerpb.NodeReport {
+	reports := make(map[transport.NodeID]*peerpb.NodeReport, len(responses))
+	for id, response := range responses {
+		if response.Report != nil {
+			reports[id] = response.Report
+		}
+	}
+	return reports
+}
+
+// replica is one node's report on one shard.
+type replica struct {
+	node transport.NodeID
+	*peerpb.ReplicaReport
+}
+
+// groupReplicas returns each shard's replicas, the most advanced first.
+func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][]replica {
+	replicasByShard := map[uint64][]replica{}
+	for node, report := range reports {
+		for _, replicaReport := range report.GetReplicas() {
+			if info := replicaReport.GetShard(); info != nil {
+				replicasByShard[info.Id] = append(replicasByShard[info.Id], replica{node, replicaReport})
+			}
+		}
+	}
+	for _, replicas := range replicasByShard {
+		sortReplicas(replicas)
+	}
+	return replicasByShard
+}
+
+func sortReplicas(replicas []replica) {
+	slices.SortFunc(replicas, func(a, b replica) int {
+		return cmp.Or(cmp.Compare(b.Shard.AppliedIndex, a.Shard.AppliedIndex), cmp.Compare(a.node, b.node))
+	})
+}
+
+func listServingNodes(replicas []replica) (nodes []transport.NodeID) {
+	for _, replica := range replicas {
+		if replica.Serving {
+			nodes = append(nodes, replica.node)
+		}
+	}
+	return nodes
+}
+
+// findLeader returns the node that claims to lead in the highest term, or 0.
+func findLeader(replicas []replica) (leader transport.NodeID) {
+	var term uint64
+	for _, replica := range replicas {
+		if transport.NodeID(replica.Shard.Leader) == replica.node && replica.Shard.Term >= term {
+			leader, term = replica.node, replica.Shard.Term
+		}
+	}
+	return leader
+}
