@@ -53,6 +53,8 @@ type fakeData struct {
 	frozenIndex map[record.Key]fakeRow
 	// paused nodes answer no call.
 	paused map[transport.NodeID]bool
+	// beforeCall runs when a call arrives, and may pause its node.
+	beforeCall func(fakeCall)
 	// refuse may return an error with which a node refuses a shard.
 	refuse func(transport.NodeID, *fakeShard) *apierror.Error
 	// afterCall may return an error that replaces a call's response.
@@ -129,6 +131,9 @@ func serveCall[T any](ctx context.Context, s *fakeServer, message any, handle fu
 	s.data.mutex.Lock()
 	call := fakeCall{s.node, message}
 	s.data.calls = append(s.data.calls, call)
+	if s.data.beforeCall != nil {
+		s.data.beforeCall(call)
+	}
 	if s.data.paused[s.node] {
 		s.data.mutex.Unlock()
 		<-ctx.Done()
@@ -201,7 +206,7 @@ func (s *fakeServer) applyWrite(write *peerpb.ShardWrite) *peerpb.ShardWriteResu
 		if len(write.Ordinals) > 0 {
 			ordinal = write.Ordinals[i]
 		}
-		resultKey := fmt.Sprint(write.IdempotencyKey, decoded.Key, ordinal)
+		resultKey := fmt.Sprintf("%x/%x/%d", write.IdempotencyKey, decoded.Key, ordinal)
 		row, found := s.data.rows[decoded.Key]
 		version, isRepeated := s.data.results[resultKey]
 		if hasFailed[decoded.Key] || decoded.HasIfVersion && decoded.IfVersion != row.base.Version && !isRepeated {

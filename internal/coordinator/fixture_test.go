@@ -242,12 +242,12 @@ func extractIDs(records []*lagboundv1.Record) (ids []string) {
 	return ids
 }
 
-func requireCode(t *testing.T, expected apierror.Code, err error) *apierror.Error {
+func requireCode(t *testing.T, expected apierror.Code, err error) apierror.Error {
 	t.Helper()
 	require.IsType(t, &apierror.Error{}, err)
 	cause := apierror.From(err, 0)
 	require.Equal(t, expected, cause.Code, cause.Message)
-	return cause
+	return *cause
 }
 
 func listCodes(results []*lagboundv1.OperationResult) (codes []apierror.Code) {

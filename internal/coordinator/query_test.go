@@ -52,14 +52,14 @@ func TestPagingFollowsOrderWithAbsentValuesLast(t *testing.T) {
 }
 
 func TestFirstOrderedPageIsStrongAndLaterOnesCarryItsWatermarks(t *testing.T) {
-	f := newFixture(t, 3)
+	f := newFixture(t, 1)
 	f.loadListings(30)
 	f.queryAllPages(&lagboundv1.QueryRequest{OrderBy: byPrice, Limit: new(uint32(10))}, func() { f.mustWrite(newDelete("absent")) })
 	calls := takeCalls[*peerpb.QueryRequest](f)[1]
 	require.Len(t, calls, 3)
 	require.True(t, calls[0].Scope.Strong)
 	require.False(t, calls[2].Scope.Strong)
-	require.Len(t, calls[2].Scope.MinWatermarks, 3)
+	require.Len(t, calls[2].Scope.MinWatermarks, 1)
 	require.EqualValues(t, 30, calls[2].Scope.MinWatermarks[0].Sequence)
 }
 

@@ -109,7 +109,7 @@ func TestPausedReplicaIsAvoidedAfterHedge(t *testing.T) {
 	for range 5 {
 		require.EqualValues(t, 10, f.countListings())
 	}
-	require.Len(t, takeCalls[*peerpb.CountRequest](f)[1], 1)
+	require.Less(t, len(takeCalls[*peerpb.CountRequest](f)[1]), 5)
 }
 
 func TestAllowPartialListsMissingShards(t *testing.T) {

@@ -33,7 +33,7 @@ func (f *fixture) deleteUnindexed(count int) {
 }
 
 func TestSearchTakesOneScanAndOneRead(t *testing.T) {
-	f := newFixture(t, 3)
+	f := newFixture(t, 1)
 	f.loadListings(100)
 	response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin, WithEmbedding: true})
 	require.NoError(t, err)

@@ -122,19 +122,37 @@ func TestWriteThatWasNeverSentIsUnavailable(t *testing.T) {
 	f := newFixture(t, 3)
 	f.retryTimeout = 100 * time.Millisecond
 	f.transports[2].Close()
-	results := f.writeBatch("", newPut(f.findIDs(2, 1)[0], 1), newPut(f.findIDs(1, 1)[0], 1))
-	require.Equal(t, []apierror.Code{apierror.Unavailable, noError}, listCodes(results))
+	for _, key := range []string{"", "key"} {
+		results := f.writeBatch(key, newPut(f.findIDs(2, 1)[0], 1), newPut(f.findIDs(1, 1)[0], 1))
+		require.Equal(t, []apierror.Code{apierror.Unavailable, noError}, listCodes(results))
+	}
 }
 
 // The coordinator's node holds no replica of shard 2, so it must ask the other members.
-func TestWriteAbandonsPausedLeader(t *testing.T) {
+func TestWriteAbandonsLeaderThatPausesDuringCall(t *testing.T) {
+	for key, expected := range map[string]apierror.Code{"key": noError, "": apierror.OutcomeUnknown} {
+		t.Run("key="+key, func(t *testing.T) {
+			f := newFixture(t, 5)
+			f.change(func(data *fakeData) {
+				data.beforeCall = func(call fakeCall) {
+					if _, isWrite := call.message.(*peerpb.WriteRequest); isWrite && call.node == 2 {
+						data.paused[2] = true
+						data.shards[1].electLeader(3)
+					}
+				}
+			})
+			put := newPut(f.findIDs(2, 1)[0], 1)
+			require.Equal(t, expected, f.writeBatch(key, put)[0].Error.GetCode())
+			f.mustWrite(put)
+		})
+	}
+}
+
+func TestWriteWithoutKeyIsNotSentToIdleLeaderThatPaused(t *testing.T) {
 	f := newFixture(t, 5)
-	id := f.findIDs(2, 1)[0]
 	f.change(func(data *fakeData) { data.paused[2] = true; data.shards[1].electLeader(3) })
-	require.EqualValues(t, 1, f.writeBatch("key", newPut(id, 1))[0].Version)
-	f.change(func(data *fakeData) { data.paused[3] = true; data.shards[1].electLeader(4) })
-	require.Equal(t, apierror.OutcomeUnknown, f.writeBatch("", newPut(id, 2))[0].Error.GetCode())
-	f.mustWrite(newPut(id, 3))
+	f.mustWrite(newPut(f.findIDs(2, 1)[0], 1))
+	require.Empty(t, takeCalls[*peerpb.WriteRequest](f)[2])
 }
 
 func TestRequestsBeforeInitAreUnavailable(t *testing.T) {

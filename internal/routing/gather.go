@@ -134,7 +134,7 @@ func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, exclude
 	cancel()
 	if err == nil && len(refusals) == 0 {
 		if g.PassesBarrier {
-			g.Router.getHealth(assignment.Node).lastBarrier.Store(readClock())
+			g.Router.getHealth(assignment.Node).lastBarrier.setToNow()
 		}
 		return outcome[T]{parts: []Part[T]{{assignment, response}}}
 	}
@@ -187,13 +187,13 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []tr
 	defer cancel()
 	health := g.Router.getHealth(slow.Node)
 	for waited := hedgeDelay; waited < busyHedgeDelay; waited += silenceInterval {
-		if readClock()-health.lastBarrier.Load() > int64(silenceInterval) || !Sleep(ctx, silenceInterval) {
+		if health.lastBarrier.getAge() > silenceInterval || !Sleep(ctx, silenceInterval) {
 			break
 		}
 	}
 	cause := apierror.New(apierror.Unavailable, "node %s did not answer in time", g.Router.GetTable().GetNodeName(slow.Node))
 	result := g.callOthers(ctx, slow, excluded, cause)
-	if len(result.failures) > 0 {
+	if len(result.failures) > 0 && !health.failedProbe.Load() {
 		g.Router.WaitUntilUnresponsive(ctx, slow.Node, 1)
 	}
 	return result

@@ -19,17 +19,28 @@ const (
 	reportInterval = 50 * time.Millisecond
 )
 
-var processStart = time.Now()
+// clockOrigin is far enough back that a zero timestamp is never recent.
+var clockOrigin = time.Now().Add(-time.Hour)
 
-// readClock returns monotonic nanoseconds.
-func readClock() int64 { return int64(time.Since(processStart)) }
+// timestamp is a monotonic time that is safe for concurrent use.
+type timestamp struct{ nanoseconds atomic.Int64 }
+
+func (t *timestamp) setToNow() { t.nanoseconds.Store(int64(time.Since(clockOrigin))) }
+
+func (t *timestamp) getAge() time.Duration {
+	return time.Since(clockOrigin) - time.Duration(t.nanoseconds.Load())
+}
 
 type nodeHealth struct {
 	// suspect nodes get reads only if no other node can serve them.
 	suspect atomic.Bool
-	// lastBarrier is the readClock of the last reply that passed a read barrier.
-	lastBarrier   atomic.Int64
-	reportPending atomic.Bool
+	// failedProbe says that the last probe to finish got no report.
+	failedProbe atomic.Bool
+	// lastBarrier is the time of the last reply that passed a read barrier.
+	lastBarrier timestamp
+	// lastLeaderReply is the time of the last reply to CallLeader.
+	lastLeaderReply timestamp
+	reportPending   atomic.Bool
 }
 
 func (r *Router) getHealth(node transport.NodeID) *nodeHealth {
@@ -62,9 +73,12 @@ func (r *Router) markSuspect(node transport.NodeID) {
 
 // fetchReport applies the report of node, and reports whether it answered.
 func (r *Router) fetchReport(ctx context.Context, node transport.NodeID) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	report, err := r.GetClient(node).GetReport(ctx, &peerpb.GetReportRequest{})
+	report, err := r.GetClient(node).GetReport(probeContext, &peerpb.GetReportRequest{})
+	if ctx.Err() == nil {
+		r.getHealth(node).failedProbe.Store(err != nil)
+	}
 	r.ApplyReport(report)
 	return err == nil
 }

@@ -17,6 +17,8 @@ const (
 	leaderCheckDelay    = 200 * time.Millisecond
 	leaderCheckInterval = 25 * time.Millisecond
 	leaderCallTimeout   = 5 * time.Second
+	// leaderIdleInterval without a reply makes a leader's liveness doubtful.
+	leaderIdleInterval = 250 * time.Millisecond
 )
 
 // LeaderCall is one call to the node that leads Shards.
@@ -43,8 +45,15 @@ func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(cont
 		cancel()
 	})
 	defer timer.Stop()
+	// A call to a paused node has an unknown outcome. If it cannot be repeated, a
+	// probe takes that risk in its place.
+	health := r.getHealth(node)
+	if !call.Repeatable && node != r.self && health.lastLeaderReply.getAge() > leaderIdleInterval && !r.fetchReport(callContext, node) {
+		return apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond", r.GetTable().GetNodeName(node))
+	}
 	err := send(callContext, r.GetClient(node))
 	if err == nil {
+		health.lastLeaderReply.setToNow()
 		return nil
 	}
 	if ctx.Err() == nil && node != r.self {
