@@ -45,7 +45,23 @@ type beam struct {
 	cursor int
 }
 
-func (b *beam) reset(width int) { b.items, b.width, b.cursor = b.items[:0], width, 0 }
+// registerBeamWidth is the widest beam that fits in eight AVX-512 registers.
+const registerBeamWidth = 64
+
+func (b *beam) reset(width int) {
+	b.items, b.width, b.cursor = slices.Grow(b.items[:0], registerBeamWidth), width, 0
+	padding := b.items[:registerBeamWidth]
+	for i := range padding {
+		padding[i] = noCandidate
+	}
+}
+
+func (b *beam) clearExpanded() {
+	for i := range b.items {
+		b.items[i] &^= expandedFlag
+	}
+	b.cursor = 0
+}
 
 // getThreshold returns the value that a candidate must be below to enter.
 func (b *beam) getThreshold() candidate {
@@ -55,25 +71,35 @@ func (b *beam) getThreshold() candidate {
 	return b.items[len(b.items)-1]
 }
 
+// merge inserts the candidates that are near enough and not yet present.
+func (b *beam) merge(candidates []candidate) {
+	if !hasAVX512 || b.width > registerBeamWidth {
+		for _, item := range candidates {
+			b.insert(item)
+		}
+	} else if len(candidates) > 0 {
+		insertedCount, unexpanded := mergeCandidatesAVX512((*[registerBeamWidth]candidate)(b.items[:registerBeamWidth]), candidates)
+		b.items, b.cursor = b.items[:min(b.width, len(b.items)+insertedCount)], bits.TrailingZeros64(unexpanded)
+	}
+}
+
 func (b *beam) insert(item candidate) {
-	const maxLinearLength = 128
 	if item >= b.getThreshold() {
+		return
+	}
+	// This binary search has no data-dependent branches.
+	index := 0
+	for length := len(b.items); length > 0; length /= 2 {
+		index += (length + 1) / 2 & -convertToInt(b.items[index+length/2] < item)
+	}
+	if index < len(b.items) && b.items[index]&^expandedFlag == item {
 		return
 	}
 	if len(b.items) < b.width {
 		b.items = append(b.items, item)
 	}
-	items := b.items
-	index := len(items) - 1
-	if index > maxLinearLength {
-		index, _ = slices.BinarySearch(items[:index], item)
-		copy(items[index+1:], items[index:])
-	} else {
-		for ; index > 0 && items[index-1] > item; index-- {
-			items[index] = items[index-1]
-		}
-	}
-	items[index] = item
+	copy(b.items[index+1:], b.items[index:])
+	b.items[index] = item
 	b.cursor = min(b.cursor, index)
 }
 
@@ -113,57 +139,4 @@ func (h *candidateHeap) pop() candidate {
 	items[index] = last
 	*h = items[:count]
 	return top
-}
-
-// visitedSet is an open-addressing set of slots, stored as slot+1. Its size
-// depends on the traversal, not on the graph.
-type visitedSet struct {
-	table []uint32
-	count int
-}
-
-// reset empties the set and sizes it so that collisions are rare.
-func (v *visitedSet) reset(expectedCount int) {
-	size := 1 << bits.Len(uint(4*expectedCount))
-	v.table = slices.Grow(v.table[:0], size)[:size]
-	clear(v.table)
-	v.count = 0
-}
-
-// filterUnvisited adds the targets of edges to the set, and returns in place
-// those that were absent.
-func (v *visitedSet) filterUnvisited(edges []uint32) []uint32 {
-	for 2*(v.count+len(edges)) > len(v.table) {
-		v.grow()
-	}
-	table, count := v.table, 0
-	for _, edge := range edges {
-		slot := edge &^ treeFlag
-		index := findIndex(table, slot+1)
-		edges[count] = slot
-		count += convertToInt(table[index] == 0)
-		table[index] = slot + 1
-	}
-	v.count += count
-	return edges[:count]
-}
-
-// findIndex returns the index of key in table, or of the empty entry for it.
-func findIndex(table []uint32, key uint32) int {
-	index := int(uint64(key*0x9e3779b1) * uint64(len(table)) >> 32)
-	// One branch tests for both outcomes, so that only collisions mispredict.
-	for uint64(table[index])*uint64(table[index]^key) != 0 {
-		index = (index + 1) & (len(table) - 1)
-	}
-	return index
-}
-
-func (v *visitedSet) grow() {
-	table := make([]uint32, 2*len(v.table))
-	for _, key := range v.table {
-		if key != 0 {
-			table[findIndex(table, key)] = key
-		}
-	}
-	v.table = table
 }

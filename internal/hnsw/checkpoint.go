@@ -52,7 +52,7 @@ func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, d
 		w.wroteHeader = true
 	}
 	// The reserve covers the largest slot, a block length and the terminator.
-	reserve := 5 + g.codes.GetSerializedSize() + layerCount*(1+4*upperDegree) + 4*(baseDegree-upperDegree) + 8
+	reserve := 5 + g.codes.GetSerializedSize() + layerCount*(1+4*maxDegree) + 8
 	canAppend := func() bool {
 		return int(w.nextSlot) < g.slots.getCount() && (w.nextSlot == firstSlot || len(buffer)-start+reserve <= maxBytes)
 	}
@@ -86,7 +86,7 @@ func (g *Graph) appendSlot(buffer []byte, slot uint32) []byte {
 		return buffer
 	}
 	buffer = g.codes.AppendCode(buffer, slot)
-	var edgeBuffer [baseDegree]uint32
+	var edgeBuffer [maxDegree]uint32
 	for layer := range g.edges.getLevel(slot) + 1 {
 		edges := g.edges.getRow(slot, layer).appendEdges(edgeBuffer[:0])
 		buffer = append(buffer, byte(len(edges)))

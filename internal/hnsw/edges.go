@@ -4,15 +4,15 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
 const (
-	baseDegree  = 32
-	upperDegree = 16
-	layerCount  = 6
+	maxDegree  = 32
+	layerCount = 6
 	// Each layer has one of every 1<<layerShift slots of the layer below.
 	layerShift = 4
 	// treeFlag marks a layer-0 edge of the spanning tree: see tree.go.
@@ -46,6 +46,12 @@ func (r edgeRow) setEdges(edges []uint32) {
 			r[i].Store(edges[i])
 		}
 	}
+}
+
+// getUnshared returns the row for plain stores, which are several times faster
+// than atomic ones. No other goroutine may have access to the graph.
+func (r edgeRow) getUnshared() []uint32 {
+	return unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(r))), len(r))
 }
 
 // findTarget returns the index of the edge to target, or else the edge count.
@@ -84,15 +90,8 @@ type edgeTable struct {
 	locks [lockCount]sync.Mutex
 }
 
-func getDegree(layer int) int {
-	if layer == 0 {
-		return baseDegree
-	}
-	return upperDegree
-}
-
 func getLayerLength(layer, slotCount int) int {
-	return ((slotCount-1)>>(layer*layerShift) + 1) * getDegree(layer)
+	return ((slotCount-1)>>(layer*layerShift) + 1) * maxDegree
 }
 
 func (t *edgeTable) initialize(config Config) error {
@@ -121,13 +120,18 @@ func (t *edgeTable) close() {
 
 // getRow requires that layer is at most the level of slot.
 func (t *edgeTable) getRow(slot uint32, layer int) edgeRow {
-	degree := getDegree(layer)
-	return t.layers[layer].Items[int(slot>>(layer*layerShift))*degree:][:degree]
+	return t.layers[layer].Items[int(slot>>(layer*layerShift))*maxDegree:][:maxDegree]
 }
 
-// prefetch starts loading the layer-0 rows of slots.
-func (t *edgeTable) prefetch(slots []uint32) {
-	vector.PrefetchRows(t.layers[0].Items, baseDegree, slots)
+// prefetch starts loading the rows of slots.
+func (t *edgeTable) prefetch(slots []uint32, layer int) {
+	if layer == 0 {
+		vector.PrefetchRows(t.layers[0].Items, maxDegree, slots)
+		return
+	}
+	for _, slot := range slots {
+		vector.PrefetchRows(t.layers[layer].Items, maxDegree, []uint32{slot >> (layer * layerShift)})
+	}
 }
 
 func (t *edgeTable) getLock(slot uint32) *sync.Mutex { return &t.locks[slot%lockCount] }

@@ -15,6 +15,8 @@ import (
 
 const resultCount = 10
 
+var allMetrics = []vector.Metric{vector.Cosine, vector.L2, vector.Dot}
+
 // generator produces embeddings in Zipf-sized clusters, each of which varies
 // mostly within its own low-dimensional subspace.
 type generator struct {
@@ -123,11 +125,21 @@ func (f *fixture) computeDistance(query []float32, slot uint32) float32 {
 	return vector.ComputeDistance(f.config.Metric, query, f.embeddings[slot])
 }
 
-// findNearest returns the exact nearest live slots.
+// findNearest returns the exact nearest live slots. Lower bounds spare it most
+// of the exact distances.
 func (f *fixture) findNearest(query []float32, count int) []uint32 {
-	nearest := beam{width: count}
-	for _, slot := range f.liveSlots {
-		nearest.insert(newCandidate(f.computeDistance(query, slot), slot))
+	searcher := f.AcquireSearcher(query)
+	defer searcher.Release()
+	var nearest beam
+	nearest.reset(count)
+	var bounds [1024]float32
+	for slots := range slices.Chunk(f.liveSlots, len(bounds)) {
+		searcher.ComputeLowerBounds(slots, bounds[:])
+		for i, slot := range slots {
+			if newCandidate(bounds[i], 0) < nearest.getThreshold() {
+				nearest.insert(newCandidate(f.computeDistance(query, slot), slot))
+			}
+		}
 	}
 	slots := make([]uint32, len(nearest.items))
 	for i, item := range nearest.items {
@@ -143,31 +155,55 @@ func searchGraph(g *Graph, query []float32, ef int) []Neighbor {
 	return neighbors
 }
 
+// computeLimits returns each query's exact distance to its tenth nearest slot.
+func (f *fixture) computeLimits(queries [][]float32) []float32 {
+	limits := make([]float32, len(queries))
+	f.runForEach(len(queries), 1, func(_ *worker, i int) {
+		nearest := f.findNearest(queries[i], resultCount)
+		limits[i] = f.computeDistance(queries[i], nearest[len(nearest)-1])
+	})
+	return limits
+}
+
 // measureRecall returns recall@10 after an exact rerank of 16 results, accepting ties.
-func (f *fixture) measureRecall(queries [][]float32, ef int) float64 {
-	hitCount, expectedCount := 0, 0
-	for _, query := range queries {
-		expected := f.findNearest(query, resultCount)
-		limit := f.computeDistance(query, expected[len(expected)-1])
+func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) float64 {
+	hitCount := 0
+	for i, query := range queries {
 		neighbors := searchGraph(f.Graph, query, ef)
 		require.True(f.t, slices.IsSortedFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) }))
 		require.Len(f.t, neighbors, min(ef, len(f.liveSlots)))
 		queryHits := 0
 		for _, neighbor := range neighbors[:min(16, len(neighbors))] {
 			require.NotNil(f.t, f.embeddings[neighbor.Slot], "slot %d is deleted", neighbor.Slot)
-			queryHits += convertToInt(f.computeDistance(query, neighbor.Slot) <= limit)
+			queryHits += convertToInt(f.computeDistance(query, neighbor.Slot) <= limits[i])
 		}
-		hitCount += min(queryHits, len(expected))
-		expectedCount += len(expected)
+		hitCount += min(queryHits, resultCount)
 	}
-	return float64(hitCount) / float64(expectedCount)
+	return float64(hitCount) / float64(len(queries)*min(resultCount, len(f.liveSlots)))
+}
+
+func (f *fixture) requireRecall(queries [][]float32, minRecall float64) {
+	require.GreaterOrEqual(f.t, f.measureRecall(queries, f.computeLimits(queries), 40), minRecall)
+}
+
+// writeCheckpoint calls betweenSlices after each slice but the last.
+func (f *fixture) writeCheckpoint(sliceBytes int, betweenSlices func()) []byte {
+	var checkpoint []byte
+	for writer := f.NewCheckpointWriter(); ; betweenSlices() {
+		start, done := len(checkpoint), false
+		checkpoint, done = writer.AppendSlice(checkpoint, sliceBytes)
+		require.LessOrEqual(f.t, len(checkpoint)-start, sliceBytes)
+		if done {
+			return checkpoint
+		}
+	}
 }
 
 func (f *fixture) requireHealthy(minRecall float64) {
 	requireInvariants(f.t, f.Graph)
 	require.Equal(f.t, len(f.liveSlots), f.Stats().LiveCount)
 	if len(f.liveSlots) > 0 {
-		require.GreaterOrEqual(f.t, f.measureRecall(f.generateEmbeddings(50), 40), minRecall)
+		f.requireRecall(f.generateEmbeddings(50), minRecall)
 	}
 }
 

@@ -72,10 +72,10 @@ type Graph struct {
 // A cosine graph charges 4 fewer.
 func BytesPerSlot(dimensions int) int {
 	const (
-		edgeBytes       = 4 * baseDegree
+		edgeBytes       = 4 * maxDegree
 		generationBytes = 4
 		duplicateBytes  = 4 + 4/slotsPerBucket
-		sharedBytes     = 5 // upper layers (4.27) and five bitsets (0.63)
+		sharedBytes     = 9 // upper layers (8.53) and five bitsets (0.63), rounded
 	)
 	return vector.GetBytesPerCode(dimensions) + edgeBytes + generationBytes + duplicateBytes + sharedBytes
 }
@@ -136,6 +136,18 @@ func (g *Graph) addSlot() error {
 func (g *Graph) getEntries() (root, retiredRoot uint32) {
 	entries := g.entries.Load()
 	return uint32(entries), uint32(entries >> 32)
+}
+
+// getTopLayer returns the highest level of the entries, or -1 if there are none.
+func (g *Graph) getTopLayer() int {
+	root, retiredRoot := g.getEntries()
+	if retiredRoot != NoSlot {
+		return max(g.edges.getLevel(root), g.edges.getLevel(retiredRoot))
+	}
+	if root != NoSlot {
+		return g.edges.getLevel(root)
+	}
+	return -1
 }
 
 func (g *Graph) setEntries(root, retiredRoot uint32) {

@@ -2,19 +2,12 @@ package hnsw
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
-const (
-	// constructionWidth is the beam of the search for a slot's neighbors.
-	constructionWidth = 48
-	// maxLinkVisits bounds that search in a region that is mostly tombstones.
-	maxLinkVisits = 6000
-	// minInsertsPerWorker makes a worker's share outweigh the cost of waking it.
-	minInsertsPerWorker = 24
-)
+// minGroupsPerWorker makes a worker's share outweigh the cost of waking it.
+const minGroupsPerWorker = 4
 
 // insertBatch is the scratch memory of InsertBatch.
 type insertBatch struct {
@@ -86,61 +79,23 @@ func (g *Graph) linkNewSlots(newSlots []uint32) {
 			continue
 		}
 		if root != NoSlot {
-			g.workers[0].linkSlot(slot, 0, nil)
+			g.workers[0].linkSlot(slot, 0)
 			g.workers[0].attachBelow(slot, root)
 		}
 		g.setEntries(slot, retiredRoot)
 	}
-	g.runForEach(len(others), minInsertsPerWorker, func(w *worker, index int) {
-		// A search cannot find the slots that other workers are still linking.
-		concurrentSlots := others[max(0, index-2*(len(g.workers)-1)):index]
-		w.linkSlot(others[index], 0, concurrentSlots)
-		w.attachToTree(others[index], w.traversal.beam.items)
+	groupCount := (len(others) + groupSize - 1) / groupSize
+	// A search cannot find the slots that are still being linked, so it starts from them too.
+	windowSize := groupSize * max(1, min(len(g.workers), groupCount/minGroupsPerWorker))
+	g.runForEach(groupCount, minGroupsPerWorker, func(w *worker, groupIndex int) {
+		start := groupIndex * groupSize
+		linkers := w.linkers[:min(groupSize, len(others)-start)]
+		for i := range linkers {
+			linkers[i].prepareLink(others[start+i], admitLive, others[max(0, start+i-windowSize):start+i])
+		}
+		w.linkGroup(linkers, 0)
+		for i := range linkers {
+			w.attachToTree(linkers[i].source, linkers[i].beam.items)
+		}
 	})
-}
-
-// linkSlot searches for the neighbors of slot on its layers down to
-// lowestLayer, and adds edges in both directions. The search of layer 0 also
-// starts from extraSeeds. The last layer's candidates remain in the beam.
-func (w *worker) linkSlot(slot uint32, lowestLayer int, extraSeeds []uint32) {
-	// Where live slots are too sparse to find, tombstones serve as neighbors
-	// until a sweep replaces them.
-	if !w.linkToAdmitted(slot, lowestLayer, extraSeeds, admitLive) {
-		w.linkToAdmitted(slot, lowestLayer, extraSeeds, admitUnretired)
-	}
-	w.traversal.releaseLargeBuffers()
-}
-
-// linkToAdmitted reports false if a search ran out of visits.
-func (w *worker) linkToAdmitted(slot uint32, lowestLayer int, extraSeeds []uint32, admission admission) bool {
-	t, level := &w.traversal, w.edges.getLevel(slot)
-	w.code = w.codes.GetCode(slot)
-	t.begin(&w.code, maxLinkVisits*(level+1))
-	if admission == admitLive {
-		t.descend(level, admitAll)
-	} else {
-		t.descend(level, admission)
-	}
-	// Lower layers are linked first, so that a search that finds slot on one
-	// layer can continue from it on the next.
-	var (
-		buffers   [layerCount][baseDegree]uint32
-		neighbors [layerCount][]uint32
-		complete  bool
-	)
-	for layer := level; layer >= lowestLayer; layer-- {
-		if layer == 0 {
-			t.seeds = append(t.seeds, extraSeeds...)
-		}
-		complete = t.searchLayer(layer, constructionWidth, admission, nil)
-		t.beam.items = slices.DeleteFunc(t.beam.items, func(item candidate) bool { return item.getSlot() == slot })
-		neighbors[layer] = w.selectNeighbors(buffers[layer][:0], t.beam.items, getDegree(layer))
-	}
-	for layer := lowestLayer; layer <= level; layer++ {
-		w.addEdges(slot, layer, neighbors[layer]...)
-		for _, neighbor := range neighbors[layer] {
-			w.addEdges(neighbor, layer, slot)
-		}
-	}
-	return complete
 }

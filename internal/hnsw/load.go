@@ -116,19 +116,21 @@ func (g *Graph) parseSlot(data []byte) ([]byte, error) {
 }
 
 func (g *Graph) parseRows(slot uint32, data []byte) ([]byte, error) {
-	var buffer [baseDegree]uint32
 	for layer := range g.edges.getLevel(slot) + 1 {
 		if len(data) < 1 || len(data) < 1+4*int(data[0]) {
 			return nil, errTruncatedSlot
 		}
 		edgeCount := int(data[0])
-		if edgeCount > getDegree(layer) {
-			return nil, fmt.Errorf("layer %d has %d edges, expected at most %d", layer, edgeCount, getDegree(layer))
+		if edgeCount > maxDegree {
+			return nil, fmt.Errorf("layer %d has %d edges, expected at most %d", layer, edgeCount, maxDegree)
 		}
+		row := g.edges.getRow(slot, layer).getUnshared()
 		for i := range edgeCount {
-			buffer[i] = binary.LittleEndian.Uint32(data[1+4*i:])
+			row[i] = binary.LittleEndian.Uint32(data[1+4*i:])
 		}
-		g.edges.getRow(slot, layer).setEdges(buffer[:edgeCount])
+		if edgeCount < len(row) {
+			row[edgeCount] = NoSlot
+		}
 		data = data[1+4*edgeCount:]
 	}
 	return data, nil
@@ -166,7 +168,7 @@ func (g *Graph) restoreInvariants() {
 // validateRow drops the edges that lead to no other slot of the layer or that
 // repeat, and clears the tree flags that violate the tree's invariants.
 func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
-	var edgeBuffer, targetBuffer [baseDegree]uint32
+	var edgeBuffer, targetBuffer [maxDegree]uint32
 	row := g.edges.getRow(slot, layer)
 	kept, targets, childCount := edgeBuffer[:0], targetBuffer[:0], 0
 	for _, edge := range row.appendEdges(edgeBuffer[:0]) {
@@ -188,7 +190,7 @@ func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
 // relinkOrphan restores the in-edges of a slot, which are typically missing
 // because it was inserted after its neighbors were copied.
 func (w *worker) relinkOrphan(slot uint32) {
-	var buffer [baseDegree]uint32
+	var buffer [maxDegree]uint32
 	for layer := range w.edges.getLevel(slot) + 1 {
 		for _, edge := range w.edges.getRow(slot, layer).appendEdges(buffer[:0]) {
 			w.addEdges(edge&^treeFlag, layer, slot)

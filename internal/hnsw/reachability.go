@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// expansionsPerSlice keeps CountUnreachable between yields for some milliseconds.
+// expansionsPerSlice limits CountUnreachable to about 10 ms between yields.
 const expansionsPerSlice = 32 << 10
 
 // reachabilityScan is an incremental marking of layer 0. As in a concurrent
@@ -15,9 +15,11 @@ type reachabilityScan struct {
 	reached     bitset
 	pending     bitset // reached slots whose edges remain to be followed
 	activeCount int
+	sliceLength int
 }
 
 func (r *reachabilityScan) initialize(config Config) error {
+	r.sliceLength = expansionsPerSlice
 	return errors.Join(r.reached.initialize(config), r.pending.initialize(config))
 }
 
@@ -85,14 +87,14 @@ func (g *Graph) markSlice(cursor *int) bool {
 		}
 	}
 	wordCount := g.slots.getWordCount()
-	var buffer [baseDegree]uint32
+	var buffer [maxDegree]uint32
 	for work, emptyCount := 0, 0; emptyCount < wordCount; {
 		if r.pending.words[*cursor].Load() == 0 {
 			*cursor = (*cursor + 1) % wordCount
 			emptyCount++
 			continue
 		}
-		if work >= expansionsPerSlice {
+		if work >= r.sliceLength {
 			return false
 		}
 		work += emptyCount / slotsPerWord

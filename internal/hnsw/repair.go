@@ -3,136 +3,158 @@ package hnsw
 import "slices"
 
 const (
-	// replacementTrials is the number of nearest candidates checked for redundancy.
-	replacementTrials = 4
-	// With fewer than minReplacementCandidates, a repair also reads the rows of
-	// adjacent tombstones, up to maxTombstoneRows in all.
-	minReplacementCandidates = 3
-	maxTombstoneRows         = 16
-	// A live slot left with fewer edges than minRepairedDegree by a repair that
+	// A layer-0 row with more than maxRepairedDegree edges loses an edge to a retired
+	// slot without a replacement.
+	maxRepairedDegree = 24
+	// A live slot left with fewer than minRepairedDegree edges by a repair that
 	// found no replacement is linked again by a search.
-	minRepairedDegree = 8
-	// upperRepairsPerSearch is the mean number of local repairs on a slot's upper
-	// layers after which a search links them again. Local repair alone slowly
+	minRepairedDegree = 4
+	// upperRepairsPerSearch is the mean number of local repairs on layer 1 after
+	// which a search links the slot's upper layers again. Local repair alone slowly
 	// disconnects clusters.
-	upperRepairsPerSearch = 4
+	upperRepairsPerSearch = 8
 )
 
-// appendUnretired appends the targets of edges that are not retired.
-func (w *worker) appendUnretired(slots, edges []uint32) []uint32 {
-	for _, edge := range edges {
-		if target := edge &^ treeFlag; !w.slots.retired.contains(target) {
-			slots = append(slots, target)
-		}
-	}
-	return slots
+// repairQueue holds the layer-0 edges of one bitset word that lead to retired
+// slots, so that the memory for all their repairs is loaded at once.
+type repairQueue struct {
+	sources, targets []uint32
 }
 
-// repairRow repairs every edge of a row that leads to a retired slot, and
-// returns their number.
-func (w *worker) repairRow(slot uint32, layer int) int {
-	var buffer [baseDegree]uint32
+// detachWord processes the retired slots of one bitset word.
+func (w *worker) detachWord(wordIndex int) {
+	var buffer [slotsPerWord]uint32
+	retiredSlots := slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, w.slots.retired.words[wordIndex].Load()))
+	w.prefetchNeighborhoods(retiredSlots, true)
+	root, _ := w.getEntries()
+	for _, retiredSlot := range retiredSlots {
+		w.neighborhood.collectMembers(retiredSlot, 0)
+		var edgeBuffer [maxDegree]uint32
+		for _, edge := range w.edges.getRow(retiredSlot, 0).appendEdges(edgeBuffer[:0]) {
+			neighbor := edge &^ treeFlag
+			if w.slots.retired.contains(neighbor) {
+				continue
+			}
+			w.repairEdge(neighbor)
+			if edge != neighbor && neighbor != root {
+				w.reattachToTree(neighbor)
+			}
+		}
+	}
+}
+
+// scanWord repairs every remaining edge from the unretired slots of one bitset
+// word to a retired slot.
+func (w *worker) scanWord(wordIndex int) {
+	queue := &w.repairQueue
+	queue.sources, queue.targets = queue.sources[:0], queue.targets[:0]
+	for slot := range iterateSlots(wordIndex, w.slots.getUnretiredWord(wordIndex)) {
+		queue.targets = w.appendRetiredTargets(queue.targets, slot, 0)
+		for len(queue.sources) < len(queue.targets) {
+			queue.sources = append(queue.sources, slot)
+		}
+		w.repairUpperLayers(slot)
+	}
+	w.codes.Prefetch(queue.sources)
+	w.prefetchNeighborhoods(queue.targets, false)
+	for i, source := range queue.sources {
+		w.neighborhood.collectMembers(queue.targets[i], 0)
+		w.repairEdge(source)
+	}
+}
+
+// prefetchNeighborhoods loads the codes of the out-neighbors of slots, and
+// optionally their rows.
+func (w *worker) prefetchNeighborhoods(slots []uint32, includeRows bool) {
+	w.edges.prefetch(slots, 0)
+	var buffer [maxDegree]uint32
+	for _, slot := range slots {
+		neighbors := w.edges.getRow(slot, 0).appendEdges(buffer[:0])
+		for i := range neighbors {
+			neighbors[i] &^= treeFlag
+		}
+		w.codes.Prefetch(neighbors)
+		if includeRows {
+			w.edges.prefetch(neighbors, 0)
+		}
+	}
+}
+
+func (w *worker) appendRetiredTargets(targets []uint32, slot uint32, layer int) []uint32 {
 	// The lock prevents missing an edge that another worker is moving.
 	lock := w.edges.getLock(slot)
 	lock.Lock()
-	edges := w.edges.getRow(slot, layer).appendEdges(buffer[:0])
-	lock.Unlock()
-	repairedCount := 0
-	for _, edge := range edges {
-		if target := edge &^ treeFlag; w.slots.retired.contains(target) {
-			w.repairEdge(slot, layer, target)
-			repairedCount++
+	defer lock.Unlock()
+	row := w.edges.getRow(slot, layer)
+	for i := range row {
+		edge := row[i].Load()
+		if edge == NoSlot {
+			break
+		}
+		if w.slots.retired.contains(edge &^ treeFlag) {
+			targets = append(targets, edge&^treeFlag)
 		}
 	}
-	return repairedCount
+	return targets
 }
 
-// repairEdge redirects the edge from slot to retiredSlot, if there is one, to a
-// live neighbor of retiredSlot, which gets the reverse edge if it has room.
-func (w *worker) repairEdge(slot uint32, layer int, retiredSlot uint32) {
-	replacement, needsSearch := w.replaceEdge(slot, layer, retiredSlot)
+func (w *worker) repairUpperLayers(slot uint32) {
+	repairedCount := 0
+	for layer := w.edges.getLevel(slot); layer > 0; layer-- {
+		var buffer [maxDegree]uint32
+		for _, target := range w.appendRetiredTargets(buffer[:0], slot, layer) {
+			w.neighborhood.collectMembers(target, layer)
+			w.repairEdge(slot)
+			// The few slots above layer 1 are always linked again.
+			repairedCount += 1 + (layer-1)*upperRepairsPerSearch
+		}
+	}
+	if repairedCount > 0 && w.slots.live.contains(slot) &&
+		int(mixBits(w.sweep.number<<32|uint64(slot))>>32%upperRepairsPerSearch) < repairedCount {
+		w.linkSlot(slot, 1)
+	}
+}
+
+// repairEdge redirects the edge from slot to the retired slot of the worker's
+// neighborhood, if there is one, to a member. That member gets the reverse edge
+// if it has room.
+func (w *worker) repairEdge(slot uint32) {
+	layer := w.neighborhood.layer
+	replacement, needsSearch := w.replaceEdge(slot)
+	if !w.slots.live.contains(slot) {
+		return
+	}
 	if replacement != NoSlot {
 		lock := w.edges.getLock(replacement)
 		lock.Lock()
 		w.edges.getRow(replacement, layer).tryAppend(slot)
 		lock.Unlock()
 	}
-	if needsSearch && w.slots.live.contains(slot) {
-		w.linkSlot(slot, layer, nil)
+	if needsSearch {
+		w.linkSlot(slot, layer)
 	}
 }
 
-func (w *worker) replaceEdge(slot uint32, layer int, retiredSlot uint32) (replacement uint32, needsSearch bool) {
+func (w *worker) replaceEdge(slot uint32) (replacement uint32, needsSearch bool) {
 	lock := w.edges.getLock(slot)
 	lock.Lock()
 	defer lock.Unlock()
-	row := w.edges.getRow(slot, layer)
-	index, found := row.findTarget(retiredSlot)
+	row := w.edges.getRow(slot, w.neighborhood.layer)
+	index, found := row.findTarget(w.neighborhood.retiredSlot)
 	// Until every child has a new parent, tree edges to retired slots are in use.
 	if !found || row[index].Load()&treeFlag != 0 && w.sweep.getPhase() == phaseDetach {
 		return NoSlot, false
 	}
-	var edgeBuffer, neighborBuffer [baseDegree]uint32
-	edges := row.appendEdges(edgeBuffer[:0])
-	neighbors := w.appendUnretired(neighborBuffer[:0], edges)
-	w.codes.Prefetch(neighbors)
-	replacement = w.chooseReplacement(slot, neighbors, w.collectReplacements(slot, layer, retiredSlot))
-	if replacement == NoSlot {
-		row.setEdges(slices.Delete(edges, index, index+1))
-		return NoSlot, len(neighbors) < minRepairedDegree && len(neighbors) == len(edges)-1
-	}
-	row[index].Store(replacement)
-	return replacement, false
-}
-
-// collectReplacements returns live slots other than source that follow
-// retiredSlot, directly or through other tombstones. They may repeat.
-func (w *worker) collectReplacements(source uint32, layer int, retiredSlot uint32) []uint32 {
-	var (
-		edgeBuffer      [baseDegree]uint32
-		tombstoneBuffer [maxTombstoneRows]uint32
-	)
-	candidates, tombstones := w.remaining[:0], append(tombstoneBuffer[:0], retiredSlot)
-	for i := 0; i < len(tombstones) && len(candidates) < minReplacementCandidates; i++ {
-		for _, edge := range w.edges.getRow(tombstones[i], layer).appendEdges(edgeBuffer[:0]) {
-			switch target := edge &^ treeFlag; {
-			case target == source:
-			case w.slots.live.contains(target):
-				candidates = append(candidates, target)
-			case len(tombstones) < maxTombstoneRows && !slices.Contains(tombstones, target):
-				tombstones = append(tombstones, target)
-			}
+	var buffer [maxDegree]uint32
+	edges := row.appendEdges(buffer[:0])
+	if len(edges) <= maxRepairedDegree || w.neighborhood.layer > 0 {
+		if replacement = w.neighborhood.chooseReplacement(slot, edges); replacement != NoSlot {
+			row[index].Store(replacement)
+			return replacement, false
 		}
 	}
-	return candidates
-}
-
-// chooseReplacement considers the candidates nearest to slot that are not yet
-// its neighbors. It returns the first that is nearer to slot than to all of
-// those neighbors, otherwise the nearest, or NoSlot if there is none.
-func (w *worker) chooseReplacement(slot uint32, neighbors, candidates []uint32) uint32 {
-	measured := w.measureCandidates(slot, candidates)
-	fallback, trialCount := NoSlot, 0
-	for previous := candidate(0); trialCount < replacementTrials; {
-		// Subtraction wraps the candidates up to previous to the largest values.
-		gap := noCandidate - previous - 1
-		for _, item := range measured {
-			gap = min(gap, item-previous-1)
-		}
-		if previous += gap + 1; previous == noCandidate {
-			break
-		}
-		target := previous.getSlot()
-		if slices.Contains(neighbors, target) {
-			continue
-		}
-		limit := previous.getDistance()
-		if !slices.ContainsFunc(w.measureSlots(target, neighbors), func(distance float32) bool { return distance < limit }) {
-			return target
-		}
-		if trialCount++; fallback == NoSlot {
-			fallback = target
-		}
-	}
-	return fallback
+	last := len(edges) - 1
+	row[index].Store(edges[last])
+	row[last].Store(NoSlot)
+	return NoSlot, last < minRepairedDegree
 }

@@ -58,19 +58,18 @@ func (s *Searcher) Release() {
 // If accept is not nil, it filters a batch of slots in place and returns the
 // remainder. Rejected slots and tombstones are traversed. If maxVisits is not 0,
 // Search stops after about that many distance computations and returns what it
-// has, with complete false. Scratch memory is at most 40 bytes per visit.
+// has, with complete false. Scratch memory grows with the visits, by about 50 bytes each.
 func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32) []uint32, maxVisits int) (neighbors []Neighbor, complete bool) {
 	t := &s.traversal
 	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
 		return results, true
 	}
-	t.begin(&s.query.Code, maxVisits)
-	t.descend(0, admitAll)
-	complete = t.searchLayer(0, ef, admitLive, accept)
+	t.begin(searchPlan{query: &s.query.Code, width: ef, accept: accept, remainingVisits: maxVisits})
+	t.searchDownTo(0)
 	for _, item := range t.beam.items {
 		results = append(results, Neighbor{Slot: item.getSlot(), Distance: item.getDistance()})
 	}
-	return results, complete
+	return results, t.isComplete()
 }
 
 // ComputeDistances stores the approximate distance to each of slots.

@@ -166,7 +166,7 @@ func TestChurnWithConcurrentQueries(t *testing.T) {
 
 func TestRandomOperationsKeepInvariants(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
-		metric := rapid.SampledFrom([]vector.Metric{vector.Cosine, vector.L2, vector.Dot}).Draw(r, "metric")
+		metric := rapid.SampledFrom(allMetrics).Draw(r, "metric")
 		config := newConfig(metric, rapid.SampledFrom([]int{1, 2, 8}).Draw(r, "dimensions"))
 		config.MaxSlots, config.Seed = 10_000, rapid.Uint64().Draw(r, "seed")
 		f := newFixture(t, config)
@@ -186,4 +186,20 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 			require.Len(r, searchGraph(f.Graph, f.clusters[0][0], config.MaxSlots), len(f.liveSlots))
 		}
 	})
+}
+
+func TestSteadyStateDoesNotAllocatePerSlot(t *testing.T) {
+	config := newConfig(vector.Cosine, 16)
+	config.Workers = 1
+	f := newFixture(t, config)
+	f.insertGenerated(3000)
+	embeddings, slots := f.generateEmbeddings(500), make([]uint32, 500)
+	allocationCount := testing.AllocsPerRun(3, func() {
+		require.NoError(t, f.InsertBatch(embeddings, slots))
+		for _, slot := range slots {
+			f.Delete(slot)
+		}
+		require.True(t, f.Reclaim(time.Hour))
+	})
+	require.Less(t, allocationCount, 25.0)
 }

@@ -11,189 +11,283 @@ const (
 	// upperBeamWidth is the beam on the layers above the target. A greedy
 	// descent (width 1) ends in the wrong cluster too often.
 	upperBeamWidth = 8
-	// expansionWidth is the number of candidates expanded per step, whose cache
-	// misses overlap.
-	expansionWidth = 2
-	maxBatchSize   = expansionWidth * baseDegree
-	// visitsPerBeamItem estimates a traversal's size from its beam width.
-	visitsPerBeamItem = 24
-	maxExpectedVisits = 16 << 10
+	// A step expands several candidates, so that their cache misses overlap:
+	// maxExpansions in a traversal that runs alone, minExpansions in a group.
+	minExpansions = 2
+	maxExpansions = 3
+	maxBatchSize  = maxExpansions * maxDegree
+	// These size the visited cache so that a typical search does not grow it.
+	visitedPerBeamItem = 64
+	minVisitedLength   = 2048
 )
 
 // admission selects the slots that may enter the beam.
 type admission uint8
 
 const (
-	admitAll admission = iota
-	// admitLive traverses tombstones without admitting them.
-	admitLive
+	// admitLive traverses tombstones without admitting them. Above the target
+	// layer, it admits all slots.
+	admitLive admission = iota
 	// admitUnretired neither admits nor traverses retired slots.
 	admitUnretired
 )
 
-// traversal is the state of a best-first search, reused between searches.
-type traversal struct {
-	graph *Graph
-	code  *vector.Code
-
-	admission admission
-	accept    func(slots []uint32) []uint32
+// searchPlan holds the parameters of a traversal.
+type searchPlan struct {
+	// The search is for query, or for the neighbors of source if query is nil.
+	query  *vector.Code
+	source uint32
+	// The layers above targetLayer use upperBeamWidth, layer 0 uses width, and
+	// the layers between them use upperConstructionWidth.
+	targetLayer int
+	width       int
+	admission   admission
+	accept      func(slots []uint32) []uint32
 	// remainingVisits is the number of distances that may still be computed.
 	remainingVisits int
+	// baseSeeds are additional starting points on layer 0.
+	baseSeeds []uint32
+}
+
+// traversal is the state of a best-first search, reused between searches.
+type traversal struct {
+	searchPlan
+	graph *Graph
+	layer int
+	// isAlone is set if no other traversal overlaps this one's cache misses. It
+	// then loads the row of every candidate that it may expand.
+	isAlone bool
 
 	beam     beam
 	rejected candidateHeap // to be traversed, but not admitted to the beam
-	visited  visitedSet
-	seeds    []uint32
+	visited  visitedCache
+	// filtered holds the slots that were rejected or passed to accept, so that
+	// neither happens twice when visited forgets a slot.
+	filtered slotSet
 
-	batch      [maxBatchSize]uint32
-	distances  [maxBatchSize]float32
-	candidates [maxBatchSize]candidate
+	// A step passes slots from expanding (rows being loaded) to measuring (codes
+	// being loaded) to the beam.
+	expanding []uint32
+	measuring []uint32
+	scratch   struct {
+		seeds      []uint32
+		expanding  [maxExpansions]uint32
+		gathered   [groupSize * maxBatchSize]uint32
+		offered    [maxBatchSize]uint32
+		distances  [maxBatchSize]float32
+		candidates [maxBatchSize]candidate
+	}
 }
 
-// begin starts a search for code that may compute maxVisits distances, or any
-// number if maxVisits is 0.
-func (t *traversal) begin(code *vector.Code, maxVisits int) {
-	t.code, t.remainingVisits = code, maxVisits
-	if maxVisits <= 0 {
+// begin starts a search. A remainingVisits of 0 means no limit.
+func (t *traversal) begin(plan searchPlan) {
+	t.searchPlan = plan
+	if plan.remainingVisits <= 0 {
 		t.remainingVisits = math.MaxInt
 	}
-	t.seeds = t.seeds[:0]
-	t.beam.reset(upperBeamWidth)
+	t.resetBeam(upperBeamWidth)
 }
 
-// descend searches the layers above targetLayer and leaves the nearest slots of
-// the last one in the beam.
-func (t *traversal) descend(targetLayer int, admission admission) {
-	// The beam and the visited set carry over between these layers: a slot that
-	// failed to enter the beam on one layer would fail on the next.
-	t.resetLayer(upperBeamWidth, admission, nil)
-	root, retiredRoot := t.graph.getEntries()
-	for layer := max(t.getLevel(root), t.getLevel(retiredRoot)); layer > targetLayer; layer-- {
-		for i := range t.beam.items {
-			t.beam.items[i] &^= expandedFlag
-		}
-		t.beam.cursor = 0
-		t.expandLayer(layer)
-	}
-}
-
-// getLevel returns the level of slot, or -1 for NoSlot.
-func (t *traversal) getLevel(slot uint32) int {
-	if slot == NoSlot {
-		return -1
-	}
-	return t.graph.edges.getLevel(slot)
-}
-
-func (t *traversal) resetLayer(width int, admission admission, accept func([]uint32) []uint32) {
-	t.admission, t.accept = admission, accept
+func (t *traversal) resetBeam(width int) {
 	t.beam.reset(width)
 	t.rejected = t.rejected[:0]
-	t.visited.reset(min(max(width, 2*upperBeamWidth), maxExpectedVisits/visitsPerBeamItem) * visitsPerBeamItem)
+	t.visited.reset(max(minVisitedLength, min(width, maxVisitedLength/visitedPerBeamItem)*visitedPerBeamItem))
+	t.filtered.reset(minSetLength)
 }
 
-// searchLayer replaces the beam with the nearest admitted slots of layer,
-// starting from the beam and the seeds. It reports false if it ran out of visits.
-func (t *traversal) searchLayer(layer, width int, admission admission, accept func([]uint32) []uint32) bool {
-	for _, item := range t.beam.items {
-		t.seeds = append(t.seeds, item.getSlot())
+// isComplete reports whether the search has stayed within its visit limit.
+func (t *traversal) isComplete() bool { return t.remainingVisits > 0 }
+
+// searchDownTo runs a traversal alone, from the top to lowestLayer.
+func (t *traversal) searchDownTo(lowestLayer int) {
+	for layer := t.graph.getTopLayer(); layer >= lowestLayer; layer-- {
+		searchLayer([]*traversal{t}, layer)
 	}
-	t.resetLayer(width, admission, accept)
-	return t.expandLayer(layer)
 }
 
-func (t *traversal) expandLayer(layer int) bool {
+// searchLayer leaves in each traversal's beam the nearest admitted slots of
+// layer. The traversals advance in lockstep, so that their cache misses overlap.
+func searchLayer(group []*traversal, layer int) {
+	for _, t := range group {
+		t.isAlone = len(group) == 1
+		t.enterLayer(layer)
+	}
+	expansionCount := max(minExpansions, maxExpansions/len(group))
+	g := group[0].graph
+	var rowBuffer [groupSize * maxExpansions]uint32
+	for {
+		rows := rowBuffer[:0]
+		for _, t := range group {
+			t.selectExpansions(expansionCount)
+			rows = append(rows, t.expanding...)
+		}
+		if len(rows) == 0 {
+			return
+		}
+		g.edges.prefetch(rows, layer)
+		slots := group[0].scratch.gathered[:0]
+		for _, t := range group {
+			slots = t.gatherNeighbors(slots)
+		}
+		g.codes.Prefetch(slots)
+		for _, t := range group {
+			t.measurePending()
+		}
+	}
+}
+
+// enterLayer seeds the search of layer with the results of the layer above.
+func (t *traversal) enterLayer(layer int) {
+	t.layer = layer
+	seeds := t.scratch.seeds[:0]
+	// Above the target, the beam and the visited set carry over: a slot that
+	// failed to enter the beam on one layer would fail on the next.
+	if layer > t.targetLayer {
+		t.beam.clearExpanded()
+	} else {
+		for _, item := range t.beam.items {
+			seeds = append(seeds, item.getSlot())
+		}
+		if layer > 0 {
+			t.resetBeam(upperConstructionWidth)
+		} else {
+			t.resetBeam(t.width)
+		}
+	}
+	if layer == 0 {
+		seeds = append(seeds, t.baseSeeds...)
+	}
 	// Every live slot is reachable from the entries, but not from every seed.
 	root, retiredRoot := t.graph.getEntries()
 	for _, entry := range [...]uint32{root, retiredRoot} {
-		if t.getLevel(entry) >= layer {
-			t.seeds = append(t.seeds, entry)
+		if entry != NoSlot && t.graph.edges.getLevel(entry) >= layer {
+			seeds = append(seeds, entry)
 		}
 	}
-	for start := 0; start < len(t.seeds); start += maxBatchSize {
-		t.visit(t.seeds[start:min(start+maxBatchSize, len(t.seeds))], layer)
-	}
-	t.seeds = t.seeds[:0]
-	for t.remainingVisits > 0 {
-		edges, expandedCount := t.batch[:0], 0
-		for ; expandedCount < expansionWidth; expandedCount++ {
-			slot := t.popNearest()
-			if slot == NoSlot {
-				break
-			}
-			edges = t.graph.edges.getRow(slot, layer).appendEdges(edges)
+	for start := 0; start < len(seeds); start += maxBatchSize {
+		t.measuring = seeds[start:min(start+maxBatchSize, len(seeds))]
+		for _, slot := range t.measuring {
+			t.visited.add(slot)
 		}
-		if expandedCount == 0 {
-			return true
-		}
-		t.visit(edges, layer)
+		t.measurePending()
 	}
-	return false
+	t.scratch.seeds = seeds
 }
 
-// popNearest returns the nearest unexpanded slot within the beam's threshold, or NoSlot.
-func (t *traversal) popNearest() uint32 {
+// selectExpansions pops up to count slots for gatherNeighbors.
+func (t *traversal) selectExpansions(count int) {
+	t.expanding = t.scratch.expanding[:0]
+	for len(t.expanding) < count && t.isComplete() {
+		nearest := t.popNearest()
+		if nearest == noCandidate {
+			return
+		}
+		t.expanding = append(t.expanding, nearest.getSlot())
+	}
+}
+
+// popNearest returns the nearest unexpanded candidate within the beam's
+// threshold, or noCandidate.
+func (t *traversal) popNearest() candidate {
 	nearest := t.beam.peekUnexpanded()
 	if len(t.rejected) > 0 && t.rejected[0] < min(nearest, t.beam.getThreshold()) {
-		return t.rejected.pop().getSlot()
+		return t.rejected.pop()
 	}
-	if nearest == noCandidate {
-		return NoSlot
+	if nearest != noCandidate {
+		t.beam.items[t.beam.cursor] |= expandedFlag
 	}
-	t.beam.items[t.beam.cursor] |= expandedFlag
-	return nearest.getSlot()
+	return nearest
 }
 
-// visit measures the unvisited targets of edges and queues those that are near
-// enough. It overwrites edges.
-func (t *traversal) visit(edges []uint32, layer int) {
-	slots := t.visited.filterUnvisited(edges)
-	t.remainingVisits -= len(slots)
-	t.graph.codes.Prefetch(slots)
-	t.graph.codes.ComputeDistances(t.code, slots, t.distances[:])
-	threshold, count := t.beam.getThreshold(), 0
-	for i, slot := range slots {
-		item := newCandidate(t.distances[i], slot)
-		t.candidates[count], slots[count] = item, slot
-		count += convertToInt(item < threshold)
+// gatherNeighbors appends the unvisited neighbors of the popped slots to slots.
+func (t *traversal) gatherNeighbors(slots []uint32) []uint32 {
+	start := len(slots)
+	for _, slot := range t.expanding {
+		slots = t.visited.appendUnvisited(slots, t.graph.edges.getRow(slot, t.layer))
 	}
-	if layer == 0 {
-		t.graph.edges.prefetch(slots[:count])
-	}
-	if t.accept != nil {
-		t.queueFiltered(t.candidates[:count], slots[:count])
+	t.measuring = slots[start:]
+	return slots
+}
+
+// measurePending queues the gathered slots that are near enough.
+func (t *traversal) measurePending() {
+	slots, candidates := t.measuring, t.scratch.candidates[:]
+	if len(slots) == 0 {
 		return
 	}
-	for _, item := range t.candidates[:count] {
-		switch {
-		case t.admission == admitLive && !t.graph.slots.live.contains(item.getSlot()):
-			t.rejected.push(item)
-		case t.admission != admitUnretired || !t.graph.slots.retired.contains(item.getSlot()):
-			t.beam.insert(item)
-		}
+	t.measuring = nil
+	t.remainingVisits -= len(slots)
+	if t.query != nil {
+		t.graph.codes.ComputeDistances(t.query, slots, t.scratch.distances[:])
+	} else {
+		t.graph.codes.ComputeLinkDistances(t.source, slots, t.scratch.distances[:])
 	}
+	threshold, count := t.beam.getThreshold(), 0
+	for i, slot := range slots {
+		item := newCandidate(t.scratch.distances[i], slot)
+		candidates[count], slots[count] = item, slot
+		count += convertToInt(item < threshold)
+	}
+	if t.isAlone {
+		t.graph.edges.prefetch(slots[:count], t.layer)
+	}
+	t.beam.merge(t.admitCandidates(candidates[:count]))
 }
 
-// queueFiltered admits the live candidates that the accept function keeps.
-func (t *traversal) queueFiltered(candidates []candidate, slots []uint32) {
-	slots = slices.DeleteFunc(slots, func(slot uint32) bool { return !t.graph.slots.live.contains(slot) })
+// admitCandidates returns in place the candidates that may enter the beam, and
+// queues those that are only traversed.
+func (t *traversal) admitCandidates(candidates []candidate) []candidate {
+	states := &t.graph.slots
+	switch {
+	case t.admission == admitUnretired:
+		return slices.DeleteFunc(candidates, func(item candidate) bool { return states.retired.contains(item.getSlot()) })
+	case t.layer > t.targetLayer:
+		return candidates
+	case t.accept != nil:
+		return t.admitAccepted(candidates)
+	}
+	admitted := candidates[:0]
+	for _, item := range candidates {
+		if states.live.contains(item.getSlot()) {
+			admitted = append(admitted, item)
+		} else if t.filtered.add(item.getSlot()) {
+			t.rejected.push(item)
+		}
+	}
+	return admitted
+}
+
+// admitAccepted returns the live candidates that the accept function keeps.
+func (t *traversal) admitAccepted(candidates []candidate) []candidate {
+	candidates = slices.DeleteFunc(candidates, func(item candidate) bool { return !t.filtered.add(item.getSlot()) })
+	slots := t.scratch.offered[:0]
+	for _, item := range candidates {
+		if t.graph.slots.live.contains(item.getSlot()) {
+			slots = append(slots, item.getSlot())
+		}
+	}
 	if len(slots) > 0 {
 		slots = t.accept(slots)
 	}
+	accepted := candidates[:0]
 	for _, item := range candidates {
 		if slices.Contains(slots, item.getSlot()) {
-			t.beam.insert(item)
+			accepted = append(accepted, item)
 		} else {
 			t.rejected.push(item)
 		}
 	}
+	return accepted
 }
 
-// releaseLargeBuffers bounds the memory that an idle traversal retains.
+// releaseLargeBuffers bounds the memory that an idle traversal retains. The
+// beam survives unless it is wider than any that links a slot.
 func (t *traversal) releaseLargeBuffers() {
-	const maxRetainedBytes = 256 << 10
-	if 4*cap(t.visited.table)+8*(cap(t.rejected)+cap(t.beam.items)) > maxRetainedBytes {
-		t.visited.table, t.rejected, t.beam.items = nil, nil, nil
+	const maxRetainedBytes = 64 << 10
+	if 4*(cap(t.visited.keys)+cap(t.filtered.keys))+8*cap(t.rejected) > maxRetainedBytes {
+		t.visited.keys, t.filtered.keys, t.rejected = nil, nil, nil
+	}
+	if 8*cap(t.beam.items) > maxRetainedBytes {
+		t.beam.items = nil
 	}
 }

@@ -7,18 +7,19 @@ package hnsw
 
 // maxChildren limits a slot's unretired children. Its retired children are
 // limited likewise, so all tree edges fit in a row.
-const maxChildren = baseDegree / 2
+const maxChildren = maxDegree / 2
 
 // attachToTree gives child, which is not the root, a parent: the first suitable
 // one of candidates if there is any, otherwise a near slot of a higher layer.
+// It overwrites the worker's first linker after reading candidates.
 func (w *worker) attachToTree(child uint32, candidates []candidate) {
 	if w.attachToFirst(child, candidates) {
 		return
 	}
-	w.code = w.codes.GetCode(child)
-	w.traversal.begin(&w.code, maxLinkVisits)
-	w.traversal.descend(w.edges.getLevel(child), admitAll)
-	if !w.attachToFirst(child, w.traversal.beam.items) {
+	l := &w.linkers[0]
+	l.prepareLink(child, admitLive, nil)
+	l.searchDownTo(l.targetLayer + 1)
+	if !w.attachToFirst(child, l.beam.items) {
 		root, _ := w.getEntries()
 		w.attachBelow(root, child)
 	}
@@ -26,7 +27,7 @@ func (w *worker) attachToTree(child uint32, candidates []candidate) {
 
 // reattachToTree gives child a parent among its own neighbors, if possible.
 func (w *worker) reattachToTree(child uint32) {
-	var buffer [baseDegree + upperDegree]uint32
+	var buffer [2 * maxDegree]uint32
 	edges := w.edges.getRow(child, 0).appendEdges(buffer[:0])
 	if level := w.edges.getLevel(child); level > 0 {
 		edges = w.edges.getRow(child, level).appendEdges(edges)
@@ -37,6 +38,7 @@ func (w *worker) reattachToTree(child uint32) {
 			candidates = append(candidates, edge)
 		}
 	}
+	// The copy outlives the pruning of a full parent, which also ranks slots.
 	var rankedBuffer [len(buffer)]candidate
 	w.attachToTree(child, append(rankedBuffer[:0], w.rankTargets(child, candidates)...))
 }
@@ -64,7 +66,7 @@ func (w *worker) tryAdopt(parent, child uint32) bool {
 // tryAdoptLocked adds a tree edge and returns NoSlot. If parent has maxChildren
 // already, it returns a pseudo-random one of them instead.
 func (w *worker) tryAdoptLocked(parent, child uint32) uint32 {
-	var buffer [baseDegree]uint32
+	var buffer [maxDegree]uint32
 	siblings := buffer[:0]
 	for _, edge := range w.edges.getRow(parent, 0).appendEdges(buffer[:0]) {
 		if edge == child|treeFlag {

@@ -6,18 +6,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/lagbound/lagbound/internal/vector"
 )
 
 // maxRankedCount bounds the slots that a worker ranks at a time.
-const maxRankedCount = 128
+const maxRankedCount = max(upperConstructionWidth, 2*maxDegree)
 
 // worker holds the scratch memory of one goroutine of a writer method.
 type worker struct {
 	*Graph
-	traversal traversal
-	code      vector.Code // the target of traversal
+	linkers      [groupSize]linker
+	neighborhood neighborhood
+	repairQueue  repairQueue
 
 	ranked    [maxRankedCount]candidate
 	remaining [maxRankedCount]uint32
@@ -25,7 +24,13 @@ type worker struct {
 	distances [maxRankedCount]float32
 }
 
-func newWorker(g *Graph) *worker { return &worker{Graph: g, traversal: traversal{graph: g}} }
+func newWorker(g *Graph) *worker {
+	w := &worker{Graph: g, neighborhood: neighborhood{graph: g}}
+	for i := range w.linkers {
+		w.linkers[i].graph = g
+	}
+	return w
+}
 
 // runWorkers calls work on up to workerCount workers, one of them on the
 // calling goroutine, to which it forwards any panic.
@@ -71,41 +76,33 @@ func (g *Graph) runForEach(count, minPerWorker int, work func(w *worker, index i
 // measureSlots returns the distances from source to slots, valid until the
 // worker's next computation.
 func (w *worker) measureSlots(source uint32, slots []uint32) []float32 {
-	code := w.codes.GetCode(source)
-	w.codes.ComputeDistances(&code, slots, w.distances[:])
+	w.codes.ComputeLinkDistances(source, slots, w.distances[:])
 	return w.distances[:len(slots)]
 }
 
-// measureCandidates returns slots with their distances from source, unsorted
-// and valid until the next call.
-func (w *worker) measureCandidates(source uint32, slots []uint32) []candidate {
-	w.codes.Prefetch(slots)
-	for i, distance := range w.measureSlots(source, slots) {
-		w.ranked[i] = newCandidate(distance, slots[i])
-	}
-	return w.ranked[:len(slots)]
-}
-
 // rankTargets returns the targets of edges, nearest to source first, valid
-// until the next call of measureCandidates.
+// until the next call.
 func (w *worker) rankTargets(source uint32, edges []uint32) []candidate {
-	slots := w.remaining[:len(edges)]
+	slots, ranked := w.remaining[:len(edges)], w.ranked[:len(edges)]
 	for i, edge := range edges {
 		slots[i] = edge &^ treeFlag
 	}
-	ranked := w.measureCandidates(source, slots)
+	w.codes.Prefetch(slots)
+	for i, distance := range w.measureSlots(source, slots) {
+		ranked[i] = newCandidate(distance, slots[i])
+	}
 	slices.Sort(ranked)
 	return ranked
 }
 
-// selectNeighbors appends to selected up to maxCount of the sorted candidates,
+// selectNeighbors appends to selected up to maxDegree of the sorted candidates,
 // skipping each one that is nearer to a selected slot than to the source.
-func (w *worker) selectNeighbors(selected []uint32, candidates []candidate, maxCount int) []uint32 {
+func (w *worker) selectNeighbors(selected []uint32, candidates []candidate) []uint32 {
 	slots, limits := w.remaining[:len(candidates)], w.limits[:len(candidates)]
 	for i, item := range candidates {
 		slots[i], limits[i] = item.getSlot(), item.getDistance()
 	}
-	for len(slots) > 0 && len(selected) < maxCount {
+	for len(slots) > 0 && len(selected) < maxDegree {
 		nearest := slots[0]
 		selected = append(selected, nearest)
 		count := 0
@@ -134,9 +131,9 @@ func (w *worker) addEdgeLocked(slot uint32, layer int, edge uint32) {
 	if row.tryAppend(edge) {
 		return
 	}
-	var edgeBuffer, selectedBuffer, keptBuffer [baseDegree + 1]uint32
+	var edgeBuffer, selectedBuffer, keptBuffer [maxDegree + 1]uint32
 	edges := append(row.appendEdges(edgeBuffer[:0]), edge)
-	selected := w.selectNeighbors(selectedBuffer[:0], w.rankTargets(slot, edges), len(row))
+	selected := w.selectNeighbors(selectedBuffer[:0], w.rankTargets(slot, edges))
 	kept := keptBuffer[:0]
 	for _, edge := range edges {
 		if edge&treeFlag != 0 {

@@ -45,6 +45,9 @@ func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 // ComputeLowerBounds stores, for each of slots, a value that is at most the
 // exact distance from the query to any embedding with that slot's code.
 func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
+	if t.derivesScales {
+		PrefetchRows(t.scales.Items, 1, slots)
+	}
 	products := t.computeProducts(&query.Code, slots, bounds)
 	maxErrorNorm := maxComponentError * math.Sqrt(float64(t.dimensions))
 	queryScale := float64(query.scale)

@@ -90,7 +90,7 @@ func (t *CodeTable) setFactors(code *Code, largest float32) {
 	case squaredNorm[0] == 0:
 		code.scale = 0
 	default:
-		code.scale = float32(1 / math.Sqrt(float64(squaredNorm[0])))
+		code.scale = 1 / float32(math.Sqrt(float64(squaredNorm[0])))
 	}
 }
 

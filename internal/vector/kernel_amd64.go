@@ -8,7 +8,7 @@ import (
 
 // GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
 var (
-	hasVNNI = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VNNI
+	hasVNNI = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VNNI
 	hasAVX2 = cpu.X86.HasAVX2
 )
 
@@ -28,6 +28,12 @@ func multiplyCodesVNNI(query, table []byte, slots []uint32, products []int32)
 
 //go:noescape
 func multiplyCodesAVX2(query, table []byte, slots []uint32, products []int32)
+
+// computeCosinesVNNI stores the cosine distances for codes of one block. It
+// derives each scale from the code, which saves a cache miss per slot.
+//
+//go:noescape
+func computeCosinesVNNI(query *[blockBytes]byte, table []byte, slots []uint32, distances []float32)
 
 //go:noescape
 func prefetchRows(table unsafe.Pointer, rowBytes int, rows []uint32)

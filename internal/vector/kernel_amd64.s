@@ -131,3 +131,103 @@ nextLine:
 
 done:
 	RET
+
+// MULTIPLY_ROW leaves in sums the lanes of a row's product with the query
+// (even lanes) and of its squared norm (odd lanes). Past the last slot it
+// repeats that slot, whose address is in R10.
+#define MULTIPLY_ROW(offset, sums) \
+	LEAQ       offset(R8), AX \
+	CMPQ       AX, R10 \
+	CMOVQHI    R10, AX \
+	MOVL       (AX), AX \
+	SHLQ       $6, AX \
+	VMOVDQU64  (DI)(AX*1), Z4 \
+	VPABSB     Z4, Z5 \
+	VPXORD     Z4, Z13, Z4 \
+	VMOVDQA64  Z14, Z6 \
+	VPXORD     Z7, Z7, Z7 \
+	VPDPBUSD   Z12, Z4, Z6 \
+	VPDPBUSD   Z5, Z5, Z7 \
+	VPUNPCKLDQ Z7, Z6, Z4 \
+	VPUNPCKHDQ Z7, Z6, Z5 \
+	VPADDD     Z4, Z5, sums
+
+// FOLD_PAIR sums two results of MULTIPLY_ROW into the four lanes of low.
+#define FOLD_PAIR(first, second, middle, low) \
+	VPUNPCKLQDQ   second, first, Z4 \
+	VPUNPCKHQDQ   second, first, Z5 \
+	VPADDD        Z4, Z5, first \
+	VEXTRACTI64X4 $1, first, Y4 \
+	VPADDD        Y4, middle, middle \
+	VEXTRACTI128  $1, middle, X4 \
+	VPADDD        X4, low, low
+
+// COMPUTE_SCALES turns int32 squared norms into 1/sqrt(max(1, squaredNorm)). X10 holds ones.
+#define COMPUTE_SCALES(lanes) \
+	VCVTDQ2PS lanes, lanes \
+	VMAXPS    X10, lanes, lanes \
+	VSQRTPS   lanes, lanes \
+	VDIVPS    lanes, X10, lanes
+
+TEXT ·computeCosinesVNNI(SB), NOSPLIT, $0-80
+	MOVQ         query+0(FP), SI
+	MOVQ         table_base+8(FP), DI
+	MOVQ         slots_base+32(FP), R8
+	MOVQ         slots_len+40(FP), CX
+	MOVQ         distances_base+56(FP), R9
+	TESTQ        CX, CX
+	JZ           done
+	LEAQ         -4(R8)(CX*4), R10
+	MOVL         $0x80808080, AX
+	VPBROADCASTD AX, Z13
+	MOVL         $0x3f800000, AX
+	VPBROADCASTD AX, X10
+	VMOVDQU64    (SI), Z12
+	VPXORD       Z9, Z9, Z9
+	VPXORD       Z14, Z14, Z14
+	VPDPBUSD     Z12, Z13, Z14
+	VPSUBD       Z14, Z9, Z14
+
+	// X11 is the scale of the query, in every lane.
+	VPABSB   Z12, Z4
+	VPXORD   Z0, Z0, Z0
+	VPDPBUSD Z4, Z4, Z0
+	FOLD_PAIR(Z0, Z0, Y0, X0)
+	VPHADDD  X0, X0, X11
+	COMPUTE_SCALES(X11)
+
+nextFour:
+	MULTIPLY_ROW(0, Z0)
+	MULTIPLY_ROW(4, Z1)
+	MULTIPLY_ROW(8, Z2)
+	MULTIPLY_ROW(12, Z3)
+	FOLD_PAIR(Z0, Z1, Y0, X0)
+	FOLD_PAIR(Z2, Z3, Y2, X2)
+	VSHUFPS   $0x88, X2, X0, X4
+	VSHUFPS   $0xdd, X2, X0, X5
+	VCVTDQ2PS X4, X4
+	COMPUTE_SCALES(X5)
+
+	// distance = max(0, 1 - product*(queryScale*scale))
+	VMULPS  X11, X5, X5
+	VMULPS  X5, X4, X4
+	VSUBPS  X4, X10, X4
+	VMAXPS  X9, X4, X4
+
+	// K1 selects the lanes of the remaining slots.
+	MOVL    $4, BX
+	CMPQ    CX, BX
+	CMOVQLT CX, BX
+	XORL    AX, AX
+	BTSL    BX, AX
+	DECL    AX
+	KMOVW   AX, K1
+	VMOVUPS X4, K1, (R9)
+	ADDQ    $16, R8
+	ADDQ    $16, R9
+	SUBQ    $4, CX
+	JG      nextFour
+	VZEROUPPER
+
+done:
+	RET

@@ -4,6 +4,12 @@ package vector
 
 import "unsafe"
 
+const hasVNNI = false
+
+func computeCosinesVNNI(*[blockBytes]byte, []byte, []uint32, []float32) {
+	panic("AVX-512 is not available on this architecture")
+}
+
 func multiplyCodes(query, table []byte, slots []uint32, products []int32) {
 	multiplyCodesPortable(query, table, slots, products)
 }

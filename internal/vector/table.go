@@ -15,6 +15,8 @@ type CodeTable struct {
 	metric     Metric
 	dimensions int
 	stride     int
+	// derivesScales is set if distances need no access to scales.
+	derivesScales bool
 
 	components   *memory.Array[byte]
 	scales       *memory.Array[float32]
@@ -38,6 +40,7 @@ func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int
 		return nil, fmt.Errorf("metric is %d, expected cosine, l2 or dot", metric)
 	}
 	t := &CodeTable{metric: metric, dimensions: dimensions, stride: getStride(dimensions)}
+	t.derivesScales = hasVNNI && metric == Cosine && t.stride == blockBytes
 	var errs [3]error
 	t.components, errs[0] = memory.NewArray[byte](budget, maxSlots*t.stride)
 	t.scales, errs[1] = memory.NewArray[float32](budget, maxSlots)
@@ -90,7 +93,9 @@ func (t *CodeTable) SetCode(slot uint32, code *Code) {
 // Prefetch starts loading the codes of slots into the CPU cache.
 func (t *CodeTable) Prefetch(slots []uint32) {
 	PrefetchRows(t.components.Items, t.stride, slots)
-	PrefetchRows(t.scales.Items, 1, slots)
+	if !t.derivesScales {
+		PrefetchRows(t.scales.Items, 1, slots)
+	}
 	if t.metric != Cosine {
 		PrefetchRows(t.squaredNorms.Items, 1, slots)
 	}
@@ -107,6 +112,10 @@ func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
 // in the units of ComputeDistance. Slots must be below the table's maxSlots.
 func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []float32) {
 	distances = distances[:len(slots)]
+	if t.derivesScales {
+		computeCosinesVNNI((*[blockBytes]byte)(code.components), t.components.Items, slots, distances)
+		return
+	}
 	products := t.computeProducts(code, slots, distances)[:len(slots)]
 	scales := t.scales.Items
 	switch t.metric {
@@ -128,6 +137,31 @@ func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []flo
 		for i, slot := range slots {
 			distances[i] = clampToFloat32(factor * float64(scales[slot]) * float64(products[i]))
 		}
+	}
+}
+
+// ComputeLinkDistances stores the distances from source to slots by which a
+// proximity graph should choose neighbors. For Cosine and L2 they are those of
+// ComputeDistances. A dot product would link every slot to the few longest
+// vectors, so Dot uses the Euclidean distance between the inverses x/|x|².
+func (t *CodeTable) ComputeLinkDistances(source uint32, slots []uint32, distances []float32) {
+	if t.derivesScales {
+		table := t.components.Items
+		computeCosinesVNNI((*[blockBytes]byte)(table[int(source)*blockBytes:]), table, slots, distances[:len(slots)])
+		return
+	}
+	code := t.GetCode(source)
+	if t.metric != Dot {
+		t.ComputeDistances(&code, slots, distances)
+		return
+	}
+	// The smallest norm keeps the quotient defined for zero vectors.
+	computeNorm := func(slot uint32) float64 {
+		return float64(t.scales.Items[slot])*math.Sqrt(float64(t.squaredNorms.Items[slot]))*(1.0/maxComponent) + math.SmallestNonzeroFloat32
+	}
+	sourceNorm := computeNorm(source)
+	for i, product := range t.computeProducts(&code, slots, distances) {
+		distances[i] = clampToFloat32(t.computeEuclidean(&code, slots[i], product) / (sourceNorm * computeNorm(slots[i])))
 	}
 }
 

@@ -1,0 +1,73 @@
+package hnsw
+
+import "slices"
+
+const (
+	// constructionWidth is the beam of the search for a slot's neighbors.
+	constructionWidth = 48
+	// upperConstructionWidth is that beam on the upper layers, whose edges
+	// between clusters decide whether a search finds its cluster.
+	upperConstructionWidth = 64
+	// maxLinkVisits bounds that search, per layer, in a region that is mostly tombstones.
+	maxLinkVisits = 4000
+	// groupSize is the number of searches that a worker interleaves.
+	groupSize = 8
+)
+
+// linker finds the neighbors of one slot.
+type linker struct {
+	traversal
+	neighbors [layerCount][]uint32
+}
+
+// prepareLink starts the search for the neighbors of slot on its layers.
+func (l *linker) prepareLink(slot uint32, admission admission, baseSeeds []uint32) {
+	level := l.graph.edges.getLevel(slot)
+	l.begin(searchPlan{
+		source: slot, targetLayer: level, width: constructionWidth,
+		admission: admission, remainingVisits: maxLinkVisits * (level + 1), baseSeeds: baseSeeds,
+	})
+}
+
+// linkSlot links one slot on its layers down to lowestLayer.
+func (w *worker) linkSlot(slot uint32, lowestLayer int) {
+	w.linkers[0].prepareLink(slot, admitLive, nil)
+	w.linkGroup(w.linkers[:1], lowestLayer)
+}
+
+// linkGroup runs the prepared searches down to lowestLayer, and adds edges in
+// both directions. The last layer's candidates remain in each beam.
+func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
+	var buffer [groupSize]*traversal
+	group, topLayer := buffer[:len(linkers)], w.getTopLayer()
+	for i := range linkers {
+		group[i], topLayer = &linkers[i].traversal, max(topLayer, linkers[i].targetLayer)
+	}
+	for layer := topLayer; layer >= lowestLayer; layer-- {
+		searchLayer(group, layer)
+		for i := range linkers {
+			if l := &linkers[i]; layer <= l.targetLayer {
+				l.beam.items = slices.DeleteFunc(l.beam.items, func(item candidate) bool { return item.getSlot() == l.source })
+				l.neighbors[layer] = w.selectNeighbors(l.neighbors[layer][:0], l.beam.items)
+			}
+		}
+	}
+	for i := range linkers {
+		l := &linkers[i]
+		// Lower layers come first, so that a search that finds the slot on one
+		// layer can continue from it on the next.
+		for layer := lowestLayer; layer <= l.targetLayer; layer++ {
+			w.addEdges(l.source, layer, l.neighbors[layer]...)
+			for _, neighbor := range l.neighbors[layer] {
+				w.addEdges(neighbor, layer, l.source)
+			}
+		}
+		// Where live slots are too sparse to find, tombstones serve as neighbors
+		// until a sweep replaces them.
+		if !l.isComplete() && l.admission == admitLive {
+			l.prepareLink(l.source, admitUnretired, l.baseSeeds)
+			w.linkGroup(linkers[i:i+1], lowestLayer)
+		}
+		l.releaseLargeBuffers()
+	}
+}
