@@ -12,6 +12,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/purge"
@@ -31,6 +32,8 @@ type Cluster interface {
 	Init(context.Context, *lagboundv1.InitRequest) (created bool, err error)
 	Decommission(ctx context.Context, name string) error
 }
+
+var _ Cluster = (*cluster.Manager)(nil)
 
 // Config holds a Coordinator's dependencies.
 type Config struct {
