@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -56,11 +57,24 @@ type connection struct {
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// hasBacklog is set if the latest read filled its buffer.
+	hasBacklog bool
 }
 
 func getConnection(ctx context.Context) *connection {
 	client, _ := peer.FromContext(ctx)
 	return client.AuthInfo.(*connection)
+}
+
+// Read yields while the socket has a backlog. Otherwise grpc-go's reader buffers
+// thousands of new calls before any handler runs to refuse them.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.hasBacklog {
+		runtime.Gosched()
+	}
+	count, err := c.Conn.Read(buffer)
+	c.hasBacklog = count == len(buffer)
+	return count, err
 }
 
 func (c *connection) Close() error {

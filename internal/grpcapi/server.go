@@ -36,6 +36,7 @@ const (
 	// The connection window is replenished on receipt, so it holds no memory.
 	connectionWindowBytes = 4 << 20
 	readBufferBytes       = 16 << 10
+	writeBufferBytes      = 16 << 10
 	maxCallsPerConnection = 256
 	maxHeaderBytes        = 8 << 10
 	// maxStreamMessageBytes limits every message that readRequest does not read.
@@ -74,6 +75,7 @@ func NewServer(config Config) *grpc.Server {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(readBufferBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxRecvMsgSize(maxStreamMessageBytes),

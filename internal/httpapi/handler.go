@@ -59,10 +59,6 @@ func newHandler(config Config, limiter *inflight.Limiter) *handler {
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	if h.limiter.IsAtConnectionLimit() {
-		// An announced close frees the slot without failing the client's next request.
-		writer.Header().Set("Connection", "close")
-	}
 	e := &exchange{writer: writer, request: request, limiter: h.limiter}
 	if err := h.dispatch(e); err != nil {
 		e.writeError(e.class.ConvertError(err))
@@ -78,6 +74,10 @@ func (h *handler) dispatch(e *exchange) error {
 	route, err := h.findRoute(e)
 	if err != nil {
 		return err
+	}
+	if h.limiter.ShouldCloseAfter(route.class) {
+		// An announced close frees the slot without failing the client's next request.
+		e.writer.Header().Set("Connection", "close")
 	}
 	if err := h.config.Tokens.Authorize(e.request.Header.Get("Authorization"), route.role); err != nil {
 		return err

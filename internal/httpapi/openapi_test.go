@@ -20,10 +20,10 @@ import (
 // sampleService answers every RPC with a message whose fields are all set.
 type sampleService struct{ v1.UnimplementedLagboundServer }
 
-func newSample[T any]() (*T, error) {
+func newSample[T any]() *T {
 	sample := new(T)
 	fillMessage(any(sample).(proto.Message).ProtoReflect())
-	return sample, nil
+	return sample
 }
 
 func fillMessage(message protoreflect.Message) {
@@ -59,71 +59,71 @@ func fillValue(field protoreflect.FieldDescriptor, value protoreflect.Value) pro
 }
 
 func (sampleService) Put(context.Context, *v1.PutRequest) (*v1.PutResponse, error) {
-	return newSample[v1.PutResponse]()
+	return newSample[v1.PutResponse](), nil
 }
 
 func (sampleService) Patch(context.Context, *v1.PatchRequest) (*v1.PatchResponse, error) {
-	return newSample[v1.PatchResponse]()
+	return newSample[v1.PatchResponse](), nil
 }
 
 func (sampleService) Delete(context.Context, *v1.DeleteRequest) (*v1.DeleteResponse, error) {
-	return newSample[v1.DeleteResponse]()
+	return newSample[v1.DeleteResponse](), nil
 }
 
 func (sampleService) Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error) {
-	return newSample[v1.GetResponse]()
+	return newSample[v1.GetResponse](), nil
 }
 
 func (sampleService) Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error) {
-	return newSample[v1.WriteResponse]()
+	return newSample[v1.WriteResponse](), nil
 }
 
 func (sampleService) Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error) {
-	return newSample[v1.ReadResponse]()
+	return newSample[v1.ReadResponse](), nil
 }
 
 func (sampleService) Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error) {
-	return newSample[v1.QueryResponse]()
+	return newSample[v1.QueryResponse](), nil
 }
 
 func (sampleService) Count(context.Context, *v1.CountRequest) (*v1.CountResponse, error) {
-	return newSample[v1.CountResponse]()
+	return newSample[v1.CountResponse](), nil
 }
 
 func (sampleService) Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error) {
-	return newSample[v1.SearchResponse]()
+	return newSample[v1.SearchResponse](), nil
 }
 
 func (sampleService) CreatePurge(context.Context, *v1.CreatePurgeRequest) (*v1.CreatePurgeResponse, error) {
-	return newSample[v1.CreatePurgeResponse]()
+	return newSample[v1.CreatePurgeResponse](), nil
 }
 
 func (sampleService) GetPurge(context.Context, *v1.GetPurgeRequest) (*v1.GetPurgeResponse, error) {
-	return newSample[v1.GetPurgeResponse]()
+	return newSample[v1.GetPurgeResponse](), nil
 }
 
 func (sampleService) CancelPurge(context.Context, *v1.CancelPurgeRequest) (*v1.CancelPurgeResponse, error) {
-	return newSample[v1.CancelPurgeResponse]()
+	return newSample[v1.CancelPurgeResponse](), nil
 }
 
 func (sampleService) Verify(context.Context, *v1.VerifyRequest) (*v1.VerifyResponse, error) {
-	return newSample[v1.VerifyResponse]()
+	return newSample[v1.VerifyResponse](), nil
 }
 
 func (sampleService) Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error) {
-	return newSample[v1.StatusResponse]()
+	return newSample[v1.StatusResponse](), nil
 }
 
 func (sampleService) GetRoutes(context.Context, *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
-	return newSample[v1.GetRoutesResponse]()
+	return newSample[v1.GetRoutesResponse](), nil
 }
 
 func (sampleService) Init(context.Context, *v1.InitRequest) (*v1.InitResponse, error) {
-	return newSample[v1.InitResponse]()
+	return newSample[v1.InitResponse](), nil
 }
 
 func (sampleService) Decommission(context.Context, *v1.DecommissionRequest) (*v1.DecommissionResponse, error) {
-	return newSample[v1.DecommissionResponse]()
+	return newSample[v1.DecommissionResponse](), nil
 }
 
 type mediaTypes map[string]struct {

@@ -80,6 +80,10 @@ func Serve(server *http.Server, listener net.Listener) error {
 
 type connectionKey struct{}
 
+type closerFunc func() error
+
+func (f closerFunc) Close() error { return f() }
+
 type connectionTracker struct {
 	limiter *inflight.Limiter
 	// connections maps each net.Conn to its *inflight.Connection.
@@ -94,7 +98,11 @@ func (t *connectionTracker) addConnection(ctx context.Context, socket net.Conn) 
 		// Closing a TLS connection writes to it, which can block.
 		rawSocket = tlsSocket.NetConn()
 	}
-	connection := t.limiter.AddConnection(rawSocket)
+	connection := t.limiter.AddConnection(closerFunc(func() error {
+		// net/http can take 500 ms to report the close, and holds little meanwhile.
+		t.updateState(socket, http.StateClosed)
+		return rawSocket.Close()
+	}))
 	if connection == nil {
 		_ = rawSocket.Close()
 		return ctx

@@ -9,8 +9,12 @@ import (
 const (
 	// minIdleDuration protects a connection whose next request is on its way.
 	minIdleDuration = 250 * time.Millisecond
+	maxClosingCount = 32
 	// A new connection waits this long for a slot.
-	maxConnectionWait      = 3 * time.Second
+	maxConnectionWait = 3 * time.Second
+	// After a wait of starvationWait, readers give up slots for starvationDuration.
+	starvationWait         = time.Second
+	starvationDuration     = 5 * time.Second
 	connectionPollInterval = 2 * time.Millisecond
 )
 
@@ -20,6 +24,9 @@ type connectionSet struct {
 	mutex       sync.Mutex
 	open        map[*Connection]struct{}
 	waiterCount int
+	// closingCount counts evicted connections that still hold their buffers.
+	closingCount   int
+	lastStarvation time.Time
 	// waitMutex queues the waiters, so that only one polls.
 	waitMutex sync.Mutex
 }
@@ -32,6 +39,7 @@ type Connection struct {
 	// set.mutex guards these fields.
 	requestCount int
 	idleSince    time.Time
+	isClosing    bool
 }
 
 // AddConnection registers a connection. At the limit it closes the one that has
@@ -46,12 +54,14 @@ func (l *Limiter) AddConnection(closer io.Closer) *Connection {
 	if set.addWaiters(1) > set.maxCount {
 		return nil
 	}
-	deadline := time.Now().Add(maxConnectionWait)
+	startedAt := time.Now()
 	set.waitMutex.Lock()
 	defer set.waitMutex.Unlock()
 	for !connection.tryAdd() {
-		if time.Now().After(deadline) {
+		if waited := time.Since(startedAt); waited > maxConnectionWait {
 			return nil
+		} else if waited > starvationWait {
+			set.recordStarvation()
 		}
 		l.recordShortage()
 		time.Sleep(connectionPollInterval)
@@ -59,11 +69,19 @@ func (l *Limiter) AddConnection(closer io.Closer) *Connection {
 	return connection
 }
 
-// IsAtConnectionLimit reports whether a new connection would displace another.
-func (l *Limiter) IsAtConnectionLimit() bool {
-	l.connections.mutex.Lock()
-	defer l.connections.mutex.Unlock()
-	return len(l.connections.open) >= l.connections.maxCount
+// ShouldCloseAfter reports whether a connection should give up its slot after a
+// request of class. Writers do so at the limit, and others only if that is not enough.
+func (l *Limiter) ShouldCloseAfter(class Class) bool {
+	set := &l.connections
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return len(set.open) >= set.maxCount && (class == Write || time.Since(set.lastStarvation) < starvationDuration)
+}
+
+func (s *connectionSet) recordStarvation() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastStarvation = time.Now()
 }
 
 func (s *connectionSet) addWaiters(delta int) int {
@@ -76,9 +94,12 @@ func (s *connectionSet) addWaiters(delta int) int {
 func (c *Connection) tryAdd() bool {
 	var evicted *Connection
 	c.set.mutex.Lock()
-	if len(c.set.open) >= c.set.maxCount {
-		evicted = c.set.findEvictableLocked()
-		delete(c.set.open, evicted)
+	if len(c.set.open) >= c.set.maxCount && c.set.closingCount < maxClosingCount {
+		if evicted = c.set.findEvictableLocked(); evicted != nil {
+			delete(c.set.open, evicted)
+			evicted.isClosing = true
+			c.set.closingCount++
+		}
 	}
 	hasSlot := len(c.set.open) < c.set.maxCount
 	if hasSlot {
@@ -124,4 +145,8 @@ func (c *Connection) Remove() {
 	c.set.mutex.Lock()
 	defer c.set.mutex.Unlock()
 	delete(c.set.open, c)
+	if c.isClosing {
+		c.isClosing = false
+		c.set.closingCount--
+	}
 }

@@ -72,11 +72,12 @@ func (s *source) Read(buffer []byte) (int, error) {
 	s.prefix = s.prefix[count:]
 	for count == 0 && s.err == nil {
 		count, s.err = s.reader.Read(buffer)
-		if len(bytes.TrimLeft(buffer[:count], whitespace)) > 0 {
+		switch {
+		case len(bytes.TrimLeft(buffer[:count], whitespace)) > 0:
 			s.whitespaceRunBytes = 0
-		} else if s.whitespaceRunBytes > maxWhitespaceRunBytes {
+		case s.whitespaceRunBytes > maxWhitespaceRunBytes:
 			count = 0
-		} else {
+		default:
 			s.whitespaceRunBytes += count
 		}
 	}

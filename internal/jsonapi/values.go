@@ -143,21 +143,36 @@ func (d *decoder) readEmbedding() ([]float32, error) {
 		if len(d.floats) == record.MaxDimensions {
 			return nil, d.newError(" has more than the limit of %d dimensions", record.MaxDimensions)
 		}
-		end := bytes.IndexByte(text, ',')
-		if end < 0 {
-			end = len(text) - 1
+		if text[0] == ' ' {
+			text = text[1:]
 		}
-		number := bytes.TrimSpace(text[:end])
-		value, err := strconv.ParseFloat(string(number), 32)
-		if errors.Is(err, strconv.ErrRange) {
-			return nil, d.newError("[%d] is %s, outside the float32 range of ±%g", len(d.floats), truncateText(number), float32(math.MaxFloat32))
-		} else if err != nil {
-			return nil, d.newError("[%d] is %s, expected a number", len(d.floats), truncateText(number))
+		value, length := parseDecimal(text)
+		if length == 0 {
+			if value, length, err = d.parseElement(text); err != nil {
+				return nil, err
+			}
 		}
-		d.floats = append(d.floats, float32(value))
-		text = text[end+1:]
+		d.floats = append(d.floats, value)
+		text = text[length+1:]
 	}
 	return slices.Clone(d.floats), d.charge(4 * len(d.floats))
+}
+
+// parseElement parses the next element of an embedding in any form. It also
+// returns the offset of the comma or bracket that ends the element.
+func (d *decoder) parseElement(text []byte) (float32, int, error) {
+	end := bytes.IndexByte(text, ',')
+	if end < 0 {
+		end = len(text) - 1
+	}
+	number := bytes.TrimSpace(text[:end])
+	value, err := strconv.ParseFloat(string(number), 32)
+	if errors.Is(err, strconv.ErrRange) {
+		return 0, 0, d.newError("[%d] is %s, outside the float32 range of ±%g", len(d.floats), truncateText(number), float32(math.MaxFloat32))
+	} else if err != nil {
+		return 0, 0, d.newError("[%d] is %s, expected a number", len(d.floats), truncateText(number))
+	}
+	return float32(value), end, nil
 }
 
 // readPayload returns the text of the next value unchanged.
