@@ -31,3 +31,22 @@ The alternatives below were compared on paper, not built.
   never hastens one.
 - **A split is recorded twice**: the new ID before the request, and the new range after a replica reports it. The request
   names the range, so any leader can repeat it.
+
+## Measurements
+
+All nodes in one process on 6 cores of a shared AMD EPYC VM, with real transports and Raft groups, in-memory disks and
+empty shards. One run each; distribution is the median of 9 updates, from the call until the last node has the state.
+
+| nodes | init | encoded state | distribution | idle CPU per node, Raft included |
+|---|---|---|---|---|
+| 6 | 0.12 s | 0.7 KB | 5 ms | 8.3 ms/s |
+| 60 | 0.29 s | 3.4 KB | 26 ms | 4.6 ms/s |
+| 200 | 0.61 s | 11 KB | 140 ms | 4.5 ms/s |
+
+An idle cluster writes no new version. On 2 cores, 57 nodes joined a cluster of 3 in 0.7 s, and it reached 60 shards in 20
+copysets after 80 s. The first copyset sends every shard, two at a time, which sets that duration.
+
+## Wrong guess
+
+Reports at an index that was already observed were ignored as old. A shard whose last initial replica appeared with no
+new log entry then kept its list of initial nodes. The power-loss test of init found it, under the race detector.

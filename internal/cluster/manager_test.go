@@ -238,5 +238,6 @@ func TestDecommissionOfTheLeader(t *testing.T) {
 	require.Len(t, c.waitUntilSettled().Nodes, 3)
 
 	remaining := c.listRunningNodes()[0]
+	require.NoError(t, remaining.Decommission(c.newContext(), leader.self.Name))
 	requireCode(t, remaining.Decommission(c.newContext(), remaining.self.Name), apierror.InvalidArgument, "would leave 2 live nodes")
 }

@@ -224,6 +224,9 @@ func (m *Manager) startDecommission(ctx context.Context, name string) (id transp
 	defer cancel()
 	_, err = m.Update(ctx, func(state *State) error {
 		node := state.FindNodeByName(name)
+		if node == nil && slices.Contains(state.DecommissionedNames, name) {
+			return nil
+		}
 		if node == nil {
 			return apierror.New(apierror.NotFound, "the cluster has no node called %.200q", name)
 		}
@@ -249,6 +252,7 @@ func (s *State) removeDrainedNodes(reports map[transport.NodeID]*peerpb.NodeRepo
 			})
 		if isDrained {
 			s.DecommissionedNodes = append(s.DecommissionedNodes, node.ID)
+			s.DecommissionedNames = append(s.DecommissionedNames, node.Name)
 		}
 		return isDrained
 	})

@@ -118,7 +118,7 @@ func (s *Shard) observeConfiguration(replicas []replica) {
 		return
 	}
 	info := replicas[0].Shard
-	if info.AppliedIndex <= s.ObservedIndex || len(info.Members) == 0 {
+	if info.AppliedIndex < s.ObservedIndex || len(info.Members) == 0 {
 		return
 	}
 	var voters, learners []transport.NodeID

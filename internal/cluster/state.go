@@ -44,6 +44,8 @@ type State struct {
 	// RetiredNodes were replaced by a new node ID under the same name.
 	RetiredNodes        []transport.NodeID `json:"retired_nodes,omitempty"`
 	DecommissionedNodes []transport.NodeID `json:"decommissioned_nodes,omitempty"`
+	// DecommissionedNames lets a repeated Decommission succeed.
+	DecommissionedNames []string `json:"decommissioned_names,omitempty"`
 
 	// Metadata is the placement of the metadata group. It has no Range.
 	Metadata Shard `json:"metadata"`
@@ -171,6 +173,7 @@ func (s *State) Clone() *State {
 	clone.Nodes = slices.Clone(s.Nodes)
 	clone.RetiredNodes = slices.Clone(s.RetiredNodes)
 	clone.DecommissionedNodes = slices.Clone(s.DecommissionedNodes)
+	clone.DecommissionedNames = slices.Clone(s.DecommissionedNames)
 	clone.Shards = slices.Clone(s.Shards)
 	for _, shard := range clone.listGroups() {
 		shard.Target = slices.Clone(shard.Target)

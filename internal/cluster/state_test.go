@@ -84,3 +84,14 @@ func TestLeaderPauseIsNotDowntime(t *testing.T) {
 	require.Zero(t, observed.downtimes[1])
 	require.Zero(t, observed.stableDuration)
 }
+
+func TestInitialNodesAreClearedWhenTheLastReplicaAppears(t *testing.T) {
+	shard := &newTestState(t, 3).Shards[0]
+	report := &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{
+		AppliedIndex: 11, NextReplicaId: 4, Members: []*peerpb.Member{{Node: 1}, {Node: 2}, {Node: 3}},
+	}}
+	shard.observeConfiguration([]replica{{1, report}, {2, report}})
+	require.Len(t, shard.InitialNodes, 3)
+	shard.observeConfiguration([]replica{{1, report}, {2, report}, {3, report}})
+	require.Empty(t, shard.InitialNodes)
+}
