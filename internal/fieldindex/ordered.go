@@ -1,0 +1,248 @@
+package fieldindex
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	leafCapacity = 128
+	// minLeafCount is the least number of entries per leaf in an index of at
+	// least windowSize leaves. It bounds the index's memory for any workload.
+	minLeafCount = 84
+	pageCapacity = 64
+	// minPageCount is the least number of leaves per page in an index of several pages.
+	minPageCount = 24
+)
+
+// sortKey is a row's position in an ordered index: its value, then its key.
+type sortKey struct {
+	// prefix is the encoded int64, the keyword's prefix, or 0 in the key index.
+	prefix          uint64
+	keyHigh, keyLow uint64
+	keywordID       uint32
+	// payload is a leaf number, a page number or an entry. It is not compared.
+	payload uint32
+}
+
+// leaf holds the entries between two separators, in no particular order, so an
+// insert reads no other row. An entry is a row number whose unused high bits
+// hold a fingerprint of the row's key.
+type leaf [leafCapacity]uint32
+
+// page describes consecutive leaves. A separator is at most every sort key of
+// its leaf and holds a reference to its keyword.
+type page struct {
+	separators  [pageCapacity]sortKey
+	entryCounts [pageCapacity]uint8
+}
+
+// pageSummary is the root's item for one page.
+type pageSummary struct {
+	first      sortKey // the page's first separator, with the page number as payload
+	leafCount  int
+	entryCount int
+}
+
+// location identifies a leaf until the index changes.
+type location struct{ pageIndex, leafIndex int }
+
+// orderedIndex is a three-level B+ tree of row numbers. It reads their sort keys
+// from the table, so a row must be removed before its value changes.
+type orderedIndex struct {
+	table      *Table
+	column     *column     // nil in the key index
+	dictionary *dictionary // nil unless the column has keywords
+
+	root       []pageSummary // on the heap: under 0.03 bytes per row
+	pages      pool[page]
+	leaves     pool[leaf]
+	entryCount int
+}
+
+func countMaxLeaves(rowCount int) int { return rowCount/minLeafCount + windowSize }
+
+func countMaxPages(rowCount int) int { return countMaxLeaves(rowCount)/minPageCount + 2 }
+
+func (x *orderedIndex) initialize(table *Table, column *column) error {
+	x.table, x.column = table, column
+	if column != nil {
+		x.dictionary = column.dictionary
+	}
+	err := errors.Join(x.leaves.initialize(table.budget, countMaxLeaves(table.maxRows)),
+		x.pages.initialize(table.budget, countMaxPages(table.maxRows)))
+	if err != nil {
+		return err
+	}
+	if err := x.reserveInsert(); err != nil {
+		return err
+	}
+	x.root = []pageSummary{{first: sortKey{payload: x.pages.allocate()}, leafCount: 1}}
+	x.getPage(0).separators[0].payload = x.leaves.allocate()
+	return nil
+}
+
+func (x *orderedIndex) close() {
+	x.leaves.array.Close()
+	x.pages.array.Close()
+}
+
+func (x *orderedIndex) getPage(pageIndex int) *page {
+	return x.pages.get(x.root[pageIndex].first.payload)
+}
+
+func (x *orderedIndex) getSeparator(at location) *sortKey {
+	return &x.getPage(at.pageIndex).separators[at.leafIndex]
+}
+
+func (x *orderedIndex) getEntries(at location) []uint32 {
+	p := x.getPage(at.pageIndex)
+	return x.leaves.get(p.separators[at.leafIndex].payload)[:p.entryCounts[at.leafIndex]]
+}
+
+// getNextSeparator returns the exclusive upper bound of a leaf, or nil for the last leaf.
+func (x *orderedIndex) getNextSeparator(at location) *sortKey {
+	switch {
+	case at.leafIndex+1 < x.root[at.pageIndex].leafCount:
+		return x.getSeparator(location{at.pageIndex, at.leafIndex + 1})
+	case at.pageIndex+1 < len(x.root):
+		return &x.root[at.pageIndex+1].first
+	default:
+		return nil
+	}
+}
+
+// gatherSortKeys stores the sort key of each entry, with the entry as payload.
+// Each loop's cache misses overlap.
+func (x *orderedIndex) gatherSortKeys(entries []uint32, keys []sortKey) {
+	keys = keys[:len(entries)]
+	rows, rowMask := x.table.rows.array.Items, x.table.rowMask
+	for i, entry := range entries {
+		header := &rows[entry&rowMask]
+		keys[i] = sortKey{keyHigh: header.keyHigh, keyLow: header.keyLow, payload: entry}
+	}
+	switch {
+	case x.dictionary != nil:
+		for i, entry := range entries {
+			keys[i].keywordID = x.column.keywordIDs.Items[entry&rowMask]
+		}
+		for i := range keys {
+			keys[i].prefix = x.dictionary.getPrefix(keys[i].keywordID)
+		}
+	case x.column != nil:
+		for i, entry := range entries {
+			keys[i].prefix = x.column.codes.Items[entry&rowMask]
+		}
+	}
+}
+
+// getSortKey returns the sort key of row, with its entry as payload.
+func (x *orderedIndex) getSortKey(row uint32) sortKey {
+	var keys [1]sortKey
+	x.gatherSortKeys([]uint32{row}, keys[:])
+	keys[0].payload |= x.table.getFingerprint(keys[0].keyLow)
+	return keys[0]
+}
+
+func compareRowKeys(a, b *sortKey) int {
+	if a.keyHigh != b.keyHigh {
+		return cmp.Compare(a.keyHigh, b.keyHigh)
+	}
+	return cmp.Compare(a.keyLow, b.keyLow)
+}
+
+// isLess reports whether a sorts before b. The common case, in which the
+// prefixes or the first key halves decide, has no data-dependent branch.
+func (x *orderedIndex) isLess(a, b *sortKey) bool {
+	isTied := convertToInt(a.prefix == b.prefix)
+	if isTied&(convertToInt(a.keywordID != b.keywordID)|convertToInt(a.keyHigh == b.keyHigh)) != 0 {
+		return x.isLessWithEqualPrefix(a, b)
+	}
+	return convertToInt(a.prefix < b.prefix)|isTied&convertToInt(a.keyHigh < b.keyHigh) != 0
+}
+
+func (x *orderedIndex) isLessWithEqualPrefix(a, b *sortKey) bool {
+	if a.keywordID != b.keywordID {
+		if order := x.dictionary.compareIDs(a.keywordID, b.keywordID); order != 0 {
+			return order < 0
+		}
+	}
+	return compareRowKeys(a, b) < 0
+}
+
+// locate returns the leaf whose range contains key.
+func (x *orderedIndex) locate(key *sortKey) location {
+	var at location
+	for count := len(x.root); count > 1; count -= count / 2 {
+		half := count / 2
+		at.pageIndex += half & (convertToInt(x.isLess(key, &x.root[at.pageIndex+half].first)) - 1)
+	}
+	p := x.getPage(at.pageIndex)
+	for count := x.root[at.pageIndex].leafCount; count > 1; count -= count / 2 {
+		half := count / 2
+		at.leafIndex += half & (convertToInt(x.isLess(key, &p.separators[at.leafIndex+half])) - 1)
+	}
+	return at
+}
+
+// reserveInsert guarantees that the next insert has the memory it needs.
+func (x *orderedIndex) reserveInsert() error {
+	if err := x.leaves.reserve(1); err != nil {
+		return err
+	}
+	return x.pages.reserve(1)
+}
+
+// insert adds row. It requires a preceding reserveInsert.
+func (x *orderedIndex) insert(row uint32) {
+	key := x.getSortKey(row)
+	at := x.locate(&key)
+	if len(x.getEntries(at)) == leafCapacity {
+		x.rebalanceLeaves(at)
+		at = x.locate(&key)
+	}
+	x.addToCounts(at, 1)
+	entries := x.getEntries(at)
+	entries[len(entries)-1] = key.payload
+}
+
+// remove deletes row. It allocates nothing.
+func (x *orderedIndex) remove(row uint32) {
+	key := x.getSortKey(row)
+	at := x.locate(&key)
+	entries := x.getEntries(at)
+	position := slices.Index(entries, key.payload)
+	if position < 0 {
+		panic(fmt.Sprintf("row %d is missing from leaf %d of page %d", row, at.leafIndex, at.pageIndex))
+	}
+	entries[position] = entries[len(entries)-1]
+	x.addToCounts(at, -1)
+	leafCount := x.root[at.pageIndex].leafCount
+	if len(entries) <= minLeafCount && (leafCount >= windowSize || x.entryCount <= (leafCount-1)*maxRebalancedCount) {
+		x.rebalanceLeaves(at)
+	}
+}
+
+func (x *orderedIndex) addToCounts(at location, delta int) {
+	x.getPage(at.pageIndex).entryCounts[at.leafIndex] += uint8(delta)
+	x.root[at.pageIndex].entryCount += delta
+	x.entryCount += delta
+}
+
+// countEntries returns the number of entries in the leaves from first up to,
+// but not including, last.
+func (x *orderedIndex) countEntries(first, last location) int {
+	count := 0
+	for _, summary := range x.root[first.pageIndex:last.pageIndex] {
+		count += summary.entryCount
+	}
+	for _, entryCount := range x.getPage(last.pageIndex).entryCounts[:last.leafIndex] {
+		count += int(entryCount)
+	}
+	for _, entryCount := range x.getPage(first.pageIndex).entryCounts[:first.leafIndex] {
+		count -= int(entryCount)
+	}
+	return count
+}

@@ -1,0 +1,84 @@
+package fieldindex
+
+import (
+	"unsafe"
+
+	"github.com/lagbound/lagbound/internal/memory"
+)
+
+// pool allocates off-heap blocks of one size, so it cannot fragment. A free
+// block holds the link to the next free block in its first four bytes.
+type pool[T any] struct {
+	array *memory.Array[T]
+	// blockCount is the high-water mark.
+	blockCount int
+	freeCount  int
+	firstFree  uint32
+}
+
+func (p *pool[T]) initialize(budget *memory.Budget, capacity int) (err error) {
+	p.array, err = memory.NewArray[T](budget, capacity)
+	return err
+}
+
+func (p *pool[T]) get(id uint32) *T { return &p.array.Items[id] }
+
+func (p *pool[T]) getFreeLink(id uint32) *uint32 { return (*uint32)(unsafe.Pointer(p.get(id))) }
+
+// reserve guarantees that the next count calls of allocate succeed.
+func (p *pool[T]) reserve(count int) error {
+	if count <= p.freeCount {
+		return nil
+	}
+	return p.array.Grow(p.blockCount + count - p.freeCount)
+}
+
+// allocate returns a reserved block with arbitrary contents.
+func (p *pool[T]) allocate() uint32 {
+	if p.freeCount == 0 {
+		p.blockCount++
+		return uint32(p.blockCount - 1)
+	}
+	id := p.firstFree
+	p.firstFree = *p.getFreeLink(id)
+	p.freeCount--
+	return id
+}
+
+func (p *pool[T]) release(id uint32) {
+	*p.getFreeLink(id), p.firstFree = p.firstFree, id
+	p.freeCount++
+}
+
+func (p *pool[T]) getUsedCount() int { return p.blockCount - p.freeCount }
+
+const rowsPerWord = 64
+
+// bitset is an off-heap set of rows.
+type bitset struct{ array *memory.Array[uint64] }
+
+func countWords(rowCount int) int { return (rowCount + rowsPerWord - 1) / rowsPerWord }
+
+func (b *bitset) initialize(budget *memory.Budget, maxRows int) (err error) {
+	b.array, err = memory.NewArray[uint64](budget, countWords(maxRows))
+	return err
+}
+
+func (b *bitset) grow(rowCount int) error { return b.array.Grow(countWords(rowCount)) }
+
+func (b *bitset) contains(row uint32) bool {
+	return b.array.Items[row/rowsPerWord]>>(row%rowsPerWord)&1 != 0
+}
+
+func (b *bitset) set(row uint32, isMember bool) {
+	word := &b.array.Items[row/rowsPerWord]
+	*word = *word&^(1<<(row%rowsPerWord)) | uint64(convertToInt(isMember))<<(row%rowsPerWord)
+}
+
+// convertToInt compiles to a flag move, which keeps filter loops free of branches.
+func convertToInt(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,141 @@
+package fieldindex
+
+import (
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+// Insert adds a row for a key that has none, and returns its number. Values of
+// unindexed fields are ignored. On an error nothing changes.
+func (t *Table) Insert(key record.Key, version uint64, fields record.Fields) (uint32, error) {
+	row, err := t.insertKey(key, version, fields)
+	if err == nil {
+		t.commitValues(row)
+	}
+	return row, err
+}
+
+// InsertUnindexed is Insert for a bulk load into an empty table. It leaves the
+// row out of the field indexes, so until BuildFieldIndexes returns the table
+// supports only InsertUnindexed, FindRow and Close.
+func (t *Table) InsertUnindexed(key record.Key, version uint64, fields record.Fields) (uint32, error) {
+	row, err := t.insertKey(key, version, fields)
+	if err == nil {
+		for _, pending := range t.pending {
+			pending.column.store(row, pending.value)
+		}
+	}
+	return row, err
+}
+
+// BuildFieldIndexes ends a bulk load, on at most workerCount goroutines.
+func (t *Table) BuildFieldIndexes(workerCount int) error {
+	var group errgroup.Group
+	group.SetLimit(max(1, workerCount))
+	for _, c := range t.columns {
+		group.Go(func() error {
+			for row := range uint32(t.GetRowLimit()) {
+				if !c.get(row).isPresent {
+					continue
+				}
+				if err := c.index.reserveInsert(); err != nil {
+					return err
+				}
+				c.index.insert(row)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// insertKey adds a row whose values are absent, and acquires those of fields.
+func (t *Table) insertKey(key record.Key, version uint64, fields record.Fields) (uint32, error) {
+	if err := t.reserveRow(); err != nil {
+		return NoRow, err
+	}
+	if err := t.acquireValues(NoRow, fields); err != nil {
+		return NoRow, err
+	}
+	row, halves := t.rows.allocate(), splitKey(key)
+	*t.rows.get(row) = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow, version: version}
+	t.liveRows.set(row, true)
+	t.keyIndex.insert(row)
+	t.insertCount++
+	return row, nil
+}
+
+func (t *Table) reserveRow() error {
+	if t.rows.freeCount == 0 {
+		rowLimit := t.GetRowLimit() + 1
+		if err := errors.Join(t.rows.reserve(1), t.liveRows.grow(rowLimit)); err != nil {
+			return err
+		}
+		for _, c := range t.columns {
+			if err := c.grow(rowLimit); err != nil {
+				return err
+			}
+		}
+	}
+	return t.keyIndex.reserveInsert()
+}
+
+// Update replaces the version and values of a live row, and reports whether an
+// indexed value changed. On an error nothing changes.
+func (t *Table) Update(row uint32, version uint64, fields record.Fields) (isChanged bool, err error) {
+	if err := t.acquireValues(row, fields); err != nil {
+		return false, err
+	}
+	t.rows.get(row).version = version
+	t.commitValues(row)
+	return len(t.pending) > 0, nil
+}
+
+// acquireValues sets pending to the values of fields that differ from those of
+// row, which is NoRow for a new row.
+func (t *Table) acquireValues(row uint32, fields record.Fields) error {
+	defer clear(t.values)
+	next := 0
+	for id, value := range fields.All() {
+		for next < len(t.columns) && t.columns[next].field.ID < id {
+			next++
+		}
+		if next < len(t.columns) && t.columns[next].field.ID == id {
+			t.values[next] = value
+		}
+	}
+	t.pending = t.pending[:0]
+	for i, c := range t.columns {
+		if row != NoRow && c.hasValue(row, &t.values[i]) {
+			continue
+		}
+		value, err := c.acquireValue(&t.values[i])
+		if err != nil {
+			for _, pending := range t.pending {
+				pending.column.releaseValue(pending.value)
+			}
+			return err
+		}
+		t.pending = append(t.pending, pendingValue{column: c, value: value})
+	}
+	return nil
+}
+
+func (t *Table) commitValues(row uint32) {
+	for _, pending := range t.pending {
+		pending.column.replace(row, pending.value)
+	}
+}
+
+// Delete removes a live row. It needs no memory.
+func (t *Table) Delete(row uint32) {
+	for _, c := range t.columns {
+		c.replace(row, storedValue{})
+	}
+	t.keyIndex.remove(row)
+	t.liveRows.set(row, false)
+	t.rows.release(row)
+}

@@ -1,0 +1,109 @@
+package index
+
+import (
+	"sort"
+
+	"github.com/lagbound/lagbound/internal/fieldindex"
+	"github.com/lagbound/lagbound/internal/hnsw"
+)
+
+const (
+	// tombstonePercent is the share of slots beyond one per record.
+	tombstonePercent = 8
+	// maxKeywordReserveBytes stays free for new keywords at full capacity.
+	maxKeywordReserveBytes = 4 << 20
+	// minRowBytes is below the size of a row that has no field and no embedding.
+	minRowBytes = 40
+)
+
+// Stats describes the size of an index and the room that it has left.
+type Stats struct {
+	RowCount int
+	// RecordCapacity is the number of rows, each with a distinct embedding, that
+	// fit in the budget with 8% more slots, the present keywords and a reserve
+	// for new ones.
+	RecordCapacity int
+	TombstoneCount int
+	// SpareSlotCount is the number of graph inserts possible before a sweep must finish.
+	SpareSlotCount  int
+	SweepInProgress bool
+	// KeywordBytesAvailable is the room for new keywords beside the present rows.
+	// GetKeywordCost gives a keyword's share.
+	KeywordBytesAvailable int64
+}
+
+// GetKeywordCost returns the bytes that a new keyword of length bytes takes.
+func GetKeywordCost(length int) int { return fieldindex.GetKeywordCost(length) }
+
+// GetStats returns the current statistics, which are zero for a closed index.
+func (x *Index) GetStats() Stats {
+	var stats Stats
+	err := x.runShortRead(func() error {
+		graph := x.graph.Stats()
+		stats = Stats{
+			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph),
+			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress,
+		}
+		stats.SpareSlotCount = x.countSpareSlots(graph, stats.RecordCapacity)
+		chargedBytes, freeBytes := x.table.GetKeywordBytes()
+		stats.KeywordBytesAvailable = freeBytes + max(0, x.config.Budget.Limit()-chargedBytes-x.estimateBytes(stats.RowCount, graph))
+		return nil
+	})
+	if err != nil {
+		return Stats{}
+	}
+	return stats
+}
+
+func (x *Index) getMaxRows() int {
+	return int(min(x.config.Budget.Limit()/minRowBytes+1, fieldindex.RowLimit))
+}
+
+func (x *Index) getMaxSlots() int {
+	return int(min(x.config.Budget.Limit()/int64(hnsw.BytesPerSlot(x.config.Schema.Dimensions)-4)+1, hnsw.SlotLimit))
+}
+
+func addTombstoneSlack(recordCount int) int {
+	return recordCount + (recordCount*tombstonePercent+99)/100
+}
+
+func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
+	limit := x.config.Budget.Limit()
+	keywordBytes, _ := x.table.GetKeywordBytes()
+	available := limit - keywordBytes - min(maxKeywordReserveBytes, limit/32)
+	capacity := sort.Search(x.getMaxSlots(), func(count int) bool { return x.estimateBytes(count+1, graph) > available })
+	if capacity > 0 {
+		return capacity
+	}
+	// Keywords have taken the reserve, but allocated rows and slots stay usable.
+	return min(x.table.GetRowLimit(), graph.SlotCount*100/(100+tombstonePercent))
+}
+
+// countSpareSlots keeps the graph, whose memory is never returned, from growing
+// into the memory of rows that do not exist yet.
+func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
+	return graph.FreeCount + max(0, addTombstoneSlack(recordCapacity)-graph.SlotCount)
+}
+
+// estimateBytes returns the bytes charged for recordCount records, apart from keywords.
+func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
+	rowLimit := int64(max(recordCount, x.table.GetRowLimit()))
+	slotCount := int64(max(addTombstoneSlack(recordCount), graph.SlotCount))
+	size := x.table.EstimateBytes(recordCount) + x.edits.rows.ChargedBytes()
+	for _, linkBytes := range [...]int64{4 * rowLimit, 8 * rowLimit, 4 * slotCount} {
+		size += fieldindex.EstimateArrayBytes(linkBytes)
+	}
+	return size + estimateGraphBytes(slotCount, x.config.Schema.Dimensions)
+}
+
+// estimateGraphBytes adds to the slots an allowance for the graph's arrays, each
+// of which is charged in steps of up to 2 MiB.
+func estimateGraphBytes(slotCount int64, dimensions int) int64 {
+	const minAllowance, largeArrayAllowance, maxSmallArraysAllowance = 1 << 20, 4 << 20, 4 << 20
+	size := slotCount * int64(hnsw.BytesPerSlot(dimensions))
+	allowance := minAllowance + min(size/48, maxSmallArraysAllowance)
+	if size > 2<<20 {
+		allowance += largeArrayAllowance
+	}
+	return size + allowance
+}

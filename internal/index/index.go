@@ -1,0 +1,183 @@
+// Package index is a node's in-memory index: a row table with field indexes, a
+// vector graph, and the planners that answer searches, queries and counts.
+//
+// Apply, Reclaim, SetFields, CheckStructure and the checkpoint methods are
+// writer methods: one goroutine calls them at a time. All other methods may run
+// on any goroutine, concurrently with the writer.
+//
+// The writer and the readers share one lock, which each holds for a short slice
+// of work. A row that is edited during a read is still returned exactly once if
+// every version of it matches.
+package index
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/fieldindex"
+	"github.com/lagbound/lagbound/internal/hnsw"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+var (
+	// ErrClosed reports a call after Close, or after a writer method panicked.
+	ErrClosed = errors.New("index is closed")
+	// ErrNotIndexed reports a filter or an order on a field that is not indexed.
+	ErrNotIndexed = fieldindex.ErrNotIndexed
+)
+
+// Config holds the parameters of an index.
+type Config struct {
+	// Schema gives the dimensions and the metric. New indexes all of its fields.
+	Schema *record.Schema
+	// Budget is the memory of the whole index.
+	Budget *memory.Budget
+	// Workers is the maximum parallelism of Apply, Reclaim and Load.
+	Workers int
+}
+
+// Index holds one row per record of a node.
+type Index struct {
+	config Config
+	graph  *hnsw.Graph
+
+	// mutex guards the next four fields. The writer reads them without it.
+	mutex sync.RWMutex
+	table *fieldindex.Table
+	links slotLinks
+	edits editLog
+	// isInconsistent is true during a change, and stays true if the change panics.
+	isInconsistent bool
+
+	// lifetime is held for the whole of each read, so that Close can wait for it.
+	lifetime sync.RWMutex
+	isClosed atomic.Bool
+
+	// fieldEpochs holds, for each indexed field, the value of fieldEpoch at which
+	// it was added. fieldEpoch counts the calls of SetFields.
+	fieldEpochs map[record.FieldID]int
+	fieldEpoch  int
+	batch       batch
+}
+
+// New returns an empty index.
+func New(config Config) (*Index, error) {
+	x, err := newWithoutGraph(config)
+	if err != nil {
+		return nil, err
+	}
+	if x.graph, err = hnsw.New(x.getGraphConfig()); err == nil {
+		err = x.SetFields(config.Schema.Fields)
+	}
+	if err != nil {
+		x.Close()
+		return nil, err
+	}
+	return x, nil
+}
+
+func newWithoutGraph(config Config) (*Index, error) {
+	if config.Schema == nil || config.Budget == nil {
+		return nil, errors.New("index config needs a Schema and a Budget")
+	}
+	x := &Index{config: config}
+	var err error
+	if x.table, err = fieldindex.NewTable(config.Budget, x.getMaxRows()); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(x.links.initialize(config.Budget, x.getMaxRows(), x.getMaxSlots()), x.edits.initialize(config.Budget)); err != nil {
+		x.Close()
+		return nil, err
+	}
+	return x, nil
+}
+
+func (x *Index) getGraphConfig() hnsw.Config {
+	return hnsw.Config{
+		Dimensions: x.config.Schema.Dimensions, Metric: x.config.Schema.Metric,
+		MaxSlots: x.getMaxSlots(), Budget: x.config.Budget, Workers: x.config.Workers, Seed: 1,
+	}
+}
+
+// Close waits for the running reads, which it ends at their next slice, and
+// releases all memory. No writer method may be running. Close is idempotent.
+func (x *Index) Close() {
+	if x.isClosed.Swap(true) {
+		return
+	}
+	x.lifetime.Lock()
+	defer x.lifetime.Unlock()
+	if x.graph != nil {
+		x.graph.Close()
+	}
+	x.table.Close()
+	x.links.close()
+	x.edits.rows.Close()
+}
+
+// runExclusive runs change while no reader is in a slice.
+func (x *Index) runExclusive(change func() error) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isInconsistent || x.isClosed.Load() {
+		return ErrClosed
+	}
+	x.isInconsistent = true
+	err := change()
+	x.isInconsistent = false
+	return err
+}
+
+// runShared runs one slice of a read. The caller holds lifetime.
+func (x *Index) runShared(read func() error) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.isInconsistent || x.isClosed.Load() {
+		return ErrClosed
+	}
+	return read()
+}
+
+// runShortRead runs a read that consists of one slice.
+func (x *Index) runShortRead(read func() error) error {
+	x.lifetime.RLock()
+	defer x.lifetime.RUnlock()
+	return x.runShared(read)
+}
+
+// Reclaim runs one slice of the graph's repair sweep, and starts a sweep if
+// there are tombstones. It reports whether the sweep is complete.
+func (x *Index) Reclaim(maxDuration time.Duration) (done bool) {
+	return x.isClosed.Load() || x.graph.Reclaim(maxDuration)
+}
+
+// SetFields sets the indexed fields. A new field is absent in every row until
+// Apply supplies its values, and a dropped field frees its memory. On an error
+// nothing changes.
+func (x *Index) SetFields(fields []record.Field) error {
+	return x.runExclusive(func() error {
+		if err := x.table.SetFields(fields); err != nil {
+			return fmt.Errorf("set indexed fields: %w", err)
+		}
+		x.fieldEpoch++
+		epochs := make(map[record.FieldID]int, len(fields))
+		for _, field := range fields {
+			if epochs[field.ID] = x.fieldEpochs[field.ID]; epochs[field.ID] == 0 {
+				epochs[field.ID] = x.fieldEpoch
+			}
+		}
+		x.fieldEpochs = epochs
+		return nil
+	})
+}
+
+// GetFields returns the indexed fields in order of ID.
+func (x *Index) GetFields() []record.Field {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.table.GetFields()
+}

@@ -1,0 +1,135 @@
+package index
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/fieldindex"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+const (
+	// matchCost is the cost of offering one match to a query's results, in rows of a walk.
+	matchCost = 1
+	// maxCountWalkLength bounds a count from an index, which must fit in one slice.
+	maxCountWalkLength = 64 << 10
+)
+
+// QueryRequest asks for the first Limit rows of a scope that follow After.
+type QueryRequest struct {
+	Scope
+	Order record.Order
+	// After is nil for the first page.
+	After *record.Position
+	Limit int
+}
+
+// query is the state of one call of Query.
+type query struct {
+	*reader
+	order   *fieldindex.Order
+	results topN[record.Position]
+	// orderedWalk is nil if collecting every match is expected to cost less.
+	orderedWalk *fieldindex.Walk
+	collection  collectionPlan
+}
+
+func checkLimit(limit int) error {
+	if limit < 1 {
+		return fmt.Errorf("limit is %d, expected at least 1", limit)
+	}
+	return nil
+}
+
+// Query returns the positions of the first matches in the requested order.
+func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Position, error) {
+	if err := checkLimit(request.Limit); err != nil {
+		return nil, err
+	}
+	q := query{reader: x.newReader(ctx), results: topN[record.Position]{
+		limit: request.Limit, compare: request.Order.Compare,
+		getKey: func(position record.Position) record.Key { return position.Key },
+	}}
+	defer q.close()
+	err := q.begin(request.Scope, func() error { return q.plan(&request) })
+	complete := false
+	if err == nil && q.orderedWalk != nil {
+		// A filter that correlates with the order makes the walk run long.
+		complete, err = q.walkRows(q.orderedWalk, 2*q.collection.cost, request.Limit, q.offerRows)
+	}
+	if err == nil && !complete {
+		err = q.collectRows(q.collection, q.offerRows)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return q.results.compact(), nil
+}
+
+func (q *query) plan(request *QueryRequest) (err error) {
+	if q.order, err = q.matcher.NewOrder(request.Order); err != nil {
+		return err
+	}
+	if request.After != nil {
+		after, err := q.order.NormalizePosition(*request.After)
+		if err != nil {
+			return fmt.Errorf("invalid After: %w", err)
+		}
+		q.results.after = &after
+	}
+	matchCount := q.matcher.Estimate()
+	q.results.items = make([]record.Position, 0, min(2*min(request.Limit, record.MaxResultCount), matchCount))
+	q.collection = q.planCollection()
+	q.collection.cost += matchCost * matchCount
+	if walk := q.matcher.NewOrderedWalk(q.order, q.results.after, request.Limit, matchCount); walk.Length <= q.collection.cost {
+		q.orderedWalk = walk
+	}
+	return nil
+}
+
+func (q *query) offerRows(rows []uint32) {
+	for _, row := range q.order.DropRowsAfter(rows, q.results.getLast()) {
+		if position := q.order.GetPosition(row); q.results.accepts(position) {
+			q.results.add(fieldindex.ClonePosition(position))
+		}
+	}
+	q.results.compactIfFillable()
+	if last := q.results.getLast(); last != nil && q.orderedWalk != nil {
+		q.orderedWalk.SetEnd(*last)
+	}
+}
+
+// Count returns the number of rows in scope.
+func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
+	r := x.newReader(ctx)
+	defer r.close()
+	count, complete := 0, false
+	err := r.begin(scope, func() error {
+		if count, complete = r.matcher.CountByRank(); !complete {
+			count, complete = r.countByWalk()
+		}
+		return nil
+	})
+	if err == nil && !complete {
+		err = r.scanRows(func(rows []uint32) { count += len(rows) })
+	}
+	if err != nil {
+		return 0, err
+	}
+	return count, nil
+}
+
+// countByWalk counts the matches of a selective condition within one slice, so
+// that no edit can move a row. It reports false if there is no such condition.
+func (r *reader) countByWalk() (count int, ok bool) {
+	r.matcher.Estimate()
+	walk := r.planCollection().walk
+	if walk == nil || walk.Length > maxCountWalkLength {
+		return 0, false
+	}
+	for !walk.IsDone() {
+		*r.rows, _ = walk.AppendLeaf((*r.rows)[:0])
+		count += len(r.matcher.Filter(*r.rows))
+	}
+	return count, true
+}

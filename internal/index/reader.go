@@ -1,0 +1,176 @@
+package index
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/fieldindex"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+const (
+	// A slice of a read tests at most this many rows, in about 50 us.
+	walkRowsPerSlice = 4096
+	scanRowsPerSlice = 16384
+	// rowsPerBatch is the number of rows that a scan filters at a time.
+	rowsPerBatch = 512
+	// scanSpeedup is how many rows a scan tests in the time that a walk, whose
+	// rows are scattered in memory, tests one.
+	scanSpeedup = 4
+	// maxRetainedRows bounds a pooled row buffer.
+	maxRetainedRows = 2 * walkRowsPerSlice
+)
+
+// Scope selects the rows whose key hash is in one of Ranges and whose fields match Filter.
+type Scope struct {
+	Ranges []record.Range
+	Filter record.Filter
+}
+
+var rowBuffers = sync.Pool{New: func() any { return new([]uint32) }}
+
+// reader enumerates the rows of a scope in slices, between which the writer runs.
+type reader struct {
+	index   *Index
+	ctx     context.Context
+	matcher *fieldindex.Matcher
+	// rowLimit is the table's row limit when the read began.
+	rowLimit int
+	// editPosition is the first edit that the reader has not examined.
+	editPosition uint64
+	// maxMatchesPerSlice bounds the work of a consumer in one slice.
+	maxMatchesPerSlice int
+	rows               *[]uint32
+}
+
+// rowConsumer receives matching rows under the lock. It may overwrite them.
+type rowConsumer func(rows []uint32)
+
+// newReader returns a reader that delays Close until it is closed.
+func (x *Index) newReader(ctx context.Context) *reader {
+	x.lifetime.RLock()
+	return &reader{index: x, ctx: ctx, maxMatchesPerSlice: walkRowsPerSlice / 2, rows: rowBuffers.Get().(*[]uint32)}
+}
+
+func (r *reader) close() {
+	r.index.lifetime.RUnlock()
+	if cap(*r.rows) <= maxRetainedRows {
+		rowBuffers.Put(r.rows)
+	}
+}
+
+// begin runs the first slice, which compiles scope and calls plan.
+func (r *reader) begin(scope Scope, plan func() error) error {
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	x := r.index
+	return x.runShared(func() (err error) {
+		r.rowLimit, r.editPosition = x.table.GetRowLimit(), x.edits.position
+		if r.matcher, err = x.table.NewMatcher(scope.Ranges, scope.Filter); err != nil {
+			return err
+		}
+		return plan()
+	})
+}
+
+// runSlice runs step under the lock, with the matcher up to date.
+func (r *reader) runSlice(step func()) error {
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	return r.index.runShared(func() error {
+		err := r.matcher.Refresh()
+		if err == nil {
+			step()
+		}
+		return err
+	})
+}
+
+// consumeEdits passes on the matching rows that were edited since the last call.
+// It reports false if the edit log no longer has them all.
+func (r *reader) consumeEdits(consume rowConsumer) bool {
+	x := r.index
+	rows, ok := x.edits.appendSince((*r.rows)[:0], r.editPosition)
+	if !ok {
+		return false
+	}
+	*r.rows, r.editPosition = rows, x.edits.position
+	rows = r.matcher.Filter(slices.DeleteFunc(rows, func(row uint32) bool { return !x.table.IsLive(row) }))
+	if len(rows) > 0 {
+		consume(rows)
+	}
+	return true
+}
+
+// scanRows passes on every match exactly once, in row order, which no edit changes.
+func (r *reader) scanRows(consume rowConsumer) error {
+	for next := 0; next < r.rowLimit; {
+		err := r.runSlice(func() {
+			rows := (*r.rows)[:0]
+			for end := min(r.rowLimit, next+scanRowsPerSlice); next < end && len(rows) < r.maxMatchesPerSlice; next += rowsPerBatch {
+				first := len(rows)
+				rows = r.index.table.AppendLiveRows(rows, next, next+rowsPerBatch)
+				rows = rows[:first+len(r.matcher.Filter(rows[first:]))]
+			}
+			*r.rows = rows
+			consume(rows)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// walkRows passes on every match of walk at least once. It calls consume after at
+// most matchesPerCall matches, so that the consumer can end the walk early. It
+// gives up, with complete false, after maxLength rows or if it misses edits.
+func (r *reader) walkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, consume rowConsumer) (complete bool, err error) {
+	matchesPerCall = min(matchesPerCall, r.maxMatchesPerSlice)
+	for length, hasAllEdits := 0, true; err == nil && hasAllEdits && length < maxLength && !complete; {
+		err = r.runSlice(func() {
+			hasAllEdits = r.consumeEdits(consume)
+			rows := (*r.rows)[:0]
+			for end := length + walkRowsPerSlice; length < end && len(rows) < matchesPerCall && !walk.IsDone(); {
+				first, readCount := len(rows), 0
+				rows, readCount = walk.AppendLeaf(rows)
+				rows = rows[:first+len(r.matcher.Filter(rows[first:]))]
+				length += readCount
+			}
+			*r.rows = rows
+			consume(rows)
+			complete = hasAllEdits && walk.IsDone()
+		})
+	}
+	return complete, err
+}
+
+// collectionPlan is the cheapest way to enumerate every match.
+type collectionPlan struct {
+	// walk is nil for a scan.
+	walk *fieldindex.Walk
+	// cost is in rows of a walk.
+	cost int
+}
+
+// planCollection runs under the lock, after the matcher's Estimate.
+func (r *reader) planCollection() collectionPlan {
+	scanCost := r.rowLimit / scanSpeedup
+	if walk := r.matcher.NewCandidateWalk(); walk != nil && walk.Length < scanCost {
+		return collectionPlan{walk: walk, cost: walk.Length}
+	}
+	return collectionPlan{cost: scanCost}
+}
+
+// collectRows passes on every match at least once.
+func (r *reader) collectRows(plan collectionPlan, consume rowConsumer) error {
+	if plan.walk != nil {
+		if complete, err := r.walkRows(plan.walk, r.rowLimit, r.maxMatchesPerSlice, consume); complete || err != nil {
+			return err
+		}
+	}
+	return r.scanRows(consume)
+}

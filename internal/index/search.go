@@ -1,0 +1,142 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+// scanBytesPerSlice bounds the codes that one slice of a scan reads.
+const scanBytesPerSlice = 256 << 10
+
+// SearchRequest asks for the Limit rows of a scope that are nearest to Embedding.
+type SearchRequest struct {
+	Scope
+	Embedding []float32
+	// Ef is the beam width of a graph traversal. 0 selects a default.
+	Limit, Ef int
+	// Exact considers every match, and makes each Distance a lower bound.
+	Exact bool
+	// After, which requires Exact, is the last candidate of the previous page.
+	After *Candidate
+}
+
+// Candidate is a search result.
+type Candidate struct {
+	Key record.Key
+	// Distance is computed from the row's code, so it is approximate.
+	Distance float32
+}
+
+func compareCandidates(a, b Candidate) int {
+	if a.Distance != b.Distance {
+		return cmp.Compare(a.Distance, b.Distance)
+	}
+	return a.Key.Compare(b.Key)
+}
+
+// search is the state of one call of Search.
+type search struct {
+	*reader
+	request *SearchRequest
+	results topN[Candidate]
+
+	collection collectionPlan
+	traversal  traversalPlan
+
+	slots     []uint32
+	distances []float32
+}
+
+// Search returns candidates in order of distance, then key. It returns fewer
+// than Limit only if no other row with an embedding matches.
+func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate, error) {
+	if err := request.validate(x.config.Schema.Dimensions); err != nil {
+		return nil, err
+	}
+	s := search{reader: x.newReader(ctx), request: &request, results: topN[Candidate]{
+		limit: request.Limit, compare: compareCandidates, after: request.After,
+		getKey: func(candidate Candidate) record.Key { return candidate.Key },
+	}}
+	defer s.close()
+	s.maxMatchesPerSlice = min(s.maxMatchesPerSlice, scanBytesPerSlice/len(request.Embedding))
+	err := s.begin(request.Scope, func() error {
+		matchCount := s.matcher.Estimate()
+		s.collection = s.planCollection()
+		if !request.Exact {
+			s.traversal = s.planTraversal(matchCount)
+		}
+		return nil
+	})
+	complete := false
+	if err == nil && s.traversal.ef > 0 {
+		complete, err = s.traverseGraph()
+	}
+	if err == nil && !complete {
+		err = s.collectRows(s.collection, s.offerRows)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.results.compact(), nil
+}
+
+func (r *SearchRequest) validate(dimensions int) error {
+	if len(r.Embedding) != dimensions {
+		return fmt.Errorf("embedding has %d dimensions, expected %d", len(r.Embedding), dimensions)
+	}
+	for i, value := range r.Embedding {
+		if math.IsNaN(float64(value)) || math.IsInf(float64(value), 0) {
+			return fmt.Errorf("embedding[%d] is %v, expected a finite number", i, value)
+		}
+	}
+	if r.Ef < 0 {
+		return fmt.Errorf("ef is %d, expected at least 0", r.Ef)
+	}
+	if r.After != nil && !r.Exact {
+		return errors.New("a search with After must be Exact")
+	}
+	return checkLimit(r.Limit)
+}
+
+// offerRows measures the rows that have an embedding.
+func (s *search) offerRows(rows []uint32) {
+	x, count := s.index, 0
+	s.slots = slices.Grow(s.slots[:0], len(rows))[:len(rows)]
+	for i, row := range rows {
+		s.slots[i] = x.links.getSlot(row)
+	}
+	for i, slot := range s.slots {
+		if slot != noSlot {
+			rows[count], s.slots[count] = rows[i], slot
+			count++
+		}
+	}
+	if count == 0 {
+		return
+	}
+	s.distances = slices.Grow(s.distances[:0], count)[:count]
+	searcher := x.graph.AcquireSearcher(s.request.Embedding)
+	defer searcher.Release()
+	if s.request.Exact {
+		searcher.ComputeLowerBounds(s.slots[:count], s.distances)
+	} else {
+		searcher.ComputeDistances(s.slots[:count], s.distances)
+	}
+	for i, distance := range s.distances {
+		if last := s.results.getLast(); last == nil || distance <= last.Distance {
+			s.offerRow(rows[i], distance)
+		}
+	}
+}
+
+func (s *search) offerRow(row uint32, distance float32) {
+	if candidate := (Candidate{Key: s.index.table.GetKey(row), Distance: distance}); s.results.accepts(candidate) {
+		s.results.add(candidate)
+	}
+}
