@@ -16,6 +16,10 @@ import (
 func (s *Store) DeleteGarbage(getTruncationPoint func(*ShardState) uint64) error {
 	s.ownershipMutex.Lock()
 	defer s.ownershipMutex.Unlock()
+	return s.deleteGarbageLocked(getTruncationPoint)
+}
+
+func (s *Store) deleteGarbageLocked(getTruncationPoint func(*ShardState) uint64) error {
 	batch := s.NewBatch()
 	err := s.WithView(func(view *View) error {
 		states, err := view.ListStates()

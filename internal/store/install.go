@@ -115,7 +115,8 @@ func (s *StagedSnapshot) writeTable(fill func(*sstable.Writer) error) error {
 }
 
 // Install replaces the shard's state and the records in its range, atomically
-// and durably. No other replica of the node may overlap that range.
+// and durably. No other replica of the node may overlap that range. If the range
+// has shrunk, the records outside it are deleted.
 func (s *StagedSnapshot) Install() error {
 	s.store.ownershipMutex.Lock()
 	defer s.store.ownershipMutex.Unlock()
@@ -126,7 +127,7 @@ func (s *StagedSnapshot) Install() error {
 	s.paths = nil
 	s.store.flushCount.Add(1)
 	failpoint.Reach("snapshot/after-ingest")
-	return nil
+	return s.store.deleteGarbageLocked(func(*ShardState) uint64 { return 0 })
 }
 
 // Discard removes the files that were not installed.

@@ -45,11 +45,7 @@ func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
 
 // WithView calls read with a new view of the snapshot, and closes the view.
 func (s *Snapshot) WithView(read func(*View) error) error {
-	view, err := newView(s.snapshot, pebble.IterOptions{})
-	if err != nil {
-		return err
-	}
-	return errors.Join(read(view), view.Close())
+	return withView(s.snapshot, pebble.IterOptions{}, read)
 }
 
 // Close frees the snapshot.

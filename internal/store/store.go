@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -39,8 +40,10 @@ var ErrCorrupt = safefile.ErrCorrupt
 
 // Config configures Open.
 type Config struct {
-	FS            vfs.FS
-	Directory     string
+	FS        vfs.FS
+	Directory string
+	// MustExist makes a missing store ErrCorrupt instead of a new store.
+	MustExist     bool
 	MemtableBytes int64
 	CacheBytes    int64
 	Logger        *slog.Logger
@@ -96,6 +99,7 @@ func (s *Store) newOptions() *pebble.Options {
 		FS:                 s.config.FS,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
+		ErrorIfNotExists:   s.config.MustExist,
 		// Pebble deducts its memtables from the cache size.
 		CacheSize:                   s.config.CacheBytes + 2*s.config.MemtableBytes,
 		MemTableSize:                uint64(s.config.MemtableBytes),
@@ -143,7 +147,7 @@ func (s *Store) checkFormat() error {
 }
 
 func classifyError(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err

@@ -21,11 +21,6 @@ type View struct {
 // NewView returns a view of all commits so far. The caller must close it.
 func (s *Store) NewView() (*View, error) { return newView(s.db, pebble.IterOptions{}) }
 
-// NewDurableView returns a view of the commits that have been flushed.
-func (s *Store) NewDurableView() (*View, error) {
-	return newView(s.db, pebble.IterOptions{OnlyReadGuaranteedDurable: true})
-}
-
 func newView(reader pebble.Reader, options pebble.IterOptions) (*View, error) {
 	options.UseL6Filters = true
 	iterator, err := reader.NewIter(&options)
@@ -149,9 +144,19 @@ func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit func(r
 
 // WithView calls read with a new view, and closes the view.
 func (s *Store) WithView(read func(*View) error) error {
-	view, err := s.NewView()
+	return withView(s.db, pebble.IterOptions{}, read)
+}
+
+// WithDurableView is WithView for only the commits that have been flushed.
+func (s *Store) WithDurableView(read func(*View) error) error {
+	return withView(s.db, pebble.IterOptions{OnlyReadGuaranteedDurable: true}, read)
+}
+
+func withView(reader pebble.Reader, options pebble.IterOptions, read func(*View) error) (err error) {
+	view, err := newView(reader, options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(read(view), view.Close())
+	defer func() { err = errors.Join(err, view.Close()) }()
+	return read(view)
 }

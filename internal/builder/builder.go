@@ -1,0 +1,167 @@
+// Package builder keeps a node's index up to date with the change logs of all
+// its replicas. It also reclaims tombstones, writes checkpoints, rebuilds from
+// the base store, and verifies the index against it.
+//
+// The index has one writer at a time, which works in bounded turns and
+// parallelizes inside them. The change log on disk is the only queue.
+package builder
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+const (
+	// A run that fails within stableRunDuration of its start may have been failed
+	// by its checkpoint, so the next run rebuilds from the base store.
+	stableRunDuration = time.Minute
+	restartDelay      = 200 * time.Millisecond
+)
+
+// ErrNotLoaded reports that the index is being loaded or replaced.
+var ErrNotLoaded = errors.New("the index is being loaded")
+
+// Config configures New.
+type Config struct {
+	FS             vfs.FS
+	CheckpointPath string
+	Store          *store.Store
+	Index          index.Config
+	Logger         *slog.Logger
+	// MinCheckpointInterval overrides the default of 10 s.
+	MinCheckpointInterval time.Duration
+}
+
+// Builder is safe for concurrent use.
+type Builder struct {
+	config Config
+	meter  admission.Meter
+	// run is nil while no index is loaded.
+	run  atomic.Pointer[run]
+	wake chan struct{}
+
+	cancel  context.CancelFunc
+	stopped sync.WaitGroup
+
+	// mutex guards the fields below, and those of every Feed.
+	mutex sync.Mutex
+	feeds []*Feed
+	// orphans are ranges that may hold rows of removed replicas.
+	orphans []*reconciliation
+	// resetCount rises whenever a watermark stops being valid.
+	resetCount uint64
+}
+
+// New returns a builder. Attach the stored replicas, then call Start.
+func New(config Config) *Builder {
+	if config.MinCheckpointInterval == 0 {
+		config.MinCheckpointInterval = 10 * time.Second
+	}
+	return &Builder{config: config, wake: make(chan struct{}, 1), cancel: func() {}}
+}
+
+// Start loads the checkpoint and consumes the change logs, in the background.
+func (b *Builder) Start() {
+	var ctx context.Context
+	ctx, b.cancel = context.WithCancel(context.Background())
+	b.stopped.Go(func() { b.supervise(ctx) })
+}
+
+// Close stops the builder and frees the index.
+func (b *Builder) Close() {
+	b.cancel()
+	b.stopped.Wait()
+}
+
+// supervise replaces the index after every failure. The base store is intact,
+// so a failure costs only time.
+func (b *Builder) supervise(ctx context.Context) {
+	useCheckpoint := true
+	for isFirstRun := true; ; isFirstRun = false {
+		start := time.Now()
+		err := b.runUntilFailure(ctx, useCheckpoint)
+		if ctx.Err() != nil {
+			return
+		}
+		useCheckpoint = isFirstRun || time.Since(start) >= stableRunDuration
+		b.config.Logger.Error("the index builder failed, and replaces its index", "error", err, "use_checkpoint", useCheckpoint)
+		select {
+		case <-time.After(restartDelay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (b *Builder) notify() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// GetIndex returns the index for reading, or ErrNotLoaded. What it holds for a
+// range is defined only while that range's Feed is ready.
+func (b *Builder) GetIndex() (*index.Index, error) {
+	if current := b.run.Load(); current != nil {
+		return current.index, nil
+	}
+	return nil, ErrNotLoaded
+}
+
+// GetIndexStats returns the index's statistics, which are zero until it is loaded.
+func (b *Builder) GetIndexStats() index.Stats {
+	if current := b.run.Load(); current != nil {
+		return current.index.GetStats()
+	}
+	return index.Stats{}
+}
+
+// GetDrainRate returns the admission weight per second that the builder can index.
+func (b *Builder) GetDrainRate() float64 { return b.meter.GetRate() }
+
+// SaveCheckpoint writes a checkpoint now, so that the next start replays little.
+func (b *Builder) SaveCheckpoint(ctx context.Context) error {
+	return b.withRun(ctx, func(ctx context.Context, current *run) error { return current.saveCheckpoint(ctx) })
+}
+
+func (b *Builder) listFeeds() []*Feed {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.feeds)
+}
+
+// assignWatermarks starts every feed from the checkpoint's watermark for its
+// range, or from the base store if there is none.
+func (b *Builder) assignWatermarks(watermarks []watermark) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var owned []record.Range
+	for _, feed := range b.feeds {
+		state := feed.state
+		owned = append(owned, state.Range)
+		feed.resetLocked()
+		for _, candidate := range watermarks {
+			if candidate.Range.Covers(state.Range) && candidate.Sequence <= state.Sequence {
+				feed.reconciliation, feed.watermark, feed.readyAt = nil, candidate.Sequence, state.Sequence
+				feed.advanceLocked(candidate.Sequence)
+			}
+		}
+	}
+	b.orphans = nil
+	for _, unowned := range record.Complement(owned) {
+		b.orphans = append(b.orphans, &reconciliation{keyRange: unowned})
+	}
+}

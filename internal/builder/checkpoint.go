@@ -1,0 +1,181 @@
+package builder
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+const (
+	checkpointSliceBytes = 1 << 20
+	maxWatermarkCount    = 1 << 16
+
+	// A checkpoint is due when a restart would repeat maxReplayTime of work, or
+	// any work after idleCheckpointFactor times the minimum interval.
+	maxReplayTime        = 1500 * time.Millisecond
+	idleCheckpointFactor = 6
+	// checkpointRestFactor keeps a large index from being written continuously.
+	checkpointRestFactor = 3
+)
+
+// A checkpoint is a uint32 count of watermarks, the watermarks, and the index.
+// The index is copied while it changes, and replaying from the watermarks makes
+// it exact.
+var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 1}
+
+var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
+
+// watermark says that the index holds every change in Range up to Sequence.
+type watermark struct {
+	Range    record.Range
+	Sequence uint64
+}
+
+func loadCheckpoint(config Config) (loaded *index.Index, watermarks []watermark, err error) {
+	start := time.Now()
+	err = safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error {
+		var count uint32
+		if err := binary.Read(reader, binary.LittleEndian, &count); err != nil {
+			return err
+		}
+		if count > maxWatermarkCount {
+			return fmt.Errorf("%w: the watermark count %d exceeds %d", safefile.ErrCorrupt, count, maxWatermarkCount)
+		}
+		watermarks = make([]watermark, count)
+		if err := binary.Read(reader, binary.LittleEndian, watermarks); err != nil {
+			return err
+		}
+		loaded, err = index.Load(config.Index, reader)
+		return err
+	})
+	if err != nil {
+		if loaded != nil {
+			loaded.Close()
+		}
+		return nil, nil, err
+	}
+	config.Logger.Info("loaded the index checkpoint", "row_count", loaded.GetStats().RowCount, "duration", time.Since(start))
+	return loaded, watermarks, nil
+}
+
+// saveCheckpoints writes a checkpoint whenever one is due, until the run ends.
+func (r *run) saveCheckpoints() error {
+	config := r.builder.config
+	previous := time.Now()
+	for delay := config.MinCheckpointInterval; ; {
+		select {
+		case <-time.After(delay):
+		case <-r.ctx.Done():
+			return nil
+		}
+		delay = config.MinCheckpointInterval / 10
+		r.turn.Lock()
+		busyTime := r.busyTime
+		r.turn.Unlock()
+		start := time.Now()
+		if busyTime == 0 || busyTime < maxReplayTime && start.Sub(previous) < idleCheckpointFactor*config.MinCheckpointInterval {
+			continue
+		}
+		// The change log is kept until a checkpoint succeeds, so a failure, such as
+		// a full disk, loses nothing.
+		if err := r.saveCheckpoint(r.ctx); err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
+			config.Logger.Warn("could not write the index checkpoint", "error", err)
+		}
+		previous, delay = time.Now(), max(config.MinCheckpointInterval, checkpointRestFactor*time.Since(start))
+	}
+}
+
+// listWatermarks returns the watermarks of the feeds that have one, and the
+// value of resetCount for which they hold.
+func (b *Builder) listWatermarks() (watermarks []watermark, resetCount uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, feed := range b.feeds {
+		if feed.reconciliation == nil {
+			watermarks = append(watermarks, watermark{feed.state.Range, feed.watermark})
+		}
+	}
+	return watermarks, b.resetCount
+}
+
+// saveCheckpoint replaces the checkpoint, and truncates the change logs below it.
+func (r *run) saveCheckpoint(ctx context.Context) error {
+	r.checkpointMutex.Lock()
+	defer r.checkpointMutex.Unlock()
+	b := r.builder
+	var watermarks []watermark
+	var resetCount uint64
+	var savedBusyTime time.Duration
+	var source *index.CheckpointWriter
+	err := r.takeTurn(func() error {
+		watermarks, resetCount = b.listWatermarks()
+		source, savedBusyTime = r.index.NewCheckpointWriter(), r.busyTime
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = safefile.Write(b.config.FS, b.config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
+		if err := r.writeCheckpoint(ctx, writer, watermarks, source); err != nil {
+			return err
+		}
+		if _, current := b.listWatermarks(); current != resetCount {
+			return errCheckpointInvalidated
+		}
+		// The checkpoint must not be ahead of what the store keeps in a crash.
+		failpoint.Reach("checkpoint/before-flush")
+		return b.config.Store.Flush()
+	})
+	if err != nil {
+		return err
+	}
+	r.turn.Lock()
+	r.busyTime -= savedBusyTime
+	r.turn.Unlock()
+	failpoint.Reach("checkpoint/before-truncate")
+	return b.config.Store.DeleteGarbage(func(state *store.ShardState) uint64 { return b.getTruncationPoint(state, watermarks) })
+}
+
+func (r *run) writeCheckpoint(ctx context.Context, writer io.Writer, watermarks []watermark, source *index.CheckpointWriter) error {
+	buffer := binary.LittleEndian.AppendUint32(nil, uint32(len(watermarks)))
+	buffer, err := binary.Append(buffer, binary.LittleEndian, watermarks)
+	for isDone := false; err == nil && !isDone; buffer = buffer[:0] {
+		err = r.takeTurn(func() error {
+			buffer, isDone = source.AppendSlice(buffer, checkpointSliceBytes)
+			return ctx.Err()
+		})
+		if err == nil {
+			_, err = writer.Write(buffer)
+		}
+		failpoint.Reach("checkpoint/after-slice")
+	}
+	return err
+}
+
+// getTruncationPoint returns the last change of a shard that neither the
+// checkpoint with the given watermarks nor the shard's feed needs.
+func (b *Builder) getTruncationPoint(state *store.ShardState, watermarks []watermark) uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	point := uint64(0)
+	for _, feed := range b.feeds {
+		if feed.state.ID == state.ID {
+			point = feed.watermark
+		}
+	}
+	for _, saved := range watermarks {
+		if saved.Range.Covers(state.Range) {
+			point = min(point, saved.Sequence)
+		}
+	}
+	return point
+}

@@ -1,0 +1,161 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+const (
+	// sliceKeyCount bounds the base records and index rows of one comparison.
+	sliceKeyCount = 1024
+	// exhaustedRetryDelay separates passes over a range that does not fit.
+	exhaustedRetryDelay = 5 * time.Second
+)
+
+// reconciliation is a pass that makes the index equal to the base store in one
+// range. Rows that already match cost no graph work. Only the index's writer
+// uses its fields.
+type reconciliation struct {
+	keyRange record.Range
+	cursor   record.Key
+	// exhaustion, if set, says that the pass skipped rows for lack of memory. The
+	// pass continues, because the rows that it removes may make room.
+	exhaustion error
+	retryAt    time.Time
+}
+
+// comparison is the result of comparing one slice of a range.
+type comparison struct {
+	// last is the last key compared, unless isFinal.
+	last    record.Key
+	isFinal bool
+	// missing lists the keys in the batch that have no row.
+	missing []record.Key
+}
+
+// compareSlice adds to differences the changes that would make the index equal
+// to the base store, for a bounded number of keys above after.
+func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, differences *batch) (comparison, error) {
+	rows, err := r.index.Query(ctx, index.QueryRequest{
+		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: sliceKeyCount,
+	})
+	if err != nil {
+		return comparison{}, err
+	}
+	result := comparison{isFinal: len(rows) < sliceKeyCount}
+	if !result.isFinal {
+		result.last = rows[len(rows)-1].Key
+	}
+	recordCount := 0
+	visit := func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+		if !result.isFinal && key.Compare(result.last) > 0 {
+			return false, nil
+		}
+		for ; len(rows) > 0 && rows[0].Key.Compare(key) <= 0; rows = rows[1:] {
+			if rows[0].Key != key {
+				differences.add(index.Change{Key: rows[0].Key, Deleted: true})
+			}
+		}
+		outcome, err := r.index.Compare(key, stored.Version, stored.Fields, embedding)
+		if outcome == index.Missing {
+			result.missing = append(result.missing, key)
+		}
+		if outcome != index.Equal {
+			differences.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding})
+		}
+		if recordCount++; recordCount == sliceKeyCount || !differences.hasRoom(1, 1) {
+			result.last, result.isFinal, rows = key, false, nil
+			return false, err
+		}
+		return true, err
+	}
+	err = r.builder.config.Store.WithView(func(view *store.View) error { return view.ScanRecords(keyRange, after, visit) })
+	for _, row := range rows {
+		differences.add(index.Change{Key: row.Key, Deleted: true})
+	}
+	return result, err
+}
+
+// advanceReconciliation repairs one slice, and reports whether the pass is complete.
+func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err error) {
+	r.batch.reset()
+	result, err := r.compareSlice(r.ctx, pass.keyRange, pass.cursor, &r.batch)
+	if err != nil {
+		return false, err
+	}
+	if err := r.applyChanges(r.batch.changes); errors.Is(err, memory.ErrExhausted) {
+		pass.exhaustion = err
+	} else if err != nil {
+		return false, err
+	}
+	failpoint.Reach("builder/after-reconcile")
+	pass.cursor = result.last
+	if result.isFinal && pass.exhaustion != nil {
+		r.builder.config.Logger.Error("the records of a replica do not fit in the index; raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
+		*pass = reconciliation{keyRange: pass.keyRange, retryAt: time.Now().Add(exhaustedRetryDelay)}
+		return false, nil
+	}
+	return result.isFinal, nil
+}
+
+// advanceRecovery does one slice of the most useful recovery work: replaying for
+// feeds that are close to ready, then freeing memory, then reconciling.
+func (r *run) advanceRecovery() (hasWorked bool, err error) {
+	b := r.builder
+	start := time.Now()
+	weight, _, err := r.replayChanges(false)
+	if weight > 0 {
+		b.meter.Record(weight, time.Since(start))
+	}
+	if weight > 0 || err != nil {
+		return true, err
+	}
+	if orphan := b.getFirstOrphan(); orphan != nil {
+		isDone, err := r.advanceReconciliation(orphan)
+		if isDone {
+			b.removeOrphan(orphan)
+		}
+		return true, err
+	}
+	for _, feed := range b.listFeeds() {
+		from := feed.getPosition()
+		if from.reconciliation != nil && start.After(from.reconciliation.retryAt) {
+			isDone, err := r.advanceReconciliation(from.reconciliation)
+			if isDone {
+				feed.update(from, feed.finishReconciliationLocked)
+			}
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (f *Feed) finishReconciliationLocked() {
+	f.reconciliation, f.readyAt = nil, f.state.Sequence
+	f.advanceLocked(f.watermark)
+}
+
+func (b *Builder) getFirstOrphan() *reconciliation {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, orphan := range b.orphans {
+		if time.Now().After(orphan.retryAt) {
+			return orphan
+		}
+	}
+	return nil
+}
+
+func (b *Builder) removeOrphan(done *reconciliation) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.orphans = slices.DeleteFunc(b.orphans, func(orphan *reconciliation) bool { return orphan == done })
+}

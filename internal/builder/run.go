@@ -1,0 +1,190 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+// idleInterval is how often an idle builder looks for timed work.
+const idleInterval = 500 * time.Millisecond
+
+// run is the life of one index, from its load to the first failure.
+type run struct {
+	builder *Builder
+	index   *index.Index
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	// users is held for reading by every task that uses the index as a writer.
+	users sync.RWMutex
+
+	// turn is held by the index's writer, and guards the fields below.
+	turn       sync.Mutex
+	batch      batch
+	sweep      sweepSchedule
+	background backgroundShare
+	// busyTime sums the turns that a restart from the checkpoint would repeat.
+	busyTime time.Duration
+
+	checkpointMutex sync.Mutex
+}
+
+func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error {
+	r := &run{builder: b}
+	r.ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	var watermarks []watermark
+	if useCheckpoint {
+		err := convertPanic(func() (err error) {
+			r.index, watermarks, err = loadCheckpoint(b.config)
+			return err
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			b.config.Logger.Warn("the index checkpoint is unusable, so the index is rebuilt from the base store", "error", err)
+		}
+	}
+	if r.index == nil {
+		var err error
+		if r.index, err = index.New(b.config.Index); err != nil {
+			return err
+		}
+	}
+	// A crash may have left records that belong to no replica.
+	if err := b.config.Store.DeleteGarbage(func(*store.ShardState) uint64 { return 0 }); err != nil {
+		r.index.Close()
+		return err
+	}
+	b.assignWatermarks(watermarks)
+	b.run.Store(r)
+
+	var tasks sync.WaitGroup
+	for _, task := range []func() error{r.build, r.saveCheckpoints} {
+		tasks.Go(func() { r.fail(convertPanic(task)) })
+	}
+	<-r.ctx.Done()
+	b.run.Store(nil)
+	b.assignWatermarks(nil)
+	tasks.Wait()
+	r.users.Lock()
+	defer r.users.Unlock()
+	r.index.Close()
+	return context.Cause(r.ctx)
+}
+
+var errPanic = errors.New("panic")
+
+func convertPanic(function func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%w: %v\n%s", errPanic, value, debug.Stack())
+		}
+	}()
+	return function()
+}
+
+// withRun calls task with the current run, which stays open until task returns.
+// The task's context ends with ctx or with the run.
+func (b *Builder) withRun(ctx context.Context, task func(context.Context, *run) error) error {
+	r := b.run.Load()
+	if r == nil {
+		return ErrNotLoaded
+	}
+	r.users.RLock()
+	defer r.users.RUnlock()
+	if r.ctx.Err() != nil {
+		return ErrNotLoaded
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	return task(ctx, r)
+}
+
+// takeTurn calls work as the index's only writer. A panic fails the run before
+// another writer can see what it left behind.
+func (r *run) takeTurn(work func() error) error {
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	err := convertPanic(work)
+	if errors.Is(err, errPanic) {
+		r.fail(err)
+	}
+	return err
+}
+
+// build takes turns for as long as there is work, and then waits for more.
+func (r *run) build() error {
+	timer := time.NewTicker(idleInterval)
+	defer timer.Stop()
+	for {
+		var hasWorked bool
+		err := r.takeTurn(func() (err error) {
+			hasWorked, err = r.advance()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if !hasWorked {
+			select {
+			case <-r.builder.wake:
+			case <-timer.C:
+			case <-r.ctx.Done():
+			}
+		}
+	}
+}
+
+// advance is one turn: a batch of changes, a slice of the sweep, and a slice of
+// recovery if recovery has not had more than its share.
+func (r *run) advance() (hasWorked bool, err error) {
+	start := time.Now()
+	weight, isBacklogged, err := r.replayChanges(true)
+	if err != nil {
+		return false, err
+	}
+	hasSwept := r.advanceSweep(time.Since(start), isBacklogged)
+	if weight > 0 {
+		// A sweep slows intake only when changes are waiting for it.
+		busy := time.Since(start)
+		if !isBacklogged {
+			busy -= r.sweep.lastSlice
+		}
+		r.builder.meter.Record(weight, busy)
+	}
+	hasRecovered := false
+	if r.background.isDue(time.Since(start), isBacklogged) {
+		recoveryStart := time.Now()
+		if hasRecovered, err = r.advanceRecovery(); err != nil {
+			return false, err
+		}
+		r.background.charge(time.Since(recoveryStart))
+	}
+	if hasWorked = weight > 0 || hasSwept || hasRecovered; hasWorked {
+		r.busyTime += time.Since(start)
+	}
+	return hasWorked, nil
+}
+
+// backgroundShare gives recovery all idle time, and a quarter of the time while
+// ready feeds have a backlog.
+type backgroundShare struct{ credit time.Duration }
+
+func (s *backgroundShare) isDue(foregroundTime time.Duration, isBacklogged bool) bool {
+	if s.credit = min(s.credit+foregroundTime/3, 0); !isBacklogged {
+		s.credit = 0
+	}
+	return s.credit == 0
+}
+
+func (s *backgroundShare) charge(duration time.Duration) { s.credit -= duration }

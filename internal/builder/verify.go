@@ -1,0 +1,99 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+// Findings counts the differences between the index and the base store.
+type Findings struct {
+	// MissingCount counts records without a row. StaleCount counts rows that
+	// differ from their record or have none, and damaged index entries.
+	MissingCount, StaleCount         uint64
+	DuplicateCount, UnreachableCount uint64
+}
+
+// Verify compares the index with the base store in the ranges of feeds, and
+// checks the index's structure, while writes continue.
+func (b *Builder) Verify(ctx context.Context, feeds []*Feed) (findings Findings, err error) {
+	err = b.withRun(ctx, func(ctx context.Context, r *run) error {
+		for _, feed := range feeds {
+			if err := r.verifyFeed(ctx, feed, &findings); err != nil {
+				return err
+			}
+		}
+		return r.takeTurn(func() error {
+			duplicateCount, unreachableCount, corruptCount := r.index.CheckStructure(func() {
+				r.turn.Unlock()
+				r.turn.Lock() //nolint:staticcheck // A waiting writer takes its turn in between.
+			})
+			findings.DuplicateCount, findings.UnreachableCount = uint64(duplicateCount), uint64(unreachableCount)
+			findings.StaleCount += uint64(corruptCount)
+			return r.ctx.Err()
+		})
+	})
+	return findings, err
+}
+
+func (r *run) verifyFeed(ctx context.Context, feed *Feed, findings *Findings) error {
+	first := feed.getPosition()
+	var differences batch
+	for cursor := (record.Key{}); ; {
+		from := feed.getPosition()
+		differences.reset()
+		result, err := r.compareSlice(ctx, first.state.Range, cursor, &differences)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		unexplained, err := r.removePendingKeys(from, &differences)
+		if current := feed.getPosition(); !current.isReady || current.epoch != first.epoch || current.state.Range != first.state.Range {
+			return ErrNotReady
+		}
+		if errors.Is(err, store.ErrChangesMissing) && feed.getPosition().watermark > from.watermark {
+			continue // A checkpoint truncated the log during the comparison.
+		}
+		if err != nil {
+			return err
+		}
+		for key := range unexplained {
+			if slices.Contains(result.missing, key) {
+				findings.MissingCount++
+			} else {
+				findings.StaleCount++
+			}
+		}
+		if cursor = result.last; result.isFinal {
+			return nil
+		}
+	}
+}
+
+// removePendingKeys returns the keys in differences that have no change above
+// the watermark from before the comparison. Only those are true differences.
+func (r *run) removePendingKeys(from position, differences *batch) (map[record.Key]struct{}, error) {
+	if len(differences.changes) == 0 {
+		return nil, nil
+	}
+	keys := map[record.Key]struct{}{}
+	for _, change := range differences.changes {
+		keys[change.Key] = struct{}{}
+	}
+	return keys, r.builder.config.Store.WithView(func(view *store.View) error {
+		state, err := view.GetState(from.state.ID)
+		if err != nil {
+			return err
+		}
+		if state == nil || state.Range != from.state.Range {
+			return ErrNotReady
+		}
+		_, err = view.ScanChanges(state, from.watermark, func(change *store.Change) bool {
+			delete(keys, change.Key)
+			return len(keys) > 0
+		})
+		return err
+	})
+}

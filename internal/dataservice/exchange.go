@@ -1,0 +1,129 @@
+package dataservice
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	// A leader that takes writes polls its followers every activePollInterval.
+	// Other replicas poll slowly, so that a new leader has reports at once.
+	activePollInterval = 100 * time.Millisecond
+	idlePollInterval   = time.Second
+	pollTimeout        = time.Second
+)
+
+// peerReport is the latest report of a node that shares a shard with this one.
+type peerReport struct {
+	report            *peerpb.NodeReport
+	receivedAt        time.Time
+	polledAt          time.Time
+	isPolling, isUsed bool
+}
+
+// reportExchange turns the reports of each shard's members into its admission policy.
+type reportExchange struct {
+	service *Service
+	polls   sync.WaitGroup
+	// mutex guards peers and their fields.
+	mutex sync.Mutex
+	peers map[transport.NodeID]*peerReport
+}
+
+func newReportExchange(service *Service) *reportExchange {
+	return &reportExchange{service: service, peers: map[transport.NodeID]*peerReport{}}
+}
+
+func (e *reportExchange) run(ctx context.Context) {
+	defer e.polls.Wait()
+	ticker := time.NewTicker(activePollInterval)
+	defer ticker.Stop()
+	for {
+		e.updatePolicies(ctx)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (e *reportExchange) updatePolicies(ctx context.Context) {
+	own := &peerReport{report: e.service.newReport(), receivedAt: time.Now()}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, replica := range e.service.data.Load().Replicas.List() {
+		state, status := replica.GetState(), replica.GetRaftStatus()
+		var reports []admission.Report
+		voterCount := 0
+		for _, member := range status.Members {
+			if !member.Learner {
+				voterCount++
+			}
+			source := own
+			if member.Node != e.service.config.Transport.NodeID() {
+				source = e.getPeer(member.Node)
+			}
+			report, exists := source.convert(state.ID, member)
+			if exists {
+				reports = append(reports, report)
+			}
+			if source != own {
+				isActive := status.IsLeader && (!report.Serving || report.IndexedWeight != state.Weight)
+				e.pollIfDue(ctx, member.Node, source, isActive)
+			}
+		}
+		replica.SetPolicy(admission.NewPolicy(reports, voterCount))
+	}
+	for node, peer := range e.peers {
+		if !peer.isUsed {
+			delete(e.peers, node)
+		}
+		peer.isUsed = false
+	}
+}
+
+func (e *reportExchange) getPeer(node transport.NodeID) *peerReport {
+	if e.peers[node] == nil {
+		e.peers[node] = &peerReport{}
+	}
+	e.peers[node].isUsed = true
+	return e.peers[node]
+}
+
+func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, peer *peerReport, isActive bool) {
+	if peer.isPolling || !isActive && time.Since(peer.polledAt) < idlePollInterval {
+		return
+	}
+	peer.isPolling, peer.polledAt = true, time.Now()
+	e.polls.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		report, err := peerpb.NewDataClient(e.service.config.Transport.GetConnection(node)).GetReport(ctx, &peerpb.GetReportRequest{})
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		// After a failure the previous report stays, and its age makes it count less.
+		if peer.isPolling = false; err == nil {
+			peer.report, peer.receivedAt = report, time.Now()
+		}
+	})
+}
+
+func (p *peerReport) convert(shardID uint64, member multiraft.Member) (admission.Report, bool) {
+	for _, replica := range p.report.GetReplicas() {
+		if replica.GetShard().GetId() == shardID {
+			return admission.Report{
+				Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(),
+				IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
+				RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(), KeywordsFull: p.report.GetKeywordsFull(),
+			}, true
+		}
+	}
+	return admission.Report{}, false
+}

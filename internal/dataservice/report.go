@@ -1,0 +1,76 @@
+package dataservice
+
+import (
+	"context"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/process"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+const (
+	sampleLifetime = 200 * time.Millisecond
+	// minKeywordBytes is the free index memory below which new keywords are refused.
+	minKeywordBytes = 512 << 10
+)
+
+// nodeSample holds the measurements that are too costly to take for each report.
+type nodeSample struct {
+	time     time.Time
+	usage    process.Usage
+	load     store.Load
+	diskFull bool
+}
+
+func (s *Service) getSample() *nodeSample {
+	sample := s.sample.Load()
+	if sample == nil || time.Since(sample.time) > sampleLifetime {
+		sample = &nodeSample{time.Now(), process.GetUsage(), s.config.Store.GetLoad(), s.config.IsDiskFull()}
+		s.sample.Store(sample)
+	}
+	return sample
+}
+
+// GetReport implements peerpb.DataServer.
+func (s *Service) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
+	return s.newReport(), nil
+}
+
+func (s *Service) newReport() *peerpb.NodeReport {
+	sample := s.getSample()
+	report := &peerpb.NodeReport{
+		Node:        uint64(s.config.Transport.NodeID()),
+		MemoryBytes: sample.usage.ResidentBytes, PeakMemoryBytes: sample.usage.PeakResidentBytes, MemoryLimitBytes: uint64(s.config.MemoryLimit),
+		CpuSeconds: process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
+	}
+	data := s.data.Load()
+	if data == nil {
+		return report
+	}
+	stats := data.Builder.GetIndexStats()
+	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
+	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
+
+	// Keys are hashed, so a shard's share of records and of work follows its range.
+	replicas, totalFraction := data.Replicas.List(), 0.0
+	for _, replica := range replicas {
+		totalFraction += replica.GetState().Range.Fraction()
+	}
+	for _, replica := range replicas {
+		state, status := replica.GetState(), replica.GetIndexStatus()
+		share := state.Range.Fraction() / totalFraction
+		load := admission.Load{
+			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt,
+			DrainRate:    min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()),
+			KeywordBytes: int64(share * float64(stats.KeywordBytesAvailable)),
+		}
+		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
+			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
+			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
+			RecordLimit: uint64(share * float64(stats.RecordCapacity)),
+		})
+	}
+	return report
+}

@@ -1,0 +1,130 @@
+package dataservice
+
+import (
+	"context"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/shard"
+)
+
+// scanQueueTimeout is how long a query waits for its turn before it is refused.
+const scanQueueTimeout = time.Second
+
+// scopePart is one replica's share of a requested range.
+type scopePart struct {
+	rangeIndex int
+	replica    *shard.Replica
+	// keyRange and epoch are the replica's when the request arrived.
+	keyRange    record.Range
+	epoch       uint64
+	minSequence uint64
+	err         error
+}
+
+// scanOutcome says which parts of a scope a scan covered.
+type scanOutcome struct {
+	watermarks []*peerpb.Watermark
+	refusals   []*peerpb.Refusal
+}
+
+// scanIndex calls scan with the requested ranges for which the index is fresh
+// enough, unless there are none. If it returns an error, the scan's result is void.
+func (s *Service) scanIndex(ctx context.Context, request *peerpb.Scope, strong bool, scan func(*index.Index, index.Scope) error) (scanOutcome, error) {
+	filter, err := record.DecodeFilter(request.GetFilter())
+	if err != nil {
+		return scanOutcome{}, newMalformedError("filter", err)
+	}
+	refusals := make([]*peerpb.Refusal, len(request.GetRanges()))
+	parts := s.resolveScope(request, refusals)
+	waitForParts(ctx, parts, strong)
+	for _, part := range parts {
+		if part.err != nil {
+			refusals[part.rangeIndex] = s.refuse(request.GetRanges()[part.rangeIndex].ToRange(), part.err)
+		}
+	}
+	var outcome scanOutcome
+	scope := index.Scope{Filter: filter}
+	for i, refusal := range refusals {
+		if refusal != nil {
+			outcome.refusals = append(outcome.refusals, refusal)
+		} else {
+			scope.Ranges = append(scope.Ranges, request.GetRanges()[i].ToRange())
+		}
+	}
+	if len(scope.Ranges) == 0 {
+		return outcome, nil
+	}
+	if err := s.runScan(ctx, scope, scan); err != nil {
+		return scanOutcome{}, apierror.From(err, apierror.Unavailable)
+	}
+	for _, part := range parts {
+		if refusals[part.rangeIndex] != nil {
+			continue
+		}
+		if part.replica.GetFeed().GetProgress().Epoch != part.epoch || part.replica.GetState().Range != part.keyRange {
+			return scanOutcome{}, apierror.From(builder.ErrNotReady, apierror.Unavailable)
+		}
+		outcome.watermarks = append(outcome.watermarks, &peerpb.Watermark{Range: peerpb.NewRange(part.keyRange), Sequence: part.minSequence})
+	}
+	return outcome, nil
+}
+
+// resolveScope returns the parts of the ranges that local replicas cover, and
+// sets the refusals of the others.
+func (s *Service) resolveScope(request *peerpb.Scope, refusals []*peerpb.Refusal) []scopePart {
+	var parts []scopePart
+	for i, requested := range request.GetRanges() {
+		start, next, isCovered := len(parts), requested.GetFirst(), false
+		for _, replica := range s.findReplicas(requested.ToRange()) {
+			part := scopePart{rangeIndex: i, replica: replica, epoch: replica.GetFeed().GetProgress().Epoch, keyRange: replica.GetState().Range}
+			if !part.keyRange.Contains(next) {
+				break
+			}
+			for _, watermark := range request.GetMinWatermarks() {
+				if watermark.GetRange().ToRange().Overlaps(part.keyRange) {
+					part.minSequence = max(part.minSequence, watermark.GetSequence())
+				}
+			}
+			parts, next, isCovered = append(parts, part), part.keyRange.Last+1, part.keyRange.Last >= requested.GetLast()
+		}
+		if !isCovered {
+			parts, refusals[i] = parts[:start], s.refuseRange(requested.ToRange())
+		}
+	}
+	return parts
+}
+
+// waitForParts waits concurrently only if it expects a barrier per part.
+func waitForParts(ctx context.Context, parts []scopePart, strong bool) {
+	wait := func(i int) {
+		parts[i].minSequence, parts[i].err = parts[i].replica.WaitForIndex(ctx, strong, parts[i].minSequence)
+	}
+	if strong {
+		runConcurrently(len(parts), wait)
+		return
+	}
+	for i := range parts {
+		wait(i)
+	}
+}
+
+func (s *Service) runScan(ctx context.Context, scope index.Scope, scan func(*index.Index, index.Scope) error) error {
+	if !s.scans.TryAcquire(1) {
+		queueContext, cancel := context.WithTimeout(ctx, scanQueueTimeout)
+		defer cancel()
+		if err := s.scans.Acquire(queueContext, 1); err != nil {
+			return apierror.NewOverloaded(scanQueueTimeout/10, "index queries have waited more than %s on this node", scanQueueTimeout)
+		}
+	}
+	defer s.scans.Release(1)
+	current, err := s.data.Load().Builder.GetIndex()
+	if err != nil {
+		return err
+	}
+	return scan(current, scope)
+}

@@ -1,0 +1,140 @@
+// Package dataservice implements peerpb.DataServer on a node's replicas and
+// index, and exchanges the reports that admission control needs.
+package dataservice
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/store"
+	"github.com/lagbound/lagbound/internal/transport"
+	"github.com/lagbound/lagbound/internal/vector"
+)
+
+// Config configures New.
+type Config struct {
+	Transport   *transport.Transport
+	Store       *store.Store
+	MemoryLimit int64
+	// Requests is charged for large responses while they are assembled.
+	Requests *memory.Budget
+	// IsDiskFull reports whether too little disk is left for new data.
+	IsDiskFull func() bool
+}
+
+// Data is what a node has once it is in an initialized cluster.
+type Data struct {
+	Replicas *shard.Set
+	Builder  *builder.Builder
+	Metric   vector.Metric
+	LagBound time.Duration
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	peerpb.UnimplementedDataServer
+	config Config
+	data   atomic.Pointer[Data]
+	// scans bounds the concurrent index queries, and so their scratch memory.
+	scans   *semaphore.Weighted
+	sample  atomic.Pointer[nodeSample]
+	cancel  context.CancelFunc
+	stopped sync.WaitGroup
+}
+
+// New returns a service that refuses all data requests until Start.
+func New(config Config) *Service {
+	return &Service{config: config, scans: semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 32))), cancel: func() {}}
+}
+
+// Start begins to serve data and to exchange reports.
+func (s *Service) Start(data *Data) {
+	s.data.Store(data)
+	var ctx context.Context
+	ctx, s.cancel = context.WithCancel(context.Background())
+	s.stopped.Go(func() { newReportExchange(s).run(ctx) })
+}
+
+// Close stops the exchange of reports.
+func (s *Service) Close() {
+	s.cancel()
+	s.stopped.Wait()
+}
+
+func (s *Service) findReplicas(keyRange record.Range) []*shard.Replica {
+	if data := s.data.Load(); data != nil {
+		return data.Replicas.Find(keyRange)
+	}
+	return nil
+}
+
+// findReplica returns the one replica that covers keyRange, or a refusal.
+func (s *Service) findReplica(keyRange record.Range) (*shard.Replica, *peerpb.Refusal) {
+	if replicas := s.findReplicas(keyRange); len(replicas) == 1 && replicas[0].GetState().Range.Covers(keyRange) {
+		return replicas[0], nil
+	}
+	return nil, s.refuseRange(keyRange)
+}
+
+// findExactReplica returns the replica whose range is keyRange, or a refusal.
+func (s *Service) findExactReplica(keyRange record.Range) (*shard.Replica, *peerpb.Refusal) {
+	replica, refusal := s.findReplica(keyRange)
+	if refusal == nil && replica.GetState().Range != keyRange {
+		return nil, s.refuseRange(keyRange)
+	}
+	return replica, refusal
+}
+
+func (s *Service) refuseRange(keyRange record.Range) *peerpb.Refusal {
+	return s.refuse(keyRange, apierror.New(apierror.Unavailable, "no replica on this node matches the key range %s", keyRange))
+}
+
+func (s *Service) refuse(keyRange record.Range, err error) *peerpb.Refusal {
+	refusal := &peerpb.Refusal{Range: peerpb.NewRange(keyRange), Error: apierror.From(err, apierror.Unavailable).ToProto()}
+	// The neighbors are included because they may be the other half of a split.
+	if data := s.data.Load(); data != nil {
+		for _, replica := range data.Replicas.List() {
+			refusal.Shards = append(refusal.Shards, describeShard(replica))
+		}
+	}
+	return refusal
+}
+
+func describeShard(replica *shard.Replica) *peerpb.ShardInfo {
+	state, status := replica.GetState(), replica.GetRaftStatus()
+	info := &peerpb.ShardInfo{
+		Id: state.ID, Range: peerpb.NewRange(state.Range), Leader: uint64(status.Leader), Term: status.Term,
+		AppliedIndex: status.AppliedIndex, NextReplicaId: status.NextReplicaID,
+	}
+	for _, member := range status.Members {
+		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
+	}
+	return info
+}
+
+// runConcurrently calls task for each index below count, and waits for all.
+func runConcurrently(count int, task func(i int)) {
+	var tasks sync.WaitGroup
+	for i := 1; i < count; i++ {
+		tasks.Go(func() { task(i) })
+	}
+	if count > 0 {
+		task(0)
+	}
+	tasks.Wait()
+}
+
+func newMalformedError(name string, err error) error {
+	return apierror.New(apierror.InvalidArgument, "%s of a peer request: %v", name, err)
+}

@@ -1,0 +1,97 @@
+package dataservice
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/statemachine"
+)
+
+// Write implements peerpb.DataServer.
+func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*peerpb.WriteResponse, error) {
+	writes := make([]*statemachine.Write, len(request.GetWrites()))
+	for i, write := range request.GetWrites() {
+		if size := len(write.GetOperations()); size > peerpb.MaxShardWriteBytes {
+			return nil, newMalformedError("operations", fmt.Errorf("%d bytes exceed the limit of %d", size, peerpb.MaxShardWriteBytes))
+		}
+		var err error
+		if writes[i], err = statemachine.NewWrite(write.GetOperations(), write.GetIdempotencyKey(), write.GetOrdinals()); err != nil {
+			return nil, newMalformedError("operations", err)
+		}
+	}
+	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
+	proposals := make([]*shard.Proposal, len(writes))
+	for i, write := range writes {
+		result := &peerpb.ShardWriteResult{}
+		response.Results[i] = result
+		var replica *shard.Replica
+		if replica, result.Refusal = s.findReplica(write.GetRange()); replica != nil {
+			proposals[i], result.Refusal = s.propose(replica, write.GetRange(), write, request.GetWrites()[i].GetElastic())
+		}
+	}
+	for i, proposal := range proposals {
+		if proposal == nil {
+			continue
+		}
+		result := response.Results[i]
+		var applied statemachine.Result
+		applied, result.Refusal = s.waitForResult(ctx, writes[i].GetRange(), proposal)
+		result.Versions, result.Found = applied.Versions, applied.Found
+		for _, failure := range applied.Errors {
+			result.Errors = append(result.Errors, &peerpb.OperationError{Index: uint32(failure.Index), Error: failure.Error.ToProto()})
+		}
+	}
+	return response, nil
+}
+
+func (s *Service) propose(replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) (*shard.Proposal, *peerpb.Refusal) {
+	proposal, failure := replica.Propose(command, elastic)
+	if failure != nil {
+		return nil, s.refuse(keyRange, failure)
+	}
+	return proposal, nil
+}
+
+func (s *Service) waitForResult(ctx context.Context, keyRange record.Range, proposal *shard.Proposal) (statemachine.Result, *peerpb.Refusal) {
+	result, failure := proposal.Wait(ctx)
+	switch {
+	case failure != nil:
+		return result, s.refuse(keyRange, failure)
+	case result.OutOfRange:
+		return result, s.refuseRange(keyRange)
+	default:
+		return result, nil
+	}
+}
+
+// execute proposes command and waits until it is applied.
+func (s *Service) execute(ctx context.Context, replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) *peerpb.Refusal {
+	proposal, refusal := s.propose(replica, keyRange, command, elastic)
+	if refusal == nil {
+		_, refusal = s.waitForResult(ctx, keyRange, proposal)
+	}
+	return refusal
+}
+
+// Split implements peerpb.DataServer.
+func (s *Service) Split(ctx context.Context, request *peerpb.SplitRequest) (*peerpb.SplitResponse, error) {
+	keyRange := request.GetRange().ToRange()
+	replica, refusal := s.findExactReplica(keyRange)
+	if refusal != nil {
+		return &peerpb.SplitResponse{Refusal: refusal}, nil
+	}
+	status := replica.GetRaftStatus()
+	raftState, err := multiraft.AppliedState{Members: status.Members, NextReplicaID: status.NextReplicaID}.NewSplitState().MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Members) == 0 || request.GetNewShardId() == 0 || s.data.Load().Replicas.Get(request.GetNewShardId()) != nil {
+		return &peerpb.SplitResponse{Refusal: s.refuse(keyRange, fmt.Errorf("shard %d cannot be created from this replica", request.GetNewShardId()))}, nil
+	}
+	split := &statemachine.Split{Range: keyRange, NewShardID: request.GetNewShardId(), Raft: raftState}
+	return &peerpb.SplitResponse{Refusal: s.execute(ctx, replica, keyRange, split, false)}, nil
+}

@@ -1,0 +1,152 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+// The data directory holds a lock file, the data of the node's current identity,
+// and that of earlier identities until the cluster has replaced them.
+const (
+	currentName   = "current"
+	retiredPrefix = "retired-"
+
+	identityName   = "identity"
+	retirementName = "retirement"
+	raftName       = "raft"
+	storeName      = "store"
+	clusterName    = "cluster"
+	checkpointName = "checkpoint"
+
+	// Below the smaller of minFreeBytes and 1/minFreeDivisor of the disk, only
+	// deletes are accepted, which leaves room for compactions and a checkpoint.
+	minFreeBytes   = 2 << 30
+	minFreeDivisor = 10
+)
+
+var (
+	identityFormat   = safefile.Format{Name: "identity", Version: 1}
+	retirementFormat = safefile.Format{Name: "retirement", Version: 1}
+)
+
+// identity ties a node ID to one history of one disk.
+type identity struct {
+	Name   string           `json:"name"`
+	NodeID transport.NodeID `json:"node_id"`
+}
+
+// dataDirectory is a locked data directory.
+type dataDirectory struct {
+	fs       vfs.FS
+	root     string
+	lock     io.Closer
+	identity identity
+	// isNew means that the identity is not saved yet.
+	isNew bool
+}
+
+func lockDataDirectory(fileSystem vfs.FS, root string) (*dataDirectory, error) {
+	if err := safefile.CreateDirectory(fileSystem, root); err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(root, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("--data-dir %s is in use by another process, or cannot be locked: %w", root, err)
+	}
+	return &dataDirectory{fs: fileSystem, root: root, lock: lock}, nil
+}
+
+func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.root, currentName, name) }
+
+// loadIdentity reads the identity, or chooses a new one if the directory is
+// empty or retired. It returns safefile.ErrCorrupt if part of the data is missing.
+func (d *dataDirectory) loadIdentity(name string) error {
+	content, err := safefile.ReadBytes(d.fs, d.getPath(identityName), identityFormat)
+	if _, retirementErr := d.fs.Stat(d.getPath(retirementName)); retirementErr == nil || errors.Is(err, fs.ErrNotExist) {
+		return d.startIdentity(name)
+	}
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, &d.identity); err != nil {
+		return err
+	}
+	if d.identity.Name != name {
+		return fmt.Errorf("--name is %q, but --data-dir %s belongs to node %q", name, d.root, d.identity.Name)
+	}
+	for _, part := range []string{raftName, storeName} {
+		entries, err := d.fs.List(d.getPath(part))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if len(entries) == 0 {
+			return fmt.Errorf("%w: %s is missing or empty", safefile.ErrCorrupt, d.getPath(part))
+		}
+	}
+	return nil
+}
+
+func (d *dataDirectory) startIdentity(name string) error {
+	current := d.fs.PathJoin(d.root, currentName)
+	if _, err := d.fs.Stat(current); err == nil {
+		retired := retiredPrefix + time.Now().UTC().Format("20060102T150405.000")
+		if err := d.fs.Rename(current, d.fs.PathJoin(d.root, retired)); err != nil {
+			return err
+		}
+	}
+	d.identity, d.isNew = identity{Name: name, NodeID: transport.NodeID(rand.Uint64() | 1)}, true
+	return safefile.CreateDirectory(d.fs, current)
+}
+
+// saveIdentity is called once the other parts of the data exist, and before the
+// node sends any message.
+func (d *dataDirectory) saveIdentity() error {
+	if !d.isNew {
+		return nil
+	}
+	content, err := json.Marshal(d.identity)
+	if err != nil {
+		return err
+	}
+	return safefile.WriteBytes(d.fs, d.getPath(identityName), identityFormat, content)
+}
+
+// retireIdentity makes the next start set the data aside and take a new identity.
+func (d *dataDirectory) retireIdentity(reason error) error {
+	return safefile.WriteBytes(d.fs, d.getPath(retirementName), retirementFormat, []byte(reason.Error()))
+}
+
+// pruneRetired deletes the data of earlier identities, except for the newest
+// one's Raft log, which is the evidence if a restored disk ever voted.
+func (d *dataDirectory) pruneRetired() error {
+	names, err := d.fs.List(d.root)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, retiredPrefix) })
+	slices.Sort(names)
+	for i, name := range names {
+		path := d.fs.PathJoin(d.root, name)
+		if i < len(names)-1 {
+			err = errors.Join(err, d.fs.RemoveAll(path))
+		} else {
+			err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(path, storeName)), d.fs.RemoveAll(d.fs.PathJoin(path, checkpointName)))
+		}
+	}
+	return err
+}
+
+// isFull returns false on a file system that does not report its usage.
+func (d *dataDirectory) isFull() bool {
+	usage, err := d.fs.GetDiskUsage(d.root)
+	return err == nil && usage.AvailBytes < min(minFreeBytes, usage.TotalBytes/minFreeDivisor)
+}

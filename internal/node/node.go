@@ -1,0 +1,297 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/coordinator"
+	"github.com/lagbound/lagbound/internal/dataservice"
+	"github.com/lagbound/lagbound/internal/grpcapi"
+	"github.com/lagbound/lagbound/internal/httpapi"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/metrics"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/store"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	handOverTimeout   = 3 * time.Second
+	requestsTimeout   = 3 * time.Second
+	checkpointTimeout = 10 * time.Second
+	maxIndexWorkers   = 16
+)
+
+var errNotInitialized = errors.New("the node is not in an initialized cluster")
+
+// node holds the parts of a running node.
+type node struct {
+	config    Config
+	plan      memory.Plan
+	directory *dataDirectory
+	requests  *memory.Budget
+	metrics   *metrics.Metrics
+	// failures holds the first failure of any part.
+	failures chan error
+	// closers are called in reverse order.
+	closers    []func()
+	isDraining atomic.Bool
+
+	store      *store.Store
+	transport  *transport.Transport
+	host       *multiraft.Host
+	service    *dataservice.Service
+	cluster    *cluster.Manager
+	grpcServer *grpc.Server
+	httpServer *http.Server
+	// data is nil until the node learns the cluster's schema.
+	data atomic.Pointer[dataservice.Data]
+}
+
+func newNode(config Config, plan memory.Plan, directory *dataDirectory) *node {
+	return &node{
+		config: config, plan: plan, directory: directory,
+		requests: memory.NewBudget("request memory", plan.Requests), metrics: metrics.New(), failures: make(chan error, 1),
+	}
+}
+
+func (n *node) fail(err error) {
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+func (n *node) closeLater(name string, closePart func() error) {
+	n.closers = append(n.closers, func() {
+		if err := closePart(); err != nil {
+			n.config.Logger.Warn("could not close a part of the node", "part", name, "error", err)
+		}
+	})
+}
+
+func (n *node) start(sockets listeners) error {
+	self, err := n.config.getAddresses(sockets)
+	if err != nil {
+		return err
+	}
+	if err := n.directory.loadIdentity(n.config.Name); err != nil {
+		return err
+	}
+	nodeID := n.directory.identity.NodeID
+	n.transport = transport.New(transport.Config{NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger})
+	if err := n.openStorage(); err != nil {
+		return err
+	}
+	n.cluster, err = cluster.Open(cluster.Config{
+		FS: n.config.FS, Directory: n.directory.getPath(clusterName), Join: n.config.Join, ReplaceAfter: n.config.ReplaceAfter,
+		Self: cluster.Node{
+			ID: nodeID, Name: n.config.Name, Zone: n.config.Zone, MemoryLimit: n.plan.Limit,
+			PeerAddress: self.peer, GRPCAddress: self.grpc, HTTPAddress: self.http,
+		},
+		Transport: n.transport, LocalData: n.service, Logger: n.config.Logger,
+		OnState: n.applyClusterState, BootstrapShard: n.bootstrapShard, OnFailure: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.cluster.Close)
+	if err := n.directory.saveIdentity(); err != nil {
+		return err
+	}
+	if err := n.cluster.Start(n.host); err != nil {
+		return err
+	}
+	n.host.Start()
+	n.serve("peer", n.transport.Serve)
+	n.startEdges(sockets)
+	n.config.Logger.Info("started", "node_id", nodeID, "http", self.http, "grpc", self.grpc, "peer", self.peer)
+	return nil
+}
+
+func (n *node) openStorage() (err error) {
+	n.store, err = store.Open(store.Config{
+		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
+		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	n.closeLater("store", n.store.Close)
+	n.service = dataservice.New(dataservice.Config{
+		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
+	})
+	peerpb.RegisterDataServer(n.transport, n.service)
+	n.closers = append(n.closers, n.closeData, n.transport.Close)
+	n.host, err = multiraft.Open(multiraft.Config{
+		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
+		Budget: memory.NewBudget("Raft memory", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	n.closeLater("Raft host", n.host.Close)
+	return nil
+}
+
+func (n *node) startEdges(sockets listeners) {
+	service := coordinator.New(coordinator.Config{
+		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
+	})
+	n.metrics.ObserveNode(n.service, n.config.Logger)
+	n.grpcServer = grpcapi.NewServer(grpcapi.Config{Service: service, Budget: n.requests, Logger: n.config.Logger})
+	n.httpServer = httpapi.NewServer(httpapi.Config{
+		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics.Handler(), Logger: n.config.Logger,
+	})
+	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
+	n.closeLater("HTTP server", n.httpServer.Close)
+	n.serve("gRPC", func() error { return n.grpcServer.Serve(sockets.grpc) })
+	n.serve("HTTP", func() error { return n.httpServer.Serve(sockets.http) })
+}
+
+func (n *node) serve(name string, serve func() error) {
+	go func() {
+		if err := serve(); err != nil {
+			n.fail(fmt.Errorf("the %s server stopped: %w", name, err))
+		}
+	}()
+}
+
+// applyClusterState opens the replicas and the index on the first state.
+func (n *node) applyClusterState(state *cluster.State) error {
+	if n.data.Load() != nil {
+		n.pruneRetiredData(state)
+		return nil
+	}
+	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
+	data.Builder = builder.New(builder.Config{
+		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
+		Index: index.Config{
+			Schema: state.Schema, Budget: memory.NewBudget("index memory", n.plan.Index), Workers: min(runtime.GOMAXPROCS(0), maxIndexWorkers),
+		},
+	})
+	var err error
+	data.Replicas, err = shard.Open(shard.Config{
+		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
+		Proposals: memory.NewBudget("proposal memory", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	data.Builder.Start()
+	n.service.Start(data)
+	n.data.Store(data)
+	return nil
+}
+
+// pruneRetiredData frees the data of earlier identities once every shard has
+// replaced them.
+func (n *node) pruneRetiredData(state *cluster.State) {
+	for _, shard := range state.Shards {
+		if len(shard.Members) < state.ReplicaCount ||
+			slices.ContainsFunc(shard.Members, func(member transport.NodeID) bool { return slices.Contains(state.RetiredNodes, member) }) {
+			return
+		}
+	}
+	if err := n.directory.pruneRetired(); err != nil {
+		n.config.Logger.Warn("could not delete retired data", "error", err)
+	}
+}
+
+func (n *node) bootstrapShard(id uint64, keyRange record.Range, initial multiraft.AppliedState) error {
+	return n.data.Load().Replicas.Bootstrap(id, keyRange, initial)
+}
+
+func (n *node) stageSnapshot(group multiraft.GroupID, applied multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+	if group == cluster.MetadataGroup {
+		return n.cluster.StageSnapshot(applied, stream)
+	}
+	data := n.data.Load()
+	if data == nil {
+		return nil, errNotInitialized
+	}
+	return data.Replicas.StageSnapshot(group, stream)
+}
+
+// checkReady returns nil if the node has every replica that the cluster assigns
+// to it, and all of them answer index queries.
+func (n *node) checkReady() error {
+	state, data := n.cluster.GetState(), n.data.Load()
+	if n.isDraining.Load() {
+		return errors.New("the node is shutting down")
+	}
+	if state == nil || data == nil {
+		return errNotInitialized
+	}
+	for _, assigned := range state.Shards {
+		replica := data.Replicas.Get(assigned.ID)
+		if replica == nil && slices.Contains(assigned.Target, n.transport.NodeID()) || replica != nil && !replica.GetIndexStatus().Serving {
+			return fmt.Errorf("the replica of shard %d is recovering", assigned.ID)
+		}
+	}
+	return nil
+}
+
+// drain hands over leadership, finishes the running requests, and saves the index.
+func (n *node) drain() {
+	n.isDraining.Store(true)
+	runWithTimeout(handOverTimeout, n.host.HandOverLeadership)
+	runWithTimeout(requestsTimeout, func(ctx context.Context) {
+		defer context.AfterFunc(ctx, n.grpcServer.Stop)()
+		n.grpcServer.GracefulStop()
+		if err := n.httpServer.Shutdown(ctx); err != nil {
+			n.config.Logger.Warn("HTTP requests were still running at shutdown", "error", err)
+		}
+	})
+	if data := n.data.Load(); data != nil {
+		runWithTimeout(checkpointTimeout, func(ctx context.Context) {
+			if err := data.Builder.SaveCheckpoint(ctx); err != nil {
+				n.config.Logger.Warn("could not write a final checkpoint, so the next start replays more", "error", err)
+			}
+		})
+	}
+}
+
+func runWithTimeout(timeout time.Duration, task func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	task(ctx)
+}
+
+func (n *node) closeData() {
+	n.service.Close()
+	if data := n.data.Load(); data != nil {
+		data.Replicas.Close()
+		data.Builder.Close()
+	}
+}
+
+func (n *node) close() {
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		for _, closePart := range slices.Backward(n.closers) {
+			closePart()
+		}
+	}()
+	select {
+	case <-closed:
+	case <-time.After(closeTimeout):
+		n.config.Logger.Warn("the node did not close in time", "timeout", closeTimeout)
+	}
+}

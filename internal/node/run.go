@@ -1,0 +1,103 @@
+// Package node wires one node together, and decides what happens when a part of
+// it fails.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/safefile"
+)
+
+const (
+	// gcPercent is high because the memory limit is what bounds the heap.
+	gcPercent = 400
+	// closeTimeout bounds a shutdown, since a failed part may never close.
+	closeTimeout = 5 * time.Second
+	restartDelay = time.Second
+)
+
+// ErrRestart asks the caller to run the same command line in a fresh process.
+var ErrRestart = errors.New("the node must restart")
+
+// Run serves until ctx ends, and then shuts down gracefully.
+func Run(ctx context.Context, config Config) error {
+	if config.Name == "" {
+		return errors.New("--name is empty")
+	}
+	plan, err := memory.NewPlan(config.MemoryLimit)
+	if err != nil {
+		return fmt.Errorf("--memory-limit: %w", err)
+	}
+	if config.FS == nil {
+		config.FS = vfs.Default
+		debug.SetMemoryLimit(plan.GoRuntime)
+		debug.SetGCPercent(gcPercent)
+	}
+	sockets, err := config.listen()
+	if err != nil {
+		return err
+	}
+	defer sockets.close()
+	directory, err := lockDataDirectory(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.lock.Close()
+
+	n := newNode(config, plan, directory)
+	if err = n.start(sockets); err == nil {
+		select {
+		case <-ctx.Done():
+			n.drain()
+		case err = <-n.failures:
+			err = fmt.Errorf("%w: %w", ErrRestart, err)
+		}
+	}
+	err = n.handleFailure(err)
+	n.close()
+	return err
+}
+
+// handleFailure returns what Run should return after err.
+func (n *node) handleFailure(err error) error {
+	logger := n.config.Logger
+	switch {
+	case errors.Is(err, cluster.ErrDecommissioned):
+		logger.Info("the node was decommissioned, and stops")
+		return nil
+	case errors.Is(err, multiraft.ErrStaleDisk), errors.Is(err, multiraft.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
+		if n.hasOnlyCopy() {
+			return fmt.Errorf("the data in %s is damaged, and the cluster has no other replica: %s", n.config.DataDirectory, err.Error())
+		}
+		logger.Error("the node's data is damaged or out of date, so it is set aside and copied again from other replicas", "error", err)
+		if retireErr := n.directory.retireIdentity(err); retireErr != nil {
+			logger.Error("could not retire the node's identity", "error", retireErr)
+			time.Sleep(restartDelay)
+		}
+		return errors.Join(ErrRestart, err)
+	case errors.Is(err, ErrRestart), errors.Is(err, syscall.ENOSPC):
+		logger.Error("the node failed, and restarts", "error", err)
+		time.Sleep(restartDelay)
+		return errors.Join(ErrRestart, err)
+	default:
+		return err
+	}
+}
+
+func (n *node) hasOnlyCopy() bool {
+	if n.cluster == nil {
+		return false
+	}
+	state := n.cluster.GetState()
+	return state != nil && state.ReplicaCount == 1
+}

@@ -1,0 +1,8 @@
+package process
+
+// GetUsage returns the peak resident size in both fields, since the current one
+// is not available without cgo.
+func GetUsage() Usage {
+	peak := uint64(getResourceUsage().Maxrss)
+	return Usage{ResidentBytes: peak, PeakResidentBytes: peak}
+}

@@ -1,0 +1,16 @@
+package process
+
+import "github.com/prometheus/procfs"
+
+// GetUsage returns VmRSS and VmHWM, or zeros where /proc is not mounted.
+func GetUsage() Usage {
+	self, err := procfs.Self()
+	if err != nil {
+		return Usage{}
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return Usage{}
+	}
+	return Usage{ResidentBytes: status.VmRSS, PeakResidentBytes: status.VmHWM}
+}

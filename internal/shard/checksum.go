@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+// An open snapshot keeps overwritten data on disk, so unclaimed ones expire.
+const (
+	checksumLifetime = time.Minute
+	maxChecksumCount = 8
+)
+
+type checksumSnapshot struct {
+	id        uint64
+	expiresAt time.Time
+	snapshot  *store.Snapshot
+}
+
+// checksumSnapshots holds the snapshots of Checksum commands, oldest first.
+type checksumSnapshots struct {
+	mutex sync.Mutex
+	held  []checksumSnapshot
+}
+
+// expire closes the snapshots that have expired at now, or all if now is zero.
+func (c *checksumSnapshots) expire(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.held) > 0 && (now.IsZero() || now.After(c.held[0].expiresAt) || len(c.held) > maxChecksumCount) {
+		// Closing a Pebble snapshot cannot fail.
+		_ = c.held[0].snapshot.Close()
+		c.held = c.held[1:]
+	}
+}
+
+func (r *Replica) keepChecksumSnapshot(id uint64) error {
+	snapshot, err := r.set.config.Store.OpenSnapshot(r.id)
+	if err != nil {
+		return err
+	}
+	r.checksums.mutex.Lock()
+	defer r.checksums.mutex.Unlock()
+	r.checksums.held = append(r.checksums.held, checksumSnapshot{id, time.Now().Add(checksumLifetime), snapshot})
+	return nil
+}
+
+// ComputeChecksum hashes the replica as it was at the Checksum command id, and
+// returns its record count then. It can be called once per command.
+func (r *Replica) ComputeChecksum(id uint64) (checksum []byte, recordCount uint64, err error) {
+	var snapshot *store.Snapshot
+	r.checksums.mutex.Lock()
+	if i := slices.IndexFunc(r.checksums.held, func(held checksumSnapshot) bool { return held.id == id }); i >= 0 {
+		snapshot = r.checksums.held[i].snapshot
+		r.checksums.held = slices.Delete(r.checksums.held, i, i+1)
+	}
+	r.checksums.mutex.Unlock()
+	if snapshot == nil {
+		return nil, 0, fmt.Errorf("the replica of shard %d has no snapshot for checksum %x", r.id, id)
+	}
+	checksum, err = snapshot.ComputeChecksum()
+	return checksum, snapshot.State.RecordCount, errors.Join(err, snapshot.Close())
+}

@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/statemachine"
+)
+
+const (
+	// While maxEntriesInFlight entries are uncommitted or unapplied, new commands
+	// wait and then share an entry.
+	maxEntriesInFlight = 3
+	maxEntryBytes      = 256 << 10
+	// maxApplyBacklog bounds the time that an admitted write waits to be applied.
+	maxApplyBacklog = 400 * time.Millisecond
+	backlogRetry    = 50 * time.Millisecond
+	// proposalCopies counts a command's encodings in memory: the request and the entry.
+	proposalCopies = 2
+)
+
+// Proposal is a command that was admitted.
+type Proposal struct {
+	command statemachine.Command
+	done    chan struct{}
+	result  statemachine.Result
+	err     *apierror.Error
+}
+
+// Wait returns the command's result once it is applied on this replica.
+func (p *Proposal) Wait(ctx context.Context) (statemachine.Result, *apierror.Error) {
+	select {
+	case <-p.done:
+		return p.result, p.err
+	case <-ctx.Done():
+		return statemachine.Result{}, apierror.New(apierror.OutcomeUnknown, "the write was logged, but the request ended before it committed: %v", ctx.Err())
+	}
+}
+
+// proposer is the leader's queue of admitted commands.
+type proposer struct {
+	mutex sync.Mutex
+	gate  admission.Gate
+	queue []*Proposal
+	// pendingWeight sums the commands that are queued or in flight.
+	pendingWeight uint64
+	inFlightCount int
+	// lastTerm and lastTime are those of the previous entry.
+	lastTerm uint64
+	lastTime time.Time
+}
+
+// SetPolicy replaces the policy that admits writes while this replica leads.
+func (r *Replica) SetPolicy(policy admission.Policy) {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	// Commands that are already queued still need a limit.
+	if policy.RecordLimit == 0 {
+		policy.RecordLimit = r.proposer.gate.Policy.RecordLimit
+	}
+	r.proposer.gate.Policy = policy
+}
+
+// Propose admits command and queues it for the log. After an error the command
+// is certainly not applied.
+func (r *Replica) Propose(command statemachine.Command, elastic bool) (*Proposal, *apierror.Error) {
+	if !r.GetRaftStatus().IsLeader {
+		return nil, r.convertProposalError(multiraft.ErrNotLeader)
+	}
+	proposal := &Proposal{command: command, done: make(chan struct{})}
+	if failure := r.enqueue(proposal, elastic); failure != nil {
+		return nil, failure
+	}
+	r.proposeQueued()
+	return proposal, nil
+}
+
+func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
+	p, config := &r.proposer, &r.set.config
+	weight, size := proposal.command.GetWeight(), int64(proposalCopies*proposal.command.GetSize())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if weight > 0 && float64(p.pendingWeight) > r.GetApplyRate()*maxApplyBacklog.Seconds() {
+		config.OnRefusal("apply_backlog")
+		return apierror.NewOverloaded(backlogRetry, "shard %d has more than %s of writes waiting to be applied", r.id, maxApplyBacklog)
+	}
+	if err := config.Proposals.TryReserve(size); err != nil {
+		config.OnRefusal("proposal_memory")
+		return apierror.NewOverloaded(backlogRetry, "shard %d: %v", r.id, err)
+	}
+	if weight > 0 {
+		request := admission.Request{AdmittedWeight: r.GetState().Weight + p.pendingWeight, Weight: weight, Elastic: elastic}
+		if reason, delay := p.gate.Admit(time.Now(), request); reason != admission.Admitted {
+			config.Proposals.Release(size)
+			config.OnRefusal(string(reason))
+			return apierror.NewOverloaded(delay, "shard %d is refusing writes to hold its lag bound of %s (%s)", r.id, config.LagBound, reason)
+		}
+	}
+	p.queue = append(p.queue, proposal)
+	p.pendingWeight += weight
+	return nil
+}
+
+// proposeQueued proposes entries while there is room in flight.
+func (r *Replica) proposeQueued() {
+	for {
+		header, proposals := r.dequeueEntry()
+		if len(proposals) == 0 {
+			return
+		}
+		group := r.getGroup()
+		if group == nil {
+			r.completeEntry(proposals, nil, multiraft.ErrNotLeader)
+			continue
+		}
+		commands := make([]statemachine.Command, len(proposals))
+		for i, proposal := range proposals {
+			commands[i] = proposal.command
+		}
+		group.Propose(statemachine.EncodeEntry(header, commands), func(result any, err error) {
+			if r.completeEntry(proposals, result, err) {
+				go r.proposeQueued()
+			}
+		})
+	}
+}
+
+func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Proposal) {
+	p := &r.proposer
+	header.Term = r.GetRaftStatus().Term
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.queue) == 0 || p.inFlightCount == maxEntriesInFlight {
+		return header, nil
+	}
+	count, size := 1, p.queue[0].command.GetSize()
+	for ; count < len(p.queue) && !statemachine.IsExclusive(p.queue[0].command); count++ {
+		next := p.queue[count].command
+		if size += next.GetSize(); size > maxEntryBytes || statemachine.IsExclusive(next) {
+			break
+		}
+	}
+	proposals = append(proposals, p.queue[:count]...)
+	clear(p.queue[:count])
+	p.queue = p.queue[count:]
+	p.inFlightCount++
+
+	if header.Term != p.lastTerm {
+		p.lastTerm, p.lastTime = header.Term, time.Now()
+	}
+	elapsed := time.Since(p.lastTime).Truncate(time.Millisecond)
+	p.lastTime, header.ElapsedMillis = p.lastTime.Add(elapsed), uint64(elapsed.Milliseconds())
+	policy := &p.gate.Policy
+	header.RecordLimit, header.KeywordsFull, header.DiskFull = policy.RecordLimit, policy.KeywordsFull, policy.DiskFull
+	return header, proposals
+}
+
+// completeEntry delivers an entry's results, and reports whether commands are queued.
+func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bool {
+	results, _ := result.([]statemachine.Result)
+	if err == nil && len(results) != len(proposals) {
+		err = multiraft.ErrOutcomeUnknown
+	}
+	p := &r.proposer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for i, proposal := range proposals {
+		if err != nil {
+			proposal.err = r.convertProposalError(err)
+		} else {
+			proposal.result = results[i]
+		}
+		p.pendingWeight -= proposal.command.GetWeight()
+		r.set.config.Proposals.Release(int64(proposalCopies * proposal.command.GetSize()))
+		close(proposal.done)
+	}
+	p.inFlightCount--
+	return len(p.queue) > 0
+}
+
+func (r *Replica) convertProposalError(err error) *apierror.Error {
+	switch {
+	case errors.Is(err, multiraft.ErrNotLeader):
+		return apierror.New(apierror.Unavailable, "this node does not lead shard %d", r.id)
+	case errors.Is(err, multiraft.ErrDropped):
+		return apierror.New(apierror.Unavailable, "shard %d did not log the write: %v", r.id, err)
+	default:
+		return apierror.New(apierror.OutcomeUnknown, "shard %d: %v", r.id, err)
+	}
+}

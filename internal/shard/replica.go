@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/statemachine"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+// Replica is one node's copy of a shard. It is safe for concurrent use.
+type Replica struct {
+	set  *Set
+	id   uint64
+	feed *builder.Feed
+	// ctx ends when the replica is destroyed or the node stops.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	state      atomic.Pointer[store.ShardState]
+	applyMeter admission.Meter
+	proposer   proposer
+	freshness  freshness
+	checksums  checksumSnapshots
+}
+
+func newReplica(set *Set, state *store.ShardState, feed *builder.Feed) *Replica {
+	replica := &Replica{set: set, id: state.ID, feed: feed}
+	replica.ctx, replica.cancel = context.WithCancel(set.ctx)
+	replica.state.Store(state)
+	return replica
+}
+
+// GetState returns the state that the store held a moment ago.
+func (r *Replica) GetState() *store.ShardState { return r.state.Load() }
+
+// GetFeed returns the replica's connection to the index.
+func (r *Replica) GetFeed() *builder.Feed { return r.feed }
+
+// GetApplyRate returns the admission weight per second that the replica can apply.
+func (r *Replica) GetApplyRate() float64 { return r.applyMeter.GetRate() }
+
+// Owns reports whether the store still holds this replica's record for hash. A
+// view created before the call therefore does.
+func (r *Replica) Owns(hash uint64) bool {
+	return r.GetState().Range.Contains(hash) && r.ctx.Err() == nil
+}
+
+// getGroup returns nil for a moment after the replica is created or destroyed.
+func (r *Replica) getGroup() *multiraft.Group {
+	if group := r.set.config.Host.GetGroup(multiraft.GroupID(r.id)); r.ctx.Err() == nil {
+		return group
+	}
+	return nil
+}
+
+// GetRaftStatus returns the status of the replica's group.
+func (r *Replica) GetRaftStatus() multiraft.Status {
+	if group := r.getGroup(); group != nil {
+		return group.GetStatus()
+	}
+	return multiraft.Status{}
+}
+
+func decodeRaftState(state *store.ShardState) (applied multiraft.AppliedState, err error) {
+	if err := applied.UnmarshalBinary(state.Raft); err != nil {
+		return applied, fmt.Errorf("shard %d: %w", state.ID, err)
+	}
+	return applied, nil
+}
+
+func (r *Replica) startGroup() error {
+	applied, err := decodeRaftState(r.GetState())
+	if err == nil {
+		_, err = r.set.config.Host.StartGroup(multiraft.GroupID(r.id), newRaftMachine(r), applied)
+	}
+	return err
+}
+
+// raftMachine is a Replica as its Raft group sees it.
+type raftMachine struct {
+	replica *Replica
+	machine *statemachine.Machine
+	durable atomic.Pointer[durableIndex]
+}
+
+// durableIndex caches the flushed applied index until the store's next flush.
+type durableIndex struct{ index, flushCount uint64 }
+
+func newRaftMachine(replica *Replica) *raftMachine {
+	config := statemachine.Config{Store: replica.set.config.Store, IsMember: replica.set.isMember, OnCommit: replica.publishCommit}
+	return &raftMachine{replica: replica, machine: statemachine.New(config, replica.GetState())}
+}
+
+func (s *Set) isMember(raftState []byte) bool {
+	var applied multiraft.AppliedState
+	return applied.UnmarshalBinary(raftState) == nil &&
+		slices.ContainsFunc(applied.Members, func(member multiraft.Member) bool { return member.Node == s.config.NodeID })
+}
+
+func (m *raftMachine) Apply(commands []multiraft.Entry, applied multiraft.AppliedState) ([]any, error) {
+	start, startWeight := time.Now(), m.replica.GetState().Weight
+	entries := make([]statemachine.Entry, len(commands))
+	for i, command := range commands {
+		entries[i] = statemachine.Entry(command)
+	}
+	raftState, err := applied.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	entryResults, err := m.machine.Apply(entries, raftState)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]any, len(entryResults))
+	for i := range results {
+		results[i] = entryResults[i]
+	}
+	if weight := m.replica.GetState().Weight - startWeight; weight > 0 {
+		m.replica.applyMeter.Record(weight, time.Since(start))
+	}
+	return results, nil
+}
+
+func (r *Replica) publishCommit(commit statemachine.Commit) error {
+	if commit.Child != nil {
+		return r.startChild(commit.State, commit.Child)
+	}
+	if previous := r.state.Swap(commit.State); previous.Range != commit.State.Range {
+		r.feed.Reset(commit.State)
+	} else {
+		r.feed.Publish(commit.State)
+	}
+	if commit.ChecksumID != 0 {
+		return r.keepChecksumSnapshot(commit.ChecksumID)
+	}
+	return nil
+}
+
+func (r *Replica) startChild(parent, child *store.ShardState) error {
+	// The child's log must never exist without its state.
+	failpoint.Reach("split/before-flush")
+	if err := r.set.config.Store.Flush(); err != nil {
+		return err
+	}
+	failpoint.Reach("split/after-flush")
+	r.set.mutex.Lock()
+	r.state.Store(parent)
+	replica := r.set.addReplica(child, r.feed.Split(parent, child))
+	r.set.mutex.Unlock()
+	r.set.config.Logger.Info("split a shard", "shard", parent.ID, "new_shard", child.ID, "new_range", child.Range)
+	return replica.startGroup()
+}
+
+func (m *raftMachine) GetDurableIndex() uint64 {
+	config := &m.replica.set.config
+	current := durableIndex{flushCount: config.Store.GetFlushCount()}
+	if cached := m.durable.Load(); cached != nil && cached.flushCount == current.flushCount {
+		return cached.index
+	}
+	err := config.Store.WithDurableView(func(view *store.View) error {
+		state, err := view.GetState(m.replica.id)
+		if state == nil {
+			return err
+		}
+		applied, err := decodeRaftState(state)
+		current.index = applied.Index
+		return err
+	})
+	if err != nil {
+		config.Logger.Error("could not read the durable index, so the Raft log is kept", "shard", m.replica.id, "error", err)
+		return 0
+	}
+	m.durable.Store(&current)
+	return current.index
+}
+
+func (m *raftMachine) RequestFlush() { m.replica.set.config.Store.RequestFlush() }
+
+func (m *raftMachine) Destroy() error { return m.replica.set.destroyReplica(m.replica) }

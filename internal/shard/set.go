@@ -1,0 +1,168 @@
+// Package shard runs a node's data replicas. A Replica joins a Raft group to the
+// base store and the index builder, and adds read barriers and write admission.
+package shard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/store"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+// Config configures Open.
+type Config struct {
+	NodeID   transport.NodeID
+	Store    *store.Store
+	Builder  *builder.Builder
+	Host     *multiraft.Host
+	LagBound time.Duration
+	// Proposals holds admitted writes until they are applied.
+	Proposals *memory.Budget
+	// OnRefusal is called with a short label for each write that is OVERLOADED.
+	OnRefusal func(reason string)
+	Logger    *slog.Logger
+}
+
+// Set is all replicas of one node. Their ranges never overlap. It is safe for
+// concurrent use.
+type Set struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// replicas is in order of range, and is replaced rather than modified.
+	replicas atomic.Pointer[[]*Replica]
+
+	// mutex serializes changes to replicas, and guards staged.
+	mutex  sync.Mutex
+	staged []*stagedSnapshot
+}
+
+// Open attaches the stored replicas to the builder and starts their Raft groups.
+func Open(config Config) (*Set, error) {
+	s := &Set{config: config}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.replicas.Store(new([]*Replica))
+	var states []*store.ShardState
+	err := config.Store.WithView(func(view *store.View) (err error) {
+		states, err = view.ListStates()
+		return err
+	})
+	for i := 0; err == nil && i < len(states); i++ {
+		err = s.addReplica(states[i], config.Builder.Attach(states[i])).startGroup()
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close stops background work. The Raft host must be closed first.
+func (s *Set) Close() {
+	s.cancel()
+	s.tasks.Wait()
+	for _, replica := range s.List() {
+		replica.checksums.expire(time.Time{})
+	}
+}
+
+// Bootstrap creates an empty replica durably, unless the node has that shard.
+func (s *Set) Bootstrap(id uint64, keyRange record.Range, initial multiraft.AppliedState) error {
+	replica, err := s.createEmptyReplica(id, keyRange, initial)
+	if replica == nil {
+		return err
+	}
+	return replica.startGroup()
+}
+
+func (s *Set) createEmptyReplica(id uint64, keyRange record.Range, initial multiraft.AppliedState) (*Replica, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The shard's leader may have been faster, and sent a snapshot.
+	if len(s.Find(keyRange)) > 0 || s.findStagedLocked(keyRange) != nil {
+		return nil, nil
+	}
+	state := store.NewShardState(id, keyRange)
+	var err error
+	if state.Raft, err = initial.MarshalBinary(); err != nil {
+		return nil, err
+	}
+	batch := s.config.Store.NewBatch()
+	batch.SetState(state)
+	if err := batch.Commit(); err != nil {
+		return nil, err
+	}
+	if err := s.config.Store.Flush(); err != nil {
+		return nil, err
+	}
+	return s.addReplica(state, s.config.Builder.Attach(state)), nil
+}
+
+// List returns the replicas in order of range. The caller must not modify it.
+func (s *Set) List() []*Replica { return *s.replicas.Load() }
+
+// Get returns the replica of shard id, or nil.
+func (s *Set) Get(id uint64) *Replica {
+	for _, replica := range s.List() {
+		if replica.id == id {
+			return replica
+		}
+	}
+	return nil
+}
+
+// Find returns the replicas that overlap keyRange, in order.
+func (s *Set) Find(keyRange record.Range) []*Replica {
+	var found []*Replica
+	for _, replica := range s.List() {
+		if replica.GetState().Range.Overlaps(keyRange) {
+			found = append(found, replica)
+		}
+	}
+	return found
+}
+
+// addReplica requires the mutex, except during Open.
+func (s *Set) addReplica(state *store.ShardState, feed *builder.Feed) *Replica {
+	replica := newReplica(s, state, feed)
+	replicas := append(slices.Clone(s.List()), replica)
+	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.GetState().Range.First, b.GetState().Range.First) })
+	s.replicas.Store(&replicas)
+	s.tasks.Go(replica.runBarriers)
+	return replica
+}
+
+// destroyReplica deletes a replica and its records durably.
+func (s *Set) destroyReplica(replica *Replica) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Readers must learn that the replica is gone before its records are.
+	replica.cancel()
+	replicas := slices.DeleteFunc(slices.Clone(s.List()), func(other *Replica) bool { return other == replica })
+	s.replicas.Store(&replicas)
+	replica.feed.Reset(replica.GetState())
+	replica.checksums.expire(time.Time{})
+
+	batch := s.config.Store.NewBatch()
+	batch.DeleteRecords(replica.GetState().Range)
+	batch.DeleteState(replica.id)
+	if err := batch.Commit(); err != nil {
+		return fmt.Errorf("delete the replica of shard %d: %w", replica.id, err)
+	}
+	replica.feed.Detach()
+	s.config.Logger.Info("removed a replica", "shard", replica.id)
+	return s.config.Store.Flush()
+}

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+type outgoingSnapshot struct {
+	*store.Snapshot
+	applied multiraft.AppliedState
+}
+
+func (m *raftMachine) OpenSnapshot() (multiraft.Snapshot, error) {
+	snapshot, err := m.replica.set.config.Store.OpenSnapshot(m.replica.id)
+	if err != nil {
+		return nil, err
+	}
+	applied, err := decodeRaftState(snapshot.State)
+	if err != nil {
+		return nil, errors.Join(err, snapshot.Close())
+	}
+	return &outgoingSnapshot{snapshot, applied}, nil
+}
+
+func (s *outgoingSnapshot) GetState() multiraft.AppliedState { return s.applied }
+
+func (s *outgoingSnapshot) WriteTo(destination io.Writer) (int64, error) {
+	counter := &countingWriter{destination: destination}
+	err := s.Encode(counter)
+	return counter.byteCount, err
+}
+
+type countingWriter struct {
+	destination io.Writer
+	byteCount   int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	size, err := w.destination.Write(data)
+	w.byteCount += int64(size)
+	return size, err
+}
+
+// stagedSnapshot reserves its range on this node until it is installed or discarded.
+type stagedSnapshot struct {
+	set      *Set
+	keyRange record.Range
+	tables   *store.StagedSnapshot
+}
+
+// StageSnapshot receives a snapshot of a data shard. It refuses one that
+// overlaps another shard's replica, which has yet to apply a split or be removed.
+func (s *Set) StageSnapshot(group multiraft.GroupID, stream io.Reader) (multiraft.StagedSnapshot, error) {
+	staged := &stagedSnapshot{set: s}
+	var err error
+	staged.tables, err = s.config.Store.StageSnapshot(stream, func(state *store.ShardState) error {
+		if state.ID != uint64(group) {
+			return fmt.Errorf("the snapshot for shard %d holds shard %d", group, state.ID)
+		}
+		return staged.reserveRange(state)
+	})
+	if err != nil {
+		staged.releaseRange()
+		return nil, err
+	}
+	return staged, nil
+}
+
+func (s *Set) findStagedLocked(keyRange record.Range) *stagedSnapshot {
+	for _, staged := range s.staged {
+		if staged.keyRange.Overlaps(keyRange) {
+			return staged
+		}
+	}
+	return nil
+}
+
+func (s *Set) checkOverlap(state *store.ShardState) error {
+	for _, replica := range s.Find(state.Range) {
+		if replica.id != state.ID {
+			return fmt.Errorf("the snapshot of shard %d overlaps this node's replica of shard %d", state.ID, replica.id)
+		}
+	}
+	return nil
+}
+
+func (s *stagedSnapshot) reserveRange(state *store.ShardState) error {
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	if s.set.findStagedLocked(state.Range) != nil {
+		return fmt.Errorf("the snapshot of shard %d overlaps another that is being received", state.ID)
+	}
+	s.keyRange, s.set.staged = state.Range, append(s.set.staged, s)
+	return s.set.checkOverlap(state)
+}
+
+func (s *stagedSnapshot) releaseRange() {
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	s.set.staged = slices.DeleteFunc(s.set.staged, func(other *stagedSnapshot) bool { return other == s })
+}
+
+func (s *stagedSnapshot) Discard() {
+	s.tables.Discard()
+	s.releaseRange()
+}
+
+func (s *stagedSnapshot) Install() (multiraft.StateMachine, error) {
+	defer s.Discard()
+	set, state := s.set, s.tables.State
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if err := set.checkOverlap(state); err != nil {
+		return nil, err
+	}
+	// A replica that missed a split gives up the rest of its range, whose records
+	// become garbage as soon as the snapshot is in the store.
+	replica := set.Get(state.ID)
+	if replica != nil {
+		narrowed := replica.GetState().Clone()
+		narrowed.Range = state.Range
+		replica.state.Store(narrowed)
+	}
+	if err := s.tables.Install(); err != nil {
+		return nil, err
+	}
+	if replica == nil {
+		replica = set.addReplica(state, set.config.Builder.Attach(state))
+	} else {
+		replica.state.Store(state)
+		replica.feed.Reset(state)
+	}
+	set.config.Logger.Info("installed a snapshot", "shard", state.ID, "record_count", state.RecordCount)
+	return newRaftMachine(replica), nil
+}
