@@ -28,6 +28,7 @@ const (
 // context.Context, which a signal cancels, and the *streams.
 type commands struct {
 	Dev  devCommand  `cmd:"" group:"Run a cluster" help:"Run a local cluster until interrupted."`
+	Node nodeCommand `cmd:"" group:"Run a cluster" help:"Run one node."`
 	Init initCommand `cmd:"" group:"Run a cluster" help:"Create a cluster from running nodes." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.
 
 	Put    putCommand    `cmd:"" group:"Read and write" help:"Create or replace a record."`
