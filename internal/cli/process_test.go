@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"encoding/json"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+const processTimeout = time.Minute
+
+// TestMain lets the test binary act as the lagbound binary.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+// devProcess is a running `lagbound dev`.
+type devProcess struct {
+	command                        *exec.Cmd
+	outputPath, temporaryDirectory string
+	pids                           []int
+	httpAddresses                  []string
+}
+
+// startDev returns once the cluster is ready, with LAGBOUND_ENDPOINTS set to its nodes.
+func startDev(t *testing.T, arguments ...string) *devProcess {
+	dev := &devProcess{outputPath: filepath.Join(t.TempDir(), "output"), temporaryDirectory: t.TempDir()}
+	output, err := os.Create(dev.outputPath)
+	require.NoError(t, err)
+	defer output.Close()
+	dev.command = exec.Command(os.Args[0], append([]string{"dev", "--base-port", "0"}, arguments...)...)
+	dev.command.Stdout, dev.command.Stderr = output, output
+	dev.command.Env = append(os.Environ(), "TMPDIR="+dev.temporaryDirectory)
+	require.NoError(t, dev.command.Start())
+	t.Cleanup(func() {
+		_ = dev.command.Process.Signal(syscall.SIGTERM)
+		_ = dev.command.Wait()
+	})
+	var endpoints []string
+	for _, row := range regexp.MustCompile(`(?m)^n\d+ +(\d+) +http://(\S+) +(\S+)`).FindAllStringSubmatch(dev.waitForOutput(t, "The cluster is ready."), -1) {
+		pid, err := strconv.Atoi(row[1])
+		require.NoError(t, err)
+		dev.pids, dev.httpAddresses, endpoints = append(dev.pids, pid), append(dev.httpAddresses, row[2]), append(endpoints, row[3])
+	}
+	require.NotEmpty(t, endpoints)
+	t.Setenv("LAGBOUND_ENDPOINTS", strings.Join(endpoints, ","))
+	return dev
+}
+
+func (d *devProcess) waitForOutput(t *testing.T, expected string) string {
+	for deadline := time.Now().Add(processTimeout); ; time.Sleep(20 * time.Millisecond) {
+		output, err := os.ReadFile(d.outputPath)
+		require.NoError(t, err)
+		if strings.Contains(string(output), expected) {
+			return string(output)
+		}
+		require.NotContains(t, string(output), "lagbound: ")
+		require.True(t, time.Now().Before(deadline), "expected %q in:\n%s", expected, output)
+	}
+}
+
+func (d *devProcess) stop(t *testing.T, signal os.Signal) {
+	require.NoError(t, d.command.Process.Signal(signal))
+	require.NoError(t, d.command.Wait(), d.waitForOutput(t, "Stopping"))
+	for _, pid := range d.pids {
+		require.ErrorIs(t, syscall.Kill(pid, 0), syscall.ESRCH)
+	}
+}
+
+// requireSuccess runs a command line whose arguments contain no spaces, and returns its output.
+func requireSuccess(t *testing.T, commandLine string) string {
+	result := runCommand("", strings.Fields(commandLine)...)
+	require.Zero(t, result.status, "%s: %s", commandLine, result.stderr)
+	return result.stdout
+}
+
+func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
+	dev := startDev(t, "--sample")
+	example := regexp.MustCompile(`curl -s -X POST (\S+) .* -d '(.*)'`).FindStringSubmatch(dev.waitForOutput(t, "curl"))
+	response, err := http.Post(example[1], "application/json", strings.NewReader(example[2]))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var found struct {
+		Records []struct{ Fields struct{ Category string } }
+	}
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&found))
+	require.Len(t, found.Records, 5)
+	require.Equal(t, "shoes", found.Records[4].Fields.Category)
+
+	require.Contains(t, requireSuccess(t, `search --like-id m1 -k 1`), "shoes")
+	require.Contains(t, requireSuccess(t, `query --order-by price --limit 2`), "Next page: --cursor")
+	require.Contains(t, requireSuccess(t, `purge --filter {"category":"bikes"} --dry-run`), "Matching records: 625.")
+	require.JSONEq(t, `{"state":"done","deleted_count":625}`, requireSuccess(t, `purge --filter {"category":"bikes"} --wait --json`))
+	require.Equal(t, "4375\n", requireSuccess(t, `count --consistency strong`))
+	require.Regexp(t, `Consistent +true`, requireSuccess(t, `verify`))
+
+	require.NoError(t, syscall.Kill(dev.pids[0], syscall.SIGKILL))
+	dev.waitForOutput(t, "Node n1 exited")
+	requireSuccess(t, `patch m1 -f price=1`)
+	require.Regexp(t, `price +1\n`, requireSuccess(t, `get m1`))
+	require.Regexp(t, `n1 +down`, requireSuccess(t, `status`))
+
+	dev.stop(t, os.Interrupt)
+	entries, err := os.ReadDir(dev.temporaryDirectory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestDevKeepsDataDirectoryAndNodesEndWithIt(t *testing.T) {
+	directory := t.TempDir()
+	dev := startDev(t, "--nodes", "1", "--data-dir", directory, "--dimensions", "2")
+	require.Equal(t, "0\n", requireSuccess(t, `count`))
+	requireSuccess(t, `put a --embedding 0.5,-1`)
+	dev.stop(t, syscall.SIGTERM)
+
+	dev = startDev(t, "--nodes", "1", "--data-dir", directory)
+	require.Contains(t, requireSuccess(t, `get a --json`), `"embedding":[0.5,-1]`)
+	require.NoError(t, dev.command.Process.Kill())
+	require.Eventually(t, func() bool {
+		connection, err := net.Dial("tcp", dev.httpAddresses[0])
+		if err == nil {
+			_ = connection.Close()
+		}
+		return err != nil
+	}, processTimeout, 20*time.Millisecond)
+}
+
+func TestDevReportsBusyPort(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	result := runCommand("", "dev", "--base-port", port)
+	require.Equal(t, exitFailure, result.status)
+	require.Contains(t, result.stderr, "port "+port+" is not available")
+}
+
+func TestInitCreatesClusterOnce(t *testing.T) {
+	cluster, err := localcluster.Start(localcluster.Config{Binary: os.Args[0], Directory: t.TempDir(), NodeCount: 3})
+	require.NoError(t, err)
+	defer cluster.Kill()
+	t.Setenv("LAGBOUND_ENDPOINTS", strings.Join(cluster.GetEndpoints(), ","))
+	require.JSONEq(t, `{"created":true}`, requireSuccess(t, `init --json`))
+	require.JSONEq(t, `{"created":false}`, requireSuccess(t, `init --json`))
+
+	requireSuccess(t, `put a -f seller=s1 --if-version 0`)
+	require.Contains(t, runCommand("", "put", "a", "{}", "--if-version", "0").stderr, "VERSION_CONFLICT")
+	require.Contains(t, requireSuccess(t, `delete a`), "Deleted a")
+	require.Contains(t, requireSuccess(t, `delete a`), "already absent")
+	require.Contains(t, runCommand("", "get", "a").stderr, "NOT_FOUND")
+	require.NoError(t, cluster.Stop(t.Context()))
+}
