@@ -23,7 +23,7 @@ const (
 	defaultBudgetBytes      = 16 << 20
 
 	heartbeatTicks = 2
-	// A follower campaigns after electionTicks to twice as many without a leader.
+	// A follower gives up on a leader that is silent for electionTicks.
 	electionTicks = 10
 
 	maxAppendBytes      = 256 << 10
@@ -72,7 +72,7 @@ type Config struct {
 	// voting and sending. After ErrStaleDisk or ErrCorrupt the node must take a
 	// new identity. After any other error it may restart.
 	OnFailure func(error)
-	// TickInterval scales heartbeats (2 ticks) and election timeouts (10 to 19).
+	// TickInterval scales heartbeats (2 ticks) and the election timeout (10 ticks).
 	// Zero means 50 ms.
 	TickInterval time.Duration
 	// RetainedLogBytes is how much log stays on disk for followers that are

@@ -11,14 +11,16 @@ import (
 // that they do not split the vote.
 const campaignStaggerTicks = 3
 
-// electionState schedules campaigns ahead of the election timeout, for when a
-// replica has reason to believe that there is no leader. PreVote makes a wrong
-// guess harmless.
+// electionState schedules campaigns in order of replica ID when a replica has
+// reason to believe that there is no leader. PreVote makes a wrong guess
+// harmless. Raft's randomized timeout takes over if these campaigns fail.
 type electionState struct {
 	// Early campaigns run from startTick for electionTicks, while the term stays.
 	startTick int64
 	term      uint64
-	voteFloor wal.EntryID
+	// leaderTick is when a leader of the current term was last heard.
+	leaderTick int64
+	voteFloor  wal.EntryID
 }
 
 // getVoterRank returns how many voters other than excluded precede this replica.
@@ -36,6 +38,9 @@ func (g *Group) scheduleCampaign(delayTicks int64) {
 }
 
 func (g *Group) scheduleFirstCampaign() {
+	if g.softState.Lead != raft.None {
+		return
+	}
 	if rank := g.getVoterRank(raft.None); rank == 0 {
 		g.scheduleCampaign(0)
 		g.campaignEarly()
@@ -47,18 +52,27 @@ func (g *Group) scheduleFirstCampaign() {
 // handleStreamLoss reacts to the end of node's message stream, which is the
 // first sign that its process has died.
 func (g *Group) handleStreamLoss(node transport.NodeID) {
-	leader := g.softState.Lead
-	if g.isLeader() || g.findRoute(leader) != node {
-		return
+	if !g.isLeader() && g.findRoute(g.softState.Lead) == node {
+		g.suspectLeader()
 	}
+}
+
+func (g *Group) noteLeaderMessage(term uint64) {
+	if term >= g.hardState.Term {
+		g.election.leaderTick = g.host.tick.Load()
+	}
+}
+
+// suspectLeader lets this replica vote at once, and schedules its own campaign.
+func (g *Group) suspectLeader() {
 	if err := g.node.ForgetLeader(); err != nil {
 		g.logger.Debug("could not forget the leader", "error", err)
 	}
-	g.scheduleCampaign(1 + g.getVoterRank(leader)*campaignStaggerTicks)
+	g.scheduleCampaign(1 + g.getVoterRank(g.softState.Lead)*campaignStaggerTicks)
 }
 
 func (g *Group) campaignEarly() {
-	if g.softState.Lead != raft.None || g.hardState.Term != g.election.term || !g.applied.findReplica(g.replicaID).isVoter() {
+	if !g.applied.findReplica(g.replicaID).isVoter() {
 		return
 	}
 	if err := g.node.Campaign(); err != nil {
@@ -67,10 +81,15 @@ func (g *Group) campaignEarly() {
 }
 
 func (g *Group) tickFollower(tick int64) {
-	if elapsed := tick - g.election.startTick; elapsed >= 0 && elapsed < electionTicks && elapsed%2 == 0 {
+	hasLeader, elapsed := g.softState.Lead != raft.None, tick-g.election.startTick
+	switch {
+	case hasLeader && tick-g.election.leaderTick >= electionTicks:
+		g.suspectLeader()
+	case hasLeader || elapsed >= electionTicks || g.hardState.Term != g.election.term:
+		g.node.Tick()
+	case elapsed >= 0 && elapsed%2 == 0:
 		g.campaignEarly()
 	}
-	g.node.Tick()
 	if tick-g.leadership.lastTick > proposalGraceTicks {
 		g.failProposals()
 	}

@@ -88,6 +88,11 @@ func newGroup(h *Host, id GroupID, machine StateMachine, state AppliedState) (*G
 		g.remove()
 		return g, nil
 	}
+	if stored.IsFenced {
+		g.logger.Error("the replica is fenced: a leader contradicted its committed log")
+		g.stopLocked(errFenced)
+		return g, nil
+	}
 	if stored.ReplicaID != g.replicaID && state.Index > initialIndex {
 		return nil, fmt.Errorf("%w: replica %d has applied index %d, and the log has no record of it", ErrCorrupt, g.replicaID, state.Index)
 	}
@@ -158,16 +163,16 @@ func (g *Group) startNode() (err error) {
 }
 
 // run calls function under the group's mutex and handles Raft's output. It
-// returns false without the call if the replica is suspended or stopped.
-func (g *Group) run(function func()) bool {
+// does nothing if the replica is suspended or stopped.
+func (g *Group) run(function func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.runLocked(function)
+	g.runLocked(function)
 }
 
-func (g *Group) runLocked(function func()) (hasRun bool) {
+func (g *Group) runLocked(function func()) {
 	if g.node == nil || g.host.ctx.Err() != nil {
-		return false
+		return
 	}
 	// The library panics on a broken invariant or a failed read.
 	defer func() {
@@ -176,10 +181,8 @@ func (g *Group) runLocked(function func()) (hasRun bool) {
 			g.stopLocked(ErrStopped)
 		}
 	}()
-	hasRun = true
 	function()
 	g.handleReady()
-	return hasRun
 }
 
 // suspendLocked discards the Raft state machine and the work that depends on it.

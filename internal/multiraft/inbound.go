@@ -58,6 +58,9 @@ func (g *Group) handleMessage(sender transport.NodeID, incoming message) {
 		g.writes.isCommitNotice = incoming.kind == kindCommitNotice
 		g.stepRaft(m)
 	}
+	if m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp {
+		g.noteLeaderMessage(m.GetTerm())
+	}
 }
 
 // admitSender checks the sender against the applied membership.
@@ -112,6 +115,8 @@ func (g *Group) admitAppend(m *raftpb.Message) bool {
 		g.logger.Error("fenced the replica: the leader lacks committed entries, so a majority of the group has lost data",
 			"leader", g.findRoute(m.GetFrom()), "term", m.GetTerm(), "commit_index", g.hardState.Commit)
 		g.stopLocked(errFenced)
+		g.hardState.IsFenced = true
+		g.host.log.Append(wal.Write{Group: g.log, State: g.hardState, Done: func() {}})
 		return false
 	}
 	if len(m.GetEntries()) == 0 {

@@ -23,9 +23,12 @@ const (
 
 	// controlQueueBytes is the room that a queue has for messages without
 	// entries, beyond its limit for those with entries.
-	controlQueueBytes  = 64 << 10
-	maxQueueBytes      = 8 << 20
-	maxIdleBufferBytes = 128 << 10
+	controlQueueBytes = 64 << 10
+	maxQueueBytes     = 8 << 20
+	// A frame buffer above smallFrameBytes is reused, up to maxReusedFrameBytes,
+	// only within electionTicks of a frame that needed it.
+	smallFrameBytes     = 32 << 10
+	maxReusedFrameBytes = 1 << 20
 )
 
 // peerTable holds both directions of the streams between this node and others.
@@ -198,6 +201,7 @@ func (p *peer) runStream(ctx context.Context) (wasOpen bool, err error) {
 
 func (p *peer) sendFrames(ctx context.Context, stream grpc.ClientStream) error {
 	var frame []byte
+	var largeFrameTick int64
 	for ; ctx.Err() == nil; <-p.wakeup {
 		p.mutex.Lock()
 		reservedBytes := p.reservedBytes
@@ -208,14 +212,18 @@ func (p *peer) sendFrames(ctx context.Context, stream grpc.ClientStream) error {
 		}
 		// The stamp is read last, so it covers every vote and acknowledgment in the frame.
 		putStamp(frame, p.host.log.GetStamp())
-		p.sendTick.Store(p.host.tick.Load())
+		tick := p.host.tick.Load()
+		p.sendTick.Store(tick)
 		err := stream.SendMsg(frame)
 		p.sendTick.Store(0)
 		p.host.sendQuota.release(reservedBytes)
 		if err != nil {
 			return err
 		}
-		if cap(frame) > maxIdleBufferBytes {
+		if len(frame) > smallFrameBytes {
+			largeFrameTick = tick
+		}
+		if cap(frame) > maxReusedFrameBytes || (cap(frame) > smallFrameBytes && tick-largeFrameTick > electionTicks) {
 			frame = nil
 		}
 	}

@@ -36,6 +36,10 @@ var (
 	}
 )
 
+// bufferPool has finer size classes than gRPC's default pool, which takes 1 MiB
+// for any message above 32 KiB.
+var bufferPool = mem.NewTieredBufferPool(2<<10, 8<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20)
+
 func init() { encoding.RegisterCodecV2(rawCodec{}) }
 
 // consumer receives a stream message, which is valid only during the call.
@@ -51,7 +55,7 @@ func (rawCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if !ok {
 		return nil, fmt.Errorf("codec %s cannot send a %T", codecName, value)
 	}
-	return mem.BufferSlice{mem.Copy(data, mem.DefaultBufferPool())}, nil
+	return mem.BufferSlice{mem.Copy(data, bufferPool)}, nil
 }
 
 func (rawCodec) Unmarshal(data mem.BufferSlice, value any) error {
@@ -59,7 +63,7 @@ func (rawCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return fmt.Errorf("codec %s cannot receive into a %T", codecName, value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(bufferPool)
 	defer buffer.Free()
 	return consume(buffer.ReadOnlyData())
 }

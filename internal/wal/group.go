@@ -26,6 +26,8 @@ type State struct {
 	Term, Vote, Commit uint64
 	// IsRemoved marks a tombstone: no replica ID up to ReplicaID may return.
 	IsRemoved bool
+	// IsFenced marks a replica whose log is kept but must not be used.
+	IsFenced bool
 }
 
 // position locates an entry's record.

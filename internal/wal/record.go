@@ -18,6 +18,11 @@ const (
 	recordStamp            // Stamp
 )
 
+const (
+	flagRemoved = 1 << iota
+	flagFenced
+)
+
 const checksumBytes = 4
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -51,15 +56,21 @@ func appendWrite(frame []byte, write *Write) []byte {
 }
 
 func (s State) appendTo(frame []byte) []byte {
-	var isRemoved uint64
+	var flags uint64
 	if s.IsRemoved {
-		isRemoved = 1
+		flags |= flagRemoved
 	}
-	return varint.Append(frame, s.ReplicaID, s.Term, s.Vote, s.Commit, isRemoved)
+	if s.IsFenced {
+		flags |= flagFenced
+	}
+	return varint.Append(frame, s.ReplicaID, s.Term, s.Vote, s.Commit, flags)
 }
 
 func readState(reader *varint.Reader) State {
-	return State{reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint() != 0}
+	state := State{ReplicaID: reader.ReadUint(), Term: reader.ReadUint(), Vote: reader.ReadUint(), Commit: reader.ReadUint()}
+	flags := reader.ReadUint()
+	state.IsRemoved, state.IsFenced = flags&flagRemoved != 0, flags&flagFenced != 0
+	return state
 }
 
 // record is a decoded record. Its kind decides which fields are set.
