@@ -1,0 +1,138 @@
+package multiraft
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/wal"
+)
+
+// waitForWitness waits until witness durably holds node's current stamp.
+func (c *cluster) waitForWitness(witness, node nodeID) {
+	log, stamp := c.getProcess(witness).host.log, c.getProcess(node).host.log.GetStamp()
+	c.waitUntil("the stamp is witnessed", func() bool { return log.GetWitnessedStamp(uint64(node)).Counter >= stamp.Counter })
+	require.NoError(c.t, log.Sync())
+}
+
+// restoreAfterWrite leaves all nodes stopped. Only node 1 has the acknowledged
+// value "majority", because node 2 missed it and node 3's disk was restored.
+func restoreAfterWrite(t *testing.T) *cluster {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.requireAgreement(threeNodes)
+	c.crash(2)
+	backup := c.copyDisk(3)
+	c.write("majority")
+	c.waitForWitness(1, 3)
+	c.crash(1, 3)
+	c.disks[3] = backup
+	return c
+}
+
+func TestRestoredDiskIsDetectedAndReplaced(t *testing.T) {
+	c := restoreAfterWrite(t)
+	// Node 3 must not give up on node 1 because the machine is busy.
+	c.configure = func(node nodeID, config *Config) {
+		if node == 3 {
+			config.TickInterval = time.Second
+		}
+	}
+	c.start(1, 2, 3)
+	c.requireFailure(3, ErrStaleDisk)
+	c.crash(3)
+	c.start(4)
+	c.moveGroup([]nodeID{1, 2, 4}, []nodeID{3})
+	c.requireAgreement([]nodeID{1, 2, 4}, "majority")
+}
+
+func TestRestoredLeaderIsDetected(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	backup := c.copyDisk(1)
+	c.write("value")
+	c.waitForWitness(2, 1)
+	c.crash(1)
+	c.disks[1] = backup
+	c.start(1)
+	c.requireFailure(1, ErrStaleDisk)
+	c.requireAgreement([]nodeID{2, 3}, "value")
+}
+
+func TestLateWitnessStopsRestoredNodeThatSyncedPastItsCounter(t *testing.T) {
+	c := restoreAfterWrite(t)
+	c.start(2, 3)
+	for range 50 {
+		c.write("diverged")
+	}
+	c.start(1)
+	c.requireFailure(3, ErrStaleDisk)
+}
+
+func TestReplicaIsFencedByLeaderThatLacksCommittedEntries(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.requireAgreement(threeNodes)
+	c.crash(2)
+	backup := c.copyDisk(3)
+	c.write("majority")
+	c.read(1)
+	c.isolate(1)
+	c.block(2, 1)
+	c.block(1, 2)
+	c.crash(3)
+	c.disks[3] = backup
+	c.start(2, 3)
+	c.moveLeader(2)
+	c.write("diverged")
+
+	// Node 3 never reaches its witness, and the leader does.
+	c.heal()
+	c.block(3, 1)
+	c.waitUntil("node 1 is fenced", func() bool { return c.getGroup(1).GetStatus().IsFenced })
+	_, err := c.getGroup(1).ReadBarrier(context.Background())
+	require.ErrorIs(t, err, ErrStopped)
+	require.NoError(t, c.getProcess(1).host.RemoveGroup(testGroup, 100))
+	require.NotNil(t, c.getGroup(1))
+	require.Contains(t, c.getProcess(1).getMachine().getData().Values, "majority")
+	require.NoError(t, c.getProcess(1).host.log.Sync())
+	c.crash(1, 3)
+	c.start(1)
+	require.True(t, c.getGroup(1).GetStatus().IsFenced)
+}
+
+func TestStartingNodeElectsLongestLogWithoutWitness(t *testing.T) {
+	c := newCluster(t)
+	c.start(1, 2, 3)
+	c.createGroup(testGroup, 2, 3, 1) // Node 2 campaigns first.
+	c.moveLeader(1)
+	c.requireAgreement(threeNodes)
+	c.crash(1, 2, 3)
+
+	// Node 1 alone has the next entry, and no stamp shows that node 3 had it.
+	log, err := wal.Open(wal.Config{FS: c.disks[1], Directory: "/raft", RetainedBytes: 1 << 20})
+	require.NoError(t, err)
+	group := log.GetGroup(uint64(testGroup))
+	_, last := group.GetBounds()
+	entry := wal.NewEntry(wal.EntryID{Index: last.Index + 1, Term: last.Term}, 0, []byte("majority"))
+	log.Append(wal.Write{Group: group, Entries: []*raftpb.Entry{entry}, Done: func() {}})
+	require.NoError(t, log.Close())
+
+	c.configure = func(_ nodeID, config *Config) { config.TickInterval = 100 * time.Millisecond }
+	c.start(1, 2, 3)
+	c.requireAgreement(threeNodes, "majority")
+}
+
+func TestLostLogIsCorrupt(t *testing.T) {
+	c := startCluster(t, 1)
+	c.write("value")
+	data := c.getProcess(1).getMachine().getData()
+	c.crash(1)
+	c.disks[1] = nil
+	c.start(1)
+	_, err := c.getProcess(1).host.StartGroup(testGroup, c.getProcess(1).addMachine(testGroup, data), data.State)
+	require.ErrorIs(t, err, ErrCorrupt)
+}

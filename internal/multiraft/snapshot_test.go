@@ -1,0 +1,110 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startWithStageHook starts a group on nodes 1 and 2, and an empty node 3 that
+// calls hook before it stages a snapshot.
+func startWithStageHook(t *testing.T, hook func() error) *cluster {
+	c := startCluster(t, 1, 2)
+	c.moveLeader(1)
+	c.configure = func(_ nodeID, config *Config) {
+		stage := config.StageSnapshot
+		config.StageSnapshot = func(id GroupID, state AppliedState, stream io.Reader) (StagedSnapshot, error) {
+			if err := hook(); err != nil {
+				return nil, err
+			}
+			return stage(id, state, stream)
+		}
+	}
+	c.start(3)
+	return c
+}
+
+func TestRefusedSnapshotIsRetried(t *testing.T) {
+	var attemptCount atomic.Int32
+	c := startWithStageHook(t, func() error {
+		if attemptCount.Add(1) <= 2 {
+			return errors.New("no room")
+		}
+		return nil
+	})
+	value := fmt.Sprintf("%03000000d", 1) // Larger than a stream's window.
+	c.write(value)
+	c.moveGroup(threeNodes, nil)
+	require.True(t, c.read(3)[0] == value)
+}
+
+func TestLogIsKeptForSnapshotInTransfer(t *testing.T) {
+	var isStaging atomic.Bool
+	resume := make(chan struct{})
+	c := startWithStageHook(t, func() error {
+		isStaging.Store(true)
+		select {
+		case <-resume:
+		case <-t.Context().Done():
+		}
+		return nil
+	})
+	c.setTarget(threeNodes, nil, 1)
+	c.waitUntil("the transfer begins", isStaging.Load)
+	sender, other := c.getGroup(1), c.getGroup(2)
+	if sender.host.snapshots.sendCount.Load() == 0 {
+		sender, other = other, sender
+	}
+	index := sender.GetStatus().AppliedIndex
+	c.waitUntil("the other replica truncates its log", func() bool {
+		c.write(fmt.Sprintf("filler %2000s", ""))
+		base, _ := other.log.GetBounds()
+		return base.Index > index+200
+	})
+	base, _ := sender.log.GetBounds()
+	require.LessOrEqual(t, base.Index, index)
+	close(resume)
+	c.moveGroup(threeNodes, nil)
+	c.requireAgreement(threeNodes)
+}
+
+// splittingMachine starts another group from inside Apply.
+type splittingMachine struct {
+	*listMachine
+	process *process
+}
+
+func (m splittingMachine) Apply(commands []Entry, state AppliedState) ([]any, error) {
+	if len(commands) > 0 && m.process.host.GetGroup(testGroup) == nil {
+		child := state.NewSplitState()
+		if _, err := m.process.host.StartGroup(testGroup, m.process.addMachine(testGroup, machineData{State: child}), child); err != nil {
+			return nil, err
+		}
+	}
+	return m.listMachine.Apply(commands, state)
+}
+
+func TestGroupStartsFromAnotherGroupsApply(t *testing.T) {
+	const parent = testGroup + 1
+	c, state := newCluster(t), NewInitialState(threeNodes)
+	c.start(1, 2, 3)
+	for _, node := range threeNodes {
+		p := c.getProcess(node)
+		_, err := p.host.StartGroup(parent, splittingMachine{p.addMachine(parent, machineData{State: state}), p}, state)
+		require.NoError(t, err)
+	}
+	c.waitUntil("the parent applies the split", func() bool {
+		for _, node := range threeNodes {
+			if _, err := proposeAndWait(c.getProcess(node).host.GetGroup(parent), "split"); err == nil {
+				return true
+			}
+		}
+		return false
+	})
+	c.write("value")
+	c.requireAgreement(threeNodes, "value")
+}

@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+)
+
+type testNode struct {
+	grpc_health_v1.UnimplementedHealthServer
+	*Transport
+	lastSender atomic.Uint64
+	handle     atomic.Pointer[func(context.Context) error]
+}
+
+func (n *testNode) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	n.lastSender.Store(uint64(GetSender(ctx)))
+	if handle := n.handle.Load(); handle != nil {
+		return nil, (*handle)(ctx)
+	}
+	return &grpc_health_v1.HealthCheckResponse{}, nil
+}
+
+func startNode(t *testing.T, config Config) *testNode {
+	var err error
+	config.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	node := &testNode{Transport: New(config)}
+	grpc_health_v1.RegisterHealthServer(node, node)
+	result := make(chan error, 1)
+	go func() { result <- node.Serve() }()
+	t.Cleanup(func() {
+		node.Close()
+		require.NoError(t, <-result)
+	})
+	return node
+}
+
+func callCheck(connection grpc.ClientConnInterface) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
+}
+
+func TestRecipientLearnsTheCallersAddress(t *testing.T) {
+	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
+	require.True(t, WasNotSent(callCheck(b.GetConnection(1))))
+	require.NoError(t, callCheck(a.GetConnectionByAddress(b.config.AdvertiseAddress)))
+	require.EqualValues(t, 1, b.lastSender.Load())
+	require.NoError(t, callCheck(b.GetConnection(1)))
+	b.RemoveNode(1)
+	require.True(t, WasNotSent(callCheck(b.GetConnection(1))))
+}
+
+func TestMismatchedIdentityNeverReachesTheHandler(t *testing.T) {
+	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
+	a.SetAddress(2, b.config.AdvertiseAddress)
+	a.SetAddress(3, b.config.AdvertiseAddress)
+	err := callCheck(a.GetConnection(3))
+	require.ErrorContains(t, err, "is node 0000000000000002")
+	require.True(t, WasNotSent(err))
+
+	stream, err := grpc_health_v1.NewHealthClient(a.GetConnection(3)).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+
+	a.SetClusterID(10)
+	b.SetClusterID(11)
+	err = callCheck(a.GetConnection(2))
+	require.ErrorContains(t, err, "belongs to cluster")
+	require.True(t, WasNotSent(err))
+
+	plain, err := grpc.NewClient(b.config.AdvertiseAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer plain.Close()
+	require.ErrorContains(t, callCheck(plain), "peer address")
+	require.Zero(t, b.lastSender.Load())
+
+	_, err = decodeIdentity("\x02")
+	require.ErrorContains(t, err, "version 2")
+}
+
+func TestCallThatReachedTheHandlerCountsAsSent(t *testing.T) {
+	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
+	a.SetAddress(2, b.config.AdvertiseAddress)
+	b.SetAddress(3, a.config.AdvertiseAddress)
+	for _, handle := range []func(context.Context) error{
+		func(context.Context) error { return callCheck(b.GetConnection(3)) },
+		func(ctx context.Context) error {
+			go b.Close()
+			<-ctx.Done()
+			return ctx.Err()
+		},
+	} {
+		b.handle.Store(&handle)
+		err := callCheck(a.GetConnection(2))
+		require.Error(t, err)
+		require.False(t, WasNotSent(err), "%v", err)
+	}
+}
+
+func TestConnectionRecoversWhenThePeerIsReachable(t *testing.T) {
+	var isReachable atomic.Bool
+	b := startNode(t, Config{NodeID: 2})
+	a := startNode(t, Config{NodeID: 1, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		if !isReachable.Load() {
+			return nil, net.ErrClosed
+		}
+		return dialTCP(ctx, address)
+	}})
+	a.SetAddress(2, b.config.AdvertiseAddress)
+	connection := a.GetConnection(2)
+	err := callCheck(connection)
+	require.True(t, WasNotSent(err))
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	isReachable.Store(true)
+	require.Eventually(t, func() bool { return callCheck(connection) == nil }, 20*time.Second, 5*time.Millisecond)
+}
