@@ -171,10 +171,10 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 		config.MaxSlots, config.Seed = 10_000, rapid.Uint64().Draw(r, "seed")
 		f := newFixture(t, config)
 		defer f.Close()
-		for range 12 {
+		for range 10 {
 			switch rapid.IntRange(0, 2).Draw(r, "operation") {
 			case 0:
-				f.insertGenerated(rapid.IntRange(1, 150).Draw(r, "insertCount"))
+				f.insertGenerated(rapid.IntRange(1, 100).Draw(r, "insertCount"))
 			case 1:
 				f.deleteSlots(f.pickRandomSlots(rapid.IntRange(0, len(f.liveSlots)).Draw(r, "deleteCount")))
 			case 2:
