@@ -69,7 +69,8 @@ type Graph struct {
 }
 
 // BytesPerSlot returns the amortized bytes charged per slot, for any metric.
-// A cosine graph charges 4 fewer.
+// A cosine graph charges 4 fewer. Rounding to huge pages adds up to 2 MiB for
+// each of the graph's large arrays, 8 at a million slots.
 func BytesPerSlot(dimensions int) int {
 	const (
 		edgeBytes       = 4 * maxDegree

@@ -1,0 +1,101 @@
+# Graph repair and slot reuse
+
+Hardware: AMD EPYC (family 26) virtual machine, 32 vCPUs, AVX-512 VNNI, shared with other jobs.
+Identical runs differed by up to 1.6x in time, and each figure is one run with one seed. Data: 64
+dimensions, cosine, 1,000 Zipf-sized clusters. Recall is recall@10 at ef 40 after an exact rerank of 16.
+Churn replaces the oldest slots, with a sweep after each 8%.
+
+    go test -run '^$' -bench Churn -benchtime 1x -v ./internal/hnsw
+
+## Problem
+
+A purge deletes 8% of the graph, and ordinary traffic replaces all of it many times. Deleted slots must
+become reusable without extra memory, without blocking readers or inserts, without losing recall, and
+without ever disconnecting a live slot.
+
+## What the prior art decided
+
+| system | observation | consequence |
+|---|---|---|
+| Weaviate | Cleanup is unbounded, and aborts when memory is short. | The sweep runs in timed slices from a cursor, in fixed scratch memory. |
+| Qdrant | A rebuild holds the old and the new graph. | Repair is in place. |
+| pgvector | A new search for each affected node takes hours. Slots are freed after scans drain, and carry versions. | Repair is local. Reader epochs and slot generations are adopted. |
+| hnswlib | Reusing a deleted slot strands live points. | A slot is freed only after all its in-edges are gone, and a spanning tree is protected. |
+| Lucene | Small repeated losses erode recall. | Each rule is judged after several turnovers, against a rebuild of the same data. |
+| Vespa | Symmetric links make repair immediate and local. | Links stay asymmetric, but the first phase visits a deleted slot's own neighbors. Vespa's design was not built or measured. |
+
+## Design
+
+**Sweep.** It retires the current tombstones, then runs three phases. *Detach* visits each retired slot,
+gives its children new parents and repairs the edges from its own neighbors. *Scan* visits every other
+slot and repairs the rest. *Drain* waits for older readers. A repair redirects the edge to the first
+non-redundant of the four nearest out-neighbors of the retired slot, otherwise to the nearest, and adds
+the reverse edge if there is room.
+
+**Reachability.** A breadth-first tree rebuilt in each sweep would need 12 bytes per slot and a graph
+that holds still. Instead, slots have a fixed order (level, then number), and each has one protected
+in-edge from an earlier slot, flagged in the edge's top bit. That needs no memory and no cycle check, and
+holds between any two writer calls. If all nearby parents are full, a heap-style insertion from the root
+always succeeds.
+
+**Layout.** A slot's level is a function of its number, so upper layers need no pointers. Per slot: code
+64, scale 4 (8 for L2 and dot), edges 128, upper layers 8.5, generation 4, duplicate index 6, bitsets 0.6.
+
+**Batches.** Workers search and link under striped locks, so only encoding, the duplicate lookup and
+allocation are serial (about 2.3 of 27 µs in a profile). Each search also starts from the batch members
+that are still being linked.
+
+## Repair cost
+
+CPU µs per delete under churn, 200,000 slots. The first version checked redundancy against all of the
+source's neighbors.
+
+| redundancy check | edges dropped, not replaced, above degree | µs | recall |
+|---|---|---|---|
+| all neighbors | never | 42.5 | 0.979 |
+| all neighbors | 20 | 28.1 | 0.977 |
+| only neighbors shared with the retired slot | never | 41.5 | 0.980 |
+| shared neighbors | 24 | 30.7 | 0.976 |
+| shared neighbors | 20 | 23.8 | 0.975 |
+
+Wrong guess: that cache misses on the source's neighbors were the cost. Avoiding them changed nothing.
+The gain came from sharing one distance matrix and bit masks between all repairs around a retired slot,
+and from loading the memory for 64 slots at once. With the degree limit of 24, those took a random 8%
+purge of 1,000,000 slots from 33.9 to 17.5 µs.
+
+The degree limit trades recall for CPU. On the usual data (300,000 slots), 20 and 24 gave the same recall
+(0.981) for 18.7 and 21.0 µs. On noisier clusters (100,000 slots, rebuild 0.954), limits of 20, 24 and none
+gave 0.935, 0.940 and 0.945 for 19.9, 24.4 and 29.9 µs. The limit is 24.
+
+## Recall under churn
+
+What churn lost was navigation between clusters: a larger ef hardly helped. 200,000 slots, three
+turnovers, one change at a time from upper degree 16, upper construction beam 48, and a new upper-layer
+search after 4 local repairs on average:
+
+| change | churned | rebuilt | µs per delete |
+|---|---|---|---|
+| none | 0.966 | 0.985 | 17.8 |
+| a search after every repair | 0.972 | 0.985 | 22.8 |
+| construction beam 128, and always a search above layer 1 | 0.980 | 0.990 | 24.1 |
+| query beam 16 on layer 1 | 0.979 | 0.988 | 17.7 |
+| query beam 16 above layer 1 | 0.976 | 0.986 | 18.2 |
+| **upper degree 32** | 0.980 | 0.989 | 18.2 |
+
+Upper degree 32 costs 4.3 bytes per slot and no measurable CPU. The final settings add a construction
+beam of 64, a search after 8 repairs on layer 1, and always a search above it. In a separate run of five
+turnovers, never searching again lost 0.9 points against a search after 4 repairs. A layer-0 construction
+beam of 40 saved about 3 µs per insert and lost 0.4 to 0.5 points, so it stays 48.
+
+## Result
+
+1,000,000 slots, four workers, batches of 512, load average about 15 at the end:
+
+| | recall at ef 24, 40 | CPU µs per insert | CPU µs per delete |
+|---|---|---|---|
+| fresh, then a random 8% purge | 0.963, 0.983 | 35.0 (90,000/s) | 18.1 (205,000/s) |
+| five turnovers | 0.964, 0.982 | 36.1 (94,000/s) | 28.6 (127,000/s) |
+| rebuild of the same data | 0.963, 0.982 | | |
+
+No slot was unreachable. A search at ef 40 took 25 to 30 µs. The budget was charged 219.4 bytes per slot,
+of which about 4 are rounding to huge pages. The checkpoint had 153 MB and loaded in 1.0 s.

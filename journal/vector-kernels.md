@@ -1,0 +1,87 @@
+# Vector codes and kernels
+
+Hardware: AMD EPYC (family 26) virtual machine, 32 vCPUs, AVX-512 VNNI, shared with other jobs.
+Identical runs differed by up to 1.6x in time, and most figures are single runs. Only settings that
+alternated within one process are comparable to within a few percent.
+
+## Problem
+
+A node cannot hold float32 vectors in memory, and cannot train a quantizer: data arrives one record at a
+time and drifts. Linking one embedding computes about 900 distances to random slots, which makes it the
+largest CPU cost of a change.
+
+## Codes
+
+Each embedding is scaled so that its largest component is 127, rounded to int8 and padded to 64 bytes.
+Cosine stores the code's inverse norm. L2 and dot store the largest magnitude and the code's squared
+norm, and finish in float64, so every finite float32 works.
+
+Lower bounds use the worst-case error of half a step per component. A stored error norm would be 1.7
+times tighter (computed, not measured), but embeddings that share a code could no longer share a slot.
+
+Limit: the step is 1/127 of the largest component. In one cluster whose deviation was 0.05 around a
+center with unit deviation (16 dimensions, L2), recall@10 after a rerank of 16 was 0.906 even when
+every slot was searched. With deviation 0.2 it was 0.997. Near-duplicates need a deeper rerank.
+
+## Kernels
+
+`go test -bench Kernels ./internal/vector`, ns per cached code in batches of 16, on a loaded machine:
+
+| | 64 dimensions | 768 dimensions |
+|---|---|---|
+| portable product | 65.5 | 791 |
+| AVX2 product | 2.8 | 20.0 |
+| VNNI product | 3.2 | 13.6 |
+| cosine distance | 4.8 | 12.3 |
+| cosine lower bound | 16.1 | 26.6 |
+
+There is no NEON kernel, so arm64 runs the portable one, without prefetch.
+
+## Search speed
+
+CPU µs per insert at 1,000,000 x 64, cosine, one worker. Each row is one process, with its settings
+alternating eight times. Rows are not comparable with each other.
+
+| experiment | result |
+|---|---|
+| candidates expanded per step: 1, 2, 4 | 70.5, 57.3, 51.6 |
+| software pipeline in one search, 1 or 2 per step | 52.7, 51.9 (same process as above) |
+| searches interleaved in turns: 1, 4, 8 | 65.9, 48.1, 48.4 |
+| searches interleaved in lockstep: 1, 4, 8 | 64.0, 56.7, 53.4 |
+| lockstep with the three changes below: 1, 4, 8 | 31.7, 27.1, 24.3 |
+
+Wrong guess: that memory latency dominated. With eight searches overlapping their cache misses, an
+insert still took about 50 µs. The profile showed branch mispredictions and small loops. Three changes
+went in together; their shares come from the profiles before and after, and the second run had a quieter
+machine (a later run under load took 36 µs).
+
+| change | µs per insert, before and after |
+|---|---|
+| The beam (up to 64 items) stays in eight AVX-512 registers, where an insertion is a min and a max. | 6.5, 1.5 |
+| The visited set is direct-mapped and lossy. The beam drops repeats, and an exact set guards rejected slots. | 9.1, 5.0 |
+| For cosine at up to 64 dimensions, the kernel derives each scale from the code and loads no second cache line. | prefetch 10.1, 3.2; distances 8.2, 5.4 |
+
+Another wrong guess: that stores to data-dependent addresses were slow on this machine. Compacting 64
+items took 72 ns with them and 88 ns through a bit mask.
+
+A query runs alone, so it expands three candidates per step and prefetches the row of each candidate that
+passes the threshold. That prefetch saved between nothing and 21% in eight pairs of runs, more under load.
+
+## Linking for the dot product
+
+The dot product is not a metric: a few long vectors occlude every other edge. Recall@10 at ef 40 and
+mean degree, by the distance that links the graph (queries always use the dot product):
+
+| link distance | Fashion-MNIST | 100,000 x 64, log-normal norms |
+|---|---|---|
+| dot product | 0.520, 2.1 | 0.969, 4.0 |
+| L2 | 0.658, 10.7 | 0.480, 10.3 |
+| search by dot product, prune by L2 | 0.864, 3.8 | 0.924, 14.1 |
+| search by dot product, prune by L2 of inverses | 0.879, 2.9 | 0.953, 6.2 |
+| **L2 of inverses, x/\|x\|²** | 0.852, 7.8 | 0.977, 10.4 |
+
+The last is the best on the synthetic data, needs one distance instead of two, and inserted Fashion-MNIST
+in 52 µs against 86. Dot recall on data like Fashion-MNIST needs an ef well above 40.
+
+Fashion-MNIST with the other metrics, at ef 24 and 40: L2 0.981 and 0.991, cosine 0.967 and 0.981, for
+45 to 49 µs per insert (`go test -run '^$' -bench Fashion -benchtime 1x -v ./internal/hnsw`).
