@@ -60,11 +60,12 @@ source's neighbors.
 
 Wrong guess: that cache misses on the source's neighbors were the cost. Avoiding them changed nothing.
 The gain came from sharing one distance matrix and bit masks between all repairs around a retired slot,
-and from loading the memory for 64 slots at once. With the degree limit of 24, those took a random 8%
+and from loading the memory for 64 slots at once. Together with a degree limit of 24, those took a random 8%
 purge of 1,000,000 slots from 33.9 to 17.5 µs.
 
 The degree limit trades recall for CPU. On the usual data (300,000 slots), 20 and 24 gave the same recall
-(0.981) for 18.7 and 21.0 µs. On noisier clusters (100,000 slots, rebuild 0.954), limits of 20, 24 and none
+(0.981) for 18.7 and 21.0 µs; at 1,000,000 slots they gave 0.980 and 0.982 for 22.5 and 28.6 µs.
+On noisier clusters (100,000 slots, rebuild 0.954), limits of 20, 24 and none
 gave 0.935, 0.940 and 0.945 for 19.9, 24.4 and 29.9 µs. The limit is 24.
 
 ## Recall under churn

@@ -65,7 +65,7 @@ Another wrong guess: that stores to data-dependent addresses were slow on this m
 items took 72 ns with them and 88 ns through a bit mask.
 
 A query runs alone, so it expands three candidates per step and prefetches the row of each candidate that
-passes the threshold. That prefetch saved between nothing and 21% in eight pairs of runs, more under load.
+passes the threshold. That prefetch saved between nothing and 20% in eight pairs of runs, more under load.
 
 ## Linking for the dot product
 

@@ -8,7 +8,8 @@ const (
 	// upperConstructionWidth is that beam on the upper layers, whose edges
 	// between clusters decide whether a search finds its cluster.
 	upperConstructionWidth = 64
-	// maxLinkVisits bounds that search, per layer, in a region that is mostly tombstones.
+	// maxLinkVisits bounds that search in a region that is mostly tombstones.
+	// A slot gets this many visits for each of its layers.
 	maxLinkVisits = 4000
 	// groupSize is the number of searches that a worker interleaves.
 	groupSize = 8
