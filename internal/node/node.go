@@ -222,7 +222,7 @@ func (n *node) stageSnapshot(group multiraft.GroupID, applied multiraft.AppliedS
 		return n.cluster.StageSnapshot(applied, stream)
 	}
 	data := n.data.Load()
-	if data == nil {
+	if data == nil || n.cluster.GetState() == nil {
 		return nil, errNotInitialized
 	}
 	return data.Replicas.StageSnapshot(group, stream)

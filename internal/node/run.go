@@ -55,29 +55,33 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.lock.Close()
 
 	n := newNode(config, plan, directory)
+	hasStarted := false
 	if err = n.start(sockets); err == nil {
 		select {
 		case <-ctx.Done():
 			n.drain()
 		case err = <-n.failures:
-			err = fmt.Errorf("%w: %w", ErrRestart, err)
+			hasStarted = true
 		}
 	}
-	err = n.handleFailure(err)
+	err = n.handleFailure(err, hasStarted)
 	n.close()
 	return err
 }
 
-// handleFailure returns what Run should return after err.
-func (n *node) handleFailure(err error) error {
+// handleFailure returns what Run should return after err. An error during the
+// start would only recur, so it does not cause a restart.
+func (n *node) handleFailure(err error, hasStarted bool) error {
 	logger := n.config.Logger
 	switch {
 	case errors.Is(err, cluster.ErrDecommissioned):
 		logger.Info("the node was decommissioned, and stops")
 		return nil
+	case errors.Is(err, cluster.ErrJoinRefused):
+		return err
 	case errors.Is(err, multiraft.ErrStaleDisk), errors.Is(err, multiraft.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
 		if n.hasOnlyCopy() {
-			return fmt.Errorf("the data in %s is damaged, and the cluster has no other replica: %s", n.config.DataDirectory, err.Error())
+			return fmt.Errorf("the data in %s is damaged, and the cluster has no other replica: %w", n.config.DataDirectory, err)
 		}
 		logger.Error("the node's data is damaged or out of date, so it is set aside and copied again from other replicas", "error", err)
 		if retireErr := n.directory.retireIdentity(err); retireErr != nil {
@@ -85,7 +89,7 @@ func (n *node) handleFailure(err error) error {
 			time.Sleep(restartDelay)
 		}
 		return errors.Join(ErrRestart, err)
-	case errors.Is(err, ErrRestart), errors.Is(err, syscall.ENOSPC):
+	case hasStarted && !errors.Is(err, safefile.ErrUnsupportedVersion), errors.Is(err, syscall.ENOSPC):
 		logger.Error("the node failed, and restarts", "error", err)
 		time.Sleep(restartDelay)
 		return errors.Join(ErrRestart, err)
