@@ -62,6 +62,13 @@ func decodeBody[T any](e *exchange, decode func(jsonapi.Input) (T, error)) (resu
 	if encoding := e.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return result, apierror.New(apierror.InvalidArgument, "Content-Encoding is %.20q, expected an uncompressed body", encoding)
 	}
+	if length := e.request.ContentLength; length >= inflight.PrefixBytes {
+		// Refuse at once what would be refused after its prefix had been decoded.
+		if err := e.reservation.Expect(jsonapi.EstimateCharge(length)); err != nil {
+			return result, err
+		}
+		e.reservation.ReleaseUnused()
+	}
 	transfer := e.limiter.StartTransfer(func(*inflight.Transfer) { e.setReadDeadline(0) })
 	e.body = bodyReader{exchange: e, transfer: transfer}
 	result, err = decode(jsonapi.Input{Reader: &e.body, Charge: e.reservation.Charge})
@@ -97,7 +104,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	if wasInPrefix && r.byteCount >= inflight.PrefixBytes {
 		e.protectConnection()
-		if reserveError := e.reservation.Expect(e.request.ContentLength - r.byteCount); reserveError != nil {
+		if reserveError := e.reservation.Expect(jsonapi.EstimateCharge(e.request.ContentLength)); reserveError != nil {
 			return 0, reserveError
 		}
 	}

@@ -139,9 +139,9 @@ func (r *Reservation) Charge(size int64) error {
 
 // ReleaseUnused returns what was reserved but not charged.
 func (r *Reservation) ReleaseUnused() {
-	if unusedBytes := r.reservedBytes - r.chargedBytes; unusedBytes > initialBytes {
+	if unusedBytes := r.reservedBytes - r.chargedBytes - initialBytes; unusedBytes > 0 {
 		r.limiter.budget.Release(unusedBytes)
-		r.reservedBytes = r.chargedBytes
+		r.reservedBytes -= unusedBytes
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	maxValueBytes = 1 << 20
 	// maxPooledValueBytes bounds the buffer that a pooled decoder keeps.
 	maxPooledValueBytes = 16 << 10
+	// The tokenizer's buffer and its predecessor take up to this multiple of a value.
+	bufferGrowthFactor = 3
 	// A run of whitespace longer than this cannot be inside a valid string.
 	maxWhitespaceRunBytes = 2 * record.MaxPayloadBytes
 
@@ -35,6 +37,12 @@ type Input struct {
 
 // NewInput returns an Input that reads data.
 func NewInput(data []byte) Input { return Input{Reader: bytes.NewReader(data)} }
+
+// EstimateCharge returns about what Charge receives in total for a document of
+// length bytes: the message, and the tokenizer's buffer for one payload.
+func EstimateCharge(length int64) int64 {
+	return length + bufferGrowthFactor*max(0, min(length, record.MaxPayloadBytes)-maxPooledValueBytes)
+}
 
 // source feeds the tokenizer. It drops a byte order mark and bounds the
 // tokenizer's buffer.
@@ -103,5 +111,5 @@ func (s *source) chargeBuffer() error {
 		return s.decoder.abort(newTooLargeError("the JSON value after byte offset %d is longer than the limit of %d bytes",
 			s.decoder.tokens.InputOffset(), maxValueBytes))
 	}
-	return s.decoder.charge(3 * int(growth))
+	return s.decoder.charge(bufferGrowthFactor * int(growth))
 }
