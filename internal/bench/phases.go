@@ -87,11 +87,14 @@ func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePh
 
 	r.beginPhase("settle")
 	for start := time.Now(); ; sleepFor(ctx, pollInterval) {
+		sampleStart := time.Now()
 		sample, err := r.monitor.sampleStatus(ctx)
 		if err != nil {
 			return err
 		}
-		if sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0 || time.Since(start) > r.config.SettleTimeout {
+		// A replica that still lacks a change of the phase lags by more than the time since its end.
+		hasBacklog := int64(sample.MaxIndexLagMs) > sampleStart.Sub(start).Milliseconds()
+		if !hasBacklog && sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0 || time.Since(start) > r.config.SettleTimeout {
 			phase.SettleSeconds, phase.RemainingTombstoneCount = time.Since(start).Seconds(), sample.TombstoneCount
 			phase.CPUSeconds = sample.CPUSeconds - m.cpuSeconds
 			phase.CPUMicrosecondsPerChange = divide(1e6*phase.CPUSeconds, float64(phase.ChangeCount+phase.PurgedCount))
