@@ -20,6 +20,14 @@ These were compared by reasoning, and only the chosen ones were built.
 Chosen: hedging for reads and writes. Probes (every 250 ms, abandon after 1 s without any response, doubling on each
 retry) for `Verify`, `Init`, `Decommission`, purge mutations, and everything under `DisableRetries`.
 
+Measured on 3 local node processes (shared 32-core AMD EPYC VM), with 200 open-loop puts per second and a fault on a
+node that led one shard, three runs each. No put failed.
+
+| fault | slowest put |
+|---|---|
+| SIGKILL | 83, 93, 96 ms |
+| SIGSTOP | 979, 979, 979 ms |
+
 ## What the caller is told
 
 An attempt counts as sent only if gRPC opened a stream, so a refused connection is `UNAVAILABLE`. Once an attempt had
