@@ -23,14 +23,16 @@ var maxBound = bound{
 	keyword: bytes.Repeat([]byte{math.MaxUint8}, record.MaxKeywordBytes+1),
 }.withHash(math.MaxUint64, true)
 
+func getValuePrefix(value *record.Value) uint64 {
+	if value.Type == record.Keyword {
+		return computePrefix(value.Keyword)
+	}
+	return encodeInt64(value.Int64)
+}
+
 // newValueBound returns the bound before or after all rows with value.
 func newValueBound(value record.Value, isAfter bool) bound {
-	b := bound{keyword: value.Keyword}
-	if value.Type == record.Keyword {
-		b.key.prefix = computePrefix(value.Keyword)
-	} else {
-		b.key.prefix = encodeInt64(value.Int64)
-	}
+	b := bound{key: sortKey{prefix: getValuePrefix(&value)}, keyword: value.Keyword}
 	if isAfter {
 		return b.withHash(math.MaxUint64, true)
 	}

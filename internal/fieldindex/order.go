@@ -2,6 +2,7 @@ package fieldindex
 
 import (
 	"bytes"
+	"math"
 	"runtime"
 
 	"github.com/lagbound/lagbound/internal/record"
@@ -35,16 +36,27 @@ func (o *Order) NormalizePosition(position record.Position) (record.Position, er
 	return position, o.column.checkType(&position.Value)
 }
 
+// GetRank returns a number that never decreases along the order.
+func (o *Order) GetRank(position record.Position) uint64 {
+	inversion := -uint64(convertToInt(o.Descending))
+	switch {
+	case o.column == nil:
+		return position.Key.Hash() ^ inversion
+	case position.Value.Type == record.Null:
+		return math.MaxUint64
+	default:
+		return getValuePrefix(&position.Value) ^ inversion
+	}
+}
+
 // DropRowsAfter removes from live rows most of those that sort after end, by a
 // comparison of prefixes. It prefetches what GetPosition reads for the rest.
 func (o *Order) DropRowsAfter(rows []uint32, end *record.Position) []uint32 {
 	var prefixes [filterBatchSize]uint64
 	// Inverting the prefixes of a descending order makes smaller ones sort first.
 	inversion, maxPrefix, count := -uint64(convertToInt(o.Descending)), ^uint64(0), 0
-	if end != nil && o.column == nil {
-		maxPrefix = end.Key.Hash() ^ inversion
-	} else if end != nil && end.Value.Type != record.Null {
-		maxPrefix = newValueBound(end.Value, false).key.prefix ^ inversion
+	if end != nil {
+		maxPrefix = o.GetRank(*end)
 	}
 	for start := 0; start < len(rows); start += filterBatchSize {
 		batch := rows[start:min(len(rows), start+filterBatchSize)]

@@ -153,6 +153,13 @@ func (t *Table) AppendLiveRows(rows []uint32, start, end int) []uint32 {
 	for start < end {
 		wordEnd := min(end, start-start%rowsPerWord+rowsPerWord)
 		word := t.liveRows.array.Items[start/rowsPerWord] >> (start % rowsPerWord)
+		if word == math.MaxUint64 && wordEnd-start == rowsPerWord {
+			block := (*[rowsPerWord]uint32)(rows[count:])
+			for i := range block {
+				block[i] = uint32(start + i)
+			}
+			start, count = wordEnd, count+rowsPerWord
+		}
 		for ; start < wordEnd; start++ {
 			rows[count] = uint32(start)
 			count += int(word & 1)

@@ -159,7 +159,8 @@ func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 func (w *Walk) newCursor(index *orderedIndex, separator *sortKey) bound {
 	cursor := bound{key: *separator}
 	if index.dictionary != nil {
-		cursor.keyword = append(w.cursorKeyword[:0], index.dictionary.getBytes(separator.keywordID, &w.cursorKeyword)...)
+		length := copy(w.cursorKeyword[:], index.dictionary.getBytes(separator.keywordID, &w.cursorKeyword))
+		cursor.keyword = w.cursorKeyword[:length]
 	}
 	return cursor
 }

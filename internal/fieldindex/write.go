@@ -3,57 +3,26 @@ package fieldindex
 import (
 	"errors"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lagbound/lagbound/internal/record"
 )
 
 // Insert adds a row for a key that has none, and returns its number. Values of
 // unindexed fields are ignored. On an error nothing changes.
 func (t *Table) Insert(key record.Key, version uint64, fields record.Fields) (uint32, error) {
-	row, err := t.insertKey(key, version, fields)
+	if err := t.keyIndex.reserveInsert(); err != nil {
+		return NoRow, err
+	}
+	row, err := t.allocateRow(key, version, fields)
 	if err == nil {
+		t.keyIndex.insert(row)
 		t.commitValues(row)
 	}
 	return row, err
 }
 
-// InsertUnindexed is Insert for a bulk load into an empty table. It leaves the
-// row out of the field indexes, so until BuildFieldIndexes returns the table
-// supports only InsertUnindexed, FindRow and Close.
-func (t *Table) InsertUnindexed(key record.Key, version uint64, fields record.Fields) (uint32, error) {
-	row, err := t.insertKey(key, version, fields)
-	if err == nil {
-		for _, pending := range t.pending {
-			pending.column.store(row, pending.value)
-		}
-	}
-	return row, err
-}
-
-// BuildFieldIndexes ends a bulk load, on at most workerCount goroutines.
-func (t *Table) BuildFieldIndexes(workerCount int) error {
-	var group errgroup.Group
-	group.SetLimit(max(1, workerCount))
-	for _, c := range t.columns {
-		group.Go(func() error {
-			for row := range uint32(t.GetRowLimit()) {
-				if !c.get(row).isPresent {
-					continue
-				}
-				if err := c.index.reserveInsert(); err != nil {
-					return err
-				}
-				c.index.insert(row)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-// insertKey adds a row whose values are absent, and acquires those of fields.
-func (t *Table) insertKey(key record.Key, version uint64, fields record.Fields) (uint32, error) {
+// allocateRow adds a row that is in no index and has no values, and acquires
+// those of fields.
+func (t *Table) allocateRow(key record.Key, version uint64, fields record.Fields) (uint32, error) {
 	if err := t.reserveRow(); err != nil {
 		return NoRow, err
 	}
@@ -63,7 +32,6 @@ func (t *Table) insertKey(key record.Key, version uint64, fields record.Fields) 
 	row, halves := t.rows.allocate(), splitKey(key)
 	*t.rows.get(row) = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow, version: version}
 	t.liveRows.set(row, true)
-	t.keyIndex.insert(row)
 	t.insertCount++
 	return row, nil
 }
@@ -80,7 +48,7 @@ func (t *Table) reserveRow() error {
 			}
 		}
 	}
-	return t.keyIndex.reserveInsert()
+	return nil
 }
 
 // Update replaces the version and values of a live row, and reports whether an

@@ -31,8 +31,10 @@ func Load(config Config, reader io.Reader) (*Index, error) {
 	}
 	l := loader{index: x, reader: reader, buffer: make([]byte, maxBlockBytes)}
 	if err = l.readTable(); err == nil {
+		// A key that was deleted and created again may occur twice. The replay
+		// corrects whichever row is kept.
 		var fieldIndexes errgroup.Group
-		fieldIndexes.Go(func() error { return x.table.BuildFieldIndexes(config.Workers) })
+		fieldIndexes.Go(func() error { return x.table.BuildIndexes(config.Workers) })
 		x.graph, err = hnsw.Load(x.getGraphConfig(), reader)
 		err = errors.Join(err, fieldIndexes.Wait())
 	}
@@ -133,10 +135,6 @@ func (l *loader) readRow(block *wire.Decoder) error {
 	if block.Err() != nil || slotLink > math.MaxUint32 || generation > math.MaxUint32 {
 		return wire.ErrMalformed
 	}
-	// A key that was deleted and created again may occur twice. The replay corrects it.
-	if x.table.FindRow(key) != noRow {
-		return nil
-	}
 	if err := x.links.growRows(x.table.GetRowLimit() + 1); err != nil {
 		return err
 	}
@@ -156,7 +154,7 @@ func (l *loader) linkRows() error {
 	}
 	for row := range uint32(x.table.GetRowLimit()) {
 		slot, generation := links.getSlot(row), uint32(links.siblings.Items[row].previous)
-		if !x.graph.IsLive(slot) || x.graph.GetGeneration(slot) != generation {
+		if !x.table.IsLive(row) || !x.graph.IsLive(slot) || x.graph.GetGeneration(slot) != generation {
 			slot = noSlot
 		}
 		links.slots.Items[row] = newLink(noSlot)

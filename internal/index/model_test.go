@@ -51,3 +51,28 @@ func TestFuzzyCheckpointAndReplayGiveExactState(t *testing.T) {
 		m.requireSameAnswers(t, loaded, 10)
 	}
 }
+
+func TestKeyCapturedTwiceIsLoadedOnce(t *testing.T) {
+	config := newConfig(t, 4, 16<<20)
+	x, c := newIndex(t, config), newCatalog(100, 4)
+	first := c.generateListing(0, true)
+	require.NoError(t, x.Apply([]Change{first, c.generateListing(1, true)}))
+	// The first key's row goes to another key, and the first key to a later row.
+	recreated := c.generateListing(0, true)
+	replay := []Change{{Key: first.Key, Deleted: true}, c.generateListing(2, true), recreated}
+	sliceCount := 0
+	data := writeCheckpoint(x, 1, func() {
+		if sliceCount++; sliceCount == 2 {
+			for _, change := range replay {
+				require.NoError(t, x.Apply([]Change{change}))
+			}
+		}
+	})
+	loaded := loadCheckpoint(t, config, data)
+	require.Equal(t, [2]int{2, 3}, [2]int{loaded.table.GetRowCount(), loaded.table.GetRowLimit()})
+	requireValidStructure(t, loaded)
+	require.NoError(t, loaded.Apply(replay))
+	comparison, err := loaded.Compare(recreated.Key, recreated.Version, recreated.Fields, recreated.Embedding)
+	require.NoError(t, err)
+	require.Equal(t, Equal, comparison)
+}

@@ -70,6 +70,7 @@ func (q *query) plan(request *QueryRequest) (err error) {
 	if q.order, err = q.matcher.NewOrder(request.Order); err != nil {
 		return err
 	}
+	q.results.getRank = q.order.GetRank
 	if request.After != nil {
 		after, err := q.order.NormalizePosition(*request.After)
 		if err != nil {

@@ -40,6 +40,16 @@ func compareCandidates(a, b Candidate) int {
 	return a.Key.Compare(b.Key)
 }
 
+// getCandidateRank maps a distance to an integer with the same order.
+func getCandidateRank(candidate Candidate) uint64 {
+	const signBit = 1 << 31
+	magnitude := uint64(math.Float32bits(candidate.Distance) &^ signBit)
+	if candidate.Distance < 0 {
+		return signBit - magnitude
+	}
+	return signBit + magnitude
+}
+
 // search is the state of one call of Search.
 type search struct {
 	*reader
@@ -51,6 +61,8 @@ type search struct {
 
 	slots     []uint32
 	distances []float32
+	// rejectedSlots are those that the filter kept out of the traversal's beam.
+	rejectedSlots []uint32
 }
 
 // Search returns candidates in order of distance, then key. It returns fewer
@@ -60,7 +72,7 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 		return nil, err
 	}
 	s := search{reader: x.newReader(ctx), request: &request, results: topN[Candidate]{
-		limit: request.Limit, compare: compareCandidates, after: request.After,
+		limit: request.Limit, compare: compareCandidates, getRank: getCandidateRank, after: request.After,
 		getKey: func(candidate Candidate) record.Key { return candidate.Key },
 	}}
 	defer s.close()

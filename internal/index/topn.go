@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/record"
@@ -12,6 +13,8 @@ type topN[T any] struct {
 	limit   int
 	compare func(a, b T) int
 	getKey  func(T) record.Key
+	// getRank never decreases in the order of compare. It makes sorting cheap.
+	getRank func(T) uint64
 	// after, if not nil, excludes itself and every item before it.
 	after *T
 
@@ -19,6 +22,7 @@ type topN[T any] struct {
 	// isFull means that the first limit items are sorted and have distinct keys.
 	isFull bool
 	keys   map[record.Key]struct{}
+	ranks  []uint64
 }
 
 // getLast returns an item that no result follows, or nil if there is none yet.
@@ -53,7 +57,7 @@ func (t *topN[T]) compact() []T {
 	if t.isFull && len(t.items) == t.limit {
 		return t.items
 	}
-	slices.SortFunc(t.items, t.compare)
+	t.sortItems()
 	if t.keys == nil {
 		t.keys = make(map[record.Key]struct{}, min(t.limit, len(t.items)))
 	}
@@ -69,4 +73,44 @@ func (t *topN[T]) compact() []T {
 	}
 	t.items, t.isFull = kept, len(kept) == t.limit
 	return kept
+}
+
+// sortItems sorts integers that hold the leading bits of a rank and an item's
+// index, and calls compare only for the items that tie.
+func (t *topN[T]) sortItems() {
+	if len(t.items) < 2 {
+		return
+	}
+	ranks := slices.Grow(t.ranks[:0], len(t.items))
+	for _, item := range t.items {
+		ranks = append(ranks, t.getRank(item))
+	}
+	t.ranks = ranks
+	lowest, indexMask := slices.Min(ranks), uint64(1)<<bits.Len(uint(len(ranks)))-1
+	shift := bits.LeadingZeros64(slices.Max(ranks) - lowest)
+	for i, rank := range ranks {
+		ranks[i] = (rank-lowest)<<shift&^indexMask | uint64(i)
+	}
+	slices.Sort(ranks)
+	// Each cycle of the permutation is applied in place, which leaves its indexes as the identity.
+	for start := range ranks {
+		first := t.items[start]
+		for target := start; ; {
+			source := int(ranks[target] & indexMask)
+			ranks[target] = ranks[target]&^indexMask | uint64(target)
+			if source == start {
+				t.items[target] = first
+				break
+			}
+			t.items[target], target = t.items[source], source
+		}
+	}
+	for start, end := 0, 1; end <= len(ranks); end++ {
+		if end == len(ranks) || ranks[end]^ranks[start] > indexMask {
+			if end-start > 1 {
+				slices.SortFunc(t.items[start:end], t.compare)
+			}
+			start = end
+		}
+	}
 }

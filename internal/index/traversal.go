@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/hnsw"
 )
@@ -14,6 +15,8 @@ const (
 	visitExponent = 0.75
 	// maxVisitCount bounds a traversal's duration and scratch memory (40 bytes per visit).
 	maxVisitCount = 128 << 10
+	// maxExcludedSlots is the size of an excluded neighborhood that a traversal tolerates.
+	maxExcludedSlots = 48
 	// maxSharedRows bounds the rows that one slice reads from the lists of shared slots.
 	maxSharedRows = 16 << 10
 	// sharedRowsPerBatch is the number of a slot's rows that are filtered at a time.
@@ -23,6 +26,7 @@ const (
 // traversalPlan holds the parameters of a graph traversal. The zero plan means none.
 type traversalPlan struct {
 	ef, maxVisits int
+	selectivity   float64
 	isFiltered    bool
 }
 
@@ -43,11 +47,17 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 	if expectedVisits > min(scanVisits, maxVisitCount) {
 		return traversalPlan{}
 	}
-	return traversalPlan{ef: ef, maxVisits: int(min(max(scanVisits, 2*expectedVisits), maxVisitCount)), isFiltered: !s.matcher.MatchesAll()}
+	// A filtered traversal that runs long has usually met an excluded
+	// neighborhood, which ends in a scan anyway.
+	isFiltered, maxVisits := !s.matcher.MatchesAll(), max(scanVisits, 2*expectedVisits)
+	if isFiltered {
+		maxVisits = max(min(scanVisits, 4*expectedVisits), 2*expectedVisits, scanVisits/8)
+	}
+	return traversalPlan{ef: ef, maxVisits: int(min(maxVisits, maxVisitCount)), selectivity: selectivity, isFiltered: isFiltered}
 }
 
 // traverseGraph offers the rows of the nearest slots. It reports false if the
-// traversal runs long or finds too few rows.
+// traversal runs long, finds too few rows or is unreliable.
 func (s *search) traverseGraph() (complete bool, err error) {
 	searcher := s.index.graph.AcquireSearcher(s.request.Embedding)
 	defer searcher.Release()
@@ -66,7 +76,7 @@ func (s *search) traverseGraph() (complete bool, err error) {
 			accept = acceptSlots
 		}
 		neighbors, complete = searcher.Search(neighbors[:0], s.traversal.ef, accept, s.traversal.maxVisits)
-		if err != nil || !complete {
+		if err != nil || !complete || s.isNeighborhoodExcluded(searcher, neighbors) {
 			return false, err
 		}
 		err = s.runSlice(func() { complete = s.offerNeighbors(neighbors) })
@@ -74,6 +84,27 @@ func (s *search) traverseGraph() (complete bool, err error) {
 			return complete, err
 		}
 	}
+}
+
+// isNeighborhoodExcluded reports whether far more rejected slots are nearer than
+// the results than the filter's selectivity explains. The nearest matches are
+// then spread over distant clusters, of which a traversal enters only a few.
+func (s *search) isNeighborhoodExcluded(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor) bool {
+	resultCount := min(s.request.Limit, len(neighbors))
+	// Under an uncorrelated filter, this is four standard deviations above the mean.
+	maxNearerCount := int((float64(resultCount)+4*math.Sqrt(float64(resultCount)))/s.traversal.selectivity) + maxExcludedSlots
+	if resultCount == 0 || len(s.rejectedSlots) <= maxNearerCount {
+		return false
+	}
+	s.distances = slices.Grow(s.distances[:0], len(s.rejectedSlots))[:len(s.rejectedSlots)]
+	searcher.ComputeDistances(s.rejectedSlots, s.distances)
+	nearerCount := 0
+	for _, distance := range s.distances {
+		if distance < neighbors[resultCount-1].Distance {
+			nearerCount++
+		}
+	}
+	return nearerCount > maxNearerCount
 }
 
 // filterSlots compacts slots to those that have a matching row. When the lists
@@ -110,6 +141,8 @@ func (s *search) filterSlots(slots []uint32) []uint32 {
 		}
 		if nextRows = nextRows[1:]; isAccepted {
 			accepted = append(accepted, slot)
+		} else {
+			s.rejectedSlots = append(s.rejectedSlots, slot)
 		}
 	}
 	return accepted

@@ -1,0 +1,254 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+func TestRecallBySelectivity(t *testing.T) {
+	t.Parallel()
+	x, c := newIndex(t, newConfig(t, 16, 64<<20)), newCatalog(24000, 16)
+	c.fillIndex(t, x, true)
+	for _, class := range c.getSearchCases() {
+		require.GreaterOrEqual(t, c.measureRecall(t, x, class, 25), 0.97, class.name)
+	}
+}
+
+func TestRowsSharingOneSlot(t *testing.T) {
+	t.Parallel()
+	const sharedCount = 2 * maxSharedRows
+	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(8000, 4)
+	c.fillIndex(t, x, true)
+	query := c.generateVector(0)
+	copies := make([]Change, sharedCount)
+	for i := range copies {
+		// Only the first copy, which is last in the slot's list, has a price.
+		copies[i] = Change{Key: getKey(-1 - i), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(query)}
+	}
+	copies[0].Fields = record.Fields{}.Append(priceField, record.NewInt64(1))
+	require.NoError(t, x.Apply(copies))
+	findNearest := func(scope Scope) record.Key {
+		candidates, err := x.Search(t.Context(), SearchRequest{Scope: scope, Embedding: query, Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, candidates, 10)
+		return candidates[0].Key
+	}
+	require.Equal(t, copies[0].Key, findNearest(newScope(newRangeCondition(priceField, 0, priceLimit))))
+	for i := range copies {
+		copies[i].Deleted = i != sharedCount/2
+	}
+	require.NoError(t, x.Apply(copies))
+	require.Zero(t, x.GetStats().TombstoneCount)
+	require.Equal(t, copies[sharedCount/2].Key, findNearest(fullScope))
+	requireValidStructure(t, x)
+}
+
+func TestUnchangedEmbeddingLeavesGraphAlone(t *testing.T) {
+	x, c := newIndex(t, newConfig(t, 4, 16<<20)), newCatalog(100, 4)
+	listing := c.generateListing(0, true)
+	require.NoError(t, x.Apply([]Change{listing}))
+	expected := x.graph.Stats()
+	require.NoError(t, x.Apply([]Change{listing}))
+	require.NoError(t, x.Apply([]Change{{Key: listing.Key, Deleted: true}, listing, c.generateListing(0, false)}))
+	require.Equal(t, expected, x.graph.Stats())
+}
+
+func TestCompareDetectsEachDifference(t *testing.T) {
+	x, c := newIndex(t, newConfig(t, 4, 16<<20)), newCatalog(100, 4)
+	row, other := c.generateListing(0, true), c.generateListing(99, true)
+	require.NoError(t, x.Apply([]Change{row}))
+	for expected, records := range map[Comparison][]Change{
+		Equal:   {row},
+		Missing: {other},
+		Different: {
+			{Key: row.Key, Version: 2, Fields: row.Fields, Embedding: row.Embedding},
+			{Key: row.Key, Version: 1, Fields: other.Fields, Embedding: row.Embedding},
+			{Key: row.Key, Version: 1, Embedding: row.Embedding},
+			{Key: row.Key, Version: 1, Fields: row.Fields, Embedding: other.Embedding},
+			{Key: row.Key, Version: 1, Fields: row.Fields},
+		},
+	} {
+		for _, r := range records {
+			comparison, err := x.Compare(r.Key, r.Version, r.Fields, r.Embedding)
+			require.NoError(t, err)
+			require.Equal(t, expected, comparison)
+		}
+	}
+}
+
+func TestSetFieldsDropsAndBackfills(t *testing.T) {
+	config := newConfig(t, 8, 32<<20)
+	x, m, fields := newIndex(t, config), newModel(1, config.Schema, 1000), config.Schema.Fields
+	require.NoError(t, x.Apply(m.generateChanges(2000, 10)))
+	usedBytes, sliceCount := config.Budget.Used(), 0
+	bySeller := QueryRequest{Scope: fullScope, Order: record.Order{HasField: true, Field: sellerField}, Limit: 1}
+	_, err := x.Query(editingContext{t.Context(), func() {
+		if sliceCount++; sliceCount == 2 {
+			require.NoError(t, x.SetFields(fields[:2]))
+		}
+	}}, bySeller)
+	require.ErrorIs(t, err, ErrNotIndexed)
+	require.Less(t, config.Budget.Used(), usedBytes)
+	_, err = x.Count(t.Context(), newScope(newRangeCondition(priceField, 0, 1)))
+	require.ErrorIs(t, err, ErrNotIndexed)
+	require.NoError(t, x.Apply(m.generateChanges(500, 10)))
+
+	require.NoError(t, x.SetFields(fields))
+	count, err := x.Count(t.Context(), newScope(newRangeCondition(priceField, math.MinInt64, math.MaxInt64)))
+	require.NoError(t, err)
+	require.Zero(t, count)
+	for _, row := range m.rows {
+		require.NoError(t, x.Apply([]Change{{Key: row.Key, Version: row.Version, Fields: row.Fields}}))
+	}
+	m.requireSameRows(t, x)
+	m.requireSameAnswers(t, x, 20)
+
+	// A field that is dropped and added again during a checkpoint is incomplete in it.
+	data := writeCheckpoint(x, 4096, func() {
+		require.NoError(t, x.SetFields(fields[1:]))
+		require.NoError(t, x.SetFields(fields))
+	})
+	require.Equal(t, fields[1:], loadCheckpoint(t, config, data).GetFields())
+}
+
+func TestCapacityHoldsAndExhaustionIsRetryable(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, 16, 6<<20)
+	x, c := newIndex(t, config), newCatalog(1000, 16)
+	createdCount, deletedCount := 0, 0
+	for ; createdCount < x.GetStats().RecordCapacity; createdCount++ {
+		require.NoError(t, x.Apply([]Change{c.generateListing(createdCount, true)}))
+	}
+	stats := x.GetStats()
+	require.Greater(t, stats.RowCount, 5000)
+	require.GreaterOrEqual(t, stats.SpareSlotCount, stats.RowCount*7/100)
+	require.Positive(t, stats.KeywordBytesAvailable)
+	for range 3 {
+		var changes []Change
+		for range stats.RowCount / 5 {
+			changes = append(changes, c.generateListing(createdCount, true), Change{Key: getKey(deletedCount), Deleted: true})
+			createdCount, deletedCount = createdCount+1, deletedCount+1
+		}
+		require.ErrorIs(t, x.Apply(changes), memory.ErrExhausted)
+		require.Equal(t, noRow, x.table.FindRow(getKey(deletedCount-1)))
+		require.Zero(t, x.GetStats().SpareSlotCount)
+		requireValidStructure(t, x)
+		reclaimAll(x)
+		require.NoError(t, x.Apply(changes))
+		require.Equal(t, stats.RowCount, x.GetStats().RowCount)
+	}
+	require.Equal(t, stats.RecordCapacity, x.GetStats().RecordCapacity)
+}
+
+func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
+	config := newConfig(t, 8, 32<<20)
+	x, m, failureCount := newIndex(t, config), newModel(2, config.Schema, 30000), 0
+	for range 25 {
+		changes, freeBytes := m.generateChanges(400, 10), config.Budget.Limit()-config.Budget.Used()
+		require.NoError(t, config.Budget.TryReserve(freeBytes))
+		err := x.Apply(changes)
+		config.Budget.Release(freeBytes)
+		if err != nil {
+			failureCount++
+			require.ErrorIs(t, err, memory.ErrExhausted)
+			requireValidStructure(t, x)
+			require.NoError(t, x.Apply(changes))
+		}
+	}
+	require.Greater(t, failureCount, 5)
+	m.requireSameRows(t, x)
+}
+
+func TestMillionRecordsFitDefaultBudget(t *testing.T) {
+	require.Greater(t, newIndex(t, newConfig(t, 64, 345<<20)).GetStats().RecordCapacity, 1_000_000)
+}
+
+func TestInvalidInputIsRejected(t *testing.T) {
+	x, ctx := newIndex(t, newConfig(t, 2, 16<<20)), t.Context()
+	for _, change := range []Change{
+		{EmbeddingChanged: true, Embedding: make([]byte, 4)},
+		{EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues([]float32{1, float32(math.NaN())})},
+		{Fields: record.Fields{}.Append(priceField, record.NewKeyword("1"))},
+		{Fields: record.Fields{}.Append(sellerField, record.NewKeyword(strings.Repeat("s", record.MaxKeywordBytes+1)))},
+	} {
+		require.Error(t, x.Apply([]Change{change}))
+	}
+	require.Zero(t, x.GetStats().RowCount)
+	for _, request := range []SearchRequest{
+		{Embedding: []float32{1}, Limit: 1},
+		{Embedding: []float32{1, float32(math.Inf(1))}, Limit: 1},
+		{Embedding: []float32{1, 1}},
+		{Embedding: []float32{1, 1}, Limit: 1, Ef: -1},
+		{Embedding: []float32{1, 1}, Limit: 1, After: &Candidate{}},
+		{Embedding: []float32{1, 1}, Limit: 1, Scope: newScope(newRangeCondition(sellerField, 0, 1))},
+	} {
+		_, err := x.Search(ctx, request)
+		require.Error(t, err)
+	}
+	_, err := x.Query(ctx, QueryRequest{Order: record.Order{HasField: true, Field: priceField}, After: &record.Position{Value: record.NewKeyword("")}, Limit: 1})
+	require.ErrorContains(t, err, "expected int64")
+	canceled, cancel := context.WithCancel(ctx)
+	cancel()
+	_, err = x.Count(canceled, fullScope)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestCheckStructureFindsPlantedDamage(t *testing.T) {
+	for name, damage := range map[string]func(x *Index){
+		"deleted slot":     func(x *Index) { x.graph.Delete(x.links.getSlot(5)) },
+		"slot without row": func(x *Index) { x.links.setSlot(5, noSlot) },
+		"wrong slot":       func(x *Index) { x.links.slots.Items[5] = x.links.slots.Items[6] },
+		"wrong sibling":    func(x *Index) { x.links.siblings.Items[5].next = newLink(6) },
+		"deleted row":      func(x *Index) { x.table.Delete(5) },
+	} {
+		x := newIndex(t, newConfig(t, 4, 16<<20))
+		newCatalog(100, 4).fillIndex(t, x, true)
+		damage(x)
+		_, _, corruptCount := x.CheckStructure(nil)
+		require.Positive(t, corruptCount, name)
+	}
+}
+
+func TestCheckStructureAllowsWritesDuringYield(t *testing.T) {
+	config := newConfig(t, 8, 32<<20)
+	x, m := newIndex(t, config), newModel(3, config.Schema, 9000)
+	require.NoError(t, x.Apply(m.generateChanges(9000, 0)))
+	duplicateCount, unreachableCount, corruptCount := x.CheckStructure(func() {
+		require.NoError(t, x.Apply(m.generateChanges(300, 50)))
+		require.NoError(t, x.SetFields(config.Schema.Fields[:3+m.IntN(2)]))
+	})
+	require.Zero(t, duplicateCount+unreachableCount+corruptCount)
+}
+
+func FuzzLoad(f *testing.F) {
+	config := newConfig(f, 4, 16<<20)
+	x := newIndex(f, config)
+	require.NoError(f, x.Apply(newModel(4, config.Schema, 12).generateChanges(20, 10)))
+	valid := writeCheckpoint(x, 200, func() {})
+	f.Add(valid)
+	for i := 0; i < len(valid); i += 23 {
+		damaged := slices.Clone(valid)
+		damaged[i] ^= 1 << (i % 8)
+		f.Add(damaged)
+		f.Add(valid[:i])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		config := newConfig(t, 4, 16<<20)
+		if loaded, err := Load(config, bytes.NewReader(data)); err == nil {
+			requireValidStructure(t, loaded)
+			_, err = loaded.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: make([]float32, 4), Limit: 3})
+			require.NoError(t, err)
+			loaded.Close()
+		}
+		require.Zero(t, config.Budget.Used())
+	})
+}
