@@ -21,7 +21,7 @@ func TestIndexAgreesWithModel(t *testing.T) {
 					x.Reclaim(time.Millisecond)
 				}
 				m.requireSameRows(t, x)
-				m.requireSameAnswers(t, x, 40)
+				m.requireSameAnswers(t, x, min(100, 200_000/keyCount))
 			}
 			x.Close()
 			require.Zero(t, config.Budget.Used())
