@@ -10,7 +10,7 @@ const (
 
 	// executableBytes covers the mapped executable, which counts toward RSS, and
 	// the amount by which the Go runtime may pass its soft limit.
-	executableBytes = 44 * mebibyte
+	executableBytes = 36 * mebibyte
 )
 
 // Plan divides a node's memory limit. All sizes are in bytes.
@@ -38,7 +38,7 @@ func NewPlan(limit int64) (Plan, error) {
 		return Plan{}, fmt.Errorf("memory limit is %d MiB, expected at least %d MiB", limit/mebibyte, MinLimit/mebibyte)
 	}
 	const referenceLimit = 512 * mebibyte
-	runtime := 56*mebibyte + (min(limit, referenceLimit)-MinLimit)*3/16 + max(limit-referenceLimit, 0)/10
+	runtime := 56*mebibyte + (min(limit, referenceLimit)-MinLimit)*5/32 + max(limit-referenceLimit, 0)/10
 	return Plan{
 		Limit:      limit,
 		Index:      limit - runtime - executableBytes,
