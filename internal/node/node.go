@@ -154,14 +154,14 @@ func (n *node) startEdges(sockets listeners) {
 		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
 	})
 	n.metrics.ObserveNode(n.service, n.config.Logger)
-	n.grpcServer = grpcapi.NewServer(grpcapi.Config{Service: service, Budget: n.requests, Logger: n.config.Logger})
+	n.grpcServer = grpcapi.NewServer(grpcapi.Config{Service: service, Budget: n.requests, CheckReady: n.checkReady, Logger: n.config.Logger})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics.Handler(), Logger: n.config.Logger,
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
 	n.closeLater("HTTP server", n.httpServer.Close)
 	n.serve("gRPC", func() error { return n.grpcServer.Serve(sockets.grpc) })
-	n.serve("HTTP", func() error { return n.httpServer.Serve(sockets.http) })
+	n.serve("HTTP", func() error { return httpapi.Serve(n.httpServer, sockets.http) })
 }
 
 func (n *node) serve(name string, serve func() error) {
