@@ -39,7 +39,7 @@ func NewPlan(limit int64) (Plan, error) {
 	}
 	const referenceLimit = 512 * mebibyte
 	runtime := 56*mebibyte + (min(limit, referenceLimit)-MinLimit)*5/32 + max(limit-referenceLimit, 0)/10
-	return Plan{
+	plan := Plan{
 		Limit:      limit,
 		Index:      limit - runtime - executableBytes,
 		GoRuntime:  runtime,
@@ -48,5 +48,10 @@ func NewPlan(limit int64) (Plan, error) {
 		Raft:       min(runtime/8, 256*mebibyte),
 		Requests:   runtime / 4,
 		Proposals:  min(runtime/16, 64*mebibyte),
-	}, nil
+	}
+	if isPebbleOffHeap {
+		// A third memtable is kept for reuse, and covers the allocator's overhead.
+		plan.GoRuntime -= 3*plan.Memtable + plan.BlockCache
+	}
+	return plan, nil
 }
