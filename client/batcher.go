@@ -125,7 +125,7 @@ func (b *Batcher) sendBatches() {
 		for i, queued := range batch {
 			operations[i] = queued.operation
 		}
-		response := b.client.writeOperations(context.Background(), operations, "")
+		response := b.client.writeOperations(context.Background(), operations, "", false)
 		for i, queued := range batch {
 			queued.callback(response.Results[i])
 			b.memory.Release(queued.byteCount)

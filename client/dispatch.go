@@ -110,7 +110,7 @@ func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint,
 
 // attemptBatch makes one attempt and records its outcome in each operation's state.
 func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
-	request := &lagboundv1.WriteRequest{IdempotencyKey: key, Operations: make([]*lagboundv1.Operation, 0, len(groups))}
+	request := &lagboundv1.WriteRequest{IdempotencyKey: key, Elastic: w.isElastic, Operations: make([]*lagboundv1.Operation, 0, len(groups))}
 	states := make([]*operationState, 0, len(groups))
 	for _, group := range groups {
 		for _, state := range group.operations {

@@ -38,10 +38,10 @@ func (c *Client) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*
 	if len(key) > record.MaxIdempotencyKeyBytes || !utf8.ValidString(key) {
 		return nil, newError(InvalidArgument, "idempotency_key has %d bytes, expected at most %d bytes of UTF-8", len(key), record.MaxIdempotencyKeyBytes)
 	}
-	return c.writeOperations(ctx, request.GetOperations(), key), nil
+	return c.writeOperations(ctx, request.GetOperations(), key, request.GetElastic()), nil
 }
 
-func (c *Client) writeOperations(ctx context.Context, operations []*lagboundv1.Operation, key string) *lagboundv1.WriteResponse {
+func (c *Client) writeOperations(ctx context.Context, operations []*lagboundv1.Operation, key string, isElastic bool) *lagboundv1.WriteResponse {
 	if key == "" {
 		key = rand.Text()
 	}
@@ -50,7 +50,7 @@ func (c *Client) writeOperations(ctx context.Context, operations []*lagboundv1.O
 	ctx, cancel := context.WithTimeout(ctx, MaxWriteTimeout)
 	defer cancel()
 
-	write := &writeCall{client: c, operations: make([]operationState, len(operations))}
+	write := &writeCall{client: c, isElastic: isElastic, operations: make([]operationState, len(operations))}
 	for stageIndex, stage := range write.planStages(operations) {
 		write.runStage(ctx, deriveStageKey(key, stageIndex), stage)
 	}
@@ -99,6 +99,7 @@ func (g *idGroup) findFailure() *Error {
 // writeCall is the state of one call to Write.
 type writeCall struct {
 	client     *Client
+	isElastic  bool
 	operations []operationState
 }
 

@@ -15,6 +15,7 @@ type dispatcher struct {
 	router         *routing.Router
 	idempotencyKey []byte
 	retryTimeout   time.Duration
+	isElastic      bool
 }
 
 // attempt is the retry state of a set of operations.
@@ -157,6 +158,7 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
 	for i := range batches {
 		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey), batches[i].shard
+		message.Writes[i].Elastic = d.isElastic
 	}
 	var response *peerpb.WriteResponse
 	cause := d.router.CallLeader(ctx, call, func(ctx context.Context, client peerpb.DataClient) (err error) {

@@ -79,7 +79,7 @@ func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, s
 }
 
 // applyOperations returns one finished operation for each message.
-func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv1.Operation, idempotencyKey string) ([]operation, error) {
+func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv1.Operation, idempotencyKey string, isElastic bool) ([]operation, error) {
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if err != nil {
 		return nil, err
 	}
-	dispatcher := dispatcher{router: c.router, retryTimeout: c.retryTimeout}
+	dispatcher := dispatcher{router: c.router, retryTimeout: c.retryTimeout, isElastic: isElastic}
 	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 }
 
 func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Operation, idempotencyKey string) (*operation, error) {
-	operations, err := c.applyOperations(ctx, []*lagboundv1.Operation{message}, idempotencyKey)
+	operations, err := c.applyOperations(ctx, []*lagboundv1.Operation{message}, idempotencyKey, false)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Op
 
 // Write applies a batch of operations, each atomic by itself.
 func (c *Coordinator) Write(ctx context.Context, message *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
-	operations, err := c.applyOperations(ctx, message.Operations, message.IdempotencyKey)
+	operations, err := c.applyOperations(ctx, message.Operations, message.IdempotencyKey, message.Elastic)
 	if err != nil {
 		return nil, err
 	}

@@ -179,7 +179,11 @@ func (e OperationErrors) Apply(response *lagboundv1.WriteResponse) {
 func DecodeWriteRequest(input Input) (*lagboundv1.WriteRequest, OperationErrors, error) {
 	operationErrors := OperationErrors{}
 	request, err := decode(input, func(d *decoder, request *lagboundv1.WriteRequest) error {
-		return d.readObject([]string{"operations"}, func(string) error {
+		return d.readObject([]string{"operations", "elastic"}, func(key string) (err error) {
+			if key == "elastic" {
+				request.Elastic, err = d.readBool()
+				return err
+			}
 			return d.readArray(record.MaxBatchSize, func() error {
 				operation, err := d.readOperation(len(request.Operations))
 				if err != nil {

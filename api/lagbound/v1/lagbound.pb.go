@@ -1166,8 +1166,11 @@ type WriteRequest struct {
 	// were not yet applied. An operation is identified by its id and its position
 	// among the request's operations on that id, so a retry may omit other ids.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Marks bulk work, such as an import. It uses only the capacity that other
+	// writes leave, so it is refused with OVERLOADED before they are.
+	Elastic       bool `protobuf:"varint,3,opt,name=elastic,proto3" json:"elastic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -1212,6 +1215,13 @@ func (x *WriteRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *WriteRequest) GetElastic() bool {
+	if x != nil {
+		return x.Elastic
+	}
+	return false
 }
 
 type OperationResult struct {
@@ -3406,12 +3416,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
-	"\v_if_version\"o\n" +
+	"\v_if_version\"\x89\x01\n" +
 	"\fWriteRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.lagbound.v1.OperationR\n" +
 	"operations\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"k\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
+	"\aelastic\x18\x03 \x01(\bR\aelastic\"k\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12(\n" +
