@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/bench"
 	"github.com/lagbound/lagbound/internal/localcluster"
 	"github.com/lagbound/lagbound/internal/workload"
@@ -75,6 +74,7 @@ type benchLocalFlags struct {
 	DataDir      string        `placeholder:"DIR" help:"Empty directory for the nodes' data and logs (default: a temporary one, kept only after a failure)."`
 	MemoryLimit  byteSize      `placeholder:"SIZE" help:"Limit on each node's resident memory (default 512MiB)."`
 	CPUsPerNode  int           `name:"cpus-per-node" placeholder:"N" help:"Pin each node to N CPUs of its own, and the driver to the rest."`
+	Secure       bool          `help:"Use TLS, mutual TLS and tokens, with generated credentials."`
 	Kill         []string      `placeholder:"NODE@TIME" help:"SIGKILL a node, or all, and restart it: n1@30s, all@2m."`
 	KillDowntime time.Duration `default:"2s" help:"Time from a kill to the restart."`
 }
@@ -125,8 +125,7 @@ func getOrDefault[T any](flag *T, fallback T) T {
 
 func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 	config := bench.Config{
-		Client: client.Config{Endpoints: c.Endpoints, Timeout: c.Timeout, ConnectTimeout: c.ConnectTimeout}, Progress: streams.stderr,
-		Seed: c.Data.Seed, RecallQueryCount: c.RecallQueries, RecallAfterLoad: c.RecallAfterLoad,
+		Progress: streams.stderr, Seed: c.Data.Seed, RecallQueryCount: c.RecallQueries, RecallAfterLoad: c.RecallAfterLoad,
 		SearchOnlyDuration: c.SearchOnlyDuration, WriteTimeout: c.WriteTimeout, SettleTimeout: c.SettleTimeout,
 	}
 	recordCount, duration, purgeFraction := 1_000_000, time.Minute, 0.0
@@ -136,6 +135,9 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 	}
 	config.RecordCount = getOrDefault(c.Data.Records, recordCount)
 	var err error
+	if config.Client, err = c.buildClientConfig(); err != nil {
+		return config, err
+	}
 	if config.Traffic, err = c.Traffic.buildTraffic(duration); err != nil {
 		return config, err
 	}
@@ -157,8 +159,8 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 		config.Kills = append(config.Kills, kill)
 	}
 	switch local := c.Local; {
-	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 || len(local.Kill) > 0):
-		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --kill and the flags of a new cluster require --nodes")
+	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 || local.Secure || len(local.Kill) > 0):
+		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --secure, --kill and the flags of a new cluster require --nodes")
 	case local.Nodes != 0 && config.PartitionCount > 1:
 		return config, fmt.Errorf("--partition is %s; several drivers require --endpoints instead of --nodes", c.Data.Partition)
 	}
@@ -221,11 +223,12 @@ func (c *benchCommand) runWithLocalCluster(ctx context.Context, streams *streams
 	defer cancelStart()
 	fmt.Fprintf(streams.stderr, "starting %d nodes in %s\n", c.Local.Nodes, directory)
 	config.Local, err = bench.StartLocalCluster(startContext, localcluster.Config{
-		Binary: binary, Directory: directory, NodeCount: c.Local.Nodes, MemoryLimit: int64(c.Local.MemoryLimit),
+		Binary: binary, Directory: directory, NodeCount: c.Local.Nodes, MemoryLimit: int64(c.Local.MemoryLimit), Secure: c.Local.Secure,
 		OnExit: func(_ *localcluster.Node, exitError error) { cancel(exitError) },
 	}, c.Local.CPUsPerNode, config.Kills, request)
 	if err == nil {
-		config.Client.Endpoints = config.Local.GetEndpoints()
+		local := config.Local.GetClientConfig()
+		config.Client.Endpoints, config.Client.TLS, config.Client.Token = local.Endpoints, local.TLS, local.Token
 		err = run(runContext, config)
 		config.Local.Kill()
 	} else {

@@ -27,9 +27,10 @@ const (
 // commands lists every command. Each has a Run method, whose parameters may be a
 // context.Context, which a signal cancels, and the *streams.
 type commands struct {
-	Dev  devCommand  `cmd:"" group:"Run a cluster" help:"Run a local cluster until interrupted."`
-	Node nodeCommand `cmd:"" group:"Run a cluster" help:"Run one node."`
-	Init initCommand `cmd:"" group:"Run a cluster" help:"Create a cluster from running nodes." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.
+	Dev   devCommand   `cmd:"" group:"Run a cluster" help:"Run a local cluster until interrupted."`
+	Node  nodeCommand  `cmd:"" group:"Run a cluster" help:"Run one node."`
+	Init  initCommand  `cmd:"" group:"Run a cluster" help:"Create a cluster from running nodes." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.
+	Certs certsCommand `cmd:"" group:"Run a cluster" help:"Create a CA, node certificates and tokens."`
 
 	Put    putCommand    `cmd:"" group:"Read and write" help:"Create or replace a record."`
 	Get    getCommand    `cmd:"" group:"Read and write" help:"Read a record."`

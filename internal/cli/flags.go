@@ -19,10 +19,23 @@ type clientFlags struct {
 	Timeout        time.Duration `group:"Connection" default:"${timeout}" help:"Limit on each request, retries included. 0 applies no limit to verify, init and decommission."`
 	ConnectTimeout time.Duration `group:"Connection" default:"${connect_timeout}" help:"Limit on retries while no node has responded."`
 	JSON           bool          `name:"json" help:"Print JSON, in the form of the HTTP API."`
+	credentialFlags
+}
+
+// buildClientConfig returns a configuration with routing enabled.
+func (f *clientFlags) buildClientConfig() (client.Config, error) {
+	config := client.Config{Endpoints: f.Endpoints, Timeout: f.Timeout, ConnectTimeout: f.ConnectTimeout}
+	err := f.addCredentials(&config)
+	return config, err
 }
 
 func (f *clientFlags) connect() (*client.Client, error) {
-	return client.New(client.Config{Endpoints: f.Endpoints, Timeout: f.Timeout, ConnectTimeout: f.ConnectTimeout, DisableRouting: true})
+	config, err := f.buildClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.DisableRouting = true
+	return client.New(config)
 }
 
 // callCluster makes one call, given as a method expression of client.Client.

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/certificates"
 	"github.com/lagbound/lagbound/internal/node"
 )
 
@@ -24,7 +25,12 @@ type nodeCommand struct {
 	Join              []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
 	Zone              string        `help:"Failure domain. A shard's replicas are spread over zones."`
 	ReplaceAfter      time.Duration `default:"60s" help:"How long a node stays down before its replicas are re-created elsewhere."`
-	Insecure          bool          `help:"Allow addresses other than loopback, without encryption or authentication."`
+	ShutdownDelay     time.Duration `default:"0s" help:"How long to keep serving after a signal while /readyz fails, so that load balancers notice."`
+	TLSCA             string        `group:"Security" name:"tls-ca" placeholder:"FILE" help:"The cluster's CA certificates, which other nodes' certificates must chain to."`
+	TLSCert           string        `group:"Security" name:"tls-cert" placeholder:"FILE" help:"This node's certificate, for all three addresses."`
+	TLSKey            string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`
+	TokensFile        string        `group:"Security" placeholder:"FILE" help:"Clients' tokens, with one \"ROLE TOKEN\" pair on each line."`
+	Insecure          bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
 	LogLevel          slog.Level    `default:"info" help:"debug, info, warn or error."`
 	LogFormat         string        `default:"text" enum:"text,json" help:"text or json."`
 	ExitOnStdinClose  bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
@@ -34,29 +40,33 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	if c.ReplaceAfter <= 0 {
 		return newInvalidArgument("--replace-after is %s, expected a positive duration", c.ReplaceAfter)
 	}
+	if c.ShutdownDelay < 0 {
+		return newInvalidArgument("--shutdown-delay is %s, expected a duration that is not negative", c.ShutdownDelay)
+	}
 	logger := c.newLogger(streams.stderr)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if c.ExitOnStdinClose {
 		go func() {
-			_, err := io.Copy(io.Discard, streams.stdin)
-			logger.Info("standard input is closed, shutting down", "error", err)
+			_, _ = io.Copy(io.Discard, streams.stdin) // An error also ends the input.
+			logger.Info("standard input is closed")
 			cancel()
 		}()
 	}
 	err := node.Run(ctx, node.Config{
 		Name: c.Name, Zone: c.Zone, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
 		HTTPAddress: c.HTTPAddr, GRPCAddress: c.GRPCAddr, PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
-		Join: c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, Logger: logger,
+		Join: c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: getVersion(), Logger: logger,
+		TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey}, TokensPath: c.TokensFile,
 	})
 	if !errors.Is(err, node.ErrRestart) {
 		return err
 	}
 	if ctx.Err() != nil {
-		logger.Warn("not restarting, because a shutdown was requested", "reason", err)
+		logger.Warn("not restarting, because a shutdown was requested")
 		return nil
 	}
-	logger.Warn("restarting the process", "reason", err)
+	logger.Warn("restarting the process")
 	return restartProcess()
 }
 

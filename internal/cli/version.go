@@ -12,11 +12,15 @@ var version string
 
 type versionCommand struct{}
 
-func (*versionCommand) Run(streams *streams) error {
+func getVersion() string {
 	moduleVersion := "unknown"
 	if info, ok := debug.ReadBuildInfo(); ok {
 		moduleVersion = info.Main.Version
 	}
-	_, err := fmt.Fprintf(streams.stdout, "lagbound %s %s %s/%s\n", cmp.Or(version, moduleVersion), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return cmp.Or(version, moduleVersion)
+}
+
+func (*versionCommand) Run(streams *streams) error {
+	_, err := fmt.Fprintf(streams.stdout, "lagbound %s %s %s/%s\n", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }

@@ -5,8 +5,10 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +36,8 @@ type Config struct {
 	BasePort int
 	// MemoryLimit is each node's limit in bytes. 0 selects 512 MiB.
 	MemoryLimit int64
+	// Secure enables TLS and tokens, with credentials generated under Directory.
+	Secure bool
 	// Arguments are appended to each node's command line.
 	Arguments []string
 	// Environment holds KEY=VALUE entries that each node gets besides the inherited ones.
@@ -46,6 +50,10 @@ type Config struct {
 // methods are safe for concurrent use.
 type Cluster struct {
 	config Config
+	// clientTLS and adminToken are set if the cluster is secure.
+	clientTLS  *tls.Config
+	adminToken string
+	httpClient *http.Client
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -60,11 +68,14 @@ func New(config Config) (*Cluster, error) {
 		return nil, fmt.Errorf("binary is %q and directory is %q, expected two paths", config.Binary, config.Directory)
 	}
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
-	cluster := &Cluster{config: config}
+	cluster := &Cluster{config: config, httpClient: http.DefaultClient}
 	for range config.NodeCount {
 		if _, err := cluster.AddNode(); err != nil {
 			return nil, err
 		}
+	}
+	if config.Secure {
+		return cluster, cluster.loadClientCredentials()
 	}
 	return cluster, os.MkdirAll(config.Directory, 0o700)
 }
@@ -99,6 +110,13 @@ func (c *Cluster) AddNode() (*Node, error) {
 		Arguments:     slices.Clone(c.config.Arguments),
 		Environment:   slices.Clone(c.config.Environment),
 		cluster:       c,
+	}
+	if c.config.Secure {
+		arguments, err := c.issueCredentials(name)
+		if err != nil {
+			return nil, err
+		}
+		node.Arguments = append(arguments, node.Arguments...)
 	}
 	c.nodes = append(c.nodes, node)
 	return node, nil
@@ -138,7 +156,7 @@ func (c *Cluster) StartNodes() error {
 func (c *Cluster) Init(ctx context.Context, request *lagboundv1.InitRequest) (bool, error) {
 	nodes := c.GetNodes()
 	request.ExpectNodes = cmp.Or(request.ExpectNodes, uint32(len(nodes)))
-	connection, err := client.New(client.Config{Endpoints: c.GetEndpoints()})
+	connection, err := client.New(c.GetClientConfig())
 	if err != nil {
 		return false, err
 	}

@@ -252,12 +252,12 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 func (n *Node) checkReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTPAddress+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetURL("/readyz"), nil)
 	if err != nil {
 		return err
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := n.cluster.httpClient.Do(request)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,15 @@
 package node
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/certificates"
 )
 
 // Config configures Run.
@@ -20,11 +22,19 @@ type Config struct {
 	// AdvertisePeerAddress defaults to PeerAddress.
 	AdvertisePeerAddress string
 	Join                 []string
+	// TLS secures all three addresses, unless it is zero.
+	TLS certificates.Paths
+	// TokensPath names the file of clients' tokens. Without it every request is allowed.
+	TokensPath string
 	// Insecure allows addresses other than loopback without credentials.
 	Insecure bool
 	// ReplaceAfter is how long a node stays down before its replicas are re-created.
 	ReplaceAfter time.Duration
-	Logger       *slog.Logger
+	// ShutdownDelay is how long a node that is shutting down serves while it is not ready.
+	ShutdownDelay time.Duration
+	// Version is the program's, for logs and metrics.
+	Version string
+	Logger  *slog.Logger
 
 	// FS replaces the operating system's file system, for tests. The process-wide
 	// memory limit is then left alone, since the process may hold several nodes.
@@ -56,8 +66,8 @@ func (c *Config) listenOn(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !resolved.IP.IsLoopback() && !c.Insecure {
-		return nil, errors.New("the address is not a loopback address, so it needs --insecure")
+	if err := c.checkExposure(resolved); err != nil {
+		return nil, err
 	}
 	return net.Listen("tcp", resolved.String())
 }
@@ -76,10 +86,7 @@ type addresses struct{ http, grpc, peer string }
 
 // getAddresses gives a wildcard listener the host of the advertised peer address.
 func (c *Config) getAddresses(sockets listeners) (addresses, error) {
-	peer := c.AdvertisePeerAddress
-	if peer == "" {
-		peer = sockets.peer.Addr().String()
-	}
+	peer := cmp.Or(c.AdvertisePeerAddress, formatAddress(c.PeerAddress, sockets.peer, ""))
 	host, _, err := net.SplitHostPort(peer)
 	if err != nil {
 		return addresses{}, fmt.Errorf("--advertise-peer-addr: %w", err)
@@ -87,11 +94,15 @@ func (c *Config) getAddresses(sockets listeners) (addresses, error) {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return addresses{}, fmt.Errorf("other nodes cannot connect to %s; set --advertise-peer-addr to this machine's address", peer)
 	}
-	advertise := func(listener net.Listener) string {
-		if address := listener.Addr().(*net.TCPAddr); address.IP.IsUnspecified() {
-			return net.JoinHostPort(host, fmt.Sprint(address.Port))
-		}
-		return listener.Addr().String()
+	return addresses{http: formatAddress(c.HTTPAddress, sockets.http, host), grpc: formatAddress(c.GRPCAddress, sockets.grpc, host), peer: peer}, nil
+}
+
+// formatAddress keeps a configured host name, which is what a certificate lists.
+func formatAddress(configured string, listener net.Listener, wildcardHost string) string {
+	bound := listener.Addr().(*net.TCPAddr)
+	host, _, err := net.SplitHostPort(configured)
+	if err != nil || bound.IP.IsUnspecified() {
+		host = cmp.Or(wildcardHost, bound.IP.String())
 	}
-	return addresses{http: advertise(sockets.http), grpc: advertise(sockets.grpc), peer: peer}, nil
+	return net.JoinHostPort(host, fmt.Sprint(bound.Port))
 }

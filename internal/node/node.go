@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,11 +42,12 @@ var errNotInitialized = errors.New("the node is not in an initialized cluster")
 
 // node holds the parts of a running node.
 type node struct {
-	config    Config
-	plan      memory.Plan
-	directory *dataDirectory
-	requests  *memory.Budget
-	metrics   *metrics.Metrics
+	config      Config
+	plan        memory.Plan
+	directory   *dataDirectory
+	credentials credentials
+	requests    *memory.Budget
+	metrics     *metrics.Metrics
 	// failures holds the first failure of any part.
 	failures chan error
 	// closers are called in reverse order.
@@ -63,9 +65,9 @@ type node struct {
 	data atomic.Pointer[dataservice.Data]
 }
 
-func newNode(config Config, plan memory.Plan, directory *dataDirectory) *node {
+func newNode(config Config, plan memory.Plan, directory *dataDirectory, loaded credentials) *node {
 	return &node{
-		config: config, plan: plan, directory: directory,
+		config: config, plan: plan, directory: directory, credentials: loaded,
 		requests: memory.NewBudget("request memory", plan.Requests), metrics: metrics.New(), failures: make(chan error, 1),
 	}
 }
@@ -94,7 +96,10 @@ func (n *node) start(sockets listeners) error {
 		return err
 	}
 	nodeID := n.directory.identity.NodeID
-	n.transport = transport.New(transport.Config{NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger})
+	n.transport = transport.New(transport.Config{
+		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger,
+		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(),
+	})
 	if err := n.openStorage(); err != nil {
 		return err
 	}
@@ -120,7 +125,8 @@ func (n *node) start(sockets listeners) error {
 	n.host.Start()
 	n.serve("peer", n.transport.Serve)
 	n.startEdges(sockets)
-	n.config.Logger.Info("started", "node_id", nodeID, "http", self.http, "grpc", self.grpc, "peer", self.peer)
+	n.config.Logger.Info("started", "version", n.config.Version, "name", n.config.Name, "node_id", nodeID, "memory_limit_bytes", n.plan.Limit,
+		"http", self.http, "grpc", self.grpc, "peer", self.peer, "tls", n.credentials.identity != nil, "tokens", n.credentials.tokens != nil)
 	return nil
 }
 
@@ -154,9 +160,13 @@ func (n *node) startEdges(sockets listeners) {
 		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
 	})
 	n.metrics.ObserveNode(n.service, n.config.Logger)
-	n.grpcServer = grpcapi.NewServer(grpcapi.Config{Service: service, Budget: n.requests, CheckReady: n.checkReady, Logger: n.config.Logger})
+	n.grpcServer = grpcapi.NewServer(grpcapi.Config{
+		Service: service, Budget: n.requests, CheckReady: n.checkReady, Logger: n.config.Logger,
+		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
+	})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics.Handler(), Logger: n.config.Logger,
+		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
 	n.closeLater("HTTP server", n.httpServer.Close)
@@ -249,15 +259,8 @@ func (n *node) checkReady() error {
 
 // drain hands over leadership, finishes the running requests, and saves the index.
 func (n *node) drain() {
-	n.isDraining.Store(true)
-	runWithTimeout(handOverTimeout, n.host.HandOverLeadership)
-	runWithTimeout(requestsTimeout, func(ctx context.Context) {
-		defer context.AfterFunc(ctx, n.grpcServer.Stop)()
-		n.grpcServer.GracefulStop()
-		if err := n.httpServer.Shutdown(ctx); err != nil {
-			n.config.Logger.Warn("HTTP requests were still running at shutdown", "error", err)
-		}
-	})
+	n.config.Logger.Info("shutting down", "delay", n.config.ShutdownDelay)
+	n.drainRequests()
 	if data := n.data.Load(); data != nil {
 		runWithTimeout(checkpointTimeout, func(ctx context.Context) {
 			if err := data.Builder.SaveCheckpoint(ctx); err != nil {
@@ -265,6 +268,24 @@ func (n *node) drain() {
 			}
 		})
 	}
+}
+
+// drainRequests fails readiness checks, so that load balancers choose other
+// nodes, and closes the client ports once the running requests have finished.
+func (n *node) drainRequests() {
+	n.isDraining.Store(true)
+	delay := time.After(n.config.ShutdownDelay)
+	runWithTimeout(handOverTimeout, n.host.HandOverLeadership)
+	<-delay
+	runWithTimeout(requestsTimeout, func(ctx context.Context) {
+		defer context.AfterFunc(ctx, n.grpcServer.Stop)()
+		var servers sync.WaitGroup
+		defer servers.Wait()
+		servers.Go(n.grpcServer.GracefulStop)
+		if err := n.httpServer.Shutdown(ctx); err != nil {
+			n.config.Logger.Warn("HTTP requests were still running at shutdown", "error", err)
+		}
+	})
 }
 
 func runWithTimeout(timeout time.Duration, task func(context.Context)) {

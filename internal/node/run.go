@@ -27,6 +27,7 @@ const (
 )
 
 // ErrRestart asks the caller to run the same command line in a fresh process.
+// The cause has been logged.
 var ErrRestart = errors.New("the node must restart")
 
 // Run serves until ctx ends, and then shuts down gracefully.
@@ -43,6 +44,10 @@ func Run(ctx context.Context, config Config) error {
 		debug.SetMemoryLimit(plan.GoRuntime)
 		debug.SetGCPercent(gcPercent)
 	}
+	loaded, err := config.loadCredentials()
+	if err != nil {
+		return err
+	}
 	sockets, err := config.listen()
 	if err != nil {
 		return err
@@ -54,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.lock.Close()
 
-	n := newNode(config, plan, directory)
+	n := newNode(config, plan, directory, loaded)
 	hasStarted := false
 	if err = n.start(sockets); err == nil {
 		select {
@@ -62,6 +67,9 @@ func Run(ctx context.Context, config Config) error {
 			n.drain()
 		case err = <-n.failures:
 			hasStarted = true
+			if errors.Is(err, cluster.ErrDecommissioned) {
+				n.drainRequests()
+			}
 		}
 	}
 	err = n.handleFailure(err, hasStarted)
@@ -88,11 +96,11 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 			logger.Error("could not retire the node's identity", "error", retireErr)
 			time.Sleep(restartDelay)
 		}
-		return errors.Join(ErrRestart, err)
+		return ErrRestart
 	case hasStarted && !errors.Is(err, safefile.ErrUnsupportedVersion), errors.Is(err, syscall.ENOSPC):
-		logger.Error("the node failed, and restarts", "error", err)
+		logger.Error("the node failed", "error", err)
 		time.Sleep(restartDelay)
-		return errors.Join(ErrRestart, err)
+		return ErrRestart
 	default:
 		return err
 	}
