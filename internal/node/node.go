@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"runtime"
 	"slices"
@@ -39,6 +40,9 @@ const (
 )
 
 var errNotInitialized = errors.New("the node is not in an initialized cluster")
+
+// dialPeer is nil, which selects plain TCP, except in a build with the tag "faults".
+var dialPeer func(ctx context.Context, address string) (net.Conn, error)
 
 // node holds the parts of a running node.
 type node struct {
@@ -98,7 +102,7 @@ func (n *node) start(sockets listeners) error {
 	nodeID := n.directory.identity.NodeID
 	n.transport = transport.New(transport.Config{
 		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger,
-		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(),
+		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(), Dial: dialPeer,
 	})
 	if err := n.openStorage(); err != nil {
 		return err

@@ -1,0 +1,160 @@
+package checker
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// Promise names one of the promises in docs/guarantees.md.
+type Promise string
+
+// The promises.
+const (
+	P1 Promise = "P1" // Acknowledged writes are durable, and key reads are linearizable.
+	P2 Promise = "P2" // Indexes cover acknowledged changes within the lag bound.
+	P3 Promise = "P3" // Index queries return only current records, in order.
+	P4 Promise = "P4" // Memory is bounded, and refusals have the documented codes.
+	P5 Promise = "P5" // Indexes converge to the base data.
+)
+
+// maxViolationsPerPromise bounds the report, since one bug often causes thousands.
+const maxViolationsPerPromise = 10
+
+// Violation is evidence that a promise was broken.
+type Violation struct {
+	Promise Promise
+	Message string
+}
+
+func (v Violation) String() string { return string(v.Promise) + ": " + v.Message }
+
+// analysis holds the state of one call of Check.
+type analysis struct {
+	history    *History
+	keys       map[string]*keyHistory
+	sortedKeys []*keyHistory
+	distances  Distances
+	violations []Violation
+	counts     map[Promise]int
+}
+
+// Check returns the violations in history, at most 10 for each promise.
+func Check(history *History) []Violation {
+	a := &analysis{history: history, distances: Distances{}, counts: map[Promise]int{}}
+	a.groupByKey()
+	for _, write := range history.Writes {
+		a.checkRetries(write)
+	}
+	for _, key := range a.sortedKeys {
+		a.checkKey(key)
+		key.buildTimeline()
+	}
+	for i := range history.Queries {
+		a.checkQuery(&history.Queries[i])
+	}
+	a.checkCodes()
+	a.checkSamples()
+	a.checkConvergence()
+	return a.violations
+}
+
+func (a *analysis) report(promise Promise, format string, arguments ...any) {
+	if a.counts[promise]++; a.counts[promise] <= maxViolationsPerPromise {
+		a.violations = append(a.violations, Violation{promise, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func formatJSON(value any) string {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err.Error()
+	}
+	return string(data)
+}
+
+// checkRetries requires that every attempt after a success repeats its result, or
+// fails without evaluating the operation.
+func (a *analysis) checkRetries(write *Write) {
+	first := write.GetAcknowledgment()
+	if first == nil {
+		return
+	}
+	for _, retry := range write.Attempts {
+		isEvaluated := retry.Code == "" || retry.Code == NotFound || retry.Code == VersionConflict
+		if retry.Start > first.Start && isEvaluated && (retry.Code != "" || retry.Version != first.Version || retry.Found != first.Found) {
+			a.report(P1, "a retry did not return the first result: %s", formatJSON(write))
+			return
+		}
+	}
+}
+
+func (a *analysis) checkCodes() {
+	for _, write := range a.history.Writes {
+		var allowed []Code
+		if write.Kind == Patch {
+			allowed = append(allowed, NotFound)
+		}
+		if write.Kind != Delete {
+			allowed = append(allowed, CapacityExceeded)
+		}
+		if write.IfVersion != nil {
+			allowed = append(allowed, VersionConflict)
+		}
+		for _, attempt := range write.Attempts {
+			a.checkCode(string(write.Kind), attempt.Call, allowed...)
+		}
+	}
+	for _, read := range a.history.Reads {
+		a.checkCode("read", read.Call)
+	}
+	for _, query := range a.history.Queries {
+		a.checkCode(string(query.Kind), query.GetLastPage().Call)
+	}
+	for _, purge := range a.history.Purges {
+		a.checkCode("purge", purge.Call)
+	}
+}
+
+// checkCode accepts the codes that any valid request can get, and those in allowed.
+func (a *analysis) checkCode(operation string, call Call, allowed ...Code) {
+	switch call.Code {
+	case "", Unavailable, OutcomeUnknown, NotSent, NoResponse:
+	case Overloaded:
+		if call.RetryAfterMs == 0 {
+			a.report(P4, "a %s was refused without retry_after_ms: %+v", operation, call)
+		}
+	default:
+		if !slices.Contains(allowed, call.Code) {
+			a.report(P4, "a valid %s failed with a code that the API does not allow for it: %+v", operation, call)
+		}
+	}
+}
+
+func (a *analysis) checkSamples() {
+	for _, status := range a.history.Statuses {
+		if status.MaxIndexLag > a.history.LagBound {
+			a.report(P2, "a serving replica lags by more than the bound of %s: %+v", a.history.LagBound, status)
+		}
+	}
+	for node, peak := range a.history.PeakMemory {
+		if peak > a.history.MemoryLimit {
+			a.report(P4, "node %s had a peak resident set size of %d bytes, the limit is %d", node, peak, a.history.MemoryLimit)
+		}
+	}
+}
+
+func (a *analysis) checkConvergence() {
+	state := a.history.Convergence
+	if state == nil {
+		return
+	}
+	if !state.IsConsistent {
+		a.report(P5, "verify is not consistent: %s", state.VerifyResponse)
+	} else if state.VerifiedCount != state.ScannedCount || state.StatusCount != state.ScannedCount {
+		a.report(P5, "a full scan has %d records, verify counts %d and status counts %d", state.ScannedCount, state.VerifiedCount, state.StatusCount)
+	}
+	if state.TombstoneCount != 0 {
+		a.report(P5, "tombstone_count is %d after the writes stopped, expected 0", state.TombstoneCount)
+	}
+}

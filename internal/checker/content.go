@@ -1,0 +1,132 @@
+package checker
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// Content is a record under the default schema, without its id and version. The
+// zero value of each part means that the part is absent.
+type Content struct {
+	Seller    string    `json:",omitempty"`
+	Category  string    `json:",omitempty"`
+	Price     int64     `json:",omitempty"`
+	ExpiresAt int64     `json:",omitempty"`
+	Embedding Embedding `json:",omitempty"`
+	Payload   string    `json:",omitempty"`
+}
+
+// Parts is a set of the parts of a Content.
+type Parts uint8
+
+// The parts that a patch can name.
+const (
+	SellerPart Parts = 1 << iota
+	CategoryPart
+	PricePart
+	ExpiresAtPart
+	EmbeddingPart
+	PayloadPart
+)
+
+// applyPatch returns c with the named parts taken from patch.
+func (c Content) applyPatch(patch Content, parts Parts) Content {
+	copyIf(parts&SellerPart != 0, &c.Seller, patch.Seller)
+	copyIf(parts&CategoryPart != 0, &c.Category, patch.Category)
+	copyIf(parts&PricePart != 0, &c.Price, patch.Price)
+	copyIf(parts&ExpiresAtPart != 0, &c.ExpiresAt, patch.ExpiresAt)
+	copyIf(parts&EmbeddingPart != 0, &c.Embedding, patch.Embedding)
+	copyIf(parts&PayloadPart != 0, &c.Payload, patch.Payload)
+	return c
+}
+
+func copyIf[T any](condition bool, target *T, value T) {
+	if condition {
+		*target = value
+	}
+}
+
+// Filter is a conjunction. A zero field is no condition.
+type Filter struct {
+	Seller         string   `json:",omitempty"`
+	ExcludedSeller string   `json:",omitempty"`
+	Categories     []string `json:",omitempty"`
+	// MinPrice is inclusive and PriceBelow is exclusive.
+	MinPrice   int64 `json:",omitempty"`
+	PriceBelow int64 `json:",omitempty"`
+	ExpiresAt  int64 `json:",omitempty"`
+}
+
+// Matches reports whether content meets every condition.
+func (f *Filter) Matches(content *Content) bool {
+	return (f.Seller == "" || content.Seller == f.Seller) &&
+		(f.ExcludedSeller == "" || content.Seller != f.ExcludedSeller) &&
+		(f.Categories == nil || slices.Contains(f.Categories, content.Category)) &&
+		(f.MinPrice == 0 || content.Price != 0 && content.Price >= f.MinPrice) &&
+		(f.PriceBelow == 0 || content.Price != 0 && content.Price < f.PriceBelow) &&
+		(f.ExpiresAt == 0 || content.ExpiresAt == f.ExpiresAt)
+}
+
+// Embedding is the seed of a generated vector, from 1 to MaxEmbedding. Seeds that
+// are equal modulo ClusterCount give vectors that are near each other.
+type Embedding uint32
+
+const (
+	// Dimensions is the length of every vector.
+	Dimensions = 64
+	// ClusterCount is the number of clusters of vectors.
+	ClusterCount = 16
+	// MaxEmbedding is the largest seed that a float32 holds exactly.
+	MaxEmbedding = 1<<24 - 1
+	// corruptEmbedding stands for a vector that no seed generates.
+	corruptEmbedding = math.MaxUint32
+)
+
+// GenerateVector returns the vector of e, or nil for 0. Its first component
+// encodes e, so that a history need not hold vectors.
+func (e Embedding) GenerateVector() []float32 {
+	if e == 0 {
+		return nil
+	}
+	center, noise := rand.NewPCG(uint64(e%ClusterCount), 1), rand.NewPCG(uint64(e), 2)
+	vector := make([]float32, Dimensions)
+	for i := range vector {
+		// Integer arithmetic gives the same bits on every platform.
+		vector[i] = float32(int64(center.Uint64()%2048)+int64(noise.Uint64()%1024)-1536) / 1024
+	}
+	vector[0] = float32(e) / (MaxEmbedding + 1)
+	return vector
+}
+
+func identifyEmbedding(vector []float32) Embedding {
+	if len(vector) == 0 {
+		return 0
+	}
+	if seed := Embedding(vector[0] * (MaxEmbedding + 1)); slices.Equal(vector, seed.GenerateVector()) {
+		return seed
+	}
+	return corruptEmbedding
+}
+
+// Distances computes cosine distances and caches the vectors. It is not safe for
+// concurrent use.
+type Distances map[Embedding][]float32
+
+// Compute returns 1 - cos of two embeddings other than 0.
+func (d Distances) Compute(first, second Embedding) float64 {
+	a, b := d.getVector(first), d.getVector(second)
+	var product, normA, normB float64
+	for i := range a {
+		x, y := float64(a[i]), float64(b[i])
+		product, normA, normB = product+x*y, normA+x*x, normB+y*y
+	}
+	return 1 - product/math.Sqrt(normA*normB)
+}
+
+func (d Distances) getVector(embedding Embedding) []float32 {
+	if d[embedding] == nil {
+		d[embedding] = embedding.GenerateVector()
+	}
+	return d[embedding]
+}

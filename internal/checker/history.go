@@ -1,0 +1,239 @@
+// Package checker records what clients send to a cluster and get back, and checks
+// that history against the promises in docs/guarantees.md. It uses only the public
+// API, and shares no logic with the server.
+package checker
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"time"
+)
+
+// never is the end of an operation that may take effect at any later time.
+const never = time.Duration(math.MaxInt64)
+
+// History is everything that the clients of one initially empty cluster observed.
+type History struct {
+	Seed        uint64
+	LagBound    time.Duration
+	MemoryLimit int64
+
+	Writes   []*Write
+	Reads    []Read
+	Queries  []Query
+	Purges   []*Purge
+	Statuses []Status
+	// PeakMemory maps a node's name to its highest resident set size in bytes.
+	PeakMemory map[string]int64
+	// Convergence is nil if the run ended before its faults were healed.
+	Convergence *Convergence
+	// Events describe the faults, for the reader of a saved history.
+	Events []Event
+}
+
+// Code is an error code of the API, one of the codes below, or "" for success.
+type Code string
+
+// The codes that the checks distinguish.
+const (
+	NotFound         Code = "NOT_FOUND"
+	VersionConflict  Code = "VERSION_CONFLICT"
+	Overloaded       Code = "OVERLOADED"
+	Unavailable      Code = "UNAVAILABLE"
+	OutcomeUnknown   Code = "OUTCOME_UNKNOWN"
+	CapacityExceeded Code = "CAPACITY_EXCEEDED"
+	// NotSent means that no connection was available.
+	NotSent Code = "NOT_SENT"
+	// NoResponse is a timeout or a lost connection after the request was sent.
+	NoResponse Code = "NO_RESPONSE"
+	// Malformed is a response that the API does not describe.
+	Malformed Code = "MALFORMED"
+)
+
+// IsUnknown reports whether a write that failed with c may have been applied.
+func (c Code) IsUnknown() bool { return c == OutcomeUnknown || c == NoResponse || c == Malformed }
+
+// Call is one request to one node. Its times count from the start of the history
+// on the client's monotonic clock.
+type Call struct {
+	Node         string
+	Start, End   time.Duration
+	Code         Code   `json:",omitempty"`
+	Message      string `json:",omitempty"`
+	RetryAfterMs uint32 `json:",omitempty"`
+}
+
+// WriteKind is the type of a write.
+type WriteKind string
+
+// The kinds of writes.
+const (
+	Put    WriteKind = "put"
+	Patch  WriteKind = "patch"
+	Delete WriteKind = "delete"
+)
+
+// Write is one operation. Its attempts are sequential and share an idempotency key.
+type Write struct {
+	Kind    WriteKind
+	ID      string
+	Content Content `json:",omitzero"`
+	// Parts are those that a patch names.
+	Parts     Parts   `json:",omitempty"`
+	IfVersion *uint64 `json:",omitempty"`
+	Attempts  []Attempt
+}
+
+// Attempt is one result of a Write.
+type Attempt struct {
+	Call
+	Version uint64 `json:",omitempty"`
+	Found   bool   `json:",omitempty"`
+}
+
+// GetAcknowledgment returns the first successful attempt, or nil.
+func (w *Write) GetAcknowledgment() *Attempt {
+	for i := range w.Attempts {
+		if w.Attempts[i].Code == "" {
+			return &w.Attempts[i]
+		}
+	}
+	return nil
+}
+
+// getEarliestEffect returns the start of the first attempt that may have been
+// applied, or never.
+func (w *Write) getEarliestEffect() time.Duration {
+	for _, attempt := range w.Attempts {
+		if attempt.Code == "" || attempt.Code.IsUnknown() {
+			return attempt.Start
+		}
+	}
+	return never
+}
+
+// IsUnknown reports whether w may have been applied, but was not acknowledged.
+func (w *Write) IsUnknown() bool {
+	return w.GetAcknowledgment() == nil && w.getEarliestEffect() != never
+}
+
+// Record is a record in a response. Version 0 means that it is absent.
+type Record struct {
+	ID       string
+	Version  uint64  `json:",omitempty"`
+	Content  Content `json:",omitzero"`
+	Distance float64 `json:",omitempty"`
+}
+
+// Read is a key read of several ids.
+type Read struct {
+	Call
+	Records []Record
+}
+
+// QueryKind is the type of an index query.
+type QueryKind string
+
+// The kinds of index queries.
+const (
+	FieldQuery QueryKind = "query"
+	Count      QueryKind = "count"
+	Search     QueryKind = "search"
+)
+
+// QueryRequest describes an index query.
+type QueryRequest struct {
+	Kind     QueryKind
+	Filter   Filter `json:",omitzero"`
+	IsStrong bool   `json:",omitempty"`
+	// Limit is a page's limit or a search's k.
+	Limit int `json:",omitempty"`
+	// MaxPages limits how many cursors a field query follows. 0 follows all.
+	MaxPages     int       `json:",omitempty"`
+	OrderByPrice bool      `json:",omitempty"`
+	IsDescending bool      `json:",omitempty"`
+	Embedding    Embedding `json:",omitempty"`
+	IsExact      bool      `json:",omitempty"`
+}
+
+// Query is an index query with one Page for each call. Only the last can have failed.
+type Query struct {
+	QueryRequest
+	Pages []Page
+}
+
+// Page is one response to an index query.
+type Page struct {
+	Call
+	Records   []Record `json:",omitempty"`
+	HasCursor bool     `json:",omitempty"`
+	Count     int      `json:",omitempty"`
+}
+
+// GetLastPage returns the page whose Code says whether the query succeeded.
+func (q *Query) GetLastPage() *Page { return &q.Pages[len(q.Pages)-1] }
+
+// Purge is a request to create a purge job.
+type Purge struct {
+	Call
+	ID     string
+	Filter Filter
+	// DoneAt is when a client first saw the state done, or 0.
+	DoneAt       time.Duration
+	DeletedCount uint64
+}
+
+func (p *Purge) mayExist() bool { return p.Code == "" || p.Code.IsUnknown() }
+
+func (p *Purge) getEnd() time.Duration {
+	if p.DoneAt == 0 {
+		return never
+	}
+	return p.DoneAt
+}
+
+// Status is a sample of the cluster's status.
+type Status struct {
+	Call
+	// MaxIndexLag is the highest lag among serving replicas.
+	MaxIndexLag time.Duration
+}
+
+// Convergence is the state after the faults were healed and the writes stopped.
+type Convergence struct {
+	// Start is when the writes had stopped. What later queries omit counts against P5.
+	Start        time.Duration
+	IsConsistent bool
+	// VerifyResponse is the text of the response to Verify, or of its error.
+	VerifyResponse string
+	// VerifiedCount, StatusCount and ScannedCount are the numbers of records that
+	// Verify, Status and a strong query without a filter reported.
+	VerifiedCount, StatusCount, ScannedCount uint64
+	TombstoneCount                           uint64
+}
+
+// Event is a step of the fault schedule.
+type Event struct {
+	Time        time.Duration
+	Description string
+}
+
+// Save writes the history to path as JSON.
+func (h *History) Save(path string) error {
+	data, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// Load reads a history that Save wrote.
+func Load(path string) (*History, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	history := &History{}
+	return history, json.Unmarshal(data, history)
+}

@@ -1,0 +1,167 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const (
+	linearizationTimeout = time.Minute
+	// contextStepCount is how many steps a report shows on each side of a failure.
+	contextStepCount = 5
+)
+
+var registerModel = porcupine.Model{
+	Init: func() any { return register{} },
+	Step: func(state, input, _ any) (bool, any) { return state.(register).apply(input.(*step)) },
+}
+
+// keyHistory is the part of a history that concerns one id.
+type keyHistory struct {
+	id     string
+	writes []*Write
+	// purges are those that may have deleted the record.
+	purges []*Purge
+	// keyReads come from Read, and indexReads from queries and searches.
+	keyReads, indexReads []*step
+	timeline
+}
+
+func (a *analysis) groupByKey() {
+	a.keys = map[string]*keyHistory{}
+	getKey := func(id string) *keyHistory {
+		if a.keys[id] == nil {
+			a.keys[id] = &keyHistory{id: id}
+		}
+		return a.keys[id]
+	}
+	for _, write := range a.history.Writes {
+		key := getKey(write.ID)
+		key.writes = append(key.writes, write)
+	}
+	for _, read := range a.history.Reads {
+		for i, record := range read.Records {
+			key := getKey(record.ID)
+			key.keyReads = append(key.keyReads, newObservation(read.Call, &read.Records[i]))
+		}
+	}
+	for _, query := range a.history.Queries {
+		for _, page := range query.Pages {
+			for i, record := range page.Records {
+				key := getKey(record.ID)
+				key.indexReads = append(key.indexReads, newObservation(page.Call, &page.Records[i]))
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(a.keys)) {
+		key := a.keys[id]
+		a.sortedKeys = append(a.sortedKeys, key)
+		for _, purge := range a.history.Purges {
+			if purge.mayExist() && key.mayEverMatch(&purge.Filter) {
+				key.purges = append(key.purges, purge)
+			}
+		}
+	}
+}
+
+func newObservation(call Call, record *Record) *step {
+	return &step{start: call.Start, end: call.End, node: call.Node, observed: record}
+}
+
+// mayEverMatch is a shortcut that keeps most purges out of most keys' histories.
+func (k *keyHistory) mayEverMatch(filter *Filter) bool {
+	return filter.ExpiresAt == 0 ||
+		slices.ContainsFunc(k.writes, func(write *Write) bool { return write.Content.ExpiresAt == filter.ExpiresAt })
+}
+
+// listMutations returns the steps of the writes and purges. A write that every
+// attempt refused has none, so any effect of it is a violation.
+func (k *keyHistory) listMutations() []*step {
+	var steps []*step
+	for _, write := range k.writes {
+		if result := write.GetAcknowledgment(); result != nil {
+			steps = append(steps, &step{start: write.getEarliestEffect(), end: result.End, write: write, result: result})
+		} else if write.IsUnknown() {
+			steps = append(steps, &step{start: write.getEarliestEffect(), end: never, write: write})
+		}
+		for i, attempt := range write.Attempts {
+			if attempt.Code == NotFound || attempt.Code == VersionConflict {
+				// A retry may repeat the result of an earlier attempt.
+				steps = append(steps, &step{start: write.Attempts[0].Start, end: attempt.End, write: write, result: &write.Attempts[i]})
+			}
+		}
+	}
+	for _, purge := range k.purges {
+		// A purge evaluates the record at least once, and may delete it again after each put.
+		evaluation := &step{start: purge.Start, end: purge.getEnd(), purge: &purge.Filter}
+		steps = append(steps, evaluation)
+		for _, write := range k.writes {
+			result := write.GetAcknowledgment()
+			if write.Kind == Put && write.getEarliestEffect() < evaluation.end && (result == nil || result.End > evaluation.start) {
+				steps = append(steps, evaluation)
+			}
+		}
+	}
+	return steps
+}
+
+// checkKey checks P1, and then P3: a record in the result of an index query was
+// current at some time during the call, like the result of a key read.
+func (a *analysis) checkKey(key *keyHistory) {
+	steps := slices.Concat(key.listMutations(), key.keyReads)
+	if failure := findLinearizationFailure(steps); failure != "" {
+		a.report(P1, "the writes and key reads of id %q %s", key.id, failure)
+	} else if len(key.indexReads) > 0 {
+		if failure := findLinearizationFailure(append(steps, key.indexReads...)); failure != "" {
+			a.report(P3, "the index results for id %q %s", key.id, failure)
+		}
+	}
+}
+
+// findLinearizationFailure returns "" if steps are linearizable.
+func findLinearizationFailure(steps []*step) string {
+	operations := make([]porcupine.Operation, len(steps))
+	for i, s := range steps {
+		operations[i] = porcupine.Operation{Input: s, Call: int64(s.start), Return: int64(s.end)}
+	}
+	switch porcupine.CheckOperationsTimeout(registerModel, operations, linearizationTimeout) {
+	case porcupine.Ok:
+		return ""
+	case porcupine.Unknown:
+		return fmt.Sprintf("could not be linearized within %s", linearizationTimeout)
+	}
+	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, linearizationTimeout)
+	var longest []int
+	for _, prefix := range slices.Concat(info.PartialLinearizations()...) {
+		if len(prefix) > len(longest) {
+			longest = prefix
+		}
+	}
+	return describeFailure(steps, longest)
+}
+
+// describeFailure shows the end of the longest valid prefix, given as indexes of
+// steps, and the remaining steps that end first.
+func describeFailure(steps []*step, prefix []int) string {
+	lines := []string{"are not linearizable. The longest valid order ends with:"}
+	for _, index := range prefix[max(0, len(prefix)-contextStepCount):] {
+		lines = append(lines, "  "+steps[index].String())
+	}
+	remaining := slices.Clone(steps)
+	for _, index := range prefix {
+		remaining[index] = nil
+	}
+	remaining = slices.DeleteFunc(remaining, func(s *step) bool { return s == nil })
+	slices.SortFunc(remaining, func(a, b *step) int { return cmp.Compare(a.end, b.end) })
+	lines = append(lines, "and cannot continue with:")
+	for _, s := range remaining[:min(len(remaining), contextStepCount)] {
+		lines = append(lines, "  "+s.String())
+	}
+	return strings.Join(lines, "\n")
+}

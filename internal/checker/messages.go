@@ -1,0 +1,124 @@
+package checker
+
+import (
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+)
+
+var operationKinds = map[WriteKind]lagboundv1.OperationKind{
+	Put:    lagboundv1.OperationKind_OPERATION_KIND_PUT,
+	Patch:  lagboundv1.OperationKind_OPERATION_KIND_PATCH,
+	Delete: lagboundv1.OperationKind_OPERATION_KIND_DELETE,
+}
+
+func (w *Write) encode() *lagboundv1.Operation {
+	operation := &lagboundv1.Operation{Op: operationKinds[w.Kind], Id: w.ID, IfVersion: w.IfVersion, Fields: client.Fields{}}
+	content := w.Content
+	if w.Kind == Patch {
+		content = Content{}.applyPatch(content, w.Parts)
+	}
+	for _, field := range []struct {
+		name     string
+		part     Parts
+		value    *lagboundv1.Value
+		isAbsent bool
+	}{
+		{"seller", SellerPart, client.Keyword(content.Seller), content.Seller == ""},
+		{"category", CategoryPart, client.Keyword(content.Category), content.Category == ""},
+		{"price", PricePart, client.Int64(content.Price), content.Price == 0},
+		{"expires_at", ExpiresAtPart, client.Int64(content.ExpiresAt), content.ExpiresAt == 0},
+	} {
+		if !field.isAbsent {
+			operation.Fields[field.name] = field.value
+		} else if w.Parts&field.part != 0 {
+			operation.Fields[field.name] = client.Null()
+		}
+	}
+	operation.Embedding, operation.Payload = content.Embedding.GenerateVector(), content.Payload
+	operation.ClearEmbedding = w.Parts&EmbeddingPart != 0 && content.Embedding == 0
+	operation.ClearPayload = w.Parts&PayloadPart != 0 && content.Payload == ""
+	return operation
+}
+
+func (f *Filter) encode() client.Filter {
+	filter := client.Filter{}
+	getCondition := func(name string) *lagboundv1.Condition {
+		if filter[name] == nil {
+			filter[name] = &lagboundv1.Condition{}
+		}
+		return filter[name]
+	}
+	if f.Seller != "" {
+		getCondition("seller").Eq = client.Keyword(f.Seller)
+	}
+	if f.ExcludedSeller != "" {
+		getCondition("seller").NotIn = client.NotIn(f.ExcludedSeller).NotIn
+	}
+	if f.Categories != nil {
+		filter["category"] = client.In(f.Categories...)
+	}
+	if f.MinPrice != 0 {
+		getCondition("price").Gte = client.Int64(f.MinPrice)
+	}
+	if f.PriceBelow != 0 {
+		getCondition("price").Lt = client.Int64(f.PriceBelow)
+	}
+	if f.ExpiresAt != 0 {
+		filter["expires_at"] = client.Equal(f.ExpiresAt)
+	}
+	return filter
+}
+
+func (r *QueryRequest) encodeConsistency() lagboundv1.Consistency {
+	if r.IsStrong {
+		return lagboundv1.Consistency_CONSISTENCY_STRONG
+	}
+	return lagboundv1.Consistency_CONSISTENCY_BOUNDED
+}
+
+func decodeRecord(record *lagboundv1.Record) Record {
+	fields := record.GetFields()
+	return Record{
+		ID: record.GetId(), Version: record.GetVersion(), Distance: float64(record.GetDistance()),
+		Content: Content{
+			Seller: fields["seller"].GetKeyword(), Category: fields["category"].GetKeyword(),
+			Price: fields["price"].GetInt64(), ExpiresAt: fields["expires_at"].GetInt64(),
+			Embedding: identifyEmbedding(record.GetEmbedding()), Payload: record.GetPayload(),
+		},
+	}
+}
+
+func decodeRecords(messages []*lagboundv1.Record) []Record {
+	records := make([]Record, len(messages))
+	for i, message := range messages {
+		records[i] = decodeRecord(message)
+	}
+	return records
+}
+
+func (c *Call) setAPIError(failure *lagboundv1.Error) {
+	c.Code = Code(strings.TrimPrefix(failure.GetCode().String(), "ERROR_CODE_"))
+	c.Message, c.RetryAfterMs = failure.GetMessage(), failure.GetRetryAfterMs()
+}
+
+func (c *Call) setError(err error, wasSent bool) {
+	grpcStatus := status.Convert(err)
+	for _, detail := range grpcStatus.Details() {
+		if failure, ok := detail.(*lagboundv1.Error); ok {
+			c.setAPIError(failure)
+			return
+		}
+	}
+	c.Code, c.Message = Malformed, err.Error()
+	switch grpcStatus.Code() {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Internal:
+		if c.Code = NoResponse; !wasSent {
+			c.Code = NotSent
+		}
+	}
+}

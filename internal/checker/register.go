@@ -1,0 +1,122 @@
+package checker
+
+import (
+	"fmt"
+	"time"
+)
+
+// register is the sequential specification of one id.
+type register struct {
+	exists  bool
+	content Content
+	// version is the highest version known so far. If isVersionHidden, a write with
+	// an unknown outcome has since stored a higher one.
+	version         uint64
+	isVersionHidden bool
+}
+
+// step is one atomic action on a register. Exactly one of write, observed and
+// purge is set.
+type step struct {
+	start, end time.Duration
+	write      *Write
+	// result is the write's success or failed condition, or nil if it is unknown.
+	result   *Attempt
+	observed *Record
+	node     string
+	purge    *Filter
+}
+
+func (s *step) String() string {
+	interval := fmt.Sprintf("[%s, %s] ", s.start, s.end)
+	if s.end == never {
+		interval = fmt.Sprintf("[%s, never] ", s.start)
+	}
+	switch {
+	case s.write != nil:
+		return interval + formatJSON(s.write)
+	case s.observed != nil:
+		return interval + "node " + s.node + " returned " + formatJSON(s.observed)
+	default:
+		return interval + "purge " + formatJSON(s.purge)
+	}
+}
+
+// apply returns whether s is possible in state r, and the state after it.
+func (r register) apply(s *step) (bool, register) {
+	switch {
+	case s.observed != nil:
+		return r.observe(s.observed)
+	case s.purge != nil:
+		if r.exists && s.purge.Matches(&r.content) {
+			return true, register{version: r.version}
+		}
+		return true, r
+	case s.result == nil:
+		// Such a step never ends, so a write that was lost is ordered after all others.
+		if r.mayAccept(s.write) {
+			r = r.store(s.write)
+			r.isVersionHidden = r.exists
+		}
+		return true, r
+	case s.result.Code == NotFound:
+		return !r.exists, r
+	case s.result.Code == VersionConflict:
+		return r.mayConflict(s.write), r
+	default:
+		return r.acknowledge(s.write, s.result)
+	}
+}
+
+func (r register) mayHaveVersion(version uint64) bool {
+	if !r.exists {
+		return version == 0
+	}
+	if r.isVersionHidden {
+		return version > r.version
+	}
+	return version == r.version
+}
+
+func (r register) observe(record *Record) (bool, register) {
+	if !r.mayHaveVersion(record.Version) || record.Content != r.content {
+		return false, r
+	}
+	r.version, r.isVersionHidden = max(r.version, record.Version), false
+	return true, r
+}
+
+func (r register) mayAccept(write *Write) bool {
+	if !r.exists && write.Kind != Put {
+		return write.Kind == Delete
+	}
+	return write.IfVersion == nil || r.mayHaveVersion(*write.IfVersion)
+}
+
+func (r register) mayConflict(write *Write) bool {
+	return write.IfVersion != nil && (r.isVersionHidden || !r.mayHaveVersion(*write.IfVersion))
+}
+
+func (r register) store(write *Write) register {
+	switch write.Kind {
+	case Put:
+		return register{exists: true, content: write.Content, version: r.version}
+	case Patch:
+		return register{exists: true, content: r.content.applyPatch(write.Content, write.Parts), version: r.version}
+	default:
+		return register{version: r.version}
+	}
+}
+
+func (r register) acknowledge(write *Write, result *Attempt) (bool, register) {
+	if !r.mayAccept(write) || result.Found != r.exists || result.Version <= r.version {
+		return false, r
+	}
+	if write.Kind == Delete && !r.exists {
+		// This is no change, so later versions need not exceed its version.
+		return true, r
+	}
+	r = r.store(write)
+	r.version = result.Version
+	return true, r
+}

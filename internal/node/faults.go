@@ -1,0 +1,28 @@
+//go:build faults
+
+package node
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+// init replaces vfs.Default rather than Config.FS, so that Run still sets the
+// process's memory limit.
+func init() {
+	directory := os.Getenv(faultinject.DirectoryVariable)
+	if directory == "" {
+		return
+	}
+	injector, err := faultinject.Start(directory)
+	if err != nil {
+		panic(fmt.Sprintf("%s=%s: %v", faultinject.DirectoryVariable, directory, err))
+	}
+	vfs.Default, dialPeer = injector.WrapFS(vfs.Default), injector.Dial
+	failpoint.SetHook(injector.ReachFailpoint)
+}

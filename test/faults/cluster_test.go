@@ -1,0 +1,278 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+const (
+	// recoveryTimeout limits every wait for something that must happen. It detects a
+	// cluster that is stuck, not one that is slow.
+	recoveryTimeout = 45 * time.Second
+	requestTimeout  = 1500 * time.Millisecond
+	pollInterval    = 25 * time.Millisecond
+)
+
+// clusterConfig describes a cluster. Zero values select the defaults.
+type clusterConfig struct {
+	seed                    uint64
+	nodeCount, replicaCount int
+	shardCount              int
+	lagBound                time.Duration
+	memoryLimit             int64
+	binary                  string
+	// expectedViolation inverts the test: it passes only if this promise is found broken.
+	expectedViolation checker.Promise
+}
+
+// testCluster is a running cluster whose history is checked when the test ends.
+// Only the test's goroutine may change its nodes.
+type testCluster struct {
+	clusterConfig
+	t         *testing.T
+	directory string
+	processes *localcluster.Cluster
+	recorder  *checker.Recorder
+	// random makes the choices of the fault schedule.
+	random *rand.Rand
+	// workload is nil unless one was started.
+	workload *workload
+
+	mutex sync.Mutex
+	nodes []*testNode
+}
+
+func startCluster(t *testing.T, config clusterConfig) *testCluster {
+	config.nodeCount, config.replicaCount = cmp.Or(config.nodeCount, 3), cmp.Or(config.replicaCount, 3)
+	config.lagBound, config.memoryLimit = cmp.Or(config.lagBound, 5*time.Second), cmp.Or(config.memoryLimit, 192<<20)
+	var err error
+	if config.binary == "" {
+		config.binary, err = buildDefault()
+		require.NoError(t, err)
+	}
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+	c := &testCluster{
+		clusterConfig: config, t: t, random: rand.New(rand.NewPCG(config.seed, 0)),
+		recorder: checker.NewRecorder(config.seed, config.lagBound, config.memoryLimit),
+	}
+	// The name is short because it is part of a Unix socket's path.
+	c.directory, err = os.MkdirTemp("", "lagbound-faults-")
+	require.NoError(t, err)
+	c.processes, err = localcluster.New(localcluster.Config{
+		Binary: config.binary, Directory: c.directory, NodeCount: config.nodeCount, MemoryLimit: config.memoryLimit,
+		Environment: []string{"GOMAXPROCS=4"},
+	})
+	require.NoError(t, err)
+	t.Cleanup(c.finish)
+	for _, process := range c.processes.GetNodes() {
+		c.addNode(process).start()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+	defer cancel()
+	_, err = c.processes.Init(ctx, &lagboundv1.InitRequest{
+		Shards: uint32(config.shardCount), Replicas: uint32(config.replicaCount), LagBoundMs: uint64(config.lagBound.Milliseconds()),
+	})
+	require.NoError(t, err)
+	c.waitUntilRepaired()
+	return c
+}
+
+// getNodes returns the nodes that have not been decommissioned, except those in excluded.
+func (c *testCluster) getNodes(excluded ...*testNode) []*testNode {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool {
+		return node.isDecommissioned.Load() || slices.Contains(excluded, node)
+	})
+}
+
+func (c *testCluster) logEvent(format string, arguments ...any) {
+	description := fmt.Sprintf(format, arguments...)
+	c.recorder.RecordEvent(description)
+	c.t.Logf("%s %7.3fs %s", time.Now().Format("15:04:05.000"), c.recorder.ReadClock().Seconds(), description)
+}
+
+// pollUntil calls check until it returns nil or recoveryTimeout has passed, and
+// returns its last error. check must set a timeout on its requests.
+func (c *testCluster) pollUntil(check func() error) error {
+	for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(pollInterval) {
+		if err := check(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// waitUntil is pollUntil with a timeout for each check, and fails the test.
+func (c *testCluster) waitUntil(description string, check func(context.Context) error) {
+	c.t.Helper()
+	attemptCount := 0
+	err := c.pollUntil(func() error {
+		// The timeout grows, so that a slow machine is not taken for a stuck cluster.
+		attemptCount++
+		ctx, cancel := context.WithTimeout(c.t.Context(), requestTimeout*time.Duration(min(attemptCount, 8)))
+		defer cancel()
+		return check(ctx)
+	})
+	if err != nil {
+		c.t.Fatalf("timeout of %s while waiting until %s: %v", recoveryTimeout, description, err)
+	}
+}
+
+func convertCall(call checker.Call) error {
+	if call.Code == "" {
+		return nil
+	}
+	return fmt.Errorf("node %s: %s: %s", call.Node, call.Code, call.Message)
+}
+
+func (c *testCluster) getStatus(node *testNode) (status *lagboundv1.StatusResponse) {
+	c.waitUntil("status succeeds", func(ctx context.Context) error {
+		var call checker.Call
+		status, call = node.client.GetStatus(ctx)
+		return convertCall(call)
+	})
+	return status
+}
+
+// findLeader returns the leader of a shard that the seed selects.
+func (c *testCluster) findLeader() (leader *testNode) {
+	choice, nodes := c.random.IntN(1<<16), c.getNodes()
+	c.waitUntil("a shard has a leader", func(context.Context) error {
+		shards := c.getStatus(nodes[0]).Shards
+		name := shards[choice%len(shards)].Leader
+		index := slices.IndexFunc(nodes, func(node *testNode) bool { return node.Name == name })
+		if index < 0 {
+			return fmt.Errorf("the leader is %q", name)
+		}
+		leader = nodes[index]
+		return nil
+	})
+	return leader
+}
+
+// waitUntilRepaired waits for what an operator would before the next failure:
+// every node is ready, and reports a full set of serving replicas for each shard.
+func (c *testCluster) waitUntilRepaired() {
+	c.t.Helper()
+	c.waitUntil("the cluster is repaired", func(ctx context.Context) error {
+		for _, node := range c.getNodes() {
+			if !node.IsRunning() {
+				c.t.Fatalf("unexpected exit: %v", node.Wait(ctx))
+			}
+			if err := node.WaitUntilReady(ctx); err != nil {
+				return err
+			}
+			status, call := node.client.GetStatus(ctx)
+			if err := cmp.Or(convertCall(call), c.checkReplicas(status)); err != nil {
+				return fmt.Errorf("status at %s: %w", node.Name, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) checkReplicas(status *lagboundv1.StatusResponse) error {
+	for _, shard := range status.GetShards() {
+		servingNodes := map[string]bool{}
+		for _, replica := range shard.Replicas {
+			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
+				servingNodes[replica.Node] = true
+			}
+		}
+		if shard.Leader == "" || len(servingNodes) != c.replicaCount || len(shard.Replicas) != c.replicaCount {
+			return fmt.Errorf("expected a leader and %d serving replicas: %v", c.replicaCount, shard)
+		}
+	}
+	return nil
+}
+
+// finish ends the processes, checks the history, and keeps the evidence of a failure.
+func (c *testCluster) finish() {
+	c.stopWorkload()
+	for _, node := range c.nodes {
+		if c.t.Failed() {
+			node.saveGoroutines()
+		}
+	}
+	for _, node := range c.nodes {
+		node.sampleMemory()
+		node.Kill()
+		if err := errors.Join(node.client.Close(), node.checkLog()); err != nil {
+			c.t.Error(err)
+		}
+	}
+	history := c.recorder.GetHistory()
+	c.t.Log(summarizeHistory(history))
+	c.reportViolations(checker.Check(history))
+	if !c.t.Failed() && !*keepFiles {
+		require.NoError(c.t, os.RemoveAll(c.directory))
+		return
+	}
+	require.NoError(c.t, history.Save(filepath.Join(c.directory, "history.json")))
+	c.t.Logf("seed %d: the history, logs and data directories are in %s", c.seed, c.directory)
+}
+
+func (c *testCluster) reportViolations(violations []checker.Violation) {
+	if c.expectedViolation == "" {
+		for _, violation := range violations {
+			c.t.Error(violation)
+		}
+		return
+	}
+	index := slices.IndexFunc(violations, func(violation checker.Violation) bool { return violation.Promise == c.expectedViolation })
+	if index < 0 {
+		c.t.Errorf("expected a violation of %s, found %v", c.expectedViolation, violations)
+		return
+	}
+	c.t.Logf("detected as expected: %.400s", violations[index])
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^.*(panic: |fatal error: |DATA RACE).*$`)
+
+// checkLog finds crashes that the node recovered from, other than injected ones.
+func (n *testNode) checkLog() error {
+	content, err := os.ReadFile(n.LogPath)
+	for _, line := range crashPattern.FindAllString(string(content), -1) {
+		if !strings.Contains(line, faultinject.PanicMessage) {
+			return fmt.Errorf("%s reports a crash: %.1000s", n.LogPath, line)
+		}
+	}
+	return err
+}
+
+func summarizeHistory(history *checker.History) string {
+	writes, queries := map[checker.Code]int{}, map[checker.Code]int{}
+	for _, write := range history.Writes {
+		for _, attempt := range write.Attempts {
+			writes[cmp.Or(attempt.Code, "OK")]++
+		}
+	}
+	for _, query := range history.Queries {
+		queries[cmp.Or(query.GetLastPage().Code, "OK")]++
+	}
+	var peak int64
+	for _, nodePeak := range history.PeakMemory {
+		peak = max(peak, nodePeak)
+	}
+	return fmt.Sprintf("write attempts %v, queries %v, %d reads, %d purges, peak RSS %d of %d MiB",
+		writes, queries, len(history.Reads), len(history.Purges), peak>>20, history.MemoryLimit>>20)
+}

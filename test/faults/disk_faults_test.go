@@ -1,0 +1,199 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+func (n *testNode) removeData() {
+	n.cluster.logEvent("remove the data directory of %s", n)
+	require.NoError(n.cluster.t, os.RemoveAll(n.DataDirectory))
+}
+
+// editFile replaces the content of a stopped node's file.
+func (c *testCluster) editFile(path string, edit func(content []byte) []byte) {
+	content, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	c.logEvent("damage %s, which has %d bytes", path, len(content))
+	require.NoError(c.t, os.WriteFile(path, edit(content), 0o600))
+}
+
+// listFiles returns the paths that match pattern, in order of name.
+func (c *testCluster) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, paths, "files that match %s", pattern)
+	return paths
+}
+
+// selectOffset maps a fraction that the seed chose to an offset, so that the length
+// of a file does not affect later choices.
+func selectOffset(fraction float64, length int) int { return int(fraction * float64(length)) }
+
+func (c *testCluster) corruptCheckpoint() {
+	victim, fraction, isTruncated := c.chooseVictim(), c.random.Float64(), c.random.IntN(3) == 0
+	require.NoError(c.t, victim.stop())
+	c.editFile(victim.getPath("checkpoint"), func(content []byte) []byte {
+		if isTruncated {
+			return content[:selectOffset(fraction, len(content))]
+		}
+		content[selectOffset(fraction, len(content))] ^= 0x10
+		return content
+	})
+	victim.start()
+}
+
+func (c *testCluster) removeCheckpoint() {
+	victim := c.chooseVictim()
+	require.NoError(c.t, victim.stop())
+	require.NoError(c.t, os.Remove(victim.getPath("checkpoint")))
+	victim.start()
+}
+
+// editLog kills a node and edits its newest log segment that has entries. usedLength
+// excludes the zeros of preallocated space.
+func (c *testCluster) editLog(edit func(content []byte, usedLength int) []byte) {
+	const minUsedLength = 64
+	victim := c.chooseVictim()
+	victim.kill()
+	for _, path := range slices.Backward(c.listFiles(victim.getPath("raft", "*.wal"))) {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		if usedLength := len(bytes.TrimRight(content, "\x00")); usedLength >= minUsedLength {
+			c.editFile(path, func(content []byte) []byte { return edit(content, usedLength) })
+			victim.start()
+			return
+		}
+	}
+	c.t.Fatalf("%s has no log segment with %d bytes", victim, minUsedLength)
+}
+
+// tearLog leaves a partial frame after the last one, or loses the end of the log,
+// which the node may have acknowledged.
+func (c *testCluster) tearLog() {
+	fraction, isAppended := c.random.Float64(), c.random.IntN(2) == 0
+	c.editLog(func(content []byte, usedLength int) []byte {
+		tornLength := 1 + selectOffset(fraction, min(usedLength/2, 3000))
+		if isAppended {
+			// The gap keeps any zeros with which the last frame ends.
+			const gap = 16
+			return slices.Concat(content[:min(len(content), usedLength+gap)], bytes.Repeat([]byte{0xa5}, tornLength))
+		}
+		clear(content[usedLength-tornLength:])
+		return content
+	})
+}
+
+func (c *testCluster) corruptLog() {
+	fraction := c.random.Float64()
+	c.editLog(func(content []byte, usedLength int) []byte {
+		content[selectOffset(fraction, usedLength)] ^= 0x10
+		return content
+	})
+}
+
+// corruptTable damages blocks throughout the base store. The node counts as failed
+// until Verify has read them all.
+func (c *testCluster) corruptTable() {
+	victim, fraction := c.chooseVictim(), c.random.Float64()
+	require.NoError(c.t, victim.stop())
+	const stride = 2048
+	for _, path := range c.listFiles(victim.getPath("store", "*.sst")) {
+		c.editFile(path, func(content []byte) []byte {
+			// The footer and index stay intact, so that the table still opens.
+			for offset := selectOffset(fraction, stride); offset < len(content)*3/4; offset += stride {
+				content[offset] ^= 0x10
+			}
+			return content
+		})
+	}
+	victim.start()
+	c.waitUntil("verify is consistent", func(context.Context) error {
+		response, err := c.verify()
+		if err == nil && !response.Consistent {
+			err = errors.New(response.String())
+		}
+		return err
+	})
+}
+
+// fillDisk allows the node to exit, and then restarts it as a supervisor would.
+func (c *testCluster) fillDisk() {
+	victim, isFailing := c.chooseVictim(), c.random.IntN(4) > 0
+	victim.inject(faultinject.Faults{IsDiskFull: isFailing, IsDiskReportedFull: true})
+	if isFailing {
+		c.holdFault(victim)
+	} else {
+		// A node that is low on space may refuse everything but deletes.
+		time.Sleep(2 * time.Second)
+	}
+	victim.heal()
+	if !victim.IsRunning() {
+		victim.start()
+	}
+}
+
+func (c *testCluster) slowDisk() {
+	victim := c.chooseVictim()
+	victim.inject(faultinject.Faults{SyncDelay: chooseOne(c, 50*time.Millisecond, 400*time.Millisecond, time.Hour)})
+	c.holdFault(victim)
+	victim.heal()
+}
+
+func (c *testCluster) wipeDirectory() {
+	victim := c.chooseVictim()
+	victim.kill()
+	victim.removeData()
+	if c.random.IntN(2) == 0 {
+		c.holdFault(victim)
+	}
+	victim.start()
+}
+
+func (n *testNode) copyData() (copyDirectory string) {
+	copyDirectory = n.DataDirectory + ".copy-" + generateToken()
+	n.cluster.logEvent("copy the data directory of %s", n)
+	// A pause takes effect asynchronously, so a file can disappear during the first attempt.
+	require.NoError(n.cluster.t, n.cluster.pollUntil(func() error {
+		return errors.Join(os.RemoveAll(copyDirectory), os.CopyFS(copyDirectory, os.DirFS(n.DataDirectory)))
+	}))
+	return copyDirectory
+}
+
+// restoreData lets the node acknowledge writes that copyDirectory lacks, and then restores that copy.
+func (n *testNode) restoreData(copyDirectory string) {
+	n.cluster.waitUntilRepaired()
+	n.cluster.requireProgress(n.cluster.getNodes())
+	n.cluster.sleepBetween(50*time.Millisecond, time.Second)
+	n.kill()
+	n.removeData()
+	require.NoError(n.cluster.t, os.Rename(copyDirectory, n.DataDirectory))
+	n.start()
+}
+
+func (c *testCluster) restoreColdCopy() {
+	victim := c.chooseVictim()
+	victim.kill()
+	copyDirectory := victim.copyData()
+	victim.start()
+	victim.restoreData(copyDirectory)
+}
+
+// restoreLiveCopy restores a copy from the same process lifetime, like a volume snapshot.
+func (c *testCluster) restoreLiveCopy() {
+	victim := c.chooseVictim()
+	victim.pause()
+	time.Sleep(20 * time.Millisecond)
+	copyDirectory := victim.copyData()
+	victim.resume()
+	victim.restoreData(copyDirectory)
+}

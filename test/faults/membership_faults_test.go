@@ -1,0 +1,73 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+// crashDuringChange arms one of candidates at a step of a split or a move. poll
+// restarts the node if it has crashed, and finish also disarms it.
+func (c *testCluster) crashDuringChange(candidates []*testNode) (poll, finish func()) {
+	victim := chooseOne(c, candidates...)
+	hasFired := victim.arm(faultinject.Trigger{Failpoint: chooseOne(c,
+		"cluster/split-reserved", "split/before-flush", "split/after-flush", "cluster/state-stored", "multiraft/before-install",
+		"multiraft/before-tombstone", "multiraft/before-destroy", "multiraft/after-destroy")})
+	isFinished := false
+	finish = func() {
+		if !isFinished {
+			isFinished = true
+			victim.restartAfterCrash(hasFired)
+		}
+	}
+	return func() {
+		if hasFired() {
+			finish()
+		}
+	}, finish
+}
+
+// joinNode adds a node, and waits until replicas have moved to it.
+func (c *testCluster) joinNode() {
+	poll, finish := c.crashDuringChange(c.getNodes())
+	process, err := c.processes.AddNode()
+	require.NoError(c.t, err)
+	joined := c.addNode(process)
+	joined.start()
+	c.workload.startClients(joined)
+	c.waitUntil(joined.Name+" has a replica and no move is in progress", func(ctx context.Context) error {
+		poll()
+		status, call := joined.client.GetStatus(ctx)
+		for _, node := range status.GetNodes() {
+			if node.Name == joined.Name && node.ReplicaCount > 0 {
+				c.logEvent("the cluster has %d shards", len(status.Shards))
+				return c.checkReplicas(status)
+			}
+		}
+		return fmt.Errorf("status is %v, with call %+v", status, call)
+	})
+	finish()
+}
+
+func (c *testCluster) decommissionNode() {
+	if len(c.getNodes()) == c.replicaCount {
+		c.joinNode()
+		c.waitUntilRepaired()
+	}
+	victim := c.chooseVictim()
+	remaining := c.getNodes(victim)
+	poll, finish := c.crashDuringChange(remaining)
+	c.logEvent("decommission %s", victim)
+	c.waitUntil(victim.Name+" is decommissioned", func(ctx context.Context) error {
+		poll()
+		_, err := remaining[0].client.Service.Decommission(ctx, &lagboundv1.DecommissionRequest{Name: victim.Name})
+		return err
+	})
+	finish()
+	victim.isDecommissioned.Store(true)
+	victim.kill()
+}

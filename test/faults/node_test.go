@@ -1,0 +1,118 @@
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+// testNode is a node with a recording client and a control directory.
+type testNode struct {
+	*localcluster.Node
+	cluster          *testCluster
+	client           *checker.Client
+	controlDirectory string
+	isDecommissioned atomic.Bool
+}
+
+func (c *testCluster) addNode(process *localcluster.Node) *testNode {
+	node := &testNode{Node: process, cluster: c, controlDirectory: filepath.Join(c.directory, process.Name+".faults")}
+	require.NoError(c.t, os.Mkdir(node.controlDirectory, 0o700))
+	process.Environment = append(process.Environment, faultinject.DirectoryVariable+"="+node.controlDirectory)
+	var err error
+	node.client, err = c.recorder.Connect(process.Name, process.GRPCAddress)
+	require.NoError(c.t, err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodes = append(c.nodes, node)
+	return node
+}
+
+func (n *testNode) String() string { return n.Name }
+
+func (n *testNode) start() {
+	n.cluster.logEvent("start %s", n)
+	require.NoError(n.cluster.t, n.Start())
+}
+
+func (n *testNode) kill() {
+	n.cluster.logEvent("kill %s", n)
+	n.sampleMemory()
+	n.Kill()
+}
+
+// stop shuts the node down gracefully, which writes a checkpoint and flushes the store.
+func (n *testNode) stop() error {
+	n.cluster.logEvent("stop %s", n)
+	n.sampleMemory()
+	ctx, cancel := context.WithTimeout(n.cluster.t.Context(), recoveryTimeout)
+	defer cancel()
+	return n.Stop(ctx)
+}
+
+func (n *testNode) pause() {
+	n.cluster.logEvent("pause %s", n)
+	require.NoError(n.cluster.t, n.Signal(syscall.SIGSTOP))
+}
+
+func (n *testNode) resume() {
+	n.cluster.logEvent("resume %s", n)
+	require.NoError(n.cluster.t, n.Signal(syscall.SIGCONT))
+}
+
+func (n *testNode) inject(faults faultinject.Faults) {
+	description, err := json.Marshal(faults)
+	require.NoError(n.cluster.t, err)
+	n.cluster.logEvent("set the faults of %s to %s", n, description)
+	require.NoError(n.cluster.t, faultinject.Apply(n.controlDirectory, faults))
+}
+
+func (n *testNode) heal() { n.inject(faultinject.Faults{}) }
+
+func (n *testNode) getPath(parts ...string) string {
+	return filepath.Join(append([]string{n.DataDirectory, "current"}, parts...)...)
+}
+
+var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
+
+// sampleMemory records the kernel's figure, if the node is running on Linux. The
+// figure that the node reports in its status is recorded on every platform.
+func (n *testNode) sampleMemory() {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.GetPID()))
+	if match := peakMemoryPattern.FindSubmatch(content); err == nil && match != nil {
+		if kibibytes, err := strconv.ParseInt(string(match[1]), 10, 64); err == nil {
+			n.cluster.recorder.RecordMemory(n.Name, kibibytes<<10)
+		}
+	}
+}
+
+// saveGoroutines saves the stacks of a node that still responds.
+func (n *testNode) saveGoroutines() {
+	httpClient := http.Client{Timeout: time.Second}
+	response, err := httpClient.Get("http://" + n.HTTPAddress + "/debug/pprof/goroutine?debug=2")
+	if err == nil {
+		defer response.Body.Close()
+		var stacks []byte
+		if stacks, err = io.ReadAll(response.Body); err == nil {
+			err = os.WriteFile(filepath.Join(n.cluster.directory, n.Name+".goroutines"), stacks, 0o600)
+		}
+	}
+	if err != nil {
+		n.cluster.t.Logf("the goroutines of %s were not saved: %v", n, err)
+	}
+}

@@ -1,0 +1,131 @@
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const faultsPerSchedule = 3
+
+// fault fails at most a minority of any shard's replicas, or stops all nodes
+// without losing data. It returns once it has removed the cause of the failure.
+type fault struct {
+	name   string
+	inject func(*testCluster)
+}
+
+var faultCatalog = []fault{
+	{"kill-minority", (*testCluster).killMinority},
+	{"partition-symmetric", (*testCluster).partitionSymmetrically},
+	{"panic-builder", (*testCluster).panicBuilder},
+
+	{"pause-leader", (*testCluster).pauseLeader},
+	{"corrupt-checkpoint", (*testCluster).corruptCheckpoint},
+	{"wipe-directory", (*testCluster).wipeDirectory},
+
+	{"kill-all", (*testCluster).killAll},
+	{"partition-one-way", (*testCluster).partitionOneWay},
+	{"crash-in-steady-state", (*testCluster).crashInSteadyState},
+
+	{"pause-builders", (*testCluster).pauseBuilders},
+	{"tear-log", (*testCluster).tearLog},
+	{"restore-cold-copy", (*testCluster).restoreColdCopy},
+
+	{"partition-partial", (*testCluster).partitionPartially},
+	{"corrupt-log", (*testCluster).corruptLog},
+	{"crash-in-checkpoint", (*testCluster).crashInCheckpoint},
+
+	{"fill-disk", (*testCluster).fillDisk},
+	{"restore-live-copy", (*testCluster).restoreLiveCopy},
+	{"remove-checkpoint", (*testCluster).removeCheckpoint},
+
+	{"slow-disk", (*testCluster).slowDisk},
+	{"corrupt-table", (*testCluster).corruptTable},
+	{"kill-during-recovery", (*testCluster).killDuringRecovery},
+
+	{"join-node", (*testCluster).joinNode},
+	{"decommission-node", (*testCluster).decommissionNode},
+	{"crash-in-repair", (*testCluster).crashInRepair},
+}
+
+// runSchedule injects faults one after another under load, and checks convergence.
+func (c *testCluster) runSchedule(faults []fault) {
+	c.logEvent("seed %d: %d nodes, %d replicas, lag bound %s", c.seed, c.nodeCount, c.replicaCount, c.lagBound)
+	c.startWorkload()
+	for _, next := range faults {
+		c.sleepBetween(200*time.Millisecond, time.Second)
+		c.logEvent("FAULT %s", next.name)
+		next.inject(c)
+		c.waitUntilRepaired()
+		c.logEvent("repaired")
+	}
+	c.sleepBetween(300*time.Millisecond, 600*time.Millisecond)
+	c.converge()
+}
+
+func (c *testCluster) sleepBetween(minimum, maximum time.Duration) {
+	time.Sleep(minimum + time.Duration(c.random.Int64N(int64(maximum-minimum))))
+}
+
+func chooseOne[T any](c *testCluster, options ...T) T { return options[c.random.IntN(len(options))] }
+
+// TestEveryFault injects each fault of the catalog once.
+func TestEveryFault(t *testing.T) {
+	t.Parallel()
+	for i, faults := range slices.Collect(slices.Chunk(faultCatalog, faultsPerSchedule)) {
+		var names []string
+		for _, next := range faults {
+			names = append(names, next.name)
+		}
+		t.Run(strings.Join(names, ","), func(t *testing.T) {
+			t.Parallel()
+			startCluster(t, clusterConfig{seed: uint64(1000 + i), lagBound: 2 * time.Second}).runSchedule(faults)
+		})
+	}
+}
+
+// TestSeededSchedules derives the cluster, the faults and the requests from a seed.
+// The interleaving is up to the operating system, so a failure may need several runs to recur.
+func TestSeededSchedules(t *testing.T) {
+	t.Parallel()
+	first, last := parseSeedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1<<32))
+			config := []clusterConfig{{}, {nodeCount: 5}, {nodeCount: 5, replicaCount: 5}, {}, {shardCount: 1}, {}}[(seed+5)%6]
+			config.seed, config.lagBound = seed, []time.Duration{2 * time.Second, 5 * time.Second}[random.IntN(2)]
+			faults := make([]fault, faultsPerSchedule)
+			for i := range faults {
+				faults[i] = faultCatalog[random.IntN(len(faultCatalog))]
+			}
+			startCluster(t, config).runSchedule(faults)
+		})
+	}
+}
+
+func parseSeedRange(t *testing.T) (first, last uint64) {
+	if *seedRange == "" {
+		if *isLong {
+			return 1, 200
+		}
+		return 1, 3
+	}
+	firstText, lastText, isRange := strings.Cut(*seedRange, "-")
+	if !isRange {
+		lastText = firstText
+	}
+	first, err := strconv.ParseUint(firstText, 10, 63)
+	require.NoError(t, err, "-seeds")
+	last, err = strconv.ParseUint(lastText, 10, 63)
+	require.NoError(t, err, "-seeds")
+	require.LessOrEqual(t, first, last, "-seeds")
+	return first, last
+}
