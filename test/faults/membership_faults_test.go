@@ -44,13 +44,13 @@ func (c *testCluster) joinNode() {
 		status, call := joined.client.GetStatus(ctx)
 		for _, node := range status.GetNodes() {
 			if node.Name == joined.Name && node.ReplicaCount > 0 {
-				c.logEvent("the cluster has %d shards", len(status.Shards))
 				return c.checkReplicas(status)
 			}
 		}
 		return fmt.Errorf("status is %v, with call %+v", status, call)
 	})
 	finish()
+	c.logEvent("the cluster has %d shards", len(c.getStatus(joined).Shards))
 }
 
 func (c *testCluster) decommissionNode() {
