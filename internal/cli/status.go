@@ -28,6 +28,11 @@ func (c *statusCommand) Run(ctx context.Context, streams *streams) error {
 	summary.addRow("Index lag", fmt.Sprintf("%d ms (bound %d ms)", status.GetMaxIndexLagMs(), status.GetLagBoundMs()))
 	summary.addRow("Tombstones", status.GetTombstoneCount())
 	summary.addRow("Schema", formatSchema(status.GetSchema()))
+	for _, purge := range status.GetPurges() {
+		if purge.GetState() == lagboundv1.PurgeState_PURGE_STATE_RUNNING {
+			summary.addRow("Purge "+purge.GetPurgeId(), fmt.Sprintf("running, %d deleted", purge.GetDeletedCount()))
+		}
+	}
 	for _, warning := range status.GetWarnings() {
 		summary.addRow("Warning", warning)
 	}

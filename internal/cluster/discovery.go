@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	// A member that the metadata leader has not polled for this many poll
 	// intervals looks for newer states and addresses by itself.
 	maxMissedPolls = 3
+
+	discoveryWarningInterval = 5 * time.Second
 )
 
 // addressBook holds the peer addresses that a node has heard of.
@@ -92,9 +95,23 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 func (m *Manager) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
 	responses, err := callInParallel(ctx, callTimeout, addresses, m.discoverNode)
 	if err != nil {
-		m.config.Logger.Debug("a peer address did not answer", "error", err)
+		m.config.Logger.Log(ctx, m.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
 	}
 	return responses
+}
+
+// getDiscoveryLogLevel raises a failure to a warning once per discoveryWarningInterval
+// while failures persist, which shows a wrong address, certificate or cluster.
+func (m *Manager) getDiscoveryLogLevel() slog.Level {
+	last := m.lastDiscoveryWarning.Load()
+	if last != nil && time.Since(*last) < discoveryWarningInterval {
+		return slog.LevelDebug
+	}
+	m.lastDiscoveryWarning.Store(new(time.Now()))
+	if last == nil || time.Since(*last) > 2*discoveryWarningInterval {
+		return slog.LevelDebug
+	}
+	return slog.LevelWarn
 }
 
 func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {

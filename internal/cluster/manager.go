@@ -100,6 +100,8 @@ type Manager struct {
 	leaderHint atomic.Uint64
 	// lastLeaderContact is when that leader last polled this node.
 	lastLeaderContact atomic.Pointer[time.Time]
+	// lastDiscoveryWarning is when a failed discovery was last considered for a warning.
+	lastDiscoveryWarning atomic.Pointer[time.Time]
 	// updateToken admits one Update at a time, so that they do not conflict.
 	updateToken chan struct{}
 

@@ -37,6 +37,24 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 		warnings = append(warnings, fmt.Sprintf(
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
 	}
+	for _, node := range state.Nodes {
+		warnings = append(warnings, listNodeWarnings(node.Name, reports[node.ID])...)
+	}
+	return warnings
+}
+
+func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string) {
+	for _, id := range report.GetFencedGroups() {
+		group := fmt.Sprintf("shard %d", id)
+		if multiraft.GroupID(id) == MetadataGroup {
+			group = "the metadata"
+		}
+		warnings = append(warnings, fmt.Sprintf(
+			"the replica of %s on %s is fenced: it may hold acknowledged writes that the other replicas lost, so copy its data directory before any repair", group, name))
+	}
+	if report.GetDiskFull() {
+		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))
+	}
 	return warnings
 }
 

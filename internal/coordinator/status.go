@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -16,6 +17,8 @@ import (
 
 // routeRefreshInterval is the least time between two GetRoutes calls that ask every node.
 const routeRefreshInterval = time.Second
+
+const maxListedFinishedPurges = 5
 
 type nodeReports = map[transport.NodeID]*peerpb.NodeReport
 
@@ -57,7 +60,7 @@ func (c *Coordinator) Status(ctx context.Context, _ *lagboundv1.StatusRequest) (
 	reports, table := c.collectReports(ctx)
 	response := &lagboundv1.StatusResponse{
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
-		Warnings: c.cluster.GetWarnings(reports),
+		Warnings: c.cluster.GetWarnings(reports), Purges: describePurges(table.State.Purges),
 	}
 	replicaCounts := map[string]uint32{}
 	for i := range table.Shards {
@@ -90,6 +93,20 @@ func describeSchema(schema *record.Schema) *lagboundv1.Schema {
 	return message
 }
 
+func describePurges(jobs []cluster.Purge) (purges []*lagboundv1.PurgeStatus) {
+	finishedCount := 0
+	for _, job := range slices.Backward(jobs) {
+		state := purgeStates[job.State]
+		if state != lagboundv1.PurgeState_PURGE_STATE_RUNNING {
+			if finishedCount++; finishedCount > maxListedFinishedPurges {
+				continue
+			}
+		}
+		purges = append(purges, &lagboundv1.PurgeStatus{PurgeId: strconv.FormatUint(job.ID, 10), State: state, DeletedCount: job.DeletedCount})
+	}
+	return purges
+}
+
 // describeNode takes a nil report for an unreachable node.
 func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.NodeStatus {
 	node := &lagboundv1.NodeStatus{
@@ -98,6 +115,7 @@ func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.No
 		MemoryLimitBytes: cmp.Or(report.GetMemoryLimitBytes(), uint64(member.MemoryLimit)),
 		MemoryBytes:      report.GetMemoryBytes(), PeakMemoryBytes: report.GetPeakMemoryBytes(), CpuSeconds: report.GetCpuSeconds(),
 		RecordCapacity: report.GetRecordCapacity(), TombstoneCount: report.GetTombstoneCount(), DiskBytes: report.GetDiskBytes(),
+		RefusalCounts: report.GetRefusalCounts(),
 	}
 	if report == nil {
 		node.State = lagboundv1.NodeState_NODE_STATE_DOWN

@@ -35,7 +35,11 @@ func (s *Service) getSample() *nodeSample {
 
 // GetReport implements peerpb.DataServer.
 func (s *Service) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
-	return s.newReport(), nil
+	report := s.newReport()
+	if s.config.CompleteReport != nil {
+		s.config.CompleteReport(report)
+	}
+	return report, nil
 }
 
 func (s *Service) newReport() *peerpb.NodeReport {

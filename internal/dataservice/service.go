@@ -31,6 +31,8 @@ type Config struct {
 	Requests *memory.Budget
 	// IsDiskFull reports whether too little disk is left for new data.
 	IsDiskFull func() bool
+	// CompleteReport, if set, adds to the result of GetReport.
+	CompleteReport func(*peerpb.NodeReport)
 }
 
 // Data is what a node has once it is in an initialized cluster.

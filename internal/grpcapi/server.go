@@ -23,6 +23,7 @@ import (
 	"github.com/lagbound/lagbound/internal/auth"
 	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/metrics"
 )
 
 const (
@@ -53,6 +54,8 @@ type Config struct {
 	Logger *slog.Logger
 	// CheckReady returns why the health service should report NOT_SERVING, or nil.
 	CheckReady func() error
+	// Metrics, if not nil, records the unary calls of Service.
+	Metrics *metrics.Metrics
 	// Tokens authorizes calls. If it is nil, every call is allowed.
 	Tokens *auth.Tokens
 	// TLS, if not nil, is required on every connection.
@@ -98,6 +101,9 @@ func (s *server) wrapService(service grpc.ServiceDesc) *grpc.ServiceDesc {
 	for _, method := range service.Methods {
 		role, class := getPolicy(service.ServiceName, method.MethodName)
 		wrapped := unaryMethod{server: s, role: role, class: class, handler: method.Handler}
+		if role != auth.Anonymous {
+			wrapped.requests = s.config.Metrics.NewRequests("grpc", method.MethodName)
+		}
 		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: wrapped.serve})
 	}
 	service.Methods = nil

@@ -2,21 +2,25 @@ package grpcapi
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/auth"
 	"github.com/lagbound/lagbound/internal/inflight"
+	"github.com/lagbound/lagbound/internal/metrics"
 )
 
 // unaryMethod wraps a generated handler. An interceptor would run too late: after
 // the request has been read and decoded.
 type unaryMethod struct {
-	server  *server
-	role    auth.Role
-	class   inflight.Class
-	handler grpc.MethodHandler
+	server   *server
+	role     auth.Role
+	class    inflight.Class
+	handler  grpc.MethodHandler
+	requests *metrics.Requests
 }
 
 // call is the state of one unary call, from admission until its response has
@@ -29,6 +33,17 @@ type call struct {
 }
 
 func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
+	start := time.Now()
+	var failure *apierror.Error
+	err := m.dispatch(service, stream)
+	if err != nil {
+		failure = m.class.ConvertError(err)
+	}
+	m.requests.Record(start, failure)
+	return err
+}
+
+func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	if err := m.server.authorize(ctx, m.role); err != nil {
 		return err

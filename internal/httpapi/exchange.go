@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/metrics"
 )
 
 // exchange is one request and its response.
@@ -25,7 +26,9 @@ type exchange struct {
 	// protectedConnection is set while the connection is exempt from eviction.
 	protectedConnection *inflight.Connection
 
-	body bodyReader
+	// requests is nil until the route is known.
+	requests *metrics.Requests
+	body     bodyReader
 	// errorStatus, if not 0, overrides the status that the error's code implies.
 	errorStatus int
 }

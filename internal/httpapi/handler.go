@@ -7,18 +7,23 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/auth"
 	"github.com/lagbound/lagbound/internal/inflight"
+	"github.com/lagbound/lagbound/internal/metrics"
 )
 
 // route is one method on one path.
 type route struct {
 	// A path that ends in {name} matches any remainder, slashes included.
 	method, path string
-	role         auth.Role
-	class        inflight.Class
+	// rpcName and requests are set if the route calls the service.
+	rpcName  string
+	requests *metrics.Requests
+	role     auth.Role
+	class    inflight.Class
 	// queryKeys lists the allowed query parameters, unless allowsAnyQuery is set.
 	queryKeys      []string
 	allowsAnyQuery bool
@@ -44,6 +49,9 @@ func newHandler(config Config, limiter *inflight.Limiter) *handler {
 	}
 	h := &handler{config: config, limiter: limiter, exactPaths: map[string]resource{}, prefixPaths: map[string]resource{}}
 	for _, route := range slices.Concat(listRPCRoutes(config.Service), listOperatorRoutes(config)) {
+		if route.rpcName != "" {
+			route.requests = config.Metrics.NewRequests("http", route.rpcName)
+		}
 		resources := h.exactPaths
 		path, _, hasParameter := strings.Cut(route.path, "{")
 		if hasParameter {
@@ -60,9 +68,13 @@ func newHandler(config Config, limiter *inflight.Limiter) *handler {
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	e := &exchange{writer: writer, request: request, limiter: h.limiter}
+	start := time.Now()
+	var failure *apierror.Error
 	if err := h.dispatch(e); err != nil {
-		e.writeError(e.class.ConvertError(err))
+		failure = e.class.ConvertError(err)
+		e.writeError(failure)
 	}
+	e.requests.Record(start, failure)
 }
 
 func (h *handler) dispatch(e *exchange) error {
@@ -75,6 +87,7 @@ func (h *handler) dispatch(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	e.requests = route.requests
 	if h.limiter.ShouldCloseAfter(route.class) {
 		// An announced close frees the slot without failing the client's next request.
 		e.writer.Header().Set("Connection", "close")

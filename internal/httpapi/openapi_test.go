@@ -3,7 +3,6 @@ package httpapi_test
 import (
 	"context"
 	"encoding/json"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -15,6 +14,7 @@ import (
 	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/httpapi"
 	"github.com/lagbound/lagbound/internal/inflight/edgetest"
+	"github.com/lagbound/lagbound/internal/metrics"
 )
 
 // sampleService answers every RPC with a message whose fields are all set.
@@ -156,8 +156,7 @@ func newValidator(t *testing.T, document string) func(reference, text string) {
 }
 
 func TestOpenAPIDocumentMatchesHandlers(t *testing.T) {
-	metrics := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusOK) })
-	servers := edgetest.Start(t, httpapi.Config{Service: sampleService{}, Metrics: metrics})
+	servers := edgetest.Start(t, httpapi.Config{Service: sampleService{}, Metrics: metrics.New("test")})
 	text := sendRequest(t, servers, "GET", "/openapi.json", "").body
 	var document struct {
 		Paths map[string]map[string]openAPIOperation

@@ -32,8 +32,9 @@ func listOperatorRoutes(config Config) []route {
 		newPageRoute("/debug/pprof/{profile}", auth.Admin, serveProfile),
 	}
 	if config.Metrics != nil {
+		metricsHandler := config.Metrics.Handler()
 		routes = append(routes, newPageRoute("/metrics", auth.Read, func(e *exchange) error {
-			return e.delegate(config.Metrics, metricsBytes, pageTimeout)
+			return e.delegate(metricsHandler, metricsBytes, pageTimeout)
 		}))
 	}
 	if config.Dashboard != nil {

@@ -61,7 +61,7 @@ func newRPCRoute[Request any, Response proto.Message](
 		}
 		return e.writeResponse(response)
 	}
-	return route{method: method, path: path, role: auth.GetRequiredRole(rpcName), class: inflight.GetClass(rpcName), serve: serve}
+	return route{method: method, path: path, rpcName: rpcName, role: auth.GetRequiredRole(rpcName), class: inflight.GetClass(rpcName), serve: serve}
 }
 
 func newBodyParser[Request any](decode func(jsonapi.Input) (Request, error)) func(*exchange) (Request, error) {

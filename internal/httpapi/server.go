@@ -4,9 +4,11 @@ package httpapi
 import (
 	"context"
 	"crypto/tls"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/auth"
 	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/metrics"
 )
 
 const (
@@ -35,8 +38,8 @@ type Config struct {
 	Logger *slog.Logger
 	// CheckReady returns why /readyz should fail, or nil.
 	CheckReady func() error
-	// Metrics serves /metrics.
-	Metrics http.Handler
+	// Metrics, if not nil, records the requests to Service, and is served at /metrics.
+	Metrics *metrics.Metrics
 	// Dashboard serves "/" and the paths under /assets/, without a token.
 	Dashboard http.Handler
 	// Tokens authorizes requests. If it is nil, every request is allowed except
@@ -66,8 +69,21 @@ func NewServer(config Config) *http.Server {
 		IdleTimeout:       idleTimeout,
 		ConnContext:       tracker.addConnection,
 		ConnState:         tracker.updateState,
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(errorLog{config.Logger}, "", 0),
 	}
+}
+
+// errorLog passes on the messages of net/http. Failed handshakes are not warnings,
+// since every TCP health check and port scan causes one.
+type errorLog struct{ logger *slog.Logger }
+
+func (l errorLog) Write(line []byte) (int, error) {
+	if message := strings.TrimSpace(string(line)); strings.HasPrefix(message, "http: TLS handshake error") {
+		l.logger.Debug(message)
+	} else {
+		l.logger.Warn(message)
+	}
+	return len(line), nil
 }
 
 // Serve runs server on listener, with TLS if its Config had it.

@@ -150,3 +150,19 @@ func (d *dataDirectory) isFull() bool {
 	usage, err := d.fs.GetDiskUsage(d.root)
 	return err == nil && usage.AvailBytes < min(minFreeBytes, usage.TotalBytes/minFreeDivisor)
 }
+
+// measureLogAndCheckpoint returns their size in bytes. It skips the files that
+// cannot be read, since they are deleted and replaced meanwhile.
+func (d *dataDirectory) measureLogAndCheckpoint() (byteCount uint64) {
+	paths := []string{d.getPath(checkpointName)}
+	names, _ := d.fs.List(d.getPath(raftName))
+	for _, name := range names {
+		paths = append(paths, d.fs.PathJoin(d.getPath(raftName), name))
+	}
+	for _, path := range paths {
+		if info, err := d.fs.Stat(path); err == nil {
+			byteCount += uint64(info.Size())
+		}
+	}
+	return byteCount
+}

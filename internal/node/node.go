@@ -57,6 +57,7 @@ type node struct {
 	// closers are called in reverse order.
 	closers    []func()
 	isDraining atomic.Bool
+	diskSample atomic.Pointer[diskSample]
 
 	store      *store.Store
 	transport  *transport.Transport
@@ -70,9 +71,13 @@ type node struct {
 }
 
 func newNode(config Config, plan memory.Plan, directory *dataDirectory, loaded credentials) *node {
+	registry := metrics.New(config.Version)
+	if loaded.identity != nil {
+		registry.ObserveCertificate(loaded.identity.GetExpiry)
+	}
 	return &node{
 		config: config, plan: plan, directory: directory, credentials: loaded,
-		requests: memory.NewBudget("request memory", plan.Requests), metrics: metrics.New(), failures: make(chan error, 1),
+		requests: registry.NewBudget("request", plan.Requests), metrics: registry, failures: make(chan error, 1),
 	}
 }
 
@@ -129,6 +134,9 @@ func (n *node) start(sockets listeners) error {
 	n.host.Start()
 	n.serve("peer", n.transport.Serve)
 	n.startEdges(sockets)
+	monitorContext, stopMonitor := context.WithCancel(context.Background())
+	n.closers = append(n.closers, stopMonitor)
+	go n.runMonitor(monitorContext)
 	n.config.Logger.Info("started", "version", n.config.Version, "name", n.config.Name, "node_id", nodeID, "memory_limit_bytes", n.plan.Limit,
 		"http", self.http, "grpc", self.grpc, "peer", self.peer, "tls", n.credentials.identity != nil, "tokens", n.credentials.tokens != nil)
 	return nil
@@ -145,12 +153,13 @@ func (n *node) openStorage() (err error) {
 	n.closeLater("store", n.store.Close)
 	n.service = dataservice.New(dataservice.Config{
 		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
+		CompleteReport: n.completeReport,
 	})
 	peerpb.RegisterDataServer(n.transport, n.service)
 	n.closers = append(n.closers, n.closeData, n.transport.Close)
 	n.host, err = multiraft.Open(multiraft.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
-		Budget: memory.NewBudget("Raft memory", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
+		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
 	})
 	if err != nil {
 		return err
@@ -163,13 +172,13 @@ func (n *node) startEdges(sockets listeners) {
 	service := coordinator.New(coordinator.Config{
 		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
 	})
-	n.metrics.ObserveNode(n.service, n.config.Logger)
+	n.metrics.ObserveNode(n.getMetricsState)
 	n.grpcServer = grpcapi.NewServer(grpcapi.Config{
-		Service: service, Budget: n.requests, CheckReady: n.checkReady, Logger: n.config.Logger,
+		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics, Logger: n.config.Logger,
 		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
 	})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
-		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics.Handler(), Logger: n.config.Logger,
+		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics, Logger: n.config.Logger,
 		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
@@ -196,13 +205,13 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	data.Builder = builder.New(builder.Config{
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
 		Index: index.Config{
-			Schema: state.Schema, Budget: memory.NewBudget("index memory", n.plan.Index), Workers: min(runtime.GOMAXPROCS(0), maxIndexWorkers),
+			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Index), Workers: min(runtime.GOMAXPROCS(0), maxIndexWorkers),
 		},
 	})
 	var err error
 	data.Replicas, err = shard.Open(shard.Config{
 		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
-		Proposals: memory.NewBudget("proposal memory", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
+		Proposals: n.metrics.NewBudget("proposal", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
 	})
 	if err != nil {
 		return err

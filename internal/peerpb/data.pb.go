@@ -1969,7 +1969,12 @@ type NodeReport struct {
 	// Too little disk is left for anything but deletes.
 	DiskFull bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Too little index memory is left for new keyword values.
-	KeywordsFull  bool `protobuf:"varint,11,opt,name=keywords_full,json=keywordsFull,proto3" json:"keywords_full,omitempty"`
+	KeywordsFull bool `protobuf:"varint,11,opt,name=keywords_full,json=keywordsFull,proto3" json:"keywords_full,omitempty"`
+	// The remaining fields are absent from the reports that admission control exchanges.
+	// Writes refused as a shard leader since the process started, by reason.
+	RefusalCounts map[string]uint64 `protobuf:"bytes,16,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The Raft groups whose replica on this node is fenced.
+	FencedGroups  []uint64 `protobuf:"varint,17,rep,packed,name=fenced_groups,json=fencedGroups,proto3" json:"fenced_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2079,6 +2084,20 @@ func (x *NodeReport) GetKeywordsFull() bool {
 		return x.KeywordsFull
 	}
 	return false
+}
+
+func (x *NodeReport) GetRefusalCounts() map[string]uint64 {
+	if x != nil {
+		return x.RefusalCounts
+	}
+	return nil
+}
+
+func (x *NodeReport) GetFencedGroups() []uint64 {
+	if x != nil {
+		return x.FencedGroups
+	}
+	return nil
 }
 
 var File_lagbound_peer_v1_data_proto protoreflect.FileDescriptor
@@ -2227,7 +2246,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rweight_window\x18\x06 \x01(\x04R\fweightWindow\x12\x1d\n" +
 	"\n" +
 	"drain_rate\x18\a \x01(\x01R\tdrainRate\x12!\n" +
-	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\"\xae\x03\n" +
+	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\"\xed\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2243,7 +2262,12 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12#\n" +
-	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull2\x96\x06\n" +
+	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +
+	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
+	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x1a@\n" +
+	"\x12RefusalCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x96\x06\n" +
 	"\x04Data\x12H\n" +
 	"\x05Write\x12\x1e.lagbound.peer.v1.WriteRequest\x1a\x1f.lagbound.peer.v1.WriteResponse\x12E\n" +
 	"\x04Read\x12\x1d.lagbound.peer.v1.ReadRequest\x1a\x1e.lagbound.peer.v1.ReadResponse\x12K\n" +
@@ -2268,7 +2292,7 @@ func file_lagbound_peer_v1_data_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_data_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_lagbound_peer_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_lagbound_peer_v1_data_proto_goTypes = []any{
 	(*Range)(nil),                 // 0: lagbound.peer.v1.Range
 	(*Member)(nil),                // 1: lagbound.peer.v1.Member
@@ -2302,16 +2326,17 @@ var file_lagbound_peer_v1_data_proto_goTypes = []any{
 	(*GetReportRequest)(nil),      // 29: lagbound.peer.v1.GetReportRequest
 	(*ReplicaReport)(nil),         // 30: lagbound.peer.v1.ReplicaReport
 	(*NodeReport)(nil),            // 31: lagbound.peer.v1.NodeReport
-	(*v1.Error)(nil),              // 32: lagbound.v1.Error
+	nil,                           // 32: lagbound.peer.v1.NodeReport.RefusalCountsEntry
+	(*v1.Error)(nil),              // 33: lagbound.v1.Error
 }
 var file_lagbound_peer_v1_data_proto_depIdxs = []int32{
 	0,  // 0: lagbound.peer.v1.ShardInfo.range:type_name -> lagbound.peer.v1.Range
 	1,  // 1: lagbound.peer.v1.ShardInfo.members:type_name -> lagbound.peer.v1.Member
 	0,  // 2: lagbound.peer.v1.Refusal.range:type_name -> lagbound.peer.v1.Range
-	32, // 3: lagbound.peer.v1.Refusal.error:type_name -> lagbound.v1.Error
+	33, // 3: lagbound.peer.v1.Refusal.error:type_name -> lagbound.v1.Error
 	2,  // 4: lagbound.peer.v1.Refusal.shards:type_name -> lagbound.peer.v1.ShardInfo
 	4,  // 5: lagbound.peer.v1.WriteRequest.writes:type_name -> lagbound.peer.v1.ShardWrite
-	32, // 6: lagbound.peer.v1.OperationError.error:type_name -> lagbound.v1.Error
+	33, // 6: lagbound.peer.v1.OperationError.error:type_name -> lagbound.v1.Error
 	3,  // 7: lagbound.peer.v1.ShardWriteResult.refusal:type_name -> lagbound.peer.v1.Refusal
 	6,  // 8: lagbound.peer.v1.ShardWriteResult.errors:type_name -> lagbound.peer.v1.OperationError
 	7,  // 9: lagbound.peer.v1.WriteResponse.results:type_name -> lagbound.peer.v1.ShardWriteResult
@@ -2337,31 +2362,32 @@ var file_lagbound_peer_v1_data_proto_depIdxs = []int32{
 	3,  // 29: lagbound.peer.v1.SplitResponse.refusal:type_name -> lagbound.peer.v1.Refusal
 	2,  // 30: lagbound.peer.v1.ReplicaReport.shard:type_name -> lagbound.peer.v1.ShardInfo
 	30, // 31: lagbound.peer.v1.NodeReport.replicas:type_name -> lagbound.peer.v1.ReplicaReport
-	5,  // 32: lagbound.peer.v1.Data.Write:input_type -> lagbound.peer.v1.WriteRequest
-	9,  // 33: lagbound.peer.v1.Data.Read:input_type -> lagbound.peer.v1.ReadRequest
-	14, // 34: lagbound.peer.v1.Data.Search:input_type -> lagbound.peer.v1.SearchRequest
-	16, // 35: lagbound.peer.v1.Data.Query:input_type -> lagbound.peer.v1.QueryRequest
-	18, // 36: lagbound.peer.v1.Data.Count:input_type -> lagbound.peer.v1.CountRequest
-	20, // 37: lagbound.peer.v1.Data.StepPurge:input_type -> lagbound.peer.v1.StepPurgeRequest
-	22, // 38: lagbound.peer.v1.Data.StartChecksum:input_type -> lagbound.peer.v1.StartChecksumRequest
-	24, // 39: lagbound.peer.v1.Data.Verify:input_type -> lagbound.peer.v1.VerifyRequest
-	27, // 40: lagbound.peer.v1.Data.Split:input_type -> lagbound.peer.v1.SplitRequest
-	29, // 41: lagbound.peer.v1.Data.GetReport:input_type -> lagbound.peer.v1.GetReportRequest
-	8,  // 42: lagbound.peer.v1.Data.Write:output_type -> lagbound.peer.v1.WriteResponse
-	11, // 43: lagbound.peer.v1.Data.Read:output_type -> lagbound.peer.v1.ReadResponse
-	15, // 44: lagbound.peer.v1.Data.Search:output_type -> lagbound.peer.v1.SearchResponse
-	17, // 45: lagbound.peer.v1.Data.Query:output_type -> lagbound.peer.v1.QueryResponse
-	19, // 46: lagbound.peer.v1.Data.Count:output_type -> lagbound.peer.v1.CountResponse
-	21, // 47: lagbound.peer.v1.Data.StepPurge:output_type -> lagbound.peer.v1.StepPurgeResponse
-	23, // 48: lagbound.peer.v1.Data.StartChecksum:output_type -> lagbound.peer.v1.StartChecksumResponse
-	26, // 49: lagbound.peer.v1.Data.Verify:output_type -> lagbound.peer.v1.VerifyResponse
-	28, // 50: lagbound.peer.v1.Data.Split:output_type -> lagbound.peer.v1.SplitResponse
-	31, // 51: lagbound.peer.v1.Data.GetReport:output_type -> lagbound.peer.v1.NodeReport
-	42, // [42:52] is the sub-list for method output_type
-	32, // [32:42] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	32, // 32: lagbound.peer.v1.NodeReport.refusal_counts:type_name -> lagbound.peer.v1.NodeReport.RefusalCountsEntry
+	5,  // 33: lagbound.peer.v1.Data.Write:input_type -> lagbound.peer.v1.WriteRequest
+	9,  // 34: lagbound.peer.v1.Data.Read:input_type -> lagbound.peer.v1.ReadRequest
+	14, // 35: lagbound.peer.v1.Data.Search:input_type -> lagbound.peer.v1.SearchRequest
+	16, // 36: lagbound.peer.v1.Data.Query:input_type -> lagbound.peer.v1.QueryRequest
+	18, // 37: lagbound.peer.v1.Data.Count:input_type -> lagbound.peer.v1.CountRequest
+	20, // 38: lagbound.peer.v1.Data.StepPurge:input_type -> lagbound.peer.v1.StepPurgeRequest
+	22, // 39: lagbound.peer.v1.Data.StartChecksum:input_type -> lagbound.peer.v1.StartChecksumRequest
+	24, // 40: lagbound.peer.v1.Data.Verify:input_type -> lagbound.peer.v1.VerifyRequest
+	27, // 41: lagbound.peer.v1.Data.Split:input_type -> lagbound.peer.v1.SplitRequest
+	29, // 42: lagbound.peer.v1.Data.GetReport:input_type -> lagbound.peer.v1.GetReportRequest
+	8,  // 43: lagbound.peer.v1.Data.Write:output_type -> lagbound.peer.v1.WriteResponse
+	11, // 44: lagbound.peer.v1.Data.Read:output_type -> lagbound.peer.v1.ReadResponse
+	15, // 45: lagbound.peer.v1.Data.Search:output_type -> lagbound.peer.v1.SearchResponse
+	17, // 46: lagbound.peer.v1.Data.Query:output_type -> lagbound.peer.v1.QueryResponse
+	19, // 47: lagbound.peer.v1.Data.Count:output_type -> lagbound.peer.v1.CountResponse
+	21, // 48: lagbound.peer.v1.Data.StepPurge:output_type -> lagbound.peer.v1.StepPurgeResponse
+	23, // 49: lagbound.peer.v1.Data.StartChecksum:output_type -> lagbound.peer.v1.StartChecksumResponse
+	26, // 50: lagbound.peer.v1.Data.Verify:output_type -> lagbound.peer.v1.VerifyResponse
+	28, // 51: lagbound.peer.v1.Data.Split:output_type -> lagbound.peer.v1.SplitResponse
+	31, // 52: lagbound.peer.v1.Data.GetReport:output_type -> lagbound.peer.v1.NodeReport
+	43, // [43:53] is the sub-list for method output_type
+	33, // [33:43] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_data_proto_init() }
@@ -2376,7 +2402,7 @@ func file_lagbound_peer_v1_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_data_proto_rawDesc), len(file_lagbound_peer_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

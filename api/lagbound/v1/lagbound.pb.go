@@ -2535,8 +2535,11 @@ type NodeStatus struct {
 	Zone           string `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
 	GrpcAddress    string `protobuf:"bytes,13,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress    string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Writes that the node, as a shard leader, refused with OVERLOADED since the
+	// process started, by reason.
+	RefusalCounts map[string]uint64 `protobuf:"bytes,15,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2665,6 +2668,13 @@ func (x *NodeStatus) GetHttpAddress() string {
 		return x.HttpAddress
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRefusalCounts() map[string]uint64 {
+	if x != nil {
+		return x.RefusalCounts
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -2857,6 +2867,66 @@ func (x *Schema) GetFields() map[string]string {
 	return nil
 }
 
+type PurgeStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PurgeId       string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	State         PurgeState             `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
+	DeletedCount  uint64                 `protobuf:"varint,3,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeStatus) Reset() {
+	*x = PurgeStatus{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeStatus) ProtoMessage() {}
+
+func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
+func (*PurgeStatus) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *PurgeStatus) GetPurgeId() string {
+	if x != nil {
+		return x.PurgeId
+	}
+	return ""
+}
+
+func (x *PurgeStatus) GetState() PurgeState {
+	if x != nil {
+		return x.State
+	}
+	return PurgeState_PURGE_STATE_UNSPECIFIED
+}
+
+func (x *PurgeStatus) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2865,7 +2935,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2947,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2960,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 type StatusResponse struct {
@@ -2904,14 +2974,16 @@ type StatusResponse struct {
 	Schema         *Schema        `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`
 	LagBoundMs     uint64         `protobuf:"varint,7,opt,name=lag_bound_ms,json=lagBoundMs,proto3" json:"lag_bound_ms,omitempty"`
 	// Conditions that need an operator, such as no room to re-create replicas.
-	Warnings      []string `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The running purges and the five newest finished ones, newest first.
+	Purges        []*PurgeStatus `protobuf:"bytes,12,rep,name=purges,proto3" json:"purges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +2995,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3008,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -2995,6 +3067,13 @@ func (x *StatusResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetPurges() []*PurgeStatus {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
 type GetRoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3003,7 +3082,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3094,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3107,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -3044,7 +3123,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3135,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3148,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -3095,7 +3174,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3186,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3199,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -3146,7 +3225,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3237,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3250,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -3219,7 +3298,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3310,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3323,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -3263,7 +3342,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3354,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3367,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -3306,7 +3385,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3397,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3410,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -3527,7 +3606,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"staleCount\x12'\n" +
 	"\x0fduplicate_count\x18\x05 \x01(\x04R\x0eduplicateCount\x12+\n" +
 	"\x11unreachable_count\x18\x06 \x01(\x04R\x10unreachableCount\x124\n" +
-	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\xff\x03\n" +
+	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\x94\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -3546,7 +3625,11 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12\x12\n" +
 	"\x04zone\x18\f \x01(\tR\x04zone\x12!\n" +
 	"\fgrpc_address\x18\r \x01(\tR\vgrpcAddress\x12!\n" +
-	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\"v\n" +
+	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x12Q\n" +
+	"\x0erefusal_counts\x18\x0f \x03(\v2*.lagbound.v1.NodeStatus.RefusalCountsEntryR\rrefusalCounts\x1a@\n" +
+	"\x12RefusalCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.lagbound.v1.ReplicaStateR\x05state\x12 \n" +
@@ -3565,8 +3648,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Schema.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x0f\n" +
-	"\rStatusRequest\"\xd1\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
+	"\vPurgeStatus\x12\x19\n" +
+	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
+	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\"\x0f\n" +
+	"\rStatusRequest\"\x83\x03\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -3576,7 +3663,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06schema\x18\x06 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12 \n" +
 	"\flag_bound_ms\x18\a \x01(\x04R\n" +
 	"lagBoundMs\x12\x1a\n" +
-	"\bwarnings\x18\b \x03(\tR\bwarnings\"\x12\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\x120\n" +
+	"\x06purges\x18\f \x03(\v2\x18.lagbound.v1.PurgeStatusR\x06purges\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -3664,7 +3752,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: lagbound.v1.ErrorCode
 	(OperationKind)(0),           // 1: lagbound.v1.OperationKind
@@ -3711,33 +3799,35 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),        // 42: lagbound.v1.ReplicaStatus
 	(*ShardStatus)(nil),          // 43: lagbound.v1.ShardStatus
 	(*Schema)(nil),               // 44: lagbound.v1.Schema
-	(*StatusRequest)(nil),        // 45: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),       // 46: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),     // 47: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                // 48: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),    // 49: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),          // 50: lagbound.v1.InitRequest
-	(*InitResponse)(nil),         // 51: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),  // 52: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil), // 53: lagbound.v1.DecommissionResponse
-	nil,                          // 54: lagbound.v1.Record.FieldsEntry
-	nil,                          // 55: lagbound.v1.PutRequest.FieldsEntry
-	nil,                          // 56: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                          // 57: lagbound.v1.Operation.FieldsEntry
-	nil,                          // 58: lagbound.v1.QueryRequest.FilterEntry
-	nil,                          // 59: lagbound.v1.CountRequest.FilterEntry
-	nil,                          // 60: lagbound.v1.SearchRequest.FilterEntry
-	nil,                          // 61: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                          // 62: lagbound.v1.Schema.FieldsEntry
+	(*PurgeStatus)(nil),          // 45: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),        // 46: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),       // 47: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),     // 48: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                // 49: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),    // 50: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),          // 51: lagbound.v1.InitRequest
+	(*InitResponse)(nil),         // 52: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),  // 53: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil), // 54: lagbound.v1.DecommissionResponse
+	nil,                          // 55: lagbound.v1.Record.FieldsEntry
+	nil,                          // 56: lagbound.v1.PutRequest.FieldsEntry
+	nil,                          // 57: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                          // 58: lagbound.v1.Operation.FieldsEntry
+	nil,                          // 59: lagbound.v1.QueryRequest.FilterEntry
+	nil,                          // 60: lagbound.v1.CountRequest.FilterEntry
+	nil,                          // 61: lagbound.v1.SearchRequest.FilterEntry
+	nil,                          // 62: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                          // 63: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                          // 64: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,  // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
-	54, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	55, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	56, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	55, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	56, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	57, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	8,  // 4: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	1,  // 5: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	57, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	58, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	17, // 7: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	6,  // 8: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	19, // 9: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -3751,74 +3841,77 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	7,  // 17: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
 	7,  // 18: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
 	7,  // 19: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	58, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	59, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	26, // 21: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	2,  // 22: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	8,  // 23: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	59, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	60, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	2,  // 25: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	60, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	61, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	2,  // 27: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	8,  // 28: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	61, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	62, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
 	3,  // 30: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	3,  // 31: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,  // 32: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	5,  // 33: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	42, // 34: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	62, // 35: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	41, // 36: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	43, // 37: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	44, // 38: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	48, // 39: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	44, // 40: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	7,  // 41: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 42: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 43: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 44: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	25, // 45: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 46: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 47: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 48: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	9,  // 49: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	11, // 50: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	13, // 51: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	15, // 52: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	18, // 53: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	21, // 54: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	27, // 55: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	29, // 56: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	31, // 57: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	33, // 58: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	35, // 59: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	37, // 60: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	39, // 61: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	45, // 62: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	47, // 63: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	50, // 64: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	52, // 65: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	10, // 66: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	12, // 67: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	14, // 68: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	16, // 69: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	20, // 70: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	23, // 71: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	28, // 72: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	30, // 73: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	32, // 74: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	34, // 75: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	36, // 76: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	38, // 77: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	40, // 78: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	46, // 79: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	49, // 80: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	51, // 81: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	53, // 82: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	66, // [66:83] is the sub-list for method output_type
-	49, // [49:66] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	63, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	5,  // 34: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	42, // 35: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	64, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	3,  // 37: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	41, // 38: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	43, // 39: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	44, // 40: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	45, // 41: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	49, // 42: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	44, // 43: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	7,  // 44: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	7,  // 45: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	7,  // 46: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	7,  // 47: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	25, // 48: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	25, // 49: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	25, // 50: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	25, // 51: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	9,  // 52: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	11, // 53: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	13, // 54: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	15, // 55: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	18, // 56: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	21, // 57: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	27, // 58: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	29, // 59: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	31, // 60: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	33, // 61: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	35, // 62: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	37, // 63: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	39, // 64: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	46, // 65: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	48, // 66: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	51, // 67: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	53, // 68: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	10, // 69: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	12, // 70: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	14, // 71: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	16, // 72: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	20, // 73: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	23, // 74: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	28, // 75: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	30, // 76: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	32, // 77: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	34, // 78: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	36, // 79: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	38, // 80: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	40, // 81: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	47, // 82: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	50, // 83: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	52, // 84: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	54, // 85: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	69, // [69:86] is the sub-list for method output_type
+	52, // [52:69] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -3843,7 +3936,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

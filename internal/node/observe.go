@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/metrics"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/peerpb"
+)
+
+const diskSampleLifetime = time.Second
+
+// diskSample is the size of the files outside the base store.
+type diskSample struct {
+	time      time.Time
+	byteCount uint64
+}
+
+// completeReport adds what only the whole node knows.
+func (n *node) completeReport(report *peerpb.NodeReport) {
+	report.RefusalCounts = n.metrics.GetRefusalCounts()
+	sample := n.diskSample.Load()
+	if sample == nil || time.Since(sample.time) > diskSampleLifetime {
+		sample = &diskSample{time.Now(), n.directory.measureLogAndCheckpoint()}
+		n.diskSample.Store(sample)
+	}
+	report.DiskBytes += sample.byteCount
+	groups := []multiraft.GroupID{cluster.MetadataGroup}
+	for _, replica := range report.Replicas {
+		groups = append(groups, multiraft.GroupID(replica.GetShard().GetId()))
+	}
+	for _, id := range groups {
+		if group := n.host.GetGroup(id); group != nil && group.GetStatus().IsFenced {
+			report.FencedGroups = append(report.FencedGroups, uint64(id))
+		}
+	}
+}
+
+func (n *node) getMetricsState() (metrics.NodeState, error) {
+	report, err := n.service.GetReport(context.Background(), &peerpb.GetReportRequest{})
+	result := metrics.NodeState{Report: report, IsReady: n.checkReady() == nil, RunningPurges: map[uint64]uint64{}}
+	if state := n.cluster.GetState(); state != nil {
+		result.LagBound, result.ReplicaCount = state.LagBound, state.ReplicaCount
+		for _, job := range state.Purges {
+			if job.State == cluster.PurgeRunning {
+				result.RunningPurges[job.ID] = job.DeletedCount
+			}
+		}
+	}
+	return result, err
+}
