@@ -6,3 +6,6 @@ func GetUsage() Usage {
 	peak := uint64(getResourceUsage().Maxrss)
 	return Usage{ResidentBytes: peak, PeakResidentBytes: peak}
 }
+
+// GetResidentBytes returns 0, for unknown.
+func GetResidentBytes() int64 { return 0 }

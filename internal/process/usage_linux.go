@@ -14,3 +14,17 @@ func GetUsage() Usage {
 	}
 	return Usage{ResidentBytes: status.VmRSS, PeakResidentBytes: status.VmHWM}
 }
+
+// GetResidentBytes returns VmRSS at less cost than GetUsage, or 0 where /proc is
+// not mounted.
+func GetResidentBytes() int64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	statm, err := self.Statm()
+	if err != nil {
+		return 0
+	}
+	return int64(statm.ResidentBytes())
+}
