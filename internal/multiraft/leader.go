@@ -16,6 +16,10 @@ const (
 	responsiveTicks = 6
 	// A leader whose log write is pending for stalledWriteTicks hands over.
 	stalledWriteTicks = 20
+	// Each heartbeat at which Apply is two heartbeats behind adds slowApplyScore,
+	// and any other subtracts one. At maxSlowScore the leader hands over.
+	slowApplyScore = 4
+	maxSlowScore   = 32
 	// The interval between transfers to the preferred leader doubles from
 	// minTransferTicks, and is reset after twice maxTransferTicks without one.
 	minTransferTicks = 20
@@ -34,7 +38,8 @@ type leadershipState struct {
 	// lastReadSequence is the last value that Raft sent in a heartbeat's context.
 	lastReadSequence uint64
 	// lastTick is the last tick at which this replica was the leader.
-	lastTick int64
+	lastTick  int64
+	slowScore int
 
 	nextTransferTick, transferIntervalTicks int64
 }
@@ -124,6 +129,8 @@ func (g *Group) tickLeader(tick int64) {
 	g.startTransfers(tick)
 	if g.host.isDraining.Load() || (g.writes.pendingCount > 0 && tick-g.writes.progressTick > stalledWriteTicks) {
 		g.handOverLeadership()
+	} else if successor := g.findFasterSuccessor(); successor != raft.None {
+		g.takeStep(step{transferee: successor}, tick)
 	} else if g.applied.Index >= state.membershipIndex {
 		g.takeStep(g.newPlanner().planStep(), tick)
 	}
@@ -131,6 +138,25 @@ func (g *Group) tickLeader(tick int64) {
 	for range heartbeatTicks {
 		g.node.Tick()
 	}
+}
+
+// findFasterSuccessor returns a caught-up voter if this leader has often been
+// slow to apply what its group commits, as it is with a slow disk.
+func (g *Group) findFasterSuccessor() uint64 {
+	state := &g.leadership
+	if g.applied.Index >= state.earlierCommits[0] || g.applied.Index < state.firstIndex {
+		state.slowScore = max(state.slowScore-1, 0)
+		return raft.None
+	}
+	if state.slowScore += slowApplyScore; state.slowScore < maxSlowScore {
+		return raft.None
+	}
+	state.slowScore = maxSlowScore / 2
+	p := g.newPlanner()
+	if successor := p.chooseSuccessor(); successor.ReplicaID != 0 && p.getHealth(successor) == caughtUp {
+		return successor.ReplicaID
+	}
+	return raft.None
 }
 
 func (g *Group) newPlanner() planner {
