@@ -143,3 +143,31 @@ func TestNothingIsAdmittedWithoutAServingReplica(t *testing.T) {
 	require.Equal(t, NoServingReplica, reason)
 	require.Positive(t, delay)
 }
+
+func TestShedderPassesWhatLeadersAcceptAndRecovers(t *testing.T) {
+	var shedder Shedder
+	now := time.Unix(1000, 0)
+	// offer sends requests for some seconds to leaders that accept 1,000 a second.
+	offer := func(rate, seconds int) (passedRate, acceptedRate int) {
+		allowance := 0.0
+		for range rate * seconds {
+			now, allowance = now.Add(time.Second/time.Duration(rate)), min(allowance+1000/float64(rate), 100)
+			if !shedder.Admit(now) {
+				continue
+			}
+			passedRate++
+			share := min(float64(int(allowance)), 1)
+			allowance, acceptedRate = allowance-share, acceptedRate+int(share)
+			shedder.Record(now, share)
+		}
+		return passedRate / seconds, acceptedRate / seconds
+	}
+	passedRate, _ := offer(700, 5)
+	require.Equal(t, 700, passedRate)
+	passedRate, acceptedRate := offer(10_000, 10)
+	require.Less(t, passedRate, 1700)
+	require.Greater(t, acceptedRate, 990)
+	offer(700, 1)
+	passedRate, _ = offer(700, 5)
+	require.Equal(t, 700, passedRate)
+}

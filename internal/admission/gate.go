@@ -3,6 +3,9 @@ package admission
 import "time"
 
 const (
+	// catchUpDelay lets a restarted replica catch up by itself, as it usually does,
+	// before CatchUpRate applies.
+	catchUpDelay = 15 * time.Second
 	// catchUpBurst is how much unused CatchUpRate may accumulate.
 	catchUpBurst = 500 * time.Millisecond
 	// elasticFloorInterval guarantees progress to elastic work under any load.
@@ -37,7 +40,9 @@ type Request struct {
 type Gate struct {
 	Policy Policy
 	// paidUntil is when CatchUpRate will have covered all admitted weight.
-	paidUntil   time.Time
+	paidUntil time.Time
+	// behindSince is when a replica fell behind, or zero if none has.
+	behindSince time.Time
 	lastElastic time.Time
 }
 
@@ -56,7 +61,7 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 		delay := convertToDuration(request.AdmittedWeight+request.Weight-limit, policy.DrainRate)
 		return reason, min(max(delay, minRetryDelay), maxRetryDelay)
 	}
-	if policy.CatchUpRate > 0 {
+	if g.isCatchUpDue(now) {
 		if debt := g.paidUntil.Sub(now); debt > 0 {
 			return CatchUp, min(max(debt, minRetryDelay), maxRetryDelay)
 		}
@@ -69,6 +74,17 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 		g.lastElastic = now
 	}
 	return Admitted, 0
+}
+
+func (g *Gate) isCatchUpDue(now time.Time) bool {
+	if g.Policy.CatchUpRate == 0 {
+		g.behindSince = time.Time{}
+		return false
+	}
+	if g.behindSince.IsZero() {
+		g.behindSince = now
+	}
+	return now.Sub(g.behindSince) >= catchUpDelay
 }
 
 func convertToDuration(weight uint64, rate float64) time.Duration {

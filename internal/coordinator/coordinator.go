@@ -11,6 +11,7 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/memory"
@@ -58,6 +59,7 @@ type Coordinator struct {
 	retryTimeout time.Duration
 	// lastRouteRefresh is when GetRoutes last collected reports.
 	lastRouteRefresh atomic.Pointer[time.Time]
+	shedder          admission.Shedder
 }
 
 // New returns a coordinator, and starts running purges whenever this node leads

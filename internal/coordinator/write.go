@@ -100,6 +100,10 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		}
 	}
 	dispatcher.dispatch(ctx, pending, attempt{deadline: time.Now().Add(c.retryTimeout)})
+	// Elastic writes are refused by design, which must not turn others away.
+	if !isElastic {
+		c.recordAdmission(operations)
+	}
 	return operations, nil
 }
 

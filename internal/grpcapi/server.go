@@ -52,6 +52,8 @@ type Config struct {
 	// connection limit.
 	Budget *memory.Budget
 	Logger *slog.Logger
+	// AdmitWrite, if not nil, may refuse a write before its body is read.
+	AdmitWrite func() error
 	// CheckReady returns why the health service should report NOT_SERVING, or nil.
 	CheckReady func() error
 	// Metrics, if not nil, records the unary calls of Service.
@@ -71,6 +73,7 @@ type server struct {
 // NewServer returns a server with all its services registered.
 func NewServer(config Config) *grpc.Server {
 	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, int(config.Budget.Limit()/budgetBytesPerConnection))}
+	s.limiter.AdmitWrite = config.AdmitWrite
 	grpcServer := grpc.NewServer(
 		grpc.Creds(newCredentials(config.TLS, s.limiter)),
 		grpc.ForceServerCodecV2(newCodec()),

@@ -36,6 +36,8 @@ type Config struct {
 	// connection limit.
 	Budget *memory.Budget
 	Logger *slog.Logger
+	// AdmitWrite, if not nil, may refuse a write before its body is read.
+	AdmitWrite func() error
 	// CheckReady returns why /readyz should fail, or nil.
 	CheckReady func() error
 	// Metrics, if not nil, records the requests to Service, and is served at /metrics.
@@ -55,6 +57,7 @@ type Config struct {
 // NewServer returns a server to pass to Serve.
 func NewServer(config Config) *http.Server {
 	limiter := inflight.NewLimiter(config.Budget, int(config.Budget.Limit()/budgetBytesPerConnection))
+	limiter.AdmitWrite = config.AdmitWrite
 	tracker := &connectionTracker{limiter: limiter}
 	// HTTP/2 would buffer request bodies before they are admitted.
 	protocols := &http.Protocols{}

@@ -75,6 +75,9 @@ const (
 
 // Limiter admits one server's connections and requests.
 type Limiter struct {
+	// AdmitWrite, if set before the first request, may refuse a Write.
+	AdmitWrite func() error
+
 	budget       *memory.Budget
 	waiterCounts [Control + 1]atomic.Int32
 	lastShortage atomic.Pointer[time.Time]
@@ -110,6 +113,11 @@ type Reservation struct {
 
 // Admit reserves the fixed cost of a request, or returns an Overloaded error.
 func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) {
+	if class == Write && l.AdmitWrite != nil {
+		if err := l.AdmitWrite(); err != nil {
+			return nil, err
+		}
+	}
 	reservation := &Reservation{limiter: l, ctx: ctx, class: class, chargedBytes: callBytes}
 	if err := reservation.Expect(initialBytes); err != nil {
 		return nil, err

@@ -174,11 +174,11 @@ func (n *node) startEdges(sockets listeners) {
 	})
 	n.metrics.ObserveNode(n.getMetricsState)
 	n.grpcServer = grpcapi.NewServer(grpcapi.Config{
-		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics, Logger: n.config.Logger,
+		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
 		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
 	})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
-		Service: service, Budget: n.requests, CheckReady: n.checkReady, Metrics: n.metrics, Logger: n.config.Logger,
+		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
 		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
@@ -195,6 +195,14 @@ func (n *node) serve(name string, serve func() error) {
 	}()
 }
 
+// getIndexWorkerCount leaves two processors, or a quarter of them, to queries and
+// replication. The Go scheduler has no priorities, and polls the network promptly
+// only while a processor is idle.
+func getIndexWorkerCount() int {
+	count := runtime.GOMAXPROCS(0)
+	return max(min(count-2, count*3/4, maxIndexWorkers), 1)
+}
+
 // applyClusterState opens the replicas and the index on the first state.
 func (n *node) applyClusterState(state *cluster.State) error {
 	if n.data.Load() != nil {
@@ -205,7 +213,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	data.Builder = builder.New(builder.Config{
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
 		Index: index.Config{
-			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Index), Workers: min(runtime.GOMAXPROCS(0), maxIndexWorkers),
+			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Index), Workers: getIndexWorkerCount(),
 		},
 	})
 	var err error

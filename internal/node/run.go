@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -15,12 +14,11 @@ import (
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/process"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
 
 const (
-	// gcPercent is high because the memory limit is what bounds the heap.
-	gcPercent = 400
 	// closeTimeout bounds a shutdown, since a failed part may never close.
 	closeTimeout = 5 * time.Second
 	restartDelay = time.Second
@@ -39,10 +37,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("--memory-limit: %w", err)
 	}
-	if config.FS == nil {
+	ownsProcess := config.FS == nil
+	if ownsProcess {
 		config.FS = vfs.Default
-		debug.SetMemoryLimit(plan.GoRuntime)
-		debug.SetGCPercent(gcPercent)
 	}
 	loaded, err := config.loadCredentials()
 	if err != nil {
@@ -60,6 +57,11 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.lock.Close()
 
 	n := newNode(config, plan, directory, loaded)
+	if ownsProcess {
+		governorContext, stopGovernor := context.WithCancel(context.Background())
+		defer stopGovernor()
+		go plan.Govern(governorContext, n.requests, process.GetResidentBytes)
+	}
 	hasStarted := false
 	if err = n.start(sockets); err == nil {
 		select {
