@@ -11,7 +11,7 @@ const (
 	// run short of work and more capacity is found quickly.
 	passFactor = 1.5
 	// shedHorizon is the time constant of a Shedder's averages.
-	shedHorizon = 250 * time.Millisecond
+	shedHorizon = 150 * time.Millisecond
 	// graceCount recent requests pass whatever happened to them.
 	graceCount = 16
 )
