@@ -40,6 +40,8 @@ type commands struct {
 	Count  countCommand  `cmd:"" group:"Read and write" help:"Count the records that match a filter."`
 	Search searchCommand `cmd:"" group:"Read and write" help:"Find the records nearest to an embedding or to a record."`
 	Purge  purgeCommand  `cmd:"" group:"Read and write" help:"Delete every record that matches a filter."`
+	Import importCommand `cmd:"" group:"Read and write" help:"Load records from a JSON Lines, CSV or Parquet file." set:"timeout=1m"`
+	Export exportCommand `cmd:"" group:"Read and write" help:"Write records to a JSON Lines, CSV or Parquet file." set:"timeout=1m"`
 
 	Status       statusCommand       `cmd:"" group:"Operate" help:"Show the nodes, shards and schema."`
 	Verify       verifyCommand       `cmd:"" group:"Operate" help:"Check every index and replica against the base data." set:"timeout=0"`

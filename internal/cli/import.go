@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/transfer"
+	"github.com/lagbound/lagbound/internal/transfer/rowformat"
+)
+
+const maxImportConcurrency = 64
+
+type importCommand struct {
+	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, or - for standard input."`
+	transferFlags
+	IgnoreColumns  []string `placeholder:"NAME" help:"Columns to drop."`
+	PayloadColumns []string `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
+	DryRun         bool     `help:"Check every row, and write nothing."`
+	MaxErrors      uint32   `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
+	Checkpoint     string   `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for -."`
+	Concurrency    int      `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
+}
+
+func (c *importCommand) Run(ctx context.Context, streams *streams) error {
+	if c.Concurrency < 1 || c.Concurrency > maxImportConcurrency {
+		return newInvalidArgument("--concurrency is %d, expected 1 to %d", c.Concurrency, maxImportConcurrency)
+	}
+	format, err := c.selectFormat(c.File)
+	if err != nil {
+		return err
+	}
+	source, name := streams.stdin, "standard input"
+	if c.File != standardStream {
+		file, err := os.Open(c.File)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		source, name = file, c.File
+	}
+	config := transfer.ImportConfig{Resume: c.Resume, DryRun: c.DryRun, Concurrency: c.Concurrency, MaxRejections: int64(c.MaxErrors)}
+	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr); err != nil {
+		return err
+	}
+	connection, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	config.Cluster = connection
+	if config.Schema, err = fetchSchema(ctx, connection); err != nil {
+		return err
+	}
+	options := rowformat.ReadOptions{Schema: config.Schema, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns}
+	if config.Input, err = transfer.OpenInput(source, format, options); err != nil {
+		return fmt.Errorf("%s: %w; nothing was imported", name, err)
+	}
+	defer config.Input.Close()
+	return c.importRows(ctx, streams, config, name, format.GetPositionUnit())
+}
+
+func (c *importCommand) importRows(ctx context.Context, streams *streams, config transfer.ImportConfig, name, unit string) error {
+	bar := newProgressBar(streams.stderr)
+	config.OnProgress = bar.drawProgress
+	config.OnRejection = func(rejection transfer.Rejection) {
+		bar.clearProgress()
+		fmt.Fprintln(streams.stderr, escapeText(fmt.Sprintf("%s: %s %d: %s", name, unit, rejection.Position, rejection.Cause)))
+	}
+	start := time.Now()
+	summary, err := transfer.Import(ctx, config)
+	bar.clearProgress()
+	if errors.Is(err, transfer.ErrNotResumable) {
+		return explainStop(ctx, err, false)
+	}
+	printError := c.printSummary(streams.stdout, summary, c.formatSummary(summary, unit, time.Since(start)))
+	switch {
+	case err != nil:
+		return errors.Join(fmt.Errorf("%s: %w", name, explainStop(ctx, err, config.CheckpointPath != "")), printError)
+	case summary.RejectedCount > 0:
+		return errors.Join(fmt.Errorf("%s: %d of %d rows were rejected", name, summary.RejectedCount, summary.RejectedCount+summary.ImportedCount), printError)
+	}
+	return printError
+}
+
+// selectCheckpoint returns the checkpoint's path, or the empty string for none.
+func (c *importCommand) selectCheckpoint(stderr io.Writer) (string, error) {
+	switch {
+	case c.DryRun:
+		return "", nil
+	case c.Checkpoint != "":
+		return c.Checkpoint, nil
+	case c.File == standardStream && c.Resume:
+		return "", newInvalidArgument("--resume with standard input requires the --checkpoint of the interrupted run")
+	case c.File == standardStream:
+		return "", nil
+	}
+	path, err := createCheckpointPath(c.File, c.Endpoints)
+	if err != nil && !c.Resume {
+		fmt.Fprintf(stderr, "Warning: without --checkpoint this import cannot be resumed: %s\n", escapeText(err.Error()))
+		return "", nil
+	}
+	return path, err
+}
+
+// createCheckpointPath returns a path in the user's cache directory, which it creates.
+// The endpoints keep the imports of one file into two clusters apart.
+func createCheckpointPath(inputPath string, endpoints []string) (string, error) {
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	if inputPath, err = filepath.Abs(inputPath); err != nil {
+		return "", err
+	}
+	directory, digest := filepath.Join(cacheDirectory, "lagbound"), sha256.Sum256(fmt.Appendf(nil, "%q %q", inputPath, endpoints))
+	return filepath.Join(directory, fmt.Sprintf("import-%x", digest[:16])), os.MkdirAll(directory, 0o700)
+}
+
+func (c *importCommand) formatSummary(summary transfer.ImportSummary, unit string, elapsed time.Duration) string {
+	text := fmt.Sprintf("Imported rows: %d. Rejected rows: %d. Time: %s.", summary.ImportedCount, summary.RejectedCount, elapsed.Round(10*time.Millisecond))
+	if c.DryRun {
+		text = fmt.Sprintf("Valid rows: %d. Rejected rows: %d. Nothing was written.", summary.ImportedCount, summary.RejectedCount)
+	}
+	if summary.ResumedCount > 0 {
+		text += fmt.Sprintf("\nThe counts include %d rows from before the interruption.", summary.ResumedCount)
+	}
+	switch {
+	case summary.IsComplete:
+	case summary.UncertainCount > 0:
+		text += fmt.Sprintf("\nIncomplete: the next %d rows after %s %d may be imported in part, and later rows are not imported.", summary.UncertainCount, unit, summary.LastPosition)
+	case summary.LastPosition > 0:
+		text += fmt.Sprintf("\nIncomplete: the rows after %s %d are not imported.", unit, summary.LastPosition)
+	default:
+		text += "\nIncomplete: no row is imported."
+	}
+	return text
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/transfer"
+	"github.com/lagbound/lagbound/internal/transfer/rowformat"
+)
+
+// standardStream is the file name of the standard input or output.
+const standardStream = "-"
+
+// transferFlags are the flags that import and export share.
+type transferFlags struct {
+	clientFlags
+	Format *string `enum:"jsonl,csv,parquet" placeholder:"FORMAT" help:"jsonl, csv or parquet. The default follows the file's extension, and is jsonl for -."`
+	Resume bool    `help:"Continue an interrupted run, if there is one, instead of starting over."`
+}
+
+func (f *transferFlags) selectFormat(path string) (rowformat.Format, error) {
+	switch {
+	case f.Format != nil:
+		return rowformat.Format(*f.Format), nil
+	case path == standardStream:
+		return rowformat.JSONLines, nil
+	}
+	format, err := rowformat.FindFormat(path)
+	if err != nil {
+		return "", fmt.Errorf("%w, or --format; pipe a compressed file through its decompressor", err)
+	}
+	return format, nil
+}
+
+func fetchSchema(ctx context.Context, connection *client.Client) (*record.Schema, error) {
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return transfer.ParseSchema(status.GetSchema())
+}
+
+// printSummary prints summary with --json, and otherwise text.
+func (f *transferFlags) printSummary(output io.Writer, summary any, text string) error {
+	if f.JSON {
+		return json.NewEncoder(output).Encode(summary)
+	}
+	_, err := fmt.Fprintln(output, text)
+	return err
+}
+
+// explainStop adds the next step to the error that ended a transfer.
+func explainStop(ctx context.Context, err error, isResumable bool) error {
+	switch {
+	case errors.Is(err, transfer.ErrNotResumable):
+		return fmt.Errorf("%w; omit --resume to start over", err)
+	case ctx.Err() != nil && errors.Is(err, context.Canceled):
+		err = errors.New("interrupted")
+	}
+	if isResumable && (ctx.Err() != nil || client.GetCode(err) != 0) {
+		return fmt.Errorf("%w; repeat the command with --resume to continue", err)
+	}
+	return err
+}

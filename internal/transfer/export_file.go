@@ -1,0 +1,199 @@
+package transfer
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/transfer/rowformat"
+)
+
+var exportCheckpointFormat = safefile.Format{Name: "export-checkpoint", Version: 1}
+
+// exportState is the content of a checkpoint.
+type exportState struct {
+	// Fingerprint covers the filter, format and schema.
+	Fingerprint string `json:"fingerprint"`
+	Cursor      string `json:"cursor"`
+	HasLastPage bool   `json:"has_last_page"`
+	RecordCount int64  `json:"record_count"`
+	// Written describes the prefix of the partial file that holds those records.
+	Written checksumWriter `json:"written"`
+}
+
+type checksumWriter struct {
+	ByteCount int64  `json:"byte_count"`
+	CRC       uint32 `json:"crc"`
+}
+
+func (w *checksumWriter) Write(data []byte) (int, error) {
+	w.ByteCount, w.CRC = w.ByteCount+int64(len(data)), crc32.Update(w.CRC, crc32.IEEETable, data)
+	return len(data), nil
+}
+
+type fileExporter struct {
+	ExportConfig
+	checkpoint checkpointFile
+	state      exportState
+	partial    *os.File
+}
+
+// ExportFile is ExportStream to a file that appears at path only when it is complete.
+// Until then, PATH.partial holds the records and PATH.checkpoint the progress, from
+// which resume continues if it exists.
+func ExportFile(ctx context.Context, config ExportConfig, path string, resume bool) (recordCount int64, err error) {
+	e := &fileExporter{ExportConfig: config, checkpoint: checkpointFile{path: path + ".checkpoint", format: exportCheckpointFormat}}
+	if err := e.openPartial(path+".partial", resume); err != nil {
+		return 0, err
+	}
+	defer e.partial.Close() // Everything that matters is synced.
+	if !e.state.HasLastPage {
+		if err := e.appendPages(ctx); err != nil {
+			return e.state.RecordCount, err
+		}
+	}
+	failpoint.Reach("export/before-publish")
+	return e.state.RecordCount, e.publishFile(ctx, path)
+}
+
+func (c *ExportConfig) computeFingerprint() (string, error) {
+	filter, err := proto.MarshalOptions{Deterministic: true}.Marshal(&lagboundv1.QueryRequest{Filter: c.Filter})
+	if err != nil {
+		return "", err
+	}
+	description, err := json.Marshal([]any{filter, c.Format, c.Delimiter, c.Schema})
+	return fmt.Sprintf("%x", sha256.Sum256(description)), err
+}
+
+// openPartial leaves the partial file positioned and truncated at the checkpoint.
+func (e *fileExporter) openPartial(path string, resume bool) error {
+	fingerprint, err := e.computeFingerprint()
+	if err != nil {
+		return err
+	}
+	found, err := e.checkpoint.loadState(&e.state)
+	switch {
+	case err != nil:
+		return err
+	case !found || !resume:
+		e.state = exportState{Fingerprint: fingerprint}
+		if err := e.checkpoint.saveState(e.state); err != nil {
+			return err
+		}
+	case e.state.Fingerprint != fingerprint:
+		return fmt.Errorf("%w: the filter, format or schema differs from that of the interrupted export", ErrNotResumable)
+	}
+	if e.partial, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666); err != nil {
+		return err
+	}
+	var actual checksumWriter
+	if _, err = io.Copy(&actual, io.LimitReader(e.partial, e.state.Written.ByteCount)); err == nil && actual != e.state.Written {
+		err = fmt.Errorf("%w: the first %d bytes of %s have changed", ErrNotResumable, e.state.Written.ByteCount, path)
+	}
+	if err == nil {
+		err = e.partial.Truncate(actual.ByteCount)
+	}
+	if err != nil {
+		return errors.Join(err, e.partial.Close())
+	}
+	return nil
+}
+
+func (e *fileExporter) appendPages(ctx context.Context) (err error) {
+	// e.state takes this value only at the end of a page.
+	written := e.state.Written
+	output := io.MultiWriter(e.partial, &written)
+	var writer rowformat.Writer = spoolWriter{output}
+	if e.Format != rowformat.Parquet {
+		if writer, err = e.newWriter(output, written.ByteCount == 0); err != nil {
+			return err
+		}
+	}
+	err = e.readPages(ctx, e.state.Cursor, func(page *lagboundv1.QueryResponse) error {
+		if err := writer.WriteRecords(page.GetRecords()); err != nil {
+			return err
+		}
+		failpoint.Reach("export/after-page")
+		e.state.Cursor, e.state.HasLastPage, e.state.Written = page.GetNextCursor(), page.GetNextCursor() == "", written
+		e.state.RecordCount += int64(len(page.GetRecords()))
+		if e.OnProgress(e.state.RecordCount); e.checkpoint.isDue() {
+			return e.saveState()
+		}
+		return nil
+	})
+	return errors.Join(err, e.saveState())
+}
+
+func (e *fileExporter) saveState() error {
+	if err := e.partial.Sync(); err != nil {
+		return err
+	}
+	return e.checkpoint.saveState(e.state)
+}
+
+func (e *fileExporter) publishFile(ctx context.Context, path string) error {
+	completePath := e.partial.Name()
+	if e.Format == rowformat.Parquet {
+		completePath += ".parquet"
+		if err := e.convertSpool(ctx, completePath); err != nil {
+			return errors.Join(err, os.Remove(completePath))
+		}
+	}
+	if err := os.Rename(completePath, path); err != nil {
+		return err
+	}
+	if err := safefile.SyncDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := e.checkpoint.removeState(); err != nil || e.Format != rowformat.Parquet {
+		return err
+	}
+	return os.Remove(e.partial.Name())
+}
+
+// spoolWriter stores pages as length-delimited messages, because a Parquet file
+// without its footer cannot be continued.
+type spoolWriter struct{ output io.Writer }
+
+func (w spoolWriter) WriteRecords(records []*lagboundv1.Record) error {
+	_, err := protodelim.MarshalTo(w.output, &lagboundv1.QueryResponse{Records: records})
+	return err
+}
+
+func (spoolWriter) Close() error { return nil }
+
+func (e *fileExporter) convertSpool(ctx context.Context, path string) (err error) {
+	output, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, output.Sync(), output.Close()) }()
+	writer := rowformat.NewParquetWriter(output, e.Schema)
+	spool := bufio.NewReader(io.NewSectionReader(e.partial, 0, e.state.Written.ByteCount))
+	for ctx.Err() == nil {
+		var page lagboundv1.QueryResponse
+		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(spool, &page); errors.Is(err, io.EOF) {
+			return writer.Close()
+		} else if err != nil {
+			return err
+		}
+		if err := writer.WriteRecords(page.GetRecords()); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,157 @@
+package rowformat
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+)
+
+// maxExactFloat is the magnitude from which a float64 may be a rounded integer.
+const maxExactFloat = 1 << 53
+
+// cell is one value that is not null.
+type cell struct {
+	text string
+	// isJSON says that text is a JSON literal, such as a number, instead of a string's content.
+	isJSON bool
+}
+
+// rowBuilder converts the cells of one row to a put, and keeps the first error.
+type rowBuilder struct {
+	operation *lagboundv1.Operation
+	// payload is the unterminated object of the payload columns.
+	payload []byte
+	err     error
+}
+
+func newRowBuilder() rowBuilder {
+	return rowBuilder{operation: &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Fields: client.Fields{}}}
+}
+
+func (b *rowBuilder) setError(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+func (b *rowBuilder) setCell(destination column, value cell) {
+	if destination.role == ignoredRole {
+		return
+	}
+	if !utf8.ValidString(value.text) {
+		b.setError(fmt.Errorf("%s is %.64q, which is not valid UTF-8: save the file as UTF-8", destination.name, value.text))
+		return
+	}
+	var err error
+	switch destination.role {
+	case idRole:
+		b.operation.Id, err = parseKeyword(value)
+	case keywordRole:
+		var keyword string
+		keyword, err = parseKeyword(value)
+		b.operation.Fields[destination.name] = client.Keyword(keyword)
+	case int64Role:
+		var number int64
+		number, err = parseInt64(value.text)
+		b.operation.Fields[destination.name] = client.Int64(number)
+	case embeddingRole:
+		b.operation.Embedding, err = parseEmbedding(value.text)
+	case payloadRole:
+		b.operation.Payload = value.text
+	case payloadMemberRole:
+		b.appendPayloadMember(destination.name, value)
+	}
+	if err != nil {
+		b.setError(fmt.Errorf("%s%w", destination.name, err))
+	}
+}
+
+func (b *rowBuilder) appendPayloadMember(key string, value cell) {
+	b.payload = append(appendQuoted(append(b.payload, ','), key), ':')
+	if value.isJSON {
+		b.payload = append(b.payload, value.text...)
+	} else {
+		b.payload = appendQuoted(b.payload, value.text)
+	}
+}
+
+func (b *rowBuilder) buildRow(position int64) Row {
+	if len(b.payload) > 0 {
+		b.operation.Payload = "{" + string(b.payload[1:]) + "}"
+	}
+	return Row{Position: position, Operation: b.operation, Err: b.err}
+}
+
+func appendQuoted(buffer []byte, text string) []byte {
+	buffer, _ = jsontext.AppendQuote(buffer, text) // The only error is invalid UTF-8, which callers exclude.
+	return buffer
+}
+
+// The errors of the parse functions continue a sentence that starts with the column's name.
+
+// parseKeyword accepts a string, or an integer as its decimal text.
+func parseKeyword(value cell) (string, error) {
+	if !value.isJSON {
+		return value.text, nil
+	}
+	number, err := parseInt64(value.text)
+	if err != nil {
+		return "", fmt.Errorf(" is %.64s, expected a string or an int64", value.text)
+	}
+	return strconv.FormatInt(number, 10), nil
+}
+
+// parseInt64 accepts a decimal integer. It allows the suffix .0, which pandas adds
+// in a column with missing values, but not .00 or .000, which suggest a price in
+// major units or a thousands separator.
+func parseInt64(text string) (int64, error) {
+	digits, isFloat := strings.CutSuffix(text, ".0")
+	number, err := strconv.ParseInt(digits, 10, 64)
+	switch {
+	case errors.Is(err, strconv.ErrRange):
+		return 0, fmt.Errorf(" is %.64q, outside the int64 range", text)
+	case err != nil && strings.ContainsAny(text, ".,"):
+		return 0, fmt.Errorf(" is %.64q, expected an int64: an integer without a fraction, an exponent or separators, such as 1999 minor units for 19.99", text)
+	case err != nil:
+		return 0, fmt.Errorf(" is %.64q, expected an int64: decimal digits with an optional sign", text)
+	case isFloat && (number >= maxExactFloat || number <= -maxExactFloat):
+		return 0, fmt.Errorf(" is %.64q, a floating-point number too large to be exact, expected an int64", text)
+	}
+	return number, nil
+}
+
+// parseEmbedding accepts numbers that commas or white space separate, in optional
+// brackets: the forms of JSON, NumPy, Python tuples and SQL arrays.
+func parseEmbedding(text string) ([]float32, error) {
+	text = strings.TrimSpace(text)
+	if last := len(text) - 1; last > 0 {
+		if kind := strings.IndexByte("[({", text[0]); kind >= 0 && text[last] == "])}"[kind] {
+			text = text[1:last]
+		}
+	}
+	if strings.TrimSpace(text) == "" {
+		return nil, errors.New(" has no numbers, expected a vector, or a null for no embedding")
+	}
+	elements := strings.FieldsSeq(text)
+	commaCount := strings.Count(text, ",")
+	if commaCount > 0 {
+		elements = strings.SplitSeq(text, ",")
+	}
+	embedding := make([]float32, 0, commaCount+1)
+	for element := range elements {
+		element = strings.TrimSpace(element)
+		value, err := strconv.ParseFloat(element, 32)
+		if err != nil {
+			return nil, fmt.Errorf("[%d] is %.64q, expected a float32 with a decimal point, as in [0.1, -0.2]", len(embedding), element)
+		}
+		embedding = append(embedding, float32(value))
+	}
+	return embedding, nil
+}

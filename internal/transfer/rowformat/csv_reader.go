@@ -1,0 +1,162 @@
+package rowformat
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+const csvDelimiters = ",;\t|"
+
+type csvReader struct {
+	rows *csv.Reader
+	// limit bounds the bytes that rows may read for one row.
+	limit *io.LimitedReader
+	// headerLine is the line of the header. rows counts lines from the one after it.
+	headerLine int64
+	lastLine   int64
+	header     []string
+	columns    []column
+	// requiredCount is the number of cells up to the last named column.
+	requiredCount int
+	// unnamed marks the columns that must be empty.
+	unnamed []bool
+}
+
+// NewCSVReader reads a table whose first non-blank line is its header. The
+// delimiter is the one of comma, semicolon, tab and | that gives an id column.
+func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
+	r := &csvReader{limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
+	buffered := bufio.NewReaderSize(r.limit, 256<<10)
+	line, err := r.readHeaderLine(buffered)
+	if err != nil {
+		return nil, err
+	}
+	for _, delimiter := range csvDelimiters {
+		// A wrong delimiter may well make the header invalid.
+		if header, err := newCSVParser(strings.NewReader(line), delimiter).Read(); err == nil && findName(header, "id") >= 0 {
+			r.rows, r.header, r.lastLine = newCSVParser(buffered, delimiter), header, r.headerLine
+			if err := r.resolveHeader(options); err != nil {
+				return nil, fmt.Errorf("line %d: %w", r.headerLine, err)
+			}
+			return r, nil
+		}
+	}
+	return nil, fmt.Errorf("line %d is %.80q, expected a header with an id column, delimited by commas, semicolons, tabs or |", r.headerLine, line)
+}
+
+func newCSVParser(input io.Reader, delimiter rune) *csv.Reader {
+	parser := csv.NewReader(input)
+	parser.Comma, parser.FieldsPerRecord, parser.ReuseRecord = delimiter, -1, true
+	parser.TrimLeadingSpace = delimiter != '\t'
+	return parser
+}
+
+// readHeaderLine skips blank rows and Excel's sep= line.
+func (r *csvReader) readHeaderLine(input *bufio.Reader) (string, error) {
+	for {
+		line, err := input.ReadString('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return "", err
+		}
+		r.headerLine++
+		line = strings.TrimRight(line, "\r\n")
+		content := strings.Trim(line, csvDelimiters+`" `)
+		switch {
+		case strings.Contains(line, "\x00"):
+			return "", newBinaryError(r.headerLine)
+		case strings.Contains(line, "\r"):
+			return "", fmt.Errorf("line %d ends with CR alone, expected LF or CRLF line endings", r.headerLine)
+		case content != "" && content != "sep=":
+			return line, nil
+		case err != nil:
+			return "", errors.New("the file is empty, expected a header with an id column")
+		}
+	}
+}
+
+// resolveHeader gives each unnamed column the name #N, by which a flag can select it.
+func (r *csvReader) resolveHeader(options ReadOptions) (err error) {
+	trimCells(r.header)
+	names := slices.Clone(r.header)
+	r.unnamed = make([]bool, len(names))
+	for index, name := range names {
+		if name != "" {
+			r.requiredCount = index + 1
+			continue
+		}
+		names[index] = fmt.Sprintf("#%d", index+1)
+		if findName(slices.Concat(options.IgnoredColumns, options.PayloadColumns), names[index]) < 0 {
+			r.unnamed[index] = true
+			options.IgnoredColumns = append(slices.Clip(options.IgnoredColumns), names[index])
+		}
+	}
+	r.columns, err = options.resolveHeader(names)
+	return err
+}
+
+// trimCells removes the white space around each cell, and reports whether all are empty.
+func trimCells(cells []string) (isBlank bool) {
+	isBlank = true
+	for index := range cells {
+		cells[index] = strings.TrimSpace(cells[index])
+		isBlank = isBlank && cells[index] == ""
+	}
+	return isBlank
+}
+
+func (r *csvReader) ReadRow() (Row, error) {
+	for {
+		r.limit.N = maxRowBytes
+		cells, err := r.rows.Read()
+		if r.limit.N <= 0 {
+			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
+		}
+		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
+			return r.convertSyntaxError(syntax)
+		} else if err != nil {
+			return Row{}, err
+		}
+		line, _ := r.rows.FieldPos(0)
+		r.lastLine = r.headerLine + int64(line)
+		if !trimCells(cells) && !r.isRepeatedHeader(cells) {
+			return r.decodeCells(cells), nil
+		}
+	}
+}
+
+// isRepeatedHeader recognizes the header of a file that was appended to the first.
+func (r *csvReader) isRepeatedHeader(cells []string) bool {
+	return len(cells) > 1 && strings.TrimPrefix(cells[0], "\uFEFF") == r.header[0] && slices.Equal(cells[1:], r.header[1:])
+}
+
+// convertSyntaxError rejects one line. If the row spans several, the start of the
+// next row is unknown, so reading ends.
+func (r *csvReader) convertSyntaxError(syntax *csv.ParseError) (Row, error) {
+	r.lastLine = r.headerLine + int64(syntax.StartLine)
+	if syntax.Line != syntax.StartLine {
+		return Row{}, fmt.Errorf("line %d starts a quoted cell that is still unclosed or malformed at line %d: %w", r.lastLine, r.headerLine+int64(syntax.Line), syntax.Err)
+	}
+	return Row{Position: r.lastLine, Err: fmt.Errorf(`%w at byte %d: enclose the cell in quotes and write each " in it as ""`, syntax.Err, syntax.Column)}, nil
+}
+
+func (r *csvReader) decodeCells(cells []string) Row {
+	builder := newRowBuilder()
+	if len(cells) < r.requiredCount || len(cells) > len(r.columns) && !trimCells(cells[len(r.columns):]) {
+		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: a cell that contains %q must be quoted", len(cells), r.requiredCount, r.rows.Comma))
+	}
+	for index, text := range cells[:min(len(cells), len(r.columns))] {
+		switch {
+		case text == "":
+		case r.unnamed[index]:
+			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))
+		default:
+			builder.setCell(r.columns[index], cell{text: unescapeCell(text)})
+		}
+	}
+	return builder.buildRow(r.lastLine)
+}

@@ -1,0 +1,288 @@
+package rowformat
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+const (
+	parquetReadRowCount = 64
+	// pandasIndexColumn holds a data frame's unnamed index.
+	pandasIndexColumn = "__index_level_0__"
+)
+
+// parquetColumn is a leaf column.
+type parquetColumn struct {
+	column
+	// convertValue is nil for a list of numbers.
+	convertValue func(parquet.Value) cell
+	// elementLevel is the lowest definition level at which a list has an element.
+	elementLevel int
+}
+
+// ParquetReader reads a Parquet file, holding one page of each column in memory.
+type ParquetReader struct {
+	columns []parquetColumn
+	// groups holds the row groups after the one that rows reads.
+	groups          []parquet.RowGroup
+	rows            parquet.Rows
+	buffer, pending []parquet.Row
+	position        int64
+	rowCount        int64
+}
+
+// NewParquetReader reads the file of size bytes in input.
+func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions) (reader *ParquetReader, err error) {
+	defer recoverParquetPanic(&err)
+	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
+	if err != nil {
+		return nil, fmt.Errorf("invalid or truncated Parquet file: %w", err)
+	}
+	options.IgnoredColumns = append(slices.Clip(options.IgnoredColumns), pandasIndexColumn)
+	leaves := collectLeaves(file.Root(), nil)
+	names := make([]string, len(leaves))
+	for index, leaf := range leaves {
+		names[index] = getLeafName(leaf, options)
+	}
+	columns, err := options.resolveHeader(names)
+	if err != nil {
+		return nil, err
+	}
+	reader = &ParquetReader{groups: file.RowGroups(), buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows()}
+	for index, leaf := range leaves {
+		resolved, err := newParquetColumn(columns[index], leaf)
+		if err != nil {
+			return nil, fmt.Errorf("column %q %w", names[index], err)
+		}
+		reader.columns = append(reader.columns, resolved)
+	}
+	return reader, nil
+}
+
+// recoverParquetPanic reports the corruption on which the decoder panics.
+func recoverParquetPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("invalid Parquet file: %v", cause)
+	}
+}
+
+func collectLeaves(parent *parquet.Column, leaves []*parquet.Column) []*parquet.Column {
+	for _, child := range parent.Columns() {
+		if child.Leaf() {
+			leaves = append(leaves, child)
+		} else {
+			leaves = collectLeaves(child, leaves)
+		}
+	}
+	return leaves
+}
+
+// getLeafName names a struct's member by its path, such as fields.price, and a list by its column.
+func getLeafName(leaf *parquet.Column, options ReadOptions) string {
+	if path := leaf.Path(); leaf.MaxRepetitionLevel() > 0 || findName(options.IgnoredColumns, path[0]) >= 0 {
+		return path[0]
+	}
+	return strings.Join(leaf.Path(), ".")
+}
+
+func newParquetColumn(destination column, leaf *parquet.Column) (parquetColumn, error) {
+	result := parquetColumn{column: destination}
+	if destination.role == ignoredRole {
+		return result, nil
+	}
+	convertValue := selectConverter(leaf.Type())
+	switch kind := leaf.Type().Kind(); {
+	case convertValue == nil:
+		return result, fmt.Errorf("has type %s, expected a string, an integer or a floating-point number: cast it, a time to Unix seconds for example", leaf.Type())
+	case leaf.MaxRepetitionLevel() == 0:
+		result.convertValue = convertValue
+	case destination.role != embeddingRole || leaf.MaxRepetitionLevel() > 1:
+		return result, errors.New("is a list, expected one value in each row, or a flat list for embedding")
+	case kind != parquet.Float && kind != parquet.Double && !isPlainInteger(leaf.Type()):
+		return result, fmt.Errorf("is a list of %s, expected a list of float32, float64 or integers", leaf.Type())
+	default:
+		if result.elementLevel = leaf.MaxDefinitionLevel(); leaf.Optional() {
+			result.elementLevel--
+		}
+	}
+	return result, nil
+}
+
+func getLogicalType(valueType parquet.Type) any {
+	if logical := valueType.LogicalType(); logical != nil && logical.Value != nil {
+		return logical.Value
+	}
+	return nil
+}
+
+// isPlainInteger reports whether the signed physical value is the column's value.
+func isPlainInteger(valueType parquet.Type) bool {
+	switch logical := getLogicalType(valueType).(type) {
+	case *format.IntType:
+		return logical.IsSigned || logical.BitWidth < 32
+	case *format.NullType:
+		return true
+	case nil:
+		return valueType.Kind() == parquet.Int32 || valueType.Kind() == parquet.Int64
+	}
+	return false
+}
+
+// selectConverter returns nil for a type whose values have no single meaning here, such as a timestamp.
+func selectConverter(valueType parquet.Type) func(parquet.Value) cell {
+	switch logical := getLogicalType(valueType).(type) {
+	case *format.DecimalType:
+		return func(value parquet.Value) cell { return convertDecimal(value, logical.Scale) }
+	case *format.IntType:
+		if !logical.IsSigned {
+			return convertUnsigned
+		}
+	case *format.UUIDType:
+		return convertUUID
+	case *format.StringType, *format.EnumType, *format.JsonType, *format.NullType:
+	case nil:
+		if valueType.Kind() == parquet.Int96 || valueType.Kind() == parquet.FixedLenByteArray {
+			return nil
+		}
+	default:
+		return nil
+	}
+	return convertPrimitive
+}
+
+func convertPrimitive(value parquet.Value) cell {
+	switch value.Kind() {
+	case parquet.Boolean:
+		return cell{strconv.FormatBool(value.Boolean()), true}
+	case parquet.Int32:
+		return cell{strconv.Itoa(int(value.Int32())), true}
+	case parquet.Int64:
+		return cell{strconv.FormatInt(value.Int64(), 10), true}
+	case parquet.Float:
+		return convertFloat(float64(value.Float()), 32, 1<<24)
+	case parquet.Double:
+		return convertFloat(value.Double(), 64, maxExactFloat)
+	}
+	return cell{text: string(value.ByteArray())}
+}
+
+// convertFloat uses an exponent from exactLimit on, so that a rounded integer is no valid int64.
+func convertFloat(value float64, bitSize int, exactLimit float64) cell {
+	if math.Abs(value) >= exactLimit {
+		return cell{strconv.FormatFloat(value, 'e', -1, bitSize), true}
+	}
+	return cell{strconv.FormatFloat(value, 'f', -1, bitSize), true}
+}
+
+func convertUnsigned(value parquet.Value) cell {
+	if value.Kind() == parquet.Int32 {
+		return cell{strconv.FormatUint(uint64(value.Uint32()), 10), true}
+	}
+	return cell{strconv.FormatUint(value.Uint64(), 10), true}
+}
+
+func convertUUID(value parquet.Value) cell {
+	data := value.ByteArray()
+	return cell{text: fmt.Sprintf("%x-%x-%x-%x-%x", data[:4], data[4:6], data[6:8], data[8:10], data[10:])}
+}
+
+func convertDecimal(value parquet.Value, scale int32) cell {
+	unscaled := new(big.Int)
+	switch value.Kind() {
+	case parquet.Int32:
+		unscaled.SetInt64(int64(value.Int32()))
+	case parquet.Int64:
+		unscaled.SetInt64(value.Int64())
+	default:
+		// The bytes are a big-endian two's complement.
+		data := value.ByteArray()
+		if unscaled.SetBytes(data); len(data) > 0 && data[0] >= 0x80 {
+			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(data))))
+		}
+	}
+	divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)
+	return cell{new(big.Rat).SetFrac(unscaled, divisor).FloatString(int(scale)), true}
+}
+
+// GetRowCount returns the number of rows in the file.
+func (r *ParquetReader) GetRowCount() int64 { return r.rowCount }
+
+// ReadRow returns the next row, or io.EOF.
+func (r *ParquetReader) ReadRow() (row Row, err error) {
+	defer recoverParquetPanic(&err)
+	if err := r.fillPending(); err != nil {
+		return Row{}, err
+	}
+	builder := newRowBuilder()
+	for index, values := range r.pending[0].Range {
+		switch source := &r.columns[index]; {
+		case source.role == ignoredRole:
+		case source.convertValue == nil:
+			source.setEmbedding(&builder, values)
+		case !isMissing(values[0]):
+			builder.setCell(source.column, source.convertValue(values[0]))
+		}
+	}
+	r.pending = r.pending[1:]
+	r.position++
+	return builder.buildRow(r.position), nil
+}
+
+// isMissing also accepts NaN, which is how NumPy marks a missing number.
+func isMissing(value parquet.Value) bool {
+	return value.IsNull() || value.Kind() == parquet.Double && math.IsNaN(value.Double())
+}
+
+func (r *ParquetReader) fillPending() error {
+	for len(r.pending) == 0 {
+		if r.rows == nil {
+			if len(r.groups) == 0 && r.position != r.rowCount {
+				return fmt.Errorf("invalid Parquet file: it has %d rows, expected the %d of its footer", r.position, r.rowCount)
+			} else if len(r.groups) == 0 {
+				return io.EOF
+			}
+			r.rows, r.groups = r.groups[0].Rows(), r.groups[1:]
+		}
+		count, err := r.rows.ReadRows(r.buffer)
+		r.pending = r.buffer[:count]
+		if errors.Is(err, io.EOF) && count == 0 {
+			err, r.rows = r.rows.Close(), nil
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("invalid Parquet data after row %d: %w", r.position, err)
+		}
+	}
+	return nil
+}
+
+// setEmbedding leaves the embedding absent for a null or empty list.
+func (c *parquetColumn) setEmbedding(builder *rowBuilder, values []parquet.Value) {
+	if values[0].DefinitionLevel() < c.elementLevel {
+		return
+	}
+	embedding := make([]float32, len(values))
+	for index, value := range values {
+		switch value.Kind() {
+		case parquet.Float:
+			embedding[index] = value.Float()
+		case parquet.Double:
+			embedding[index] = float32(value.Double())
+		case parquet.Int32:
+			embedding[index] = float32(value.Int32())
+		case parquet.Int64:
+			embedding[index] = float32(value.Int64())
+		default:
+			builder.setError(fmt.Errorf("embedding[%d] is null, expected a number", index))
+		}
+	}
+	builder.operation.Embedding = embedding
+}
