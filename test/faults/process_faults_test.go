@@ -2,7 +2,7 @@ package faults
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"sync"
 	"time"
 
@@ -101,9 +101,14 @@ func (c *testCluster) pauseBuilders() {
 	c.pauseBuildersOf(victims)
 	c.holdFault(victims...)
 	if c.random.IntN(2) == 0 {
-		c.pauseBuildersOf(c.getNodes(victims...))
-		time.Sleep(c.lagBound + time.Second)
+		c.pauseAllBuilders()
 	}
+	forEach(victims, (*testNode).heal)
+}
+
+func (c *testCluster) pauseAllBuilders() {
+	c.pauseBuildersOf(c.getNodes())
+	time.Sleep(c.lagBound + time.Second)
 	forEach(c.getNodes(), (*testNode).heal)
 }
 
@@ -124,7 +129,7 @@ func (c *testCluster) waitUntilFired(hasFired func() bool) {
 	c.t.Helper()
 	c.waitUntil("the failpoint is reached", func(context.Context) error {
 		if !hasFired() {
-			return fmt.Errorf("the trigger has not fired")
+			return errors.New("the trigger has not fired")
 		}
 		return nil
 	})

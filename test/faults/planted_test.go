@@ -1,0 +1,64 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/checker"
+)
+
+func findFault(t *testing.T, name string) fault {
+	index := slices.IndexFunc(faultCatalog, func(candidate fault) bool { return candidate.name == name })
+	require.GreaterOrEqual(t, index, 0, "index of fault %q", name)
+	return faultCatalog[index]
+}
+
+var pauseAllBuilders = fault{"pause-all-builders", (*testCluster).pauseAllBuilders}
+
+// TestPlantedBugs shows that the harness detects a violation of each promise. The
+// bugs exist only in overlays of the source.
+func TestPlantedBugs(t *testing.T) {
+	requireLong(t)
+	t.Parallel()
+	for _, bug := range []struct {
+		promise checker.Promise
+		name    string
+		fault   fault
+		patches []patch
+	}{
+		{checker.P1, "read-without-barrier", findFault(t, "partition-symmetric"), []patch{
+			{"internal/dataservice/read.go", "_, errs[i] = owners[i].ReadBarrier(ctx)", "errs[i] = nil"},
+		}},
+		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
+			{"internal/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
+		}},
+		{checker.P2, "bounded-query-ignores-lag", pauseAllBuilders, []patch{
+			{"internal/shard/barrier.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
+		}},
+		{checker.P3, "count-from-stale-index", pauseAllBuilders, []patch{
+			{"internal/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
+		}},
+		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-symmetric"), []patch{
+			{"internal/dataservice/read.go", "_, errs[i] = owners[i].ReadBarrier(ctx)",
+				"if len(r.query) == 0 { _, errs[i] = owners[i].ReadBarrier(ctx) }"},
+		}},
+		{checker.P4, "builder-leaks-batches", findFault(t, "kill-minority"), []patch{
+			{"internal/builder/replay.go", "type replayStep struct {", "var leaked [][]byte\n\ntype replayStep struct {"},
+			{"internal/builder/replay.go", `failpoint.Reach("builder/after-apply")`,
+				"if len(leaked) < 200 { block := make([]byte, 1<<20); for i := range block { block[i] = 1 }; leaked = append(leaked, block) }"},
+		}},
+		{checker.P5, "builder-skips-deletes", findFault(t, "kill-minority"), []patch{
+			{"internal/builder/replay.go", "r.batch.add(index.Change{", "if change.Deleted && change.Version%16 == 0 { return true }\nr.batch.add(index.Change{"},
+		}},
+	} {
+		name := string(bug.promise) + "-" + bug.name
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := clusterConfig{seed: 3000, lagBound: 2 * time.Second, binary: buildPatched(t, name, bug.patches), expectedViolation: bug.promise}
+			startCluster(t, config).runSchedule([]fault{bug.fault, bug.fault})
+		})
+	}
+}

@@ -1,0 +1,127 @@
+package faults
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+// These tests log times, which depend on the machine, and assert only the promises.
+
+const probeInterval = 20 * time.Millisecond
+
+func getRepeatCount() int {
+	if *isLong {
+		return 10
+	}
+	return 2
+}
+
+func logTimes(t *testing.T, description string, times []time.Duration) {
+	slices.Sort(times)
+	t.Logf("%s: median %s, maximum %s, of %d", description,
+		times[len(times)/2].Round(time.Millisecond), times[len(times)-1].Round(time.Millisecond), len(times))
+}
+
+// measureWriteOutage sends a write to every shard at a fixed rate, and returns the
+// time until one such batch is acknowledged in full.
+func (c *testCluster) measureWriteOutage(healthy []*testNode) time.Duration {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	start, outages := time.Now(), make(chan time.Duration, 1)
+	for i := 0; ; i++ {
+		probes.Go(func() {
+			runWithTimeout(2*requestTimeout, func(ctx context.Context) {
+				writes := generateProbes()
+				// Unused ids keep the number of concurrent writes on one id low.
+				for _, write := range writes {
+					write.ID, write.Content.Seller = write.ID+"-"+write.Content.Payload, "timing"
+				}
+				if (batch{generateToken(), writes}).sendUnsettled(ctx, healthy[i%len(healthy)]) == nil {
+					select {
+					case outages <- time.Since(start):
+					default:
+					}
+				}
+			})
+		})
+		select {
+		case outage := <-outages:
+			return outage
+		case <-time.After(probeInterval):
+			require.Less(c.t, time.Since(start), recoveryTimeout, "time until writes resume")
+		}
+	}
+}
+
+func TestWritesResumeAfterLeaderFailure(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []struct {
+		name       string
+		start, end func(*testNode)
+	}{
+		{"killed", (*testNode).kill, (*testNode).start},
+		{"paused", (*testNode).pause, (*testNode).resume},
+		{"partitioned", func(leader *testNode) {
+			others := leader.cluster.getNodes(leader)
+			cutLinks([]*testNode{leader}, others, faultinject.Stall)
+			cutLinks(others, []*testNode{leader}, faultinject.Stall)
+		}, func(leader *testNode) { forEach(leader.cluster.getNodes(), (*testNode).heal) }},
+	} {
+		t.Run(failure.name, func(t *testing.T) {
+			c, _ := startScenario(t, clusterConfig{})
+			c.startWorkload()
+			var outages []time.Duration
+			for range getRepeatCount() {
+				c.sleepBetween(500*time.Millisecond, time.Second)
+				leader := c.findLeader()
+				failure.start(leader)
+				outages = append(outages, c.measureWriteOutage(c.getNodes(leader)))
+				failure.end(leader)
+				c.waitUntilRepaired()
+			}
+			logTimes(t, "time until writes resume after the leader is "+failure.name, outages)
+			c.converge()
+		})
+	}
+}
+
+// TestQueriesAvoidPausedReplica has one shard on five nodes, so two coordinators
+// have no replica of their own.
+func TestQueriesAvoidPausedReplica(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{nodeCount: 5, shardCount: 1})
+	c.startWorkload()
+	var worstLatencies []time.Duration
+	for i := range getRepeatCount() {
+		c.sleepBetween(500*time.Millisecond, time.Second)
+		shard := c.getStatus(nodes[0]).Shards[0]
+		var followers []*testNode
+		for _, replica := range shard.Replicas {
+			if replica.Node != shard.Leader {
+				followers = append(followers, nodes[slices.IndexFunc(nodes, func(node *testNode) bool { return node.Name == replica.Node })])
+			}
+		}
+		paused := followers[i%len(followers)]
+		paused.pause()
+		var worst time.Duration
+		for range 20 {
+			for _, node := range c.getNodes(paused) {
+				start := time.Now()
+				c.query(node, checker.QueryRequest{Kind: checker.Search, Embedding: 1, Limit: 10})
+				worst = max(worst, time.Since(start))
+			}
+		}
+		worstLatencies = append(worstLatencies, worst)
+		paused.resume()
+		c.waitUntilRepaired()
+	}
+	logTimes(t, "slowest search while a follower is paused", worstLatencies)
+	c.converge()
+}
