@@ -87,7 +87,7 @@ func (v *version) addState(state possibleState) {
 // and the purges, none of which has a known position among the versions.
 func (v *version) addUnacknowledgedStates(unknown []*Write, purges []*Purge, acknowledgedAt time.Duration) {
 	acknowledgedCount := len(v.states)
-	for i := 0; i < len(v.states); i++ {
+	for i := 0; i < len(v.states); i++ { //nolint:intrange // The loop appends to v.states.
 		state := v.states[i]
 		for _, purge := range purges {
 			if state.exists && purge.Filter.Matches(&state.content) && state.start <= purge.getEnd() {

@@ -209,12 +209,10 @@ func (c *testCluster) checkReplicas(status *lagboundv1.StatusResponse) error {
 func (c *testCluster) finish() {
 	c.stopWorkload()
 	for _, node := range c.nodes {
-		if c.t.Failed() {
-			node.saveGoroutines()
-		}
-	}
-	for _, node := range c.nodes {
 		node.sampleMemory()
+		if c.t.Failed() {
+			node.dumpGoroutines()
+		}
 		node.Kill()
 		if err := errors.Join(node.client.Close(), node.checkLog()); err != nil {
 			c.t.Error(err)

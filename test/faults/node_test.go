@@ -3,9 +3,8 @@ package faults
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -101,18 +100,14 @@ func (n *testNode) sampleMemory() {
 	}
 }
 
-// saveGoroutines saves the stacks of a node that still responds.
-func (n *testNode) saveGoroutines() {
-	httpClient := http.Client{Timeout: time.Second}
-	response, err := httpClient.Get("http://" + n.HTTPAddress + "/debug/pprof/goroutine?debug=2")
-	if err == nil {
-		defer response.Body.Close()
-		var stacks []byte
-		if stacks, err = io.ReadAll(response.Body); err == nil {
-			err = os.WriteFile(filepath.Join(n.cluster.directory, n.Name+".goroutines"), stacks, 0o600)
-		}
-	}
-	if err != nil {
-		n.cluster.t.Logf("the goroutines of %s were not saved: %v", n, err)
+// dumpGoroutines ends the node with SIGQUIT, which writes its stacks to its log.
+func (n *testNode) dumpGoroutines() {
+	if n.IsRunning() {
+		runWithTimeout(time.Second, func(ctx context.Context) {
+			if err := errors.Join(n.Signal(syscall.SIGCONT), n.Signal(syscall.SIGQUIT)); err != nil {
+				n.cluster.t.Logf("the goroutines of %s were not dumped: %v", n, err)
+			}
+			_ = n.Wait(ctx) // The exit is expected.
+		})
 	}
 }

@@ -318,7 +318,8 @@ func TestPurgeResumesAndKeepsRenewedRecords(t *testing.T) {
 	c.waitForPurge(purge)
 
 	renewedCount := len(slices.DeleteFunc(renewals.writes, func(write *checker.Write) bool { return write.GetAcknowledgment() == nil }))
-	require.Equal(t, renewedCount, c.query(nodes[1], checker.QueryRequest{Kind: checker.Count}).Pages[0].Count)
+	countRecords := checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{ExcludedSeller: probeQuery.Filter.Seller}}
+	require.Equal(t, renewedCount, c.query(nodes[1], countRecords).Pages[0].Count)
 	require.EqualValues(t, recordCount-renewedCount, purge.DeletedCount)
 	c.converge()
 }

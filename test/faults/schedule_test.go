@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/checker"
 )
 
 const faultsPerSchedule = 3
@@ -128,4 +130,16 @@ func parseSeedRange(t *testing.T) (first, last uint64) {
 	require.NoError(t, err, "-seeds")
 	require.LessOrEqual(t, first, last, "-seeds")
 	return first, last
+}
+
+// TestSavedHistory checks the history of an earlier run again.
+func TestSavedHistory(t *testing.T) {
+	if *historyPath == "" {
+		t.Skip("runs with -history")
+	}
+	history, err := checker.Load(*historyPath)
+	require.NoError(t, err)
+	for _, violation := range checker.Check(history) {
+		t.Error(violation)
+	}
 }
