@@ -11,7 +11,11 @@ import (
 	"github.com/lagbound/lagbound/internal/wal"
 )
 
-const truncationTicks = 5
+const (
+	truncationTicks = 5
+	// A replica is behind while a committed entry waits this long for Apply.
+	applyBehindTicks = 4
+)
 
 // applierState is the work of a group's apply goroutine, which makes all calls
 // to the state machine except those for outgoing snapshots.
@@ -23,10 +27,26 @@ type applierState struct {
 	queue           []*raftpb.Message
 	install         *installRequest
 	isTruncationDue bool
+	progress        applyProgress
 
 	// Buffers of the apply goroutine.
 	entries  []*raftpb.Entry
 	commands []Entry
+}
+
+// applyProgress tells whether Apply keeps up with the commit index.
+type applyProgress struct {
+	// index was the commit index at tick, and is not applied yet.
+	index    uint64
+	tick     int64
+	isBehind bool
+}
+
+func (p *applyProgress) update(tick int64, appliedIndex, commitIndex uint64) {
+	p.isBehind = tick-p.tick > applyBehindTicks && appliedIndex < commitIndex
+	if appliedIndex >= p.index {
+		p.index, p.tick = commitIndex, tick
+	}
 }
 
 func (a *applierState) wake() {

@@ -16,10 +16,10 @@ const (
 	responsiveTicks = 6
 	// A leader whose log write is pending for stalledWriteTicks hands over.
 	stalledWriteTicks = 20
-	// Each heartbeat at which Apply is two heartbeats behind adds slowApplyScore,
+	// Each heartbeat at which Apply is behind adds slowApplyScore,
 	// and any other subtracts one. At maxSlowScore the leader hands over.
 	slowApplyScore = 4
-	maxSlowScore   = 32
+	maxSlowScore   = 16
 	// The interval between transfers to the preferred leader doubles from
 	// minTransferTicks, and is reset after twice maxTransferTicks without one.
 	minTransferTicks = 20
@@ -50,6 +50,8 @@ type follower struct {
 	match, next  uint64
 	responseTick int64
 	isDraining   bool
+	// behindTick is when the follower last said that its Apply is behind.
+	behindTick int64
 	// The node answered "no replica" from firstMissingTick to lastMissingTick.
 	firstMissingTick, lastMissingTick int64
 
@@ -89,6 +91,9 @@ func (g *Group) getFollower(replicaID uint64) *follower {
 func (g *Group) noteFollowerMessage(incoming message) {
 	f, tick := g.getFollower(incoming.raft.GetFrom()), g.host.tick.Load()
 	f.isDraining = incoming.isDraining
+	if incoming.isApplyBehind {
+		f.behindTick = tick
+	}
 	switch {
 	case incoming.kind == kindNoReplica:
 		if tick-f.lastMissingTick > responsiveTicks {
@@ -144,7 +149,7 @@ func (g *Group) tickLeader(tick int64) {
 // slow to apply what its group commits, as it is with a slow disk.
 func (g *Group) findFasterSuccessor() uint64 {
 	state := &g.leadership
-	if g.applied.Index >= state.earlierCommits[0] || g.applied.Index < state.firstIndex {
+	if !g.applier.progress.isBehind {
 		state.slowScore = max(state.slowScore-1, 0)
 		return raft.None
 	}
@@ -168,7 +173,7 @@ func (g *Group) newPlanner() planner {
 			return caughtUp
 		case f == nil || f.isDraining || tick-f.responseTick > responsiveTicks:
 			return unresponsive
-		case f.match < max(g.leadership.earlierCommits[0], g.leadership.firstIndex):
+		case f.behindTick > 0 && tick-f.behindTick <= 2*applyBehindTicks, f.match < max(g.leadership.earlierCommits[0], g.leadership.firstIndex):
 			return lagging
 		}
 		return caughtUp

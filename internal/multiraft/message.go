@@ -27,6 +27,7 @@ const (
 const (
 	flagReject = 1 << iota
 	flagDraining
+	flagApplyBehind
 )
 
 // A frame is the sender's wal.Stamp followed by any number of messages.
@@ -41,7 +42,9 @@ type message struct {
 	group GroupID
 	// isDraining means that the sender is shutting down and will not lead.
 	isDraining bool
-	raft       *raftpb.Message
+	// isApplyBehind means that the sender would be slow to answer as the leader.
+	isApplyBehind bool
+	raft          *raftpb.Message
 }
 
 func putStamp(frame []byte, stamp wal.Stamp) {
@@ -56,6 +59,9 @@ func (e message) appendTo(frame []byte) []byte {
 	}
 	if e.isDraining {
 		flags |= flagDraining
+	}
+	if e.isApplyBehind {
+		flags |= flagApplyBehind
 	}
 	frame = varint.Append(frame, uint64(e.kind), uint64(e.group), flags, uint64(m.GetType()),
 		m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
@@ -114,7 +120,7 @@ func readMessage(reader *varint.Reader) message {
 		id := wal.EntryID{Index: m.GetIndex() + uint64(i) + 1, Term: reader.ReadUint()}
 		m.Entries[i] = wal.NewEntry(id, raftpb.EntryType(reader.ReadUint()), bytes.Clone(reader.ReadBytes()))
 	}
-	incoming.raft, incoming.isDraining = m, flags&flagDraining != 0
+	incoming.raft, incoming.isDraining, incoming.isApplyBehind = m, flags&flagDraining != 0, flags&flagApplyBehind != 0
 	return incoming
 }
 

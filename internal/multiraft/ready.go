@@ -134,7 +134,7 @@ func (g *Group) deliverResponses(responses []*raftpb.Message) {
 }
 
 func (g *Group) sendMessage(m *raftpb.Message) {
-	outgoing := message{kind: kindRaft, group: g.id, raft: m}
+	outgoing := message{kind: kindRaft, group: g.id, raft: m, isApplyBehind: g.applier.progress.isBehind}
 	isDeferred := false
 	switch m.GetType() {
 	case raftpb.MsgApp:

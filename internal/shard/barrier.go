@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/builder"
@@ -21,7 +22,10 @@ const (
 	clockRateMargin = 0.98
 )
 
-var errNoGroup = errors.New("the replica is starting or was removed")
+var (
+	errNoGroup = errors.New("the replica is starting or was removed")
+	errBehind  = errors.New("the shard has no leader with a majority, or this replica is behind it")
+)
 
 // barrier says that every write acknowledged before sentAt has a sequence of at
 // most sequence. Only the local monotonic clock is involved.
@@ -32,6 +36,10 @@ type barrier struct {
 
 // freshness tracks the latest barrier that the index has reached.
 type freshness struct {
+	// isConnected means that the last background barrier succeeded. Otherwise
+	// requests are refused at once, so that they go to another replica.
+	isConnected atomic.Bool
+
 	mutex     sync.Mutex
 	coveredAt time.Time
 	pending   []barrier
@@ -69,6 +77,13 @@ func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBo
 // ReadBarrier returns once the store holds every write that was acknowledged
 // before the call. It returns a sequence at or above those writes.
 func (r *Replica) ReadBarrier(ctx context.Context) (uint64, error) {
+	if !r.freshness.isConnected.Load() {
+		return 0, fmt.Errorf("shard %d: %w", r.id, errBehind)
+	}
+	return r.takeBarrier(ctx)
+}
+
+func (r *Replica) takeBarrier(ctx context.Context) (uint64, error) {
 	group := r.getGroup()
 	if group == nil {
 		return 0, fmt.Errorf("shard %d: %w", r.id, errNoGroup)
@@ -77,7 +92,7 @@ func (r *Replica) ReadBarrier(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	if _, err := group.ReadBarrier(ctx); err != nil {
-		return 0, fmt.Errorf("shard %d has no leader with a majority, or this replica is behind it: %w", r.id, err)
+		return 0, fmt.Errorf("shard %d: %w: %w", r.id, errBehind, err)
 	}
 	sequence := r.GetState().Sequence
 	r.freshness.add(barrier{sentAt, sequence}, r.getBarrierInterval()/2)
@@ -90,10 +105,10 @@ func (r *Replica) runBarriers() {
 		r.checksums.expire(time.Now())
 		_, latestAt := r.freshness.getTimes(0)
 		delay := r.getBarrierInterval() - time.Since(latestAt)
-		if delay <= 0 {
+		if delay <= 0 || !r.freshness.isConnected.Load() {
 			delay = barrierRetryDelay
-			// A failure shows in GetIndexStatus once the last barrier is too old.
-			_, _ = r.ReadBarrier(r.ctx)
+			_, err := r.takeBarrier(r.ctx)
+			r.freshness.isConnected.Store(err == nil)
 		}
 		select {
 		case <-time.After(delay):
