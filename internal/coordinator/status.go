@@ -159,7 +159,7 @@ func describeShard(table *routing.Table, shard *routing.Shard, reports nodeRepor
 		state := lagboundv1.ReplicaState_REPLICA_STATE_RECOVERING
 		if reports[node] == nil {
 			state = lagboundv1.ReplicaState_REPLICA_STATE_DOWN
-		} else if replica.GetServing() {
+		} else if replica.GetServing() && isVoter(replica.GetShard(), node) {
 			state = lagboundv1.ReplicaState_REPLICA_STATE_SERVING
 		}
 		status.Replicas = append(status.Replicas, &lagboundv1.ReplicaStatus{Node: table.GetNodeName(node), State: state, IndexLagMs: replica.GetIndexLagMs()})
@@ -174,4 +174,10 @@ func listMemberNodes(shard *peerpb.ShardInfo) []transport.NodeID {
 		nodes[i] = transport.NodeID(member.Node)
 	}
 	return nodes
+}
+
+// isVoter reports whether node counts toward the shard's majority. Until then,
+// losing another replica is not safe, so the replica is reported as recovering.
+func isVoter(shard *peerpb.ShardInfo, node transport.NodeID) bool {
+	return slices.ContainsFunc(shard.GetMembers(), func(member *peerpb.Member) bool { return member.GetNode() == uint64(node) && !member.GetLearner() })
 }

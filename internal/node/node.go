@@ -259,25 +259,6 @@ func (n *node) stageSnapshot(group multiraft.GroupID, applied multiraft.AppliedS
 	return data.Replicas.StageSnapshot(group, stream)
 }
 
-// checkReady returns nil if the node has every replica that the cluster assigns
-// to it, and all of them answer index queries.
-func (n *node) checkReady() error {
-	state, data := n.cluster.GetState(), n.data.Load()
-	if n.isDraining.Load() {
-		return errors.New("the node is shutting down")
-	}
-	if state == nil || data == nil {
-		return errNotInitialized
-	}
-	for _, assigned := range state.Shards {
-		replica := data.Replicas.Get(assigned.ID)
-		if replica == nil && slices.Contains(assigned.Target, n.transport.NodeID()) || replica != nil && !replica.GetIndexStatus().Serving {
-			return fmt.Errorf("the replica of shard %d is recovering", assigned.ID)
-		}
-	}
-	return nil
-}
-
 // drain hands over leadership, finishes the running requests, and saves the index.
 func (n *node) drain() {
 	n.config.Logger.Info("shutting down", "delay", n.config.ShutdownDelay)

@@ -62,21 +62,41 @@ func Run(ctx context.Context, config Config) error {
 		defer stopGovernor()
 		go plan.Govern(governorContext, n.requests, process.GetResidentBytes)
 	}
-	hasStarted := false
-	if err = n.start(sockets); err == nil {
+	hasStarted, err := n.serveUntilStopped(ctx, sockets)
+	// A failed part may hang or panic while it closes, and a restart frees it anyway.
+	if err = n.handleFailure(err, hasStarted); !ownsProcess || !errors.Is(err, ErrRestart) {
+		n.close()
+	}
+	return err
+}
+
+// serveUntilStopped returns the first failure, or nil after a graceful shutdown.
+// hasStarted is false if the start itself returned the error.
+func (n *node) serveUntilStopped(ctx context.Context, sockets listeners) (hasStarted bool, err error) {
+	started := make(chan error, 1)
+	go func() { started <- n.start(sockets) }()
+	select {
+	case err = <-started:
+		if err != nil {
+			return false, err
+		}
+	case err = <-n.failures:
+		// A part that fails while it opens may never return.
 		select {
-		case <-ctx.Done():
-			n.drain()
-		case err = <-n.failures:
-			hasStarted = true
-			if errors.Is(err, cluster.ErrDecommissioned) {
-				n.drainRequests()
-			}
+		case <-started:
+		case <-time.After(closeTimeout):
+		}
+		return true, err
+	}
+	select {
+	case <-ctx.Done():
+		n.drain()
+	case err = <-n.failures:
+		if errors.Is(err, cluster.ErrDecommissioned) {
+			n.drainRequests()
 		}
 	}
-	err = n.handleFailure(err, hasStarted)
-	n.close()
-	return err
+	return true, err
 }
 
 // handleFailure returns what Run should return after err. An error during the

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/multiraft"
+)
+
+// checkReady returns nil if every replica that the cluster assigns to the node
+// votes, and all its replicas answer index queries. Another node may then be
+// taken down.
+func (n *node) checkReady() error {
+	state, data := n.cluster.GetState(), n.data.Load()
+	if n.isDraining.Load() {
+		return errors.New("the node is shutting down")
+	}
+	if state == nil || data == nil {
+		return errNotInitialized
+	}
+	if n.isAwaitingVote(cluster.MetadataGroup, state.Metadata) {
+		return errors.New("the replica of the metadata is recovering")
+	}
+	for _, assigned := range state.Shards {
+		replica := data.Replicas.Get(assigned.ID)
+		if n.isAwaitingVote(multiraft.GroupID(assigned.ID), assigned) || replica != nil && !replica.GetIndexStatus().Serving {
+			return fmt.Errorf("the replica of shard %d is recovering", assigned.ID)
+		}
+	}
+	return nil
+}
+
+// isAwaitingVote reports whether the node should be a voter of a group, and is not.
+func (n *node) isAwaitingVote(id multiraft.GroupID, assigned cluster.Shard) bool {
+	self := n.transport.NodeID()
+	if !slices.Contains(assigned.Target, self) {
+		return false
+	}
+	group := n.host.GetGroup(id)
+	return group == nil || !slices.ContainsFunc(group.GetStatus().Members, func(member multiraft.Member) bool {
+		return member.Node == self && !member.Learner
+	})
+}
