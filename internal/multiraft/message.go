@@ -8,8 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lagbound/lagbound/internal/varint"
 	"github.com/lagbound/lagbound/internal/wal"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 type messageKind uint64
@@ -63,11 +63,11 @@ func (e message) appendTo(frame []byte) []byte {
 	if e.isApplyBehind {
 		flags |= flagApplyBehind
 	}
-	frame = varint.Append(frame, uint64(e.kind), uint64(e.group), flags, uint64(m.GetType()),
+	frame = wire.AppendUvarints(frame, uint64(e.kind), uint64(e.group), flags, uint64(m.GetType()),
 		m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
-	frame = varint.Append(varint.AppendBytes(frame, m.GetContext()), uint64(len(m.GetEntries())))
+	frame = wire.AppendUvarints(wire.AppendBytes(frame, m.GetContext()), uint64(len(m.GetEntries())))
 	for _, entry := range m.GetEntries() {
-		frame = varint.AppendBytes(varint.Append(frame, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+		frame = wire.AppendBytes(wire.AppendUvarints(frame, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
 	}
 	return frame
 }
@@ -79,10 +79,10 @@ func decodeFrame(frame []byte, visitStamp func(wal.Stamp), visit func(message)) 
 		return fmt.Errorf("%w: the frame has %d bytes, expected at least %d", errInvalidMessage, len(frame), frameHeaderBytes)
 	}
 	visitStamp(wal.Stamp{Epoch: binary.LittleEndian.Uint64(frame), Counter: binary.LittleEndian.Uint64(frame[8:])})
-	for reader := (varint.Reader{Unread: frame[frameHeaderBytes:]}); len(reader.Unread) > 0; {
+	for reader := wire.NewDecoder(frame[frameHeaderBytes:]); reader.HasMore(); {
 		incoming := readMessage(&reader)
-		if reader.Err != nil {
-			return fmt.Errorf("%w: %w", errInvalidMessage, reader.Err)
+		if reader.Err() != nil {
+			return fmt.Errorf("%w: %w", errInvalidMessage, reader.Err())
 		}
 		if m := incoming.raft; !incoming.isValid() {
 			return fmt.Errorf("%w: kind %d, type %s, group %d, from %d, to %d, term %d", errInvalidMessage,
@@ -93,32 +93,32 @@ func decodeFrame(frame []byte, visitStamp func(wal.Stamp), visit func(message)) 
 	return nil
 }
 
-func readMessage(reader *varint.Reader) message {
-	incoming := message{kind: messageKind(reader.ReadUint()), group: GroupID(reader.ReadUint())}
-	flags := reader.ReadUint()
+func readMessage(reader *wire.Decoder) message {
+	incoming := message{kind: messageKind(reader.ReadUvarint()), group: GroupID(reader.ReadUvarint())}
+	flags := reader.ReadUvarint()
 	// The message and the targets of its pointer fields share one allocation.
 	storage := &struct {
 		message raftpb.Message
 		values  [7]uint64
 		kind    raftpb.MessageType
 		reject  bool
-	}{kind: raftpb.MessageType(reader.ReadUint()), reject: flags&flagReject != 0}
+	}{kind: raftpb.MessageType(reader.ReadUvarint()), reject: flags&flagReject != 0}
 	m, values := &storage.message, &storage.values
 	for i := range values {
-		values[i] = reader.ReadUint()
+		values[i] = reader.ReadUvarint()
 	}
 	m.Type, m.Reject, m.To, m.From, m.Term = &storage.kind, &storage.reject, &values[0], &values[1], &values[2]
 	m.LogTerm, m.Index, m.Commit, m.RejectHint = &values[3], &values[4], &values[5], &values[6]
 	m.Context = bytes.Clone(reader.ReadBytes())
-	count := reader.ReadCount(3)
+	count := reader.ReadListLength(3)
 	if count > maxMessageEntries {
-		*reader = varint.Reader{Err: varint.ErrMalformed}
+		reader.Fail()
 	} else if count > 0 {
 		m.Entries = make([]*raftpb.Entry, count)
 	}
 	for i := range m.Entries {
-		id := wal.EntryID{Index: m.GetIndex() + uint64(i) + 1, Term: reader.ReadUint()}
-		m.Entries[i] = wal.NewEntry(id, raftpb.EntryType(reader.ReadUint()), bytes.Clone(reader.ReadBytes()))
+		id := wal.EntryID{Index: m.GetIndex() + uint64(i) + 1, Term: reader.ReadUvarint()}
+		m.Entries[i] = wal.NewEntry(id, raftpb.EntryType(reader.ReadUvarint()), bytes.Clone(reader.ReadBytes()))
 	}
 	incoming.raft, incoming.isDraining, incoming.isApplyBehind = m, flags&flagDraining != 0, flags&flagApplyBehind != 0
 	return incoming
@@ -175,19 +175,19 @@ type handshake struct {
 }
 
 func (s handshake) encode() []byte {
-	data := varint.Append(nil, s.witnessed.Epoch, s.witnessed.Counter, uint64(len(s.lastEntries)))
+	data := wire.AppendUvarints(nil, s.witnessed.Epoch, s.witnessed.Counter, uint64(len(s.lastEntries)))
 	for group, last := range s.lastEntries {
-		data = varint.Append(data, group, last.Index, last.Term)
+		data = wire.AppendUvarints(data, group, last.Index, last.Term)
 	}
 	return data
 }
 
 func (s *handshake) decode(data []byte) error {
-	reader := varint.Reader{Unread: data}
-	*s = handshake{wal.Stamp{Epoch: reader.ReadUint(), Counter: reader.ReadUint()}, map[uint64]wal.EntryID{}}
-	for range reader.ReadCount(3) {
-		group := reader.ReadUint()
-		s.lastEntries[group] = wal.EntryID{Index: reader.ReadUint(), Term: reader.ReadUint()}
+	reader := wire.NewDecoder(data)
+	*s = handshake{wal.Stamp{Epoch: reader.ReadUvarint(), Counter: reader.ReadUvarint()}, map[uint64]wal.EntryID{}}
+	for range reader.ReadListLength(3) {
+		group := reader.ReadUvarint()
+		s.lastEntries[group] = wal.EntryID{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()}
 	}
 	return reader.Finish()
 }
@@ -200,13 +200,13 @@ type snapshotHeader struct {
 }
 
 func (s snapshotHeader) encode() []byte {
-	return s.state.appendTo(varint.Append(nil, uint64(s.group), s.replicaID))
+	return s.state.appendTo(wire.AppendUvarints(nil, uint64(s.group), s.replicaID))
 }
 
 func (s *snapshotHeader) decode(data []byte) error {
-	reader := varint.Reader{Unread: data}
-	s.group, s.replicaID = GroupID(reader.ReadUint()), reader.ReadUint()
-	if err := s.state.UnmarshalBinary(reader.Unread); err != nil {
+	reader := wire.NewDecoder(data)
+	s.group, s.replicaID = GroupID(reader.ReadUvarint()), reader.ReadUvarint()
+	if err := s.state.UnmarshalBinary(reader.Remaining()); err != nil {
 		return err
 	}
 	return s.state.validate()

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/transport"
-	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 const (
@@ -62,26 +62,26 @@ func (s AppliedState) MarshalBinary() ([]byte, error) {
 }
 
 func (s AppliedState) appendTo(buffer []byte) []byte {
-	buffer = varint.Append(buffer, appliedStateVersion, s.Index, s.Term, s.NextReplicaID, uint64(len(s.Members)))
+	buffer = wire.AppendUvarints(buffer, appliedStateVersion, s.Index, s.Term, s.NextReplicaID, uint64(len(s.Members)))
 	for _, member := range s.Members {
 		var learner uint64
 		if member.Learner {
 			learner = 1
 		}
-		buffer = varint.Append(buffer, member.ReplicaID, uint64(member.Node), learner)
+		buffer = wire.AppendUvarints(buffer, member.ReplicaID, uint64(member.Node), learner)
 	}
 	return buffer
 }
 
 // UnmarshalBinary decodes the output of MarshalBinary.
 func (s *AppliedState) UnmarshalBinary(data []byte) error {
-	reader := varint.Reader{Unread: data}
-	if version := reader.ReadUint(); version != appliedStateVersion {
+	reader := wire.NewDecoder(data)
+	if version := reader.ReadUvarint(); version != appliedStateVersion {
 		return fmt.Errorf("applied state has version %d, expected %d", version, appliedStateVersion)
 	}
-	state := AppliedState{Index: reader.ReadUint(), Term: reader.ReadUint(), NextReplicaID: reader.ReadUint()}
-	for range reader.ReadCount(3) {
-		state.Members = append(state.Members, Member{reader.ReadUint(), transport.NodeID(reader.ReadUint()), reader.ReadUint() != 0})
+	state := AppliedState{Index: reader.ReadUvarint(), Term: reader.ReadUvarint(), NextReplicaID: reader.ReadUvarint()}
+	for range reader.ReadListLength(3) {
+		state.Members = append(state.Members, Member{reader.ReadUvarint(), transport.NodeID(reader.ReadUvarint()), reader.ReadUvarint() != 0})
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode applied state: %w", err)

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 // EntryOverheadBytes estimates the heap that an entry takes beside its data.
@@ -137,7 +137,7 @@ func (g *GroupLog) readEntry(index uint64, location position) (*raftpb.Entry, er
 	if crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
 		return nil, fmt.Errorf("%w: checksum mismatch at offset %d", ErrCorrupt, location.offset)
 	}
-	stored, err := readRecord(&varint.Reader{Unread: data})
+	stored, err := readRecord(new(wire.NewDecoder(data)))
 	if err != nil || stored.owner != g.id || stored.id != (EntryID{index, g.getTerm(index)}) {
 		return nil, fmt.Errorf("%w: offset %d holds entry %+v of group %d", ErrCorrupt, location.offset, stored.id, stored.owner)
 	}

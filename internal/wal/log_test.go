@@ -14,7 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lagbound/lagbound/internal/failpoint"
-	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 func newConfig(fs vfs.FS, segmentBytes int64) Config {
@@ -279,7 +279,7 @@ func FuzzSegment(f *testing.F) {
 // FuzzPayloads reaches the decoders behind the checksums.
 func FuzzPayloads(f *testing.F) {
 	write := Write{Group: &GroupLog{id: 1}, State: State{ReplicaID: 1}, base: &EntryID{4, 1}, Entries: []*raftpb.Entry{newTestEntry(5, 1, 0)}}
-	f.Add(varint.Append(nil, 1, 1, 1, 0, 1, 0, 0), appendWrite(nil, &write))
+	f.Add(wire.AppendUvarints(nil, 1, 1, 1, 0, 1, 0, 0), appendWrite(nil, &write))
 	f.Fuzz(func(t *testing.T, checkpoint, records []byte) {
 		log := &Log{config: newConfig(vfs.NewMem(), 1<<20)}
 		require.NoError(t, log.config.FS.MkdirAll("/wal", 0o700))

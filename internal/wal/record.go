@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 // A record starts with its kind and a group or node ID.
@@ -41,16 +41,16 @@ func NewEntry(id EntryID, kind raftpb.EntryType, data []byte) *raftpb.Entry {
 
 func appendWrite(frame []byte, write *Write) []byte {
 	if write.base != nil {
-		frame = varint.Append(frame, recordBase, write.Group.id, write.base.Index, write.base.Term)
+		frame = wire.AppendUvarints(frame, recordBase, write.Group.id, write.base.Index, write.base.Term)
 	}
 	for _, entry := range write.Entries {
 		start := len(frame)
-		frame = varint.Append(frame, recordEntry, write.Group.id, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()))
-		frame = varint.AppendBytes(frame, entry.GetData())
+		frame = wire.AppendUvarints(frame, recordEntry, write.Group.id, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()))
+		frame = wire.AppendBytes(frame, entry.GetData())
 		frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(frame[start:], castagnoli))
 	}
 	if write.State.ReplicaID != 0 {
-		frame = write.State.appendTo(varint.Append(frame, recordState, write.Group.id))
+		frame = write.State.appendTo(wire.AppendUvarints(frame, recordState, write.Group.id))
 	}
 	return frame
 }
@@ -63,12 +63,12 @@ func (s State) appendTo(frame []byte) []byte {
 	if s.IsFenced {
 		flags |= flagFenced
 	}
-	return varint.Append(frame, s.ReplicaID, s.Term, s.Vote, s.Commit, flags)
+	return wire.AppendUvarints(frame, s.ReplicaID, s.Term, s.Vote, s.Commit, flags)
 }
 
-func readState(reader *varint.Reader) State {
-	state := State{ReplicaID: reader.ReadUint(), Term: reader.ReadUint(), Vote: reader.ReadUint(), Commit: reader.ReadUint()}
-	flags := reader.ReadUint()
+func readState(reader *wire.Decoder) State {
+	state := State{ReplicaID: reader.ReadUvarint(), Term: reader.ReadUvarint(), Vote: reader.ReadUvarint(), Commit: reader.ReadUvarint()}
+	flags := reader.ReadUvarint()
 	state.IsRemoved, state.IsFenced = flags&flagRemoved != 0, flags&flagFenced != 0
 	return state
 }
@@ -87,13 +87,13 @@ type record struct {
 // scanRecords calls visit for each record of a payload that starts at offset in
 // the given segment.
 func scanRecords(payload []byte, segmentNumber uint32, offset int64, visit func(record) error) error {
-	for reader := (varint.Reader{Unread: payload}); len(reader.Unread) > 0; {
-		size := len(reader.Unread)
+	for reader := wire.NewDecoder(payload); reader.HasMore(); {
+		size := len(reader.Remaining())
 		next, err := readRecord(&reader)
 		if err != nil {
 			return fmt.Errorf("%w: record at offset %d of segment %d: %w", ErrCorrupt, offset, segmentNumber, err)
 		}
-		size -= len(reader.Unread)
+		size -= len(reader.Remaining())
 		next.position = position{segmentNumber, uint32(offset), uint32(size)}
 		if err := visit(next); err != nil {
 			return err
@@ -103,26 +103,23 @@ func scanRecords(payload []byte, segmentNumber uint32, offset int64, visit func(
 	return nil
 }
 
-func readRecord(reader *varint.Reader) (record, error) {
-	next := record{kind: reader.ReadUint(), owner: reader.ReadUint()}
+func readRecord(reader *wire.Decoder) (record, error) {
+	next := record{kind: reader.ReadUvarint(), owner: reader.ReadUvarint()}
 	switch next.kind {
 	case recordEntry:
-		next.id = EntryID{reader.ReadUint(), reader.ReadUint()}
-		next.entryType, next.data = raftpb.EntryType(reader.ReadUint()), reader.ReadBytes()
-		if len(reader.Unread) < checksumBytes {
-			return next, varint.ErrMalformed
-		}
-		reader.Unread = reader.Unread[checksumBytes:]
+		next.id = EntryID{reader.ReadUvarint(), reader.ReadUvarint()}
+		next.entryType, next.data = raftpb.EntryType(reader.ReadUvarint()), reader.ReadBytes()
+		reader.ReadFixed(checksumBytes)
 	case recordState:
 		next.state = readState(reader)
 	case recordBase:
-		next.id = EntryID{reader.ReadUint(), reader.ReadUint()}
+		next.id = EntryID{reader.ReadUvarint(), reader.ReadUvarint()}
 	case recordStamp:
-		next.stamp = Stamp{reader.ReadUint(), reader.ReadUint()}
+		next.stamp = Stamp{reader.ReadUvarint(), reader.ReadUvarint()}
 	default:
 		return next, fmt.Errorf("unknown record kind %d", next.kind)
 	}
-	return next, reader.Err
+	return next, reader.Err()
 }
 
 // applyRecords updates the in-memory tables, both when a frame is written and

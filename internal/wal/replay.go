@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/safefile"
-	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 // replaySegments rebuilds the in-memory tables from the newest checkpoint, the
@@ -78,20 +78,20 @@ func (l *Log) syncSegment(number uint32) error {
 }
 
 func (l *Log) loadCheckpoint(payload []byte, number uint32) error {
-	reader := &varint.Reader{Unread: payload}
+	reader := new(wire.NewDecoder(payload))
 	l.stamps.readCheckpoint(reader)
-	storedNumber := reader.ReadUint()
+	storedNumber := reader.ReadUvarint()
 	entryCounts := map[*GroupLog]uint64{}
-	for range reader.ReadCount(10) {
-		group := l.GetGroup(reader.ReadUint())
-		group.state, group.base = readState(reader), EntryID{reader.ReadUint(), reader.ReadUint()}
-		entryCounts[group] = reader.ReadUint()
-		for range reader.ReadCount(2) {
-			group.termStarts = append(group.termStarts, EntryID{reader.ReadUint(), reader.ReadUint()})
+	for range reader.ReadListLength(10) {
+		group := l.GetGroup(reader.ReadUvarint())
+		group.state, group.base = readState(reader), EntryID{reader.ReadUvarint(), reader.ReadUvarint()}
+		entryCounts[group] = reader.ReadUvarint()
+		for range reader.ReadListLength(2) {
+			group.termStarts = append(group.termStarts, EntryID{reader.ReadUvarint(), reader.ReadUvarint()})
 		}
 	}
-	for range reader.ReadCount(2) {
-		older, err := l.openSegment(uint32(reader.ReadUint()), int64(reader.ReadUint()))
+	for range reader.ReadListLength(2) {
+		older, err := l.openSegment(uint32(reader.ReadUvarint()), int64(reader.ReadUvarint()))
 		if err != nil {
 			return err
 		}

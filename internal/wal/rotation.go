@@ -10,7 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/safefile"
-	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 const (
@@ -99,15 +99,15 @@ func (l *Log) createSegmentFile(next *segment) (err error) {
 // older segments that hold untruncated entries.
 func (l *Log) appendCheckpoint(frame []byte, number uint32) ([]byte, []*segment) {
 	groups := l.listGroups()
-	frame = varint.Append(l.stamps.appendCheckpoint(frame), uint64(number), uint64(len(groups)))
+	frame = wire.AppendUvarints(l.stamps.appendCheckpoint(frame), uint64(number), uint64(len(groups)))
 	isNeeded := map[uint32]bool{}
 	for _, group := range groups {
 		frame = group.appendCheckpoint(frame, isNeeded)
 	}
 	needed := slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return !isNeeded[s.number] })
-	frame = varint.Append(frame, uint64(len(needed)))
+	frame = wire.AppendUvarints(frame, uint64(len(needed)))
 	for _, segment := range needed {
-		frame = varint.Append(frame, uint64(segment.number), uint64(segment.size))
+		frame = wire.AppendUvarints(frame, uint64(segment.number), uint64(segment.size))
 	}
 	return frame, needed
 }
@@ -118,10 +118,10 @@ func (g *GroupLog) appendCheckpoint(frame []byte, isNeeded map[uint32]bool) []by
 	for i := 0; i < len(g.positions); i = g.searchPositions(g.positions[i].segment + 1) {
 		isNeeded[g.positions[i].segment] = true
 	}
-	frame = g.state.appendTo(varint.Append(frame, g.id))
-	frame = varint.Append(frame, g.base.Index, g.base.Term, uint64(len(g.positions)), uint64(len(g.termStarts)))
+	frame = g.state.appendTo(wire.AppendUvarints(frame, g.id))
+	frame = wire.AppendUvarints(frame, g.base.Index, g.base.Term, uint64(len(g.positions)), uint64(len(g.termStarts)))
 	for _, start := range g.termStarts {
-		frame = varint.Append(frame, start.Index, start.Term)
+		frame = wire.AppendUvarints(frame, start.Index, start.Term)
 	}
 	return frame
 }

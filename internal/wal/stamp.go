@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/lagbound/lagbound/internal/varint"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 const maxEpochCount = 1024
@@ -94,7 +94,7 @@ func (b *stampBook) appendUnsaved(frame []byte) []byte {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for node, stamp := range b.unsaved {
-		frame = varint.Append(frame, recordStamp, node, stamp.Epoch, stamp.Counter)
+		frame = wire.AppendUvarints(frame, recordStamp, node, stamp.Epoch, stamp.Counter)
 	}
 	clear(b.unsaved)
 	return frame
@@ -111,22 +111,22 @@ func (b *stampBook) restoreWitnessed(node uint64, stamp Stamp) {
 func (b *stampBook) appendCheckpoint(frame []byte) []byte {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	frame = varint.Append(frame, uint64(len(b.epochs)))
+	frame = wire.AppendUvarints(frame, uint64(len(b.epochs)))
 	for _, stamp := range b.epochs {
-		frame = varint.Append(frame, stamp.Epoch, stamp.Counter)
+		frame = wire.AppendUvarints(frame, stamp.Epoch, stamp.Counter)
 	}
-	frame = varint.Append(frame, uint64(len(b.witnessed)))
+	frame = wire.AppendUvarints(frame, uint64(len(b.witnessed)))
 	for node, stamp := range b.witnessed {
-		frame = varint.Append(frame, node, stamp.Epoch, stamp.Counter)
+		frame = wire.AppendUvarints(frame, node, stamp.Epoch, stamp.Counter)
 	}
 	return frame
 }
 
-func (b *stampBook) readCheckpoint(reader *varint.Reader) {
-	for range reader.ReadCount(2) {
-		b.epochs = append(b.epochs, Stamp{reader.ReadUint(), reader.ReadUint()})
+func (b *stampBook) readCheckpoint(reader *wire.Decoder) {
+	for range reader.ReadListLength(2) {
+		b.epochs = append(b.epochs, Stamp{reader.ReadUvarint(), reader.ReadUvarint()})
 	}
-	for range reader.ReadCount(3) {
-		b.restoreWitnessed(reader.ReadUint(), Stamp{reader.ReadUint(), reader.ReadUint()})
+	for range reader.ReadListLength(3) {
+		b.restoreWitnessed(reader.ReadUvarint(), Stamp{reader.ReadUvarint(), reader.ReadUvarint()})
 	}
 }

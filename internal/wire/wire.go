@@ -15,6 +15,14 @@ func AppendBytes[T ~string | ~[]byte](buffer []byte, value T) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
 }
 
+// AppendUvarints appends each value as an unsigned varint.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
 // AppendBool appends value as one byte.
 func AppendBool(buffer []byte, value bool) []byte {
 	if value {
@@ -48,6 +56,14 @@ func (d *Decoder) Err() error {
 		return ErrMalformed
 	}
 	return nil
+}
+
+// Finish returns ErrMalformed if any read failed or unread bytes remain.
+func (d *Decoder) Finish() error {
+	if d.HasMore() {
+		return ErrMalformed
+	}
+	return d.Err()
 }
 
 // ReadFixed reads size bytes.
@@ -102,9 +118,12 @@ func (d *Decoder) ReadVarint() int64 {
 
 // ReadCount reads the length of a list whose elements take at least one byte
 // each, so that a corrupt length cannot cause a large allocation.
-func (d *Decoder) ReadCount() int {
+func (d *Decoder) ReadCount() int { return d.ReadListLength(1) }
+
+// ReadListLength is ReadCount for elements of at least elementBytes each.
+func (d *Decoder) ReadListLength(elementBytes int) int {
 	count := d.ReadUvarint()
-	if count > uint64(len(d.data)) {
+	if count > uint64(len(d.data)/elementBytes) {
 		d.Fail()
 		return 0
 	}
