@@ -150,8 +150,9 @@ type QueryRequest struct {
 	// Limit is a page's limit or a search's k.
 	Limit int `json:",omitempty"`
 	// MaxPages limits how many cursors a field query follows. 0 follows all.
-	MaxPages     int       `json:",omitempty"`
-	OrderByPrice bool      `json:",omitempty"`
+	MaxPages     int  `json:",omitempty"`
+	OrderByPrice bool `json:",omitempty"`
+	// IsDescending has an effect only with OrderByPrice.
 	IsDescending bool      `json:",omitempty"`
 	Embedding    Embedding `json:",omitempty"`
 	IsExact      bool      `json:",omitempty"`

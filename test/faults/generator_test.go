@@ -123,16 +123,13 @@ func (g generator) generateFilter() checker.Filter {
 	}[g.IntN(6)]
 }
 
-func (g generator) generateQuery() checker.QueryRequest {
-	request := checker.QueryRequest{Filter: g.generateFilter(), IsStrong: g.isChosen(40)}
-	switch choice := g.IntN(100); {
-	case choice < 20:
-		request.Kind = checker.Count
-	case choice < 55:
-		request.Kind, request.Embedding, request.IsExact = checker.Search, g.generateEmbedding(), g.isChosen(50)
-		request.Limit = []int{1, 10, 50}[g.IntN(3)]
-	default:
-		request.Kind, request.Limit, request.MaxPages = checker.FieldQuery, []int{10, 40, 200}[g.IntN(3)], 1+g.IntN(4)
+func (g generator) generateQuery(kind checker.QueryKind, isStrong bool) checker.QueryRequest {
+	request := checker.QueryRequest{Kind: kind, Filter: g.generateFilter(), IsStrong: isStrong}
+	switch kind {
+	case checker.Search:
+		request.Embedding, request.IsExact, request.Limit = g.generateEmbedding(), g.isChosen(50), []int{1, 10, 50}[g.IntN(3)]
+	case checker.FieldQuery:
+		request.Limit, request.MaxPages = []int{10, 40, 200}[g.IntN(3)], max(1, g.IntN(5))
 		request.OrderByPrice = g.isChosen(70)
 		request.IsDescending = request.OrderByPrice && g.isChosen(50)
 	}

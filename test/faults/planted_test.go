@@ -45,10 +45,10 @@ func TestPlantedBugs(t *testing.T) {
 			{"internal/dataservice/read.go", "_, errs[i] = owners[i].ReadBarrier(ctx)",
 				"if len(r.query) == 0 { _, errs[i] = owners[i].ReadBarrier(ctx) }"},
 		}},
-		{checker.P4, "builder-leaks-batches", findFault(t, "kill-minority"), []patch{
-			{"internal/builder/replay.go", "type replayStep struct {", "var leaked [][]byte\n\ntype replayStep struct {"},
+		{checker.P4, "builder-ignores-memory-budget", findFault(t, "kill-minority"), []patch{
+			{"internal/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
 			{"internal/builder/replay.go", `failpoint.Reach("builder/after-apply")`,
-				"if len(leaked) < 200 { block := make([]byte, 1<<20); for i := range block { block[i] = 1 }; leaked = append(leaked, block) }"},
+				"if batchCount++; batchCount == 100 { buffer := make([]byte, 200<<20); for i := range buffer { buffer[i] = 1 } }"},
 		}},
 		{checker.P5, "builder-skips-deletes", findFault(t, "kill-minority"), []patch{
 			{"internal/builder/replay.go", "r.batch.add(index.Change{", "if change.Deleted && change.Version%16 == 0 { return true }\nr.batch.add(index.Change{"},

@@ -64,7 +64,22 @@ func (w *workload) startClients(node *testNode) {
 		w.startClient(node, 20*time.Millisecond, w.sendWrites)
 	}
 	w.startClient(node, 10*time.Millisecond, w.sendRead)
-	w.startClient(node, 25*time.Millisecond, w.sendQuery)
+	// Each type of query has its own client, because during a fault some types block
+	// while others are answered. The first page of an ordered query is one that blocks.
+	for _, kind := range []checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search} {
+		for _, isStrong := range []bool{false, true} {
+			w.startClient(node, 80*time.Millisecond, func(ctx context.Context, random generator, node *testNode) {
+				request := random.generateQuery(kind, isStrong)
+				request.OrderByPrice = request.OrderByPrice && isStrong
+				node.client.Query(ctx, request)
+			})
+		}
+	}
+	w.startClient(node, 80*time.Millisecond, func(ctx context.Context, random generator, node *testNode) {
+		request := random.generateQuery(checker.FieldQuery, false)
+		request.OrderByPrice = true
+		node.client.Query(ctx, request)
+	})
 	w.startClient(node, 300*time.Millisecond, func(ctx context.Context, _ generator, node *testNode) {
 		node.sampleMemory()
 		node.client.GetStatus(ctx)
@@ -150,10 +165,6 @@ func (w *workload) generateBatch(random generator) batch {
 
 func (w *workload) sendRead(ctx context.Context, random generator, node *testNode) {
 	node.client.Read(ctx, random.generateIDs(8))
-}
-
-func (w *workload) sendQuery(ctx context.Context, random generator, node *testNode) {
-	node.client.Query(ctx, random.generateQuery())
 }
 
 // advancePurges polls the current purge, or starts the next.
