@@ -29,10 +29,11 @@ type transaction struct {
 	state  *store.ShardState
 	header Header
 	view   *store.View
+	batch  *store.Batch
 
 	rows       []row
 	rowIndexes map[record.Key]int
-	// arena holds the bytes of loaded and patched records.
+	// arena holds the fields of patched records.
 	arena   []byte
 	changes store.ChangeWriter
 	results map[resultKey][]byte
@@ -42,15 +43,15 @@ type transaction struct {
 
 func (t *transaction) begin() {
 	t.state = t.commit.State.Clone()
-	t.commit, t.abandoned = Commit{State: t.state}, nil
+	t.commit, t.abandoned, t.batch = Commit{State: t.state}, nil, t.config.Store.NewBatch()
 	if t.rowIndexes == nil || cap(t.arena) > 2*maxTransactionBytes {
 		t.rowIndexes, t.results, t.arena, t.changes = map[record.Key]int{}, map[resultKey][]byte{}, nil, store.ChangeWriter{}
 	}
 }
 
 func (t *transaction) getBufferedBytes() int {
-	const rowBytes = 200
-	return len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows)
+	const rowBytes = 450
+	return t.batch.GetSize() + len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows)
 }
 
 // getView returns a view of the store as of the previous commit.
@@ -101,15 +102,13 @@ func (t *transaction) loadRow(key record.Key) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := view.GetRecord(key)
+	encoded, err := view.GetRecordForUpdate(t.batch, key)
 	if err != nil {
 		return err
 	}
 	loaded := row{key: key, exists: encoded != nil}
 	if loaded.exists {
-		start := len(t.arena)
-		t.arena = append(t.arena, encoded...)
-		if loaded.record, err = record.DecodeRecord(t.arena[start:]); err != nil {
+		if loaded.record, err = record.DecodeRecord(encoded); err != nil {
 			return fmt.Errorf("%w: record %x: %w", store.ErrCorrupt, key, err)
 		}
 	}
@@ -123,7 +122,7 @@ func (t *transaction) getRow(key record.Key) *row { return &t.rows[t.rowIndexes[
 // finish commits the buffered effects together with the shard's state.
 func (t *transaction) finish() error {
 	t.closeView()
-	batch := t.config.Store.NewBatch()
+	batch := t.batch
 	t.writeRows(batch)
 	batch.AppendChanges(t.state.ID, &t.changes)
 	for key, results := range t.results {
@@ -156,23 +155,23 @@ func (t *transaction) restart() error {
 	return err
 }
 
-// writeRows writes one table after another, because Pebble inserts ascending
-// keys faster.
 func (t *transaction) writeRows(batch *store.Batch) {
 	for i := range t.rows {
-		if changed := &t.rows[i]; changed.embeddingChanged {
+		changed := &t.rows[i]
+		if !changed.exists {
+			if changed.recordChanged {
+				batch.SetRecord(changed.key, nil)
+			}
+			continue
+		}
+		if changed.embeddingChanged {
 			batch.SetEmbedding(changed.key, changed.embedding)
 		}
-	}
-	for i := range t.rows {
-		changed := &t.rows[i]
 		if changed.payloadChanged {
 			batch.SetPayload(changed.key, changed.payload)
 		}
-		if changed.recordChanged && changed.exists {
+		if changed.recordChanged {
 			batch.SetRecord(changed.key, &changed.record)
-		} else if changed.recordChanged {
-			batch.SetRecord(changed.key, nil)
 		}
 	}
 }

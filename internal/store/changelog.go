@@ -4,13 +4,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
+	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
 // chunkBytes is the size at which a ChangeWriter starts another chunk. A chunk
-// is its first sequence as a uvarint, then consecutive changes.
+// is a pointer to the shard's previous chunk, its first sequence as a uvarint,
+// and consecutive changes.
 const chunkBytes = 32 << 10
 
 // ErrChangesMissing reports that the change log does not continue from a
@@ -38,8 +42,21 @@ type ChangeWriter struct {
 }
 
 type chunk struct {
-	start, end   int
-	lastSequence uint64
+	start, end                  int
+	firstSequence, lastSequence uint64
+	embeddings                  []loggedEmbedding
+}
+
+// loggedEmbedding is a large embedding at offset in its chunk.
+type loggedEmbedding struct {
+	key    record.Key
+	offset int
+}
+
+type pendingChunk struct {
+	chunk
+	shardID uint64
+	data    []byte
 }
 
 // Reset empties the writer and keeps its memory.
@@ -51,7 +68,7 @@ func (w *ChangeWriter) GetSize() int { return len(w.buffer) }
 // Append adds the change that follows the previous one.
 func (w *ChangeWriter) Append(change *Change) {
 	if count := len(w.chunks); count == 0 || len(w.buffer)-w.chunks[count-1].start >= chunkBytes {
-		w.chunks = append(w.chunks, chunk{start: len(w.buffer)})
+		w.chunks = append(w.chunks, chunk{start: len(w.buffer), firstSequence: change.Sequence})
 		w.buffer = binary.AppendUvarint(w.buffer, change.Sequence)
 	}
 	buffer := wire.AppendBytes(append(w.buffer, change.Key[:]...), change.ID)
@@ -60,6 +77,9 @@ func (w *ChangeWriter) Append(change *Change) {
 	w.buffer = wire.AppendBytes(buffer, change.Embedding)
 	last := &w.chunks[len(w.chunks)-1]
 	last.end, last.lastSequence = len(w.buffer), change.Sequence
+	if len(change.Embedding) > maxInlinePartBytes {
+		last.embeddings = append(last.embeddings, loggedEmbedding{change.Key, last.end - last.start - len(change.Embedding)})
+	}
 }
 
 func readChange(decoder *wire.Decoder, sequence uint64) Change {
@@ -78,44 +98,84 @@ func readChange(decoder *wire.Decoder, sequence uint64) Change {
 // AppendChanges adds the writer's changes to a shard's log.
 func (b *Batch) AppendChanges(shardID uint64, writer *ChangeWriter) {
 	for _, chunk := range writer.chunks {
-		b.set(newKey(changeTable, shardID, chunk.lastSequence), writer.buffer[chunk.start:chunk.end])
+		b.chunks = append(b.chunks, pendingChunk{chunk, shardID, b.copyValue(writer.buffer[chunk.start:chunk.end])})
+	}
+}
+
+func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
+	for _, pending := range b.chunks {
+		previous := logs[pending.shardID].getLastRun().last
+		for _, earlier := range b.edit.chunks {
+			if earlier.shardID == pending.shardID {
+				previous = earlier.run.last
+			}
+		}
+		start := len(frame.Data)
+		frame.Data = previous.Append(frame.Data)
+		for _, embedding := range pending.embeddings {
+			if index, exists := b.writeIndexes[embedding.key]; exists {
+				b.writes[index].loggedEmbeddingStart = len(frame.Data) + embedding.offset
+			}
+		}
+		frame.Data = append(frame.Data, pending.data...)
+		run := newChunkRun(pending.firstSequence, pending.lastSequence, frame.GetPointer(start, len(frame.Data)))
+		b.edit.chunks = append(b.edit.chunks, loggedChunk{pending.shardID, run})
+	}
+}
+
+// readChunks returns, newest first, the chunks of run that hold the sequences from
+// first on, without their pointers.
+func (s *Store) readChunks(buffer *[]byte, chunks [][]byte, run chunkRun, first uint64) ([][]byte, error) {
+	for pointer := run.last; ; {
+		data, err := s.readPart(buffer, &part{pointer: pointer})
+		if err != nil {
+			return nil, err
+		}
+		decoder := wire.NewDecoder(data)
+		pointer = datalog.ReadPointer(&decoder)
+		if chunks = append(chunks, decoder.Remaining()); decoder.ReadUvarint() <= first {
+			return chunks, nil
+		}
 	}
 }
 
 // ScanChanges visits, in order, the changes to keys in the shard's range with
 // sequences above after and up to state.Sequence, until visit returns false. A
 // change is valid only during its visit. It returns the last sequence examined.
-func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) bool) (uint64, error) {
-	more := true
+func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) bool) (_ uint64, err error) {
+	buffer := chunkBufferPool.Get().(*[]byte)
+	defer chunkBufferPool.Put(buffer)
+	var chunks [][]byte
 	var change Change
 	for _, log := range state.listLogs() {
-		if after >= log.LastSequence {
-			continue
-		}
-		keys := span{newKey(changeTable, log.ShardID, after+1), newKey(changeTable, log.ShardID+1)}
-		err := v.scan(keys, func(_, chunk []byte) (bool, error) {
-			decoder := wire.NewDecoder(chunk)
-			sequence := decoder.ReadUvarint()
-			if sequence > after+1 {
-				return false, nil
+		for after < log.LastSequence {
+			run, exists := v.pin.logs[log.ShardID].findRun(after + 1)
+			if !exists {
+				return after, fmt.Errorf("%w: shard %d lacks sequence %d", ErrChangesMissing, state.ID, after+1)
 			}
-			for ; more && decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
-				if change = readChange(&decoder, sequence); decoder.Err() != nil {
-					return false, fmt.Errorf("%w: change %d of shard %d is malformed", ErrCorrupt, sequence, log.ShardID)
-				}
-				if sequence > after {
-					after = sequence
-					more = !state.Range.Contains(change.Key.Hash()) || visit(&change)
+			*buffer = (*buffer)[:0]
+			if chunks, err = v.store.readChunks(buffer, chunks[:0], run, after+1); err != nil {
+				return after, err
+			}
+			for _, chunk := range slices.Backward(chunks) {
+				decoder := wire.NewDecoder(chunk)
+				for sequence := decoder.ReadUvarint(); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
+					if change = readChange(&decoder, sequence); decoder.Err() != nil || sequence > after+1 {
+						break
+					} else if sequence <= after {
+						continue
+					}
+					if after = sequence; state.Range.Contains(change.Key.Hash()) && !visit(&change) {
+						return after, nil
+					}
 				}
 			}
-			return more && after < log.LastSequence, nil
-		})
-		if err != nil || !more {
-			return after, err
-		}
-		if after < log.LastSequence {
-			return after, fmt.Errorf("%w: shard %d lacks sequence %d", ErrChangesMissing, state.ID, after+1)
+			if after < min(run.lastSequence, log.LastSequence) {
+				return after, v.store.fail(fmt.Errorf("%w: change %d of shard %d is malformed", ErrCorrupt, after+1, log.ShardID))
+			}
 		}
 	}
 	return after, nil
 }
+
+var chunkBufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -1,18 +1,17 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/keydir"
 	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/resultstore"
 )
 
 // DeleteGarbage deletes what no replica needs: records outside every replica's
 // range, expired generations, and each shard's changes up to the sequence that
-// getTruncationPoint returns for it.
+// getTruncationPoint returns for it. It flushes the store.
 func (s *Store) DeleteGarbage(getTruncationPoint func(*ShardState) uint64) error {
 	s.ownershipMutex.Lock()
 	defer s.ownershipMutex.Unlock()
@@ -21,31 +20,24 @@ func (s *Store) DeleteGarbage(getTruncationPoint func(*ShardState) uint64) error
 
 func (s *Store) deleteGarbageLocked(getTruncationPoint func(*ShardState) uint64) error {
 	batch := s.NewBatch()
-	err := s.WithView(func(view *View) error {
-		states, err := view.ListStates()
-		if err != nil {
+	var states []*ShardState
+	var logs map[uint64]changeLog
+	err := s.WithView(func(view *View) (err error) {
+		if states, err = view.ListStates(); err != nil {
 			return err
 		}
-		return errors.Join(
-			deleteUnownedRecords(view, batch, states),
-			deleteExpiredResults(view, batch, states),
-			truncateChangeLogs(view, batch, states, getTruncationPoint),
-		)
+		logs = view.pin.logs
+		return deleteUnownedRecords(view, batch, states)
 	})
-	return errors.Join(err, batch.Commit())
-}
-
-// findFirstKey returns the first key in keys, or nil if there is none.
-func (v *View) findFirstKey(keys span) ([]byte, error) {
-	iterator, err := v.newIterator(keys)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var key []byte
-	if iterator.First() {
-		key = bytes.Clone(iterator.Key())
+	batch.edit.truncations = listTruncations(logs, states, getTruncationPoint)
+	if len(batch.edit.truncations)+len(batch.edit.replacedRanges) > 0 {
+		err = batch.Commit()
+		signalWakeup(s.maintenance.wakeups)
 	}
-	return key, classifyError(iterator.Close())
+	return errors.Join(err, s.deleteExpiredResults())
 }
 
 func deleteUnownedRecords(view *View, batch *Batch, states []*ShardState) error {
@@ -54,44 +46,50 @@ func deleteUnownedRecords(view *View, batch *Batch, states []*ShardState) error 
 		owned = append(owned, state.Range)
 	}
 	for _, unowned := range record.Complement(owned) {
-		key, err := view.findFirstKey(newRangeSpan(recordTable, unowned))
+		err := view.scanEntries(unowned, func(entries []keydir.Entry) (bool, error) {
+			if len(entries) > 0 {
+				batch.DeleteRecords(unowned)
+			}
+			return len(entries) == 0, nil
+		})
 		if err != nil {
 			return err
-		}
-		if key != nil {
-			batch.DeleteRecords(unowned)
 		}
 	}
 	return nil
 }
 
-// visitPrefixes calls visit with the two integers that follow the table byte in
-// the table's first key, and then in the first key from the one visit returned.
-func (v *View) visitPrefixes(table byte, visit func(first, second uint64) (next []byte)) error {
-	for keys := newTableSpan(table); ; {
-		key, err := v.findFirstKey(keys)
-		if key == nil || err != nil {
+// deleteExpiredResults lists the groups before the states. A listed group comes
+// from a durable commit, so a later durable version that omits it has expired it.
+func (s *Store) deleteExpiredResults() error {
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	groups, err := s.results.ListGroups()
+	if err != nil {
+		return err
+	}
+	return s.WithDurableView(func(view *View) error {
+		states, err := view.ListStates()
+		if err != nil {
 			return err
 		}
-		keys.start = visit(binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:]))
-	}
-}
-
-func deleteExpiredResults(view *View, batch *Batch, states []*ShardState) error {
-	var referenced []Generation
-	for _, state := range states {
-		referenced = append(referenced, state.Generations...)
-	}
-	return view.visitPrefixes(resultTable, func(shardID, number uint64) []byte {
-		keys := newGenerationSpan(Generation{ShardID: shardID, Number: number})
-		if !slices.ContainsFunc(referenced, func(g Generation) bool { return g.ShardID == shardID && g.Number == number }) {
-			batch.deleteSpan(keys)
-		}
-		return keys.end
+		return s.deleteResultGroups(groups, states)
 	})
 }
 
-func truncateChangeLogs(view *View, batch *Batch, states []*ShardState, getTruncationPoint func(*ShardState) uint64) error {
+// deleteResultGroups deletes those of groups that none of states refers to.
+func (s *Store) deleteResultGroups(groups []resultstore.Group, states []*ShardState) (err error) {
+	referenced := listResultGroups(states...)
+	for _, group := range groups {
+		if !slices.Contains(referenced, group) {
+			err = errors.Join(err, s.results.DeleteGroup(group))
+		}
+	}
+	return err
+}
+
+func listTruncations(logs map[uint64]changeLog, states []*ShardState, getTruncationPoint func(*ShardState) uint64) (truncations []truncation) {
 	points := map[uint64]uint64{}
 	for _, state := range states {
 		point := min(getTruncationPoint(state), state.Sequence)
@@ -101,14 +99,14 @@ func truncateChangeLogs(view *View, batch *Batch, states []*ShardState, getTrunc
 			}
 		}
 	}
-	return view.visitPrefixes(changeTable, func(shardID, firstChunkEnd uint64) []byte {
+	for shardID, log := range logs {
 		point, isReferenced := points[shardID]
 		if !isReferenced {
-			point = math.MaxUint64 - 1
+			point = log.getLastRun().lastSequence
 		}
-		if firstChunkEnd <= point {
-			batch.deleteSpan(span{newKey(changeTable, shardID), newKey(changeTable, shardID, point+1)})
+		if log.runs[0].lastSequence <= point {
+			truncations = append(truncations, truncation{shardID, point})
 		}
-		return newKey(changeTable, shardID+1)
-	})
+	}
+	return truncations
 }

@@ -1,56 +1,62 @@
 package store
 
 import (
-	"bytes"
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/keydir"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/resultstore"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
 
-const (
-	stagedTableBytes = 8 << 20
-	maxPairBytes     = 16 << 20
-)
+const stagedBatchBytes = 256 << 10
 
-// StagedSnapshot is a received snapshot, in table files that are not yet part of
-// the store.
+// A staged snapshot's results file is a sequence of resultMessages.
+var resultsFormat = safefile.Format{Name: "staged-results", Version: 1}
+
+// StagedSnapshot is a received snapshot. Its records are in the log, but only its
+// own table refers to them.
 type StagedSnapshot struct {
-	State *ShardState
-	store *Store
-	paths []string
-}
-
-func (s *Store) getStagingDirectory() string {
-	return s.config.FS.PathJoin(s.config.Directory, "staging")
+	State   *ShardState
+	store   *Store
+	tableID uint64
+	// table is nil after Install or Discard.
+	table     *keydir.Table
+	blobBytes map[datalog.Slot]int64
 }
 
 // StageSnapshot reads a stream written by Snapshot.Encode. It calls accept with
 // the shard's state before it stores anything. The caller must install or
 // discard the result.
 func (s *Store) StageSnapshot(source io.Reader, accept func(*ShardState) error) (*StagedSnapshot, error) {
-	staged := &StagedSnapshot{store: s}
+	staged := &StagedSnapshot{store: s, tableID: s.tableCount.Add(1), blobBytes: map[datalog.Slot]int64{}}
 	err := safefile.Decode(source, snapshotFormat, func(reader io.Reader) (err error) {
-		pairs := &pairReader{reader: reader}
-		if err := pairs.advance(); err != nil {
+		stream := &messageReader{reader: reader}
+		if err := stream.advance(); err != nil {
 			return err
+		} else if stream.kind != stateMessage {
+			return fmt.Errorf("a snapshot starts with a message of kind %d, expected %d", stream.kind, stateMessage)
 		}
-		if staged.State, err = decodeShardState(pairs.value); err != nil {
+		if staged.State, err = decodeShardState(stream.fields[0]); err != nil {
 			return err
 		}
 		if err := accept(staged.State); err != nil {
 			return err
 		}
-		return staged.writeTables(pairs)
+		if err := staged.checkCapacity(); err != nil {
+			return err
+		}
+		if err := staged.stageRecords(stream); err != nil {
+			return err
+		}
+		return staged.stageResults(stream)
 	})
 	if err != nil {
 		staged.Discard()
@@ -59,109 +65,178 @@ func (s *Store) StageSnapshot(source io.Reader, accept func(*ShardState) error) 
 	return staged, nil
 }
 
-func (s *StagedSnapshot) writeTables(pairs *pairReader) error {
-	if err := pairs.advance(); err != nil {
-		return err
-	}
-	for _, remaining := range listSpans(s.State) {
-		for !bytes.Equal(remaining.start, remaining.end) {
-			err := s.writeTable(func(writer *sstable.Writer) (err error) {
-				remaining.start, err = copyPairs(writer, pairs, remaining)
-				return err
-			})
-			if err != nil {
-				return err
+func (s *StagedSnapshot) checkCapacity() error {
+	return s.store.WithView(func(view *View) error {
+		states, err := view.ListStates()
+		count := s.State.RecordCount
+		for _, state := range states {
+			if state.ID != s.State.ID {
+				count += state.RecordCount
 			}
 		}
-	}
-	if pairs.key != nil {
-		return fmt.Errorf("snapshot key %x is outside shard %d", pairs.key, s.State.ID)
-	}
-	return s.writeTable(func(writer *sstable.Writer) error {
-		return writer.Set(newKey(stateTable, s.State.ID), s.State.encode())
+		// A full shard stays repairable, although its record limit is not exact.
+		if limit := uint64(s.store.GetRecordCapacity()) * 5 / 4; count > limit {
+			return fmt.Errorf("%w: with shard %d the store would hold %d records, and its limit is %d", memory.ErrExhausted, s.State.ID, count, limit)
+		}
+		return err
 	})
 }
 
-// copyPairs fills one table that replaces a prefix of keys, and returns the end
-// of that prefix.
-func copyPairs(writer *sstable.Writer, pairs *pairReader, keys span) ([]byte, error) {
-	for size := 0; pairs.key != nil && bytes.Compare(pairs.key, keys.end) < 0; {
-		if bytes.Compare(pairs.key, keys.start) < 0 {
-			return nil, fmt.Errorf("snapshot key %x is out of order", pairs.key)
+// stageRecords leaves stream at the first message that is not a record.
+func (s *StagedSnapshot) stageRecords(stream *messageReader) (err error) {
+	if s.table, err = keydir.CreateTable(s.store.config.FS, s.store.getTablePath(s.tableID, entriesSuffix)); err != nil {
+		return err
+	}
+	s.store.writer.mutex.Lock()
+	s.store.writer.stagingStarts[s.tableID] = s.store.current.end.Segment
+	s.store.writer.mutex.Unlock()
+	var previous record.Key
+	for err = stream.advance(); err == nil && stream.kind == recordMessage; {
+		batch := s.store.NewBatch()
+		for batch.staged = s; err == nil && stream.kind == recordMessage && batch.GetSize() < stagedBatchBytes; err = stream.advance() {
+			key := stream.fields[0]
+			if len(key) != record.KeySize || record.Key(key).Compare(previous) <= 0 || !s.State.Range.Contains(record.Key(key).Hash()) {
+				return fmt.Errorf("snapshot key %x is out of order or outside shard %d", key, s.State.ID)
+			}
+			if _, err := record.DecodeRecord(stream.fields[1]); err != nil {
+				return fmt.Errorf("snapshot record %x: %w", key, err)
+			}
+			previous = record.Key(key)
+			target := batch.getWrite(previous)
+			target.record, target.hasRecord = batch.copyValue(stream.fields[1]), true
+			batch.SetEmbedding(previous, stream.fields[2])
+			batch.SetPayload(previous, stream.fields[3])
 		}
-		if size >= stagedTableBytes {
-			keys.end = bytes.Clone(pairs.key)
-			break
-		}
-		size += len(pairs.buffer)
-		if err := errors.Join(writer.Set(pairs.key, pairs.value), pairs.advance()); err != nil {
-			return nil, err
+		if err == nil {
+			err = batch.Commit()
 		}
 	}
-	return keys.end, writer.DeleteRange(keys.start, keys.end)
-}
-
-func (s *StagedSnapshot) writeTable(fill func(*sstable.Writer) error) error {
-	fs := s.store.config.FS
-	path := fs.PathJoin(s.store.getStagingDirectory(), fmt.Sprintf("%d.sst", s.store.stagingCount.Add(1)))
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	s.paths = append(s.paths, path)
-	options := s.store.options.MakeWriterOptions(0, s.store.db.TableFormat())
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-	return errors.Join(fill(writer), writer.Close())
+	return errors.Join(s.table.Finish(), s.table.Sync())
+}
+
+func (s *StagedSnapshot) addEdit(e *edit) error {
+	for slot, size := range e.blobBytes {
+		s.blobBytes[slot] += size
+	}
+	for _, change := range e.updates {
+		if err := s.table.Add(keydir.Entry{Hash: change.hash, Location: change.next}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stageResults first makes the name of the table durable.
+func (s *StagedSnapshot) stageResults(stream *messageReader) error {
+	if err := safefile.SyncDirectory(s.store.config.FS, s.store.getPath(tablesName)); err != nil {
+		return err
+	}
+	groups := listResultGroups(s.State)
+	return safefile.Write(s.store.config.FS, s.store.getTablePath(s.tableID, resultsSuffix), resultsFormat, func(writer io.Writer) error {
+		file := &messageWriter{writer: writer}
+		return stream.visitResults(func(key resultstore.Key, value []byte) error {
+			if !slices.Contains(groups, key.GetGroup()) {
+				return fmt.Errorf("snapshot result %x is outside shard %d", key, s.State.ID)
+			}
+			return file.write(resultMessage, key[:], value)
+		})
+	})
+}
+
+// visitResults visits the current and all later messages, which must be results.
+func (r *messageReader) visitResults(visit func(resultstore.Key, []byte) error) error {
+	for r.kind != endOfStream {
+		if r.kind != resultMessage || len(r.fields[0]) != len(resultstore.Key{}) {
+			return fmt.Errorf("a snapshot has a message of kind %d with a key of %d bytes, expected a result", r.kind, len(r.fields[0]))
+		}
+		if err := visit(resultstore.Key(r.fields[0]), r.fields[1]); err != nil {
+			return err
+		}
+		if err := r.advance(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Install replaces the shard's state and the records in its range, atomically
 // and durably. No other replica of the node may overlap that range. If the range
 // has shrunk, the records outside it are deleted.
 func (s *StagedSnapshot) Install() error {
-	s.store.ownershipMutex.Lock()
-	defer s.store.ownershipMutex.Unlock()
+	store := s.store
+	store.ownershipMutex.Lock()
+	defer store.ownershipMutex.Unlock()
+	installed := install{s.State.ID, s.tableID, uint64(s.table.GetCount())}
+	replaced := &replacement{ranges: []record.Range{s.State.Range}, table: s.table, blobBytes: s.blobBytes, onFinish: s.releaseSegments}
+	batch := store.NewBatch()
+	batch.edit = edit{replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes)}
+	batch.SetState(s.State)
 	failpoint.Reach("snapshot/before-ingest")
-	if err := s.store.db.Ingest(context.Background(), s.paths); err != nil {
-		return fmt.Errorf("install a snapshot of shard %d: %w", s.State.ID, classifyError(err))
-	}
-	s.paths = nil
-	s.store.flushCount.Add(1)
-	failpoint.Reach("snapshot/after-ingest")
-	return s.store.deleteGarbageLocked(func(*ShardState) uint64 { return 0 })
-}
-
-// Discard removes the files that were not installed.
-func (s *StagedSnapshot) Discard() {
-	for _, path := range s.paths {
-		if err := s.store.config.FS.Remove(path); err != nil {
-			s.store.config.Logger.Warn("could not remove a staged table", "error", err)
+	err := store.replaceRanges(replaced, func() error {
+		if err := store.commit(batch, replaced); err != nil {
+			return err
 		}
-	}
-	s.paths = nil
-}
-
-// pairReader holds the current pair of a snapshot stream. At the end of the
-// stream, key is nil.
-type pairReader struct {
-	reader             io.Reader
-	header             [8]byte
-	buffer, key, value []byte
-}
-
-func (r *pairReader) advance() error {
-	r.key, r.value = nil, nil
-	if _, err := io.ReadFull(r.reader, r.header[:]); errors.Is(err, io.EOF) {
+		s.table = nil
+		// The new state is visible, so the store cannot continue without the rest.
+		if err := store.Flush(); err != nil {
+			return store.fail(err)
+		}
+		failpoint.Reach("snapshot/before-results")
+		if err := store.loadInstalledResults(installed); err != nil {
+			return store.fail(err)
+		}
 		return nil
-	} else if err != nil {
+	})
+	if err != nil {
+		return fmt.Errorf("install a snapshot of shard %d: %w", s.State.ID, err)
+	}
+	failpoint.Reach("snapshot/after-ingest")
+	return store.deleteGarbageLocked(func(*ShardState) uint64 { return 0 })
+}
+
+// loadInstalledResults replaces the saved results of a shard whose install is
+// durable. Generations that it shares with another replica are closed, so they
+// are already equal, and must stay readable.
+func (s *Store) loadInstalledResults(installed install) error {
+	pinned := s.pinCurrent()
+	states, err := pinned.listStates()
+	s.pins.remove(pinned)
+	if err != nil {
 		return err
 	}
-	keySize := int(binary.LittleEndian.Uint32(r.header[:]))
-	size := keySize + int(binary.LittleEndian.Uint32(r.header[4:]))
-	if keySize == 0 || size > maxPairBytes {
-		return fmt.Errorf("a snapshot pair has %d bytes and a key of %d, expected a key and at most %d bytes", size, keySize, maxPairBytes)
+	index := slices.IndexFunc(states, func(state *ShardState) bool { return state.ID == installed.shardID })
+	if index < 0 {
+		return fmt.Errorf("the installed shard %d has no state", installed.shardID)
 	}
-	r.buffer = slices.Grow(r.buffer[:0], size)[:size]
-	r.key, r.value = r.buffer[:keySize], r.buffer[keySize:]
-	_, err := io.ReadFull(r.reader, r.buffer)
-	return err
+	groups := listResultGroups(states[index])
+	if err := s.deleteResultGroups(groups, slices.Delete(states, index, index+1)); err != nil {
+		return err
+	}
+	return safefile.Read(s.config.FS, s.getTablePath(installed.tableID, resultsSuffix), resultsFormat, func(reader io.Reader) error {
+		stream := &messageReader{reader: reader}
+		if err := stream.advance(); err != nil {
+			return err
+		}
+		return stream.visitResults(s.results.Restore)
+	})
+}
+
+// releaseSegments lets the cleaner take the segments that hold staged records.
+func (s *StagedSnapshot) releaseSegments() {
+	s.store.writer.mutex.Lock()
+	defer s.store.writer.mutex.Unlock()
+	delete(s.store.writer.stagingStarts, s.tableID)
+}
+
+// Discard frees a snapshot that was not installed.
+func (s *StagedSnapshot) Discard() {
+	if s.table != nil {
+		s.store.logCleanupError(s.table.Close())
+		s.store.removeTableFiles(s.tableID)
+		s.releaseSegments()
+		s.table = nil
+	}
 }

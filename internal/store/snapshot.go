@@ -1,70 +1,84 @@
 package store
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
-	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/lagbound/lagbound/internal/keydir"
+	"github.com/lagbound/lagbound/internal/resultstore"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
 
-// sliceBytes bounds what a long scan reads through one View.
-const sliceBytes = 1 << 20
-
-// A snapshot stream is a sequence of pairs in key order, after a first pair that
-// holds the ShardState. A pair is two little-endian uint32 lengths, a Pebble key
-// and its value.
-var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: 1}
-
-// Snapshot is one shard at one log index. Unlike a View it holds no memory, so
-// it may stay open for a long scan.
+// Snapshot is one shard at one log index. Its directory entries are in a file, so
+// unlike a View it may stay open for a long scan. It keeps overwritten data on disk.
 type Snapshot struct {
-	State    *ShardState
-	snapshot *pebble.Snapshot
+	State   *ShardState
+	store   *Store
+	pin     *pin
+	results *resultstore.Snapshot
+	tableID uint64
+	table   *keydir.Table
+	// err is the failure to write table. Reads report it instead of OpenSnapshot,
+	// whose caller may be applying a command that cannot fail.
+	err error
 }
 
 // OpenSnapshot returns the current content of a shard. The caller must close it.
 func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
-	snapshot := &Snapshot{snapshot: s.db.NewSnapshot()}
-	err := snapshot.WithView(func(view *View) (err error) {
-		if snapshot.State, err = view.GetState(shardID); err == nil && snapshot.State == nil {
-			return errors.New("the node has no replica of the shard")
-		}
-		return err
-	})
-	if err != nil {
-		return nil, errors.Join(err, snapshot.Close())
+	snapshot := &Snapshot{store: s, tableID: s.tableCount.Add(1)}
+	s.ownershipMutex.Lock()
+	s.writer.mutex.Lock()
+	view := s.newView(s.pinCurrent())
+	state, err := view.GetState(shardID)
+	if state != nil {
+		snapshot.State, snapshot.results = state, s.results.OpenSnapshot(listResultGroups(state))
 	}
+	s.writer.mutex.Unlock()
+	s.ownershipMutex.Unlock()
+	if state == nil {
+		return nil, errors.Join(fmt.Errorf("the node has no replica of shard %d", shardID), err, view.Close())
+	}
+	snapshot.pin = s.pins.add(&pin{version: version{end: view.pin.end, states: view.pin.states, logs: view.pin.logs}, isDetached: true})
+	snapshot.err = view.readAndClose(snapshot.copyEntries)
 	return snapshot, nil
 }
 
-// WithView calls read with a new view of the snapshot, and closes the view.
+func (s *Snapshot) copyEntries(view *View) (err error) {
+	if s.table, err = keydir.CreateTable(s.store.config.FS, s.store.getTablePath(s.tableID, entriesSuffix)); err != nil {
+		return err
+	}
+	err = view.scanEntries(s.State.Range, func(entries []keydir.Entry) (bool, error) {
+		for _, entry := range entries {
+			if err := s.table.Add(entry); err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+	return errors.Join(err, s.table.Finish())
+}
+
+// WithView calls read with a new view of the snapshot, and closes the view. The
+// view has only the records in the shard's range, and may stay open for long.
 func (s *Snapshot) WithView(read func(*View) error) error {
-	return withView(s.snapshot, pebble.IterOptions{}, read)
+	if s.err != nil {
+		return fmt.Errorf("open a snapshot of shard %d: %w", s.State.ID, s.err)
+	}
+	view := s.store.newView(&pin{version: s.pin.version})
+	view.snapshot = s
+	return view.readAndClose(read)
 }
 
 // Close frees the snapshot.
-func (s *Snapshot) Close() error { return s.snapshot.Close() }
-
-// listSpans returns the spans that a snapshot holds, in key order.
-func listSpans(state *ShardState) []span {
-	spans := listRecordSpans(state.Range)
-	for _, generation := range state.Generations {
-		spans = append(spans, newGenerationSpan(generation))
+func (s *Snapshot) Close() error {
+	s.store.pins.remove(s.pin)
+	if s.table != nil {
+		s.store.logCleanupError(s.table.Close())
+		s.store.removeTableFiles(s.tableID)
 	}
-	slices.SortFunc(spans, func(a, b span) int { return bytes.Compare(a.start, b.start) })
-	return spans
-}
-
-func appendPair(buffer, key, value []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(key)))
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(value)))
-	return append(append(buffer, key...), value...)
+	return s.results.Close()
 }
 
 // Encode writes the stream that StageSnapshot reads.
@@ -81,27 +95,32 @@ func (s *Snapshot) ComputeChecksum() ([]byte, error) {
 
 func (s *Snapshot) encode(destination io.Writer, state *ShardState) error {
 	return safefile.Encode(destination, snapshotFormat, func(writer io.Writer) error {
-		buffer := appendPair(nil, newKey(stateTable, state.ID), state.encode())
-		for _, remaining := range listSpans(state) {
-			for isFull := true; isFull; buffer = buffer[:0] {
-				isFull = false
-				err := s.WithView(func(view *View) error {
-					return view.scan(remaining, func(key, value []byte) (bool, error) {
-						buffer = appendPair(buffer, key, value)
-						if isFull = len(buffer) >= sliceBytes; isFull {
-							remaining.start = append(bytes.Clone(key), 0)
-						}
-						return !isFull, nil
-					})
-				})
-				if err != nil {
-					return err
-				}
-				if _, err := writer.Write(buffer); err != nil {
-					return err
-				}
+		stream := &messageWriter{writer: writer}
+		if err := stream.write(stateMessage, state.encode()); err != nil {
+			return err
+		}
+		if err := s.WithView(func(view *View) error { return s.encodeRecords(view, stream) }); err != nil {
+			return err
+		}
+		for _, group := range listResultGroups(state) {
+			if err := s.results.Scan(group, func(key resultstore.Key, value []byte) error { return stream.write(resultMessage, key[:], value) }); err != nil {
+				return err
 			}
 		}
 		return nil
+	})
+}
+
+func (s *Snapshot) encodeRecords(view *View, stream *messageWriter) error {
+	var buffer []byte
+	return view.scanItems(s.State.Range, func(stored *item) (_ bool, err error) {
+		buffer = buffer[:0]
+		var values [partCount][]byte
+		for index := range values {
+			if values[index], err = s.store.readPart(&buffer, &stored.parts[index]); err != nil {
+				return false, err
+			}
+		}
+		return true, stream.write(recordMessage, stored.key[:], stored.record, values[embeddingPart], values[payloadPart])
 	})
 }

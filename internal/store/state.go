@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/resultstore"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
@@ -46,6 +47,23 @@ type Generation struct {
 	ShardID, Number uint64
 	// OpenedAtMillis is a value of ShardState.ClockMillis.
 	OpenedAtMillis uint64
+}
+
+func (g Generation) getResultKey(key record.Key) (result resultstore.Key) {
+	binary.BigEndian.PutUint64(result[:], g.ShardID)
+	binary.BigEndian.PutUint64(result[8:], g.Number)
+	copy(result[16:], key[:])
+	return result
+}
+
+// listResultGroups returns the groups that hold the saved results of states.
+func listResultGroups(states ...*ShardState) (groups []resultstore.Group) {
+	for _, state := range states {
+		for _, generation := range state.Generations {
+			groups = append(groups, generation.getResultKey(record.Key{}).GetGroup())
+		}
+	}
+	return groups
 }
 
 // Ancestor says that the changes up to LastSequence are in another shard's log.

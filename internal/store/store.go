@@ -1,39 +1,34 @@
 // Package store keeps a node's base records, change logs, saved results and
-// shard states in one Pebble instance.
+// shard states.
 //
-// Pebble runs without its own log, so a commit is durable only after a flush. A
-// crash loses a suffix of the commits, which the Raft log then repeats.
+// Each Batch is one frame of an append-only data log. An in-memory directory maps
+// key hashes to the records in that log, and a cleaner copies live records out of
+// sparse segments. Open loads a checkpoint of the directory and replays the frames
+// after it.
+//
+// A commit is durable only after a flush. A crash loses a suffix of the commits,
+// which the Raft log then repeats.
 package store
 
 import (
-	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/datalog"
+	"github.com/lagbound/lagbound/internal/keydir"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/resultstore"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
 
-const (
-	formatVersion = 1
-
-	// separatedValueBytes is the size from which values go to blob files, where
-	// compactions do not rewrite them: large embeddings and change log chunks.
-	separatedValueBytes = 1024
-
-	// Pebble stops writes at stopSublevelCount. Admission slows from
-	// slowSublevelCount, so that committed entries never wait for a compaction.
-	slowSublevelCount = 12
-	stopSublevelCount = 40
-)
+const defaultBudgetBytes = 32 << 20
 
 // ErrCorrupt reports damaged files. The node must be repaired from its peers.
 var ErrCorrupt = safefile.ErrCorrupt
@@ -43,163 +38,135 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	// MustExist makes a missing store ErrCorrupt instead of a new store.
-	MustExist     bool
+	MustExist bool
+	// Budget holds the directory, and determines GetRecordCapacity. The default
+	// is a budget of 32 MiB.
+	Budget *memory.Budget
+	// MemtableBytes and CacheBytes size the store of saved results.
 	MemtableBytes int64
 	CacheBytes    int64
-	Logger        *slog.Logger
-	// OnFailure is called when Pebble finds corruption or cannot continue.
+	// SegmentBytes is the size of the log's files. The default and maximum is
+	// datalog.MaxSegmentBytes.
+	SegmentBytes uint64
+	// IsDiskFull may be nil. While it returns true, the cleaner keeps less garbage.
+	IsDiskFull func() bool
+	Logger     *slog.Logger
+	// OnFailure is called when the store finds corruption or cannot continue.
 	OnFailure func(error)
 }
 
-// Store is safe for concurrent use.
+// Store is safe for concurrent use. Its mutexes are acquired in the order in which
+// they are declared.
 type Store struct {
 	config  Config
-	options *pebble.Options
-	db      *pebble.DB
+	log     *datalog.Log
+	results *resultstore.Store
 
-	flushCount    atomic.Uint64
-	flushRequests chan struct{}
-	flusher       sync.WaitGroup
-
-	// ownershipMutex keeps an install from claiming data that is being deleted
-	// as unowned.
+	// ownershipMutex keeps an install apart from the deletion of unowned data, and
+	// from the opening of snapshots.
 	ownershipMutex sync.Mutex
-	stagingCount   atomic.Uint64
+	// replacementMutex is held from the commit of a replacement until the
+	// directory reflects it.
+	replacementMutex sync.Mutex
+	flusher          flusher
+	writer           writer
+	// directoryMutex guards directory and current. They change only while
+	// writer.mutex is held too, so either mutex allows reading them.
+	directoryMutex sync.RWMutex
+	directory      *keydir.Directory
+	current        version
+	pins           pinSet
+
+	maintenance maintenance
+	tableCount  atomic.Uint64
+	// failure, once set, stops commits and checkpoints.
+	failure atomic.Pointer[error]
+	ctx     context.Context
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
 }
 
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
-	s := &Store{config: config, flushRequests: make(chan struct{}, 1)}
-	if err := config.FS.RemoveAll(s.getStagingDirectory()); err != nil {
-		return nil, err
+	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, datalog.MaxSegmentBytes), datalog.MaxSegmentBytes)
+	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
+	s := &Store{config: config, current: version{undo: &undoNode{}}}
+	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]uint64{}, map[*pin]struct{}{}
+	s.flusher.wakeups, s.maintenance.wakeups = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if err := s.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", config.Directory, err), s.Close())
 	}
-	if err := safefile.CreateDirectory(config.FS, s.getStagingDirectory()); err != nil {
-		return nil, err
-	}
-	s.options = s.newOptions()
-	var err error
-	if s.db, err = pebble.Open(config.Directory, s.options); err != nil {
-		return nil, fmt.Errorf("open the store in %s: %w", config.Directory, classifyError(err))
-	}
-	if err := s.checkFormat(); err != nil {
-		return nil, errors.Join(classifyError(err), s.db.Close())
-	}
-	s.flusher.Go(func() {
-		for range s.flushRequests {
-			if err := s.Flush(); err != nil {
-				config.OnFailure(err)
-			}
-		}
-	})
+	s.flusher.durable = s.pinCurrent()
+	s.tasks.Go(s.runFlusher)
+	s.tasks.Go(s.runMaintenance)
 	return s, nil
 }
 
-func (s *Store) newOptions() *pebble.Options {
-	options := &pebble.Options{
-		FS:                 s.config.FS,
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		ErrorIfNotExists:   s.config.MustExist,
-		// Pebble deducts its memtables from the cache size.
-		CacheSize:                   s.config.CacheBytes + 2*s.config.MemtableBytes,
-		MemTableSize:                uint64(s.config.MemtableBytes),
-		MemTableStopWritesThreshold: 2,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       stopSublevelCount,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebbleLogger{s.config},
-		EventListener: &pebble.EventListener{
-			FlushEnd: func(pebble.FlushInfo) { s.flushCount.Add(1) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.config.OnFailure(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
-			},
-		},
-	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Without Pebble's log, an ingestion queued as a memtable would not be durable.
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Experimental.ReadSamplingMultiplier = -1
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 10,
-			RewriteMinimumAge: 30 * time.Second, TargetGarbageRatio: 0.3,
-		}
-	}
-	options.EnsureDefaults()
-	return options
-}
+func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
 
-func (s *Store) checkFormat() error {
-	key, expected := newKey(formatTable), []byte{formatVersion}
-	stored, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return s.db.Set(key, expected, pebble.NoSync)
-	}
-	if err != nil {
-		return err
-	}
-	defer closer.Close()
-	if !bytes.Equal(stored, expected) {
-		return fmt.Errorf("%w: the store has version %d, and this build reads version %d", safefile.ErrUnsupportedVersion, stored, expected)
-	}
-	return nil
-}
-
-func classifyError(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+// fail stops the store, whose memory or files can no longer be trusted.
+func (s *Store) fail(err error) error {
+	if s.failure.CompareAndSwap(nil, &err) {
+		s.config.OnFailure(err)
 	}
 	return err
 }
 
-// Flush makes all earlier commits durable.
-func (s *Store) Flush() error { return s.db.Flush() }
-
-// RequestFlush starts a Flush without waiting for it.
-func (s *Store) RequestFlush() {
-	select {
-	case s.flushRequests <- struct{}{}:
-	default:
+func (s *Store) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
 	}
+	return nil
 }
 
-// GetFlushCount returns a number that changes after every flush.
-func (s *Store) GetFlushCount() uint64 { return s.flushCount.Load() }
+// checkError returns err, after it stops the store if err is not recoverable.
+func (s *Store) checkError(err error) error {
+	if err != nil && (errors.Is(err, ErrCorrupt) || errors.Is(err, datalog.ErrSyncFailed)) {
+		return s.fail(err)
+	}
+	return err
+}
+
+// GetRecordCapacity returns the number of records whose directory entries fit in
+// Config.Budget. A commit beyond it succeeds, and takes Go heap.
+func (s *Store) GetRecordCapacity() int { return int(s.config.Budget.Limit() / keydir.BytesPerEntry) }
 
 // Load describes the store's size and backlog.
 type Load struct {
 	DiskBytes uint64
-	// CompactionDebt rises from 0 to 1 as Pebble approaches a write stall.
+	// CompactionDebt rises from 0 to 1 as garbage collection falls behind.
 	CompactionDebt float64
 }
 
 // GetLoad returns the current Load.
 func (s *Store) GetLoad() Load {
-	metrics := s.db.Metrics()
-	debt := float64(metrics.Levels[0].Sublevels-slowSublevelCount) / (stopSublevelCount - slowSublevelCount)
-	return Load{DiskBytes: metrics.DiskSpaceUsage(), CompactionDebt: min(max(debt, 0), 1)}
+	diskBytes, debt := s.results.GetLoad()
+	for _, segment := range s.log.ListSegments() {
+		diskBytes += segment.Size
+	}
+	return Load{DiskBytes: diskBytes + s.maintenance.checkpointBytes.Load(), CompactionDebt: max(debt, s.maintenance.getDebt())}
 }
 
 // Close closes the store without flushing. All views must be closed.
-func (s *Store) Close() error {
-	close(s.flushRequests)
-	s.flusher.Wait()
-	return s.db.Close()
+func (s *Store) Close() (err error) {
+	s.cancel()
+	s.tasks.Wait()
+	if s.directory != nil {
+		s.directory.Close()
+	}
+	if s.log != nil {
+		err = s.log.Close()
+	}
+	if s.results != nil {
+		err = errors.Join(err, s.results.Close())
+	}
+	return err
 }
 
-type pebbleLogger struct{ config Config }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.config.Logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.config.Logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return, because Pebble's state is undefined afterwards.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.config.OnFailure(fmt.Errorf(format, arguments...))
-	select {}
+func signalWakeup(wakeups chan<- struct{}) {
+	select {
+	case wakeups <- struct{}{}:
+	default:
+	}
 }

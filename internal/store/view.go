@@ -1,109 +1,214 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/lagbound/lagbound/internal/keydir"
 	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/resultstore"
 )
 
-// View reads the store as it was when the view was created. It holds write
-// buffers in memory, so it must be short-lived. One goroutine may use it at a
-// time, and each result is valid until its next call. Reads in ascending key
-// order are the fastest.
+// scanEntryCount is the number of entries that a scan copies under one lock.
+const scanEntryCount = 2048
+
+// View reads records, changes and states as they were when the view was created.
+// It retains the updates of later commits, and delays installs and the deletion
+// of ranges, so it must be short-lived and its holder must not commit. One
+// goroutine may use it at a time, and each result is valid until its next call.
 type View struct {
-	iterator *pebble.Iterator
-	key      []byte
+	store *Store
+	pin   *pin
+	// snapshot, unless nil, supplies the entries and the saved results.
+	snapshot *Snapshot
+	results  resultstore.Reader
+
+	// last is the item of the latest lookup, in itemBuffer.
+	last                   item
+	itemBuffer, partBuffer []byte
+	entries                []keydir.Entry
 }
 
 // NewView returns a view of all commits so far. The caller must close it.
-func (s *Store) NewView() (*View, error) { return newView(s.db, pebble.IterOptions{}) }
+func (s *Store) NewView() (*View, error) { return s.newView(s.pinCurrent()), nil }
 
-func newView(reader pebble.Reader, options pebble.IterOptions) (*View, error) {
-	options.UseL6Filters = true
-	iterator, err := reader.NewIter(&options)
-	return &View{iterator: iterator}, classifyError(err)
+func (s *Store) newView(pinned *pin) *View {
+	return &View{store: s, pin: pinned, results: s.results.NewReader()}
 }
 
 // Close frees the view.
-func (v *View) Close() error { return classifyError(v.iterator.Close()) }
-
-// get returns nil if key is absent.
-func (v *View) get(key []byte) ([]byte, error) {
-	if !v.iterator.SeekPrefixGE(key) {
-		return nil, classifyError(v.iterator.Error())
-	}
-	value, err := v.iterator.ValueAndErr()
-	return value, classifyError(err)
+func (v *View) Close() error {
+	v.store.pins.remove(v.pin)
+	return v.results.Close()
 }
 
-// scan visits the keys in order until visit returns false or an error. The
-// visit function may call get.
-func (v *View) scan(keys span, visit func(key, value []byte) (bool, error)) (err error) {
-	iterator, err := v.newIterator(keys)
-	if err != nil {
+// WithView calls read with a new view, and closes the view.
+func (s *Store) WithView(read func(*View) error) error {
+	return s.newView(s.pinCurrent()).readAndClose(read)
+}
+
+// WithDurableView is WithView for only the commits that have been flushed.
+func (s *Store) WithDurableView(read func(*View) error) error {
+	return s.newView(s.pinDurable()).readAndClose(read)
+}
+
+func (v *View) readAndClose(read func(*View) error) (err error) {
+	defer func() { err = errors.Join(err, v.Close()) }()
+	return read(v)
+}
+
+func (v *View) appendEntries(buffer []keydir.Entry, first, last uint64, limit int) (_ []keydir.Entry, covered uint64, err error) {
+	if v.snapshot != nil {
+		buffer, covered, err = v.snapshot.table.AppendRange(buffer, first, last, limit)
+	} else {
+		buffer, covered, err = v.store.appendEntries(buffer, &v.pin.version, first, last, limit)
+	}
+	return buffer, covered, v.store.checkError(err)
+}
+
+func (v *View) findItem(buffer *[]byte, key record.Key, result *item) (err error) {
+	if v.entries, _, err = v.appendEntries(v.entries[:0], key.Hash(), key.Hash(), 1); err != nil {
+		*result = item{}
 		return err
 	}
-	defer func() { err = classifyError(errors.Join(err, iterator.Close())) }()
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
+	return v.store.findItem(buffer, key, v.entries, result)
+}
+
+// loadItem sets v.last.
+func (v *View) loadItem(key record.Key) error {
+	if v.last.location != 0 && v.last.key == key {
+		return nil
+	}
+	v.itemBuffer = v.itemBuffer[:0]
+	return v.findItem(&v.itemBuffer, key, &v.last)
+}
+
+func (v *View) getPart(key record.Key, index int) ([]byte, error) {
+	if err := v.loadItem(key); err != nil {
+		return nil, err
+	}
+	v.partBuffer = v.partBuffer[:0]
+	return v.store.readPart(&v.partBuffer, &v.last.parts[index])
+}
+
+// GetRecord returns an encoded record.Record, or nil if it is absent. Its
+// payload may be SeparatedPayload.
+func (v *View) GetRecord(key record.Key) ([]byte, error) {
+	err := v.loadItem(key)
+	return v.last.record, err
+}
+
+// GetRecordForUpdate is GetRecord for a key that batch may then write, and saves
+// the commit a read. The result is valid until that commit.
+func (v *View) GetRecordForUpdate(batch *Batch, key record.Key) ([]byte, error) {
+	previous := &batch.getWrite(key).previous
+	err := v.findItem(&batch.arena, key, previous)
+	return previous.record, err
+}
+
+// ReadRecord returns a copy of an encoded record.Record with its full payload,
+// or nil if it is absent.
+func (v *View) ReadRecord(key record.Key) ([]byte, error) {
+	encoded, err := v.GetRecord(key)
+	if encoded == nil {
+		return nil, err
+	}
+	stored, err := v.store.decodeRecord(&v.last)
+	if err != nil {
+		return nil, err
+	}
+	if !HasSeparatedPayload(&stored) {
+		return bytes.Clone(encoded), nil
+	}
+	if stored.Payload, err = v.getPart(key, payloadPart); err != nil {
+		return nil, err
+	}
+	return stored.Append(nil), nil
+}
+
+// GetEmbedding returns a record's embedding, or nil if it has none. Directly
+// after a read of the same record, it does not repeat that read.
+func (v *View) GetEmbedding(key record.Key) (record.Embedding, error) {
+	return v.getPart(key, embeddingPart)
+}
+
+// GetResults returns the results saved under an idempotency key, or nil. Except
+// in a view of a Snapshot, it sees the latest commit.
+func (v *View) GetResults(generation Generation, key record.Key) ([]byte, error) {
+	if v.snapshot != nil {
+		return v.snapshot.results.Get(generation.getResultKey(key))
+	}
+	return v.results.Get(generation.getResultKey(key))
+}
+
+// GetState returns a shard's state, or nil if the node has no replica of it.
+func (v *View) GetState(id uint64) (*ShardState, error) {
+	if encoded := v.pin.states[id]; encoded != nil {
+		return decodeShardState(encoded)
+	}
+	return nil, nil
+}
+
+// ListStates returns the state of every replica, in order of ID.
+func (v *View) ListStates() ([]*ShardState, error) { return v.pin.listStates() }
+
+func (v *version) listStates() (states []*ShardState, err error) {
+	for _, id := range slices.Sorted(maps.Keys(v.states)) {
+		state, err := decodeShardState(v.states[id])
 		if err != nil {
+			return nil, err
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+// scanEntries visits the entries in keyRange, in slices that never separate equal
+// hashes, until visit returns false or an error.
+func (v *View) scanEntries(keyRange record.Range, visit func([]keydir.Entry) (bool, error)) (err error) {
+	var entries []keydir.Entry
+	for first, covered := keyRange.First, uint64(0); first <= keyRange.Last; first = covered + 1 {
+		if entries, covered, err = v.appendEntries(entries[:0], first, keyRange.Last, scanEntryCount); err != nil {
 			return err
 		}
-		if more, err := visit(iterator.Key(), value); !more || err != nil {
+		if more, err := visit(entries); !more || err != nil || covered == keyRange.Last {
 			return err
 		}
 	}
 	return nil
 }
 
-func (v *View) newIterator(keys span) (*pebble.Iterator, error) {
-	return v.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: keys.start, UpperBound: keys.end}})
-}
-
-// GetRecord returns an encoded record.Record, or nil if it is absent. Its
-// payload may be SeparatedPayload.
-func (v *View) GetRecord(key record.Key) ([]byte, error) {
-	v.key = appendRecordKey(v.key[:0], recordTable, key)
-	return v.get(v.key)
-}
-
-// GetEmbedding returns a record's embedding, or nil if it has none.
-func (v *View) GetEmbedding(key record.Key) (record.Embedding, error) {
-	v.key = appendRecordKey(v.key[:0], embeddingTable, key)
-	return v.get(v.key)
-}
-
-// GetResults returns the results saved under an idempotency key, or nil.
-func (v *View) GetResults(generation Generation, key record.Key) ([]byte, error) {
-	return v.get(newResultKey(generation, key))
-}
-
-// GetState returns a shard's state, or nil if the node has no replica of it.
-func (v *View) GetState(id uint64) (*ShardState, error) {
-	value, err := v.get(newKey(stateTable, id))
-	if value == nil {
-		return nil, err
-	}
-	return decodeShardState(value)
-}
-
-// ListStates returns the state of every replica, in order of ID.
-func (v *View) ListStates() (states []*ShardState, err error) {
-	err = v.scan(newTableSpan(stateTable), func(_, value []byte) (bool, error) {
-		state, err := decodeShardState(value)
-		states = append(states, state)
-		return true, err
+// scanItems visits the items in keyRange in key order.
+func (v *View) scanItems(keyRange record.Range, visit func(*item) (bool, error)) error {
+	var buffer []byte
+	var items []item
+	return v.scanEntries(keyRange, func(entries []keydir.Entry) (bool, error) {
+		for len(entries) > 0 {
+			buffer, items = buffer[:0], items[:0]
+			for hash := entries[0].Hash; len(entries) > 0 && entries[0].Hash == hash; entries = entries[1:] {
+				items = append(items, item{})
+				if err := v.store.readItem(&buffer, entries[0].Location, &items[len(items)-1]); err != nil {
+					return false, err
+				}
+			}
+			slices.SortFunc(items, func(a, b item) int { return a.key.Compare(b.key) })
+			for i := range items {
+				if more, err := visit(&items[i]); !more || err != nil {
+					return false, err
+				}
+			}
+		}
+		return true, nil
 	})
-	return states, err
 }
 
 // CountRecords returns the number of records in keyRange.
 func (v *View) CountRecords(keyRange record.Range) (count uint64, err error) {
-	err = v.scan(newRangeSpan(recordTable, keyRange), func(_, _ []byte) (bool, error) {
-		count++
+	err = v.scanEntries(keyRange, func(entries []keydir.Entry) (bool, error) {
+		count += uint64(len(entries))
 		return true, nil
 	})
 	return count, err
@@ -111,52 +216,26 @@ func (v *View) CountRecords(keyRange record.Range) (count uint64, err error) {
 
 // ScanRecords visits the records in keyRange whose keys are above after, in key
 // order, until visit returns false or an error. The zero Key precedes all keys.
-func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit func(record.Key, *record.Record, record.Embedding) (bool, error)) (err error) {
-	embeddings, err := v.newIterator(newRangeSpan(embeddingTable, keyRange))
-	if err != nil {
-		return err
-	}
-	defer func() { err = classifyError(errors.Join(err, embeddings.Close())) }()
-	keys := newRangeSpan(recordTable, keyRange)
-	if after.Hash() >= keyRange.First {
-		keys.start = append(appendRecordKey(nil, recordTable, after), 0)
-	}
-	var embeddingKey []byte
-	var stored record.Record
-	return v.scan(keys, func(encodedKey, value []byte) (more bool, err error) {
-		key := record.Key(encodedKey[1:])
-		if stored, err = record.DecodeRecord(value); err != nil {
-			return false, fmt.Errorf("%w: record %x: %w", ErrCorrupt, key, err)
+// The visit function may call the view's other methods.
+func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit func(record.Key, *record.Record, record.Embedding) (bool, error)) error {
+	var buffer []byte
+	var decoded record.Record
+	keyRange.First = max(keyRange.First, after.Hash())
+	return v.scanItems(keyRange, func(stored *item) (more bool, err error) {
+		if stored.key.Compare(after) <= 0 {
+			return true, nil
+		}
+		if decoded, err = v.store.decodeRecord(stored); err != nil {
+			return false, err
 		}
 		var embedding []byte
-		if stored.HasEmbedding {
-			embeddingKey = appendRecordKey(embeddingKey[:0], embeddingTable, key)
-			if !embeddings.SeekGE(embeddingKey) || record.Key(embeddings.Key()[1:]) != key {
-				return false, errors.Join(embeddings.Error(), fmt.Errorf("the embedding of record %q is missing", stored.ID))
-			}
-			if embedding, err = embeddings.ValueAndErr(); err != nil {
+		if buffer = buffer[:0]; decoded.HasEmbedding {
+			if embedding, err = v.store.readPart(&buffer, &stored.parts[embeddingPart]); err != nil {
 				return false, err
+			} else if embedding == nil {
+				return false, fmt.Errorf("the embedding of record %q is missing", decoded.ID)
 			}
 		}
-		return visit(key, &stored, embedding)
+		return visit(stored.key, &decoded, embedding)
 	})
-}
-
-// WithView calls read with a new view, and closes the view.
-func (s *Store) WithView(read func(*View) error) error {
-	return withView(s.db, pebble.IterOptions{}, read)
-}
-
-// WithDurableView is WithView for only the commits that have been flushed.
-func (s *Store) WithDurableView(read func(*View) error) error {
-	return withView(s.db, pebble.IterOptions{OnlyReadGuaranteedDurable: true}, read)
-}
-
-func withView(reader pebble.Reader, options pebble.IterOptions, read func(*View) error) (err error) {
-	view, err := newView(reader, options)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, view.Close()) }()
-	return read(view)
 }

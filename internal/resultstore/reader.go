@@ -1,0 +1,126 @@
+package resultstore
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Reader looks up the latest results. One goroutine may use it at a time.
+type Reader struct {
+	store *Store
+	// iterator sees the writes to Pebble up to writeCount.
+	iterator   *pebble.Iterator
+	writeCount uint64
+}
+
+// NewReader returns a reader, which the caller must close.
+func (s *Store) NewReader() Reader { return Reader{store: s} }
+
+// Get returns a result that is valid until the next call, or nil.
+func (r *Reader) Get(key Key) (value []byte, err error) {
+	s := r.store
+	s.mutex.Lock()
+	if value = s.active[key]; value == nil {
+		value = s.sealed[key]
+	}
+	writeCount := s.writeCount
+	s.mutex.Unlock()
+	if value != nil {
+		return value, nil
+	}
+	if r.iterator == nil || r.writeCount != writeCount {
+		if err := r.Close(); err != nil {
+			return nil, err
+		}
+		// Nearly every key is absent, and DB.Get skips the last level's filters.
+		if r.iterator, err = s.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, classifyError(err)
+		}
+		r.writeCount = writeCount
+	}
+	if !r.iterator.SeekPrefixGE(key[:]) {
+		return nil, classifyError(r.iterator.Error())
+	}
+	value, err = r.iterator.ValueAndErr()
+	return value, classifyError(err)
+}
+
+// Close frees the reader's iterator.
+func (r *Reader) Close() error {
+	if r.iterator == nil {
+		return nil
+	}
+	err := r.iterator.Close()
+	r.iterator = nil
+	return classifyError(err)
+}
+
+// Snapshot holds the results of some groups at one moment.
+type Snapshot struct {
+	persisted *pebble.Snapshot
+	buffered  map[Key][]byte
+}
+
+// OpenSnapshot returns the current results of groups. The caller must close it.
+func (s *Store) OpenSnapshot(groups []Group) *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	snapshot := &Snapshot{persisted: s.db.NewSnapshot(), buffered: map[Key][]byte{}}
+	for _, results := range []map[Key][]byte{s.sealed, s.active} {
+		for key, value := range results {
+			if slices.Contains(groups, key.GetGroup()) {
+				snapshot.buffered[key] = value
+			}
+		}
+	}
+	return snapshot
+}
+
+// Get returns a copy of a result, or nil.
+func (s *Snapshot) Get(key Key) ([]byte, error) {
+	if value := s.buffered[key]; value != nil {
+		return bytes.Clone(value), nil
+	}
+	value, closer, err := s.persisted.Get(key[:])
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+// Scan visits the results of a group in key order.
+func (s *Snapshot) Scan(group Group, visit func(Key, []byte) error) (err error) {
+	buffered := slices.DeleteFunc(slices.Collect(maps.Keys(s.buffered)), func(key Key) bool { return key.GetGroup() != group })
+	slices.SortFunc(buffered, func(a, b Key) int { return bytes.Compare(a[:], b[:]) })
+	start, end := group.getBounds()
+	iterator, err := s.persisted.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return classifyError(err)
+	}
+	defer func() { err = errors.Join(err, classifyError(iterator.Close())) }()
+	for isValid := iterator.First(); err == nil && (isValid || len(buffered) > 0); {
+		if len(buffered) > 0 && (!isValid || bytes.Compare(buffered[0][:], iterator.Key()) <= 0) {
+			err, buffered = visit(buffered[0], s.buffered[buffered[0]]), buffered[1:]
+			continue
+		}
+		if key := Key(iterator.Key()); s.buffered[key] == nil {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err != nil {
+				return classifyError(err)
+			}
+			err = visit(key, value)
+		}
+		isValid = iterator.Next()
+	}
+	return err
+}
+
+// Close frees the snapshot.
+func (s *Snapshot) Close() error { return s.persisted.Close() }

@@ -1,0 +1,214 @@
+// Package resultstore keeps saved idempotency results, whose number no memory
+// budget bounds, in a small Pebble instance without a write-ahead log.
+//
+// The caller logs each result elsewhere. A result stays in memory until that log
+// is durable, so Pebble never holds one whose write a crash can undo, and the
+// log repeats those that Pebble loses.
+package resultstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/safefile"
+)
+
+const (
+	// separatedValueBytes is the size from which values go to blob files, where
+	// compactions do not rewrite them.
+	separatedValueBytes = 256
+
+	// Pebble stops writes at stopSublevelCount. Admission slows from
+	// slowSublevelCount, so that committed entries never wait for a compaction.
+	slowSublevelCount = 12
+	stopSublevelCount = 40
+
+	bufferedResultBytes = 100
+)
+
+// Group identifies results that are scanned and deleted together.
+type Group [16]byte
+
+// Key is a Group followed by an idempotency key.
+type Key [32]byte
+
+// GetGroup returns the group that k belongs to.
+func (k Key) GetGroup() Group { return Group(k[:]) }
+
+// getBounds returns Pebble keys below and above all keys in g.
+func (g Group) getBounds() (start, end []byte) {
+	end = append(make([]byte, 0, len(Key{})+1), g[:]...)
+	for len(end) < cap(end) {
+		end = append(end, 0xff)
+	}
+	return g[:], end
+}
+
+// Config configures Open.
+type Config struct {
+	FS                        vfs.FS
+	Directory                 string
+	MustExist                 bool
+	MemtableBytes, CacheBytes int64
+	Logger                    *slog.Logger
+	// OnFailure is called when Pebble finds corruption or cannot continue.
+	OnFailure func(error)
+}
+
+// Store is safe for concurrent use, except that Seal and Persist must be called
+// by one goroutine at a time.
+type Store struct {
+	db *pebble.DB
+
+	mutex sync.Mutex
+	// active holds the results since the last Seal, and sealed the earlier ones
+	// that are not yet in Pebble.
+	active, sealed           map[Key][]byte
+	activeBytes, sealedBytes int
+	// writeCount changes after results are written to Pebble.
+	writeCount uint64
+}
+
+// Open opens or creates the store in config.Directory, and locks it.
+func Open(config Config) (*Store, error) {
+	options := &pebble.Options{
+		FS:                 config.FS,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		ErrorIfNotExists:   config.MustExist,
+		// Pebble deducts its memtables from the cache size.
+		CacheSize:                   config.CacheBytes + 2*config.MemtableBytes,
+		MemTableSize:                uint64(config.MemtableBytes),
+		MemTableStopWritesThreshold: 2,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       stopSublevelCount,
+		LBaseMaxBytes:               8 * config.MemtableBytes,
+		Logger:                      pebbleLogger{config},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			config.OnFailure(fmt.Errorf("%w: %s: %w", safefile.ErrCorrupt, info.Path, info.Details))
+		}},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+	}
+	db, err := pebble.Open(config.Directory, options)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return &Store{db: db, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil
+}
+
+func classifyError(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", safefile.ErrCorrupt, err)
+	}
+	return err
+}
+
+// Add retains a result whose log record is not yet durable.
+func (s *Store) Add(key Key, value []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.active[key] = value
+	s.activeBytes += len(value) + bufferedResultBytes
+}
+
+// GetBufferedBytes returns the memory of the results that await Persist.
+func (s *Store) GetBufferedBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.activeBytes + s.sealedBytes
+}
+
+// Seal selects the results added so far for the next Persist.
+func (s *Store) Seal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.Copy(s.sealed, s.active)
+	clear(s.active)
+	s.activeBytes, s.sealedBytes = 0, s.sealedBytes+s.activeBytes
+}
+
+// Persist moves the sealed results to Pebble. Their log records must be durable.
+func (s *Store) Persist() error {
+	for key, value := range s.sealed {
+		if err := s.Restore(key, value); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.sealed)
+	s.sealedBytes = 0
+	return nil
+}
+
+// Restore writes a result whose log record is durable.
+func (s *Store) Restore(key Key, value []byte) error {
+	err := s.db.Set(key[:], value, pebble.NoSync)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeCount++
+	return err
+}
+
+// DeleteGroup deletes the persisted results of a group.
+func (s *Store) DeleteGroup(group Group) error {
+	start, end := group.getBounds()
+	return s.db.DeleteRange(start, end, pebble.NoSync)
+}
+
+// ListGroups returns the groups that have persisted results.
+func (s *Store) ListGroups() (groups []Group, err error) {
+	iterator, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	for isValid := iterator.First(); isValid; {
+		groups = append(groups, Group(iterator.Key()))
+		_, end := groups[len(groups)-1].getBounds()
+		isValid = iterator.SeekGE(end)
+	}
+	return groups, classifyError(iterator.Close())
+}
+
+// Flush makes the persisted results durable without the caller's log.
+func (s *Store) Flush() error { return s.db.Flush() }
+
+// GetLoad returns the size on disk, and a debt that rises from 0 to 1 as Pebble
+// approaches a write stall.
+func (s *Store) GetLoad() (diskBytes uint64, debt float64) {
+	metrics := s.db.Metrics()
+	debt = float64(metrics.Levels[0].Sublevels-slowSublevelCount) / (stopSublevelCount - slowSublevelCount)
+	return metrics.DiskSpaceUsage(), min(max(debt, 0), 1)
+}
+
+// Close closes the store without flushing. All readers must be closed.
+func (s *Store) Close() error { return s.db.Close() }
+
+type pebbleLogger struct{ config Config }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.config.Logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.config.Logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return, because Pebble's state is undefined afterwards.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.config.OnFailure(fmt.Errorf(format, arguments...))
+	select {}
+}
