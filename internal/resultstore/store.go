@@ -163,10 +163,13 @@ func (s *Store) Restore(key Key, value []byte) error {
 	return err
 }
 
-// DeleteGroup deletes the persisted results of a group.
-func (s *Store) DeleteGroup(group Group) error {
-	start, end := group.getBounds()
-	return s.db.DeleteRange(start, end, pebble.NoSync)
+// DeleteGroups deletes the persisted results of groups.
+func (s *Store) DeleteGroups(groups []Group) (err error) {
+	for _, group := range groups {
+		start, end := group.getBounds()
+		err = errors.Join(err, s.db.DeleteRange(start, end, pebble.NoSync))
+	}
+	return err
 }
 
 // ListGroups returns the groups that have persisted results.

@@ -33,7 +33,7 @@ func (c *checksumSnapshots) expire(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.held) > 0 && (now.IsZero() || now.After(c.held[0].expiresAt) || len(c.held) > maxChecksumCount) {
-		// Closing a Pebble snapshot cannot fail.
+		// Closing a snapshot cannot fail.
 		_ = c.held[0].snapshot.Close()
 		c.held = c.held[1:]
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,7 +66,10 @@ func TestCrashAtEveryFailpointOfApplyAndInstall(t *testing.T) {
 	follower := machinetest.OpenStore(t, fs)
 	random := rand.New(rand.NewPCG(1, 2))
 	crashes := map[string]*vfs.MemFS{}
+	var mutex sync.Mutex
 	removeHook := failpoint.SetHook(func(name string) {
+		mutex.Lock()
+		defer mutex.Unlock()
 		crashes[fmt.Sprint(name, "#", len(crashes))] = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
 	})
 	applyLog(t, follower, entries[:20], 10)
@@ -80,7 +84,7 @@ func TestCrashAtEveryFailpointOfApplyAndInstall(t *testing.T) {
 	require.Equal(t, expected, machinetest.ComputeChecksum(t, follower, 1))
 	require.NoError(t, follower.Close())
 
-	require.Len(t, crashes, 14)
+	require.Greater(t, len(crashes), 20)
 	crashes["install"] = afterInstall
 	for name, crashed := range crashes {
 		restarted := machinetest.OpenStore(t, crashed)

@@ -26,6 +26,8 @@ type edit struct {
 	truncations []truncation
 	states      []stateChange
 	results     []savedResult
+	// deletedGroups repeats deletions that the store of saved results can lose.
+	deletedGroups []resultstore.Group
 
 	// replacedRanges lose their records after the updates. If install.tableID is
 	// not 0, they receive that table's.
@@ -103,6 +105,7 @@ func (e *edit) appendTo(buffer []byte) []byte {
 	buffer = appendList(buffer, e.results, func(buffer []byte, r savedResult) []byte {
 		return wire.AppendBytes(append(buffer, r.key[:]...), r.value)
 	})
+	buffer = appendList(buffer, e.deletedGroups, func(buffer []byte, g resultstore.Group) []byte { return append(buffer, g[:]...) })
 	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte { return appendUvarints(buffer, r.First, r.Last) })
 	return appendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
 }
@@ -129,6 +132,10 @@ func (e *edit) decode(data []byte) error {
 		copy(result.key[:], d.ReadFixed(uint64(len(result.key))))
 		result.value = d.ReadBytes()
 		return result
+	})
+	e.deletedGroups = readList(d, nil, func() (group resultstore.Group) {
+		copy(group[:], d.ReadFixed(uint64(len(group))))
+		return group
 	})
 	e.replacedRanges = readList(d, nil, func() record.Range { return record.Range{First: d.ReadUvarint(), Last: d.ReadUvarint()} })
 	e.install = install{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}

@@ -69,24 +69,24 @@ func (s *Store) deleteExpiredResults() error {
 	if err != nil {
 		return err
 	}
-	return s.WithDurableView(func(view *View) error {
-		states, err := view.ListStates()
-		if err != nil {
-			return err
-		}
-		return s.deleteResultGroups(groups, states)
-	})
+	states, err := s.listStatesAndUnpin(s.pinDurable())
+	if err != nil {
+		return err
+	}
+	if groups = removeReferencedGroups(groups, states); len(groups) == 0 {
+		return nil
+	}
+	if err := s.results.DeleteGroups(groups); err != nil {
+		return err
+	}
+	batch := s.NewBatch()
+	batch.edit.deletedGroups = groups
+	return batch.Commit()
 }
 
-// deleteResultGroups deletes those of groups that none of states refers to.
-func (s *Store) deleteResultGroups(groups []resultstore.Group, states []*ShardState) (err error) {
+func removeReferencedGroups(groups []resultstore.Group, states []*ShardState) []resultstore.Group {
 	referenced := listResultGroups(states...)
-	for _, group := range groups {
-		if !slices.Contains(referenced, group) {
-			err = errors.Join(err, s.results.DeleteGroup(group))
-		}
-	}
-	return err
+	return slices.DeleteFunc(groups, func(group resultstore.Group) bool { return slices.Contains(referenced, group) })
 }
 
 func listTruncations(logs map[uint64]changeLog, states []*ShardState, getTruncationPoint func(*ShardState) uint64) (truncations []truncation) {

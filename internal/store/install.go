@@ -201,9 +201,7 @@ func (s *StagedSnapshot) Install() error {
 // durable. Generations that it shares with another replica are closed, so they
 // are already equal, and must stay readable.
 func (s *Store) loadInstalledResults(installed install) error {
-	pinned := s.pinCurrent()
-	states, err := pinned.listStates()
-	s.pins.remove(pinned)
+	states, err := s.listStatesAndUnpin(s.pinCurrent())
 	if err != nil {
 		return err
 	}
@@ -212,7 +210,7 @@ func (s *Store) loadInstalledResults(installed install) error {
 		return fmt.Errorf("the installed shard %d has no state", installed.shardID)
 	}
 	groups := listResultGroups(states[index])
-	if err := s.deleteResultGroups(groups, slices.Delete(states, index, index+1)); err != nil {
+	if err := s.results.DeleteGroups(removeReferencedGroups(groups, slices.Delete(states, index, index+1))); err != nil {
 		return err
 	}
 	return safefile.Read(s.config.FS, s.getTablePath(installed.tableID, resultsSuffix), resultsFormat, func(reader io.Reader) error {

@@ -108,6 +108,9 @@ func (s *Store) replayFrame(frame *datalog.Frame, e *edit) (err error) {
 		return err
 	}
 	s.publishEdit(e, frame.Position, nil)
+	if err := s.results.DeleteGroups(e.deletedGroups); err != nil {
+		return err
+	}
 	for _, result := range e.results {
 		if err := s.results.Restore(result.key, result.value); err != nil {
 			return err

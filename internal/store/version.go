@@ -74,6 +74,11 @@ func (s *Store) pinCurrent() *pin {
 	return s.pins.add(&pin{version: s.current})
 }
 
+func (s *Store) listStatesAndUnpin(pinned *pin) ([]*ShardState, error) {
+	defer s.pins.remove(pinned)
+	return pinned.listStates()
+}
+
 // appendEntries appends a version's entries like keydir.Directory.AppendRange.
 func (s *Store) appendEntries(buffer []keydir.Entry, at *version, first, last uint64, limit int) (_ []keydir.Entry, covered uint64, err error) {
 	if at.replacement != nil {
