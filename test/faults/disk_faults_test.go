@@ -107,9 +107,8 @@ func (c *testCluster) corruptTable() {
 	victim, fraction := c.chooseVictim(), c.random.Float64()
 	require.NoError(c.t, victim.stop())
 	const stride = 2048
-	for _, path := range c.listFiles(victim.getPath("store", "*.sst")) {
+	for _, path := range c.listFiles(victim.getPath("store", "log", "*.segment")) {
 		c.editFile(path, func(content []byte) []byte {
-			// The footer and index stay intact, so that the table still opens.
 			for offset := selectOffset(fraction, stride); offset < len(content)*3/4; offset += stride {
 				content[offset] ^= 0x10
 			}
