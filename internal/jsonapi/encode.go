@@ -120,6 +120,10 @@ func appendFloat32(buffer []byte, value float32) []byte {
 	if math.IsNaN(float64(value)) {
 		return append(buffer, "null"...)
 	}
+	if value == 0 && math.Signbit(float64(value)) {
+		// Many parsers read -0 as the integer 0, which has no sign.
+		return append(buffer, "-0.0"...)
+	}
 	return jsontext.AppendFloat(buffer, float64(max(-math.MaxFloat32, min(value, math.MaxFloat32))), 32)
 }
 
