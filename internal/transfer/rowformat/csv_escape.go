@@ -2,6 +2,7 @@ package rowformat
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -18,8 +19,13 @@ var (
 	splitFormulaPattern = regexp.MustCompile(`;[ "]*[=+\-@＝＋－＠]`)
 )
 
+// isTotalLabel matches the first cell of a spreadsheet's summary row.
+func isTotalLabel(text string) bool {
+	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total"}, func(label string) bool { return strings.EqualFold(text, label) })
+}
+
 func needsApostrophe(text string) bool {
-	return text == "" || convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
+	return text == "" || isTotalLabel(text) || convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
 }
 
 // escapeCell returns a non-empty cell that a spreadsheet keeps as text, and from

@@ -152,6 +152,8 @@ func (r *csvReader) decodeCells(cells []string) Row {
 	for index, text := range cells[:min(len(cells), len(r.columns))] {
 		switch {
 		case text == "":
+		case r.columns[index].role == idRole && isTotalLabel(text):
+			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
 		case r.unnamed[index]:
 			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))
 		default:

@@ -163,6 +163,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{CSV, "id,seller\na,\"" + strings.Repeat("x\n", maxRowBytes), "unclosed quote", 0},
 		{CSV, "id,seller\na,caf\xe9", "save the file as UTF-8", 0},
 		{CSV, "id,embedding\na,\"[1,,2]\"", `embedding[1] is ""`, 0},
+		{CSV, "id,price\n'Total,1\nTotal,1", "3: id is \"Total\", which suggests a summary row", 1},
 		{CSV, ",id\n0,a", "--ignore-columns '#1'", 0},
 		{CSV, "id,title\na,b", `line 1: column "title" is not in the schema`, 0},
 		{CSV, "id,price,PRICE\n", "both price", 0},
