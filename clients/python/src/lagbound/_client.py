@@ -1,0 +1,325 @@
+"""The public operations."""
+
+import os
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, Self, cast
+from urllib.parse import quote
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from lagbound._errors import BatchError, InvalidArgumentError, NotFoundError, WriteResult
+from lagbound._operations import Delete, Operation, Patch, Put
+from lagbound._results import (
+    Count,
+    Purge,
+    Record,
+    Records,
+    Status,
+    Verification,
+    decode_page,
+    decode_records,
+)
+from lagbound._transport import Policy, Timeouts, Transport
+from lagbound._values import (
+    UNCHANGED,
+    Consistency,
+    Fields,
+    Filter,
+    Ids,
+    Unchanged,
+    convert_embeddings,
+    convert_ids,
+    encode_json,
+)
+from lagbound._writer import MAX_BATCH_SIZE, Writer
+
+_PURGE_POLL_INTERVAL = 0.2
+
+
+class Client:
+    """A connection pool to a cluster. It connects on first use, and threads may share it.
+
+    Args:
+        endpoints: HTTP addresses of one or more nodes, as a sequence or separated by commas.
+        token: The bearer token.
+        ca_file: The PEM certificate of the cluster's CA. It makes https the default scheme.
+        insecure: Allows sending the token without TLS to an address other than loopback.
+        timeout: Seconds for each request, retries included.
+        attempt_timeout: Seconds of silence after which a request goes to another endpoint.
+        connect_timeout: Seconds of retries while no node has ever responded.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str] = "127.0.0.1:7400",
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        insecure: bool = False,
+        timeout: float = 30.0,
+        attempt_timeout: float = 3.0,
+        connect_timeout: float = 1.0,
+    ) -> None:
+        timeouts = Timeouts(timeout, attempt_timeout, connect_timeout)
+        if not (timeout > 0 and attempt_timeout > 0 and connect_timeout > 0):
+            raise ValueError(f"the timeouts are {timeouts}, expected positive seconds")
+        addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self._transport = Transport(addresses, token, ca_file, timeouts, insecure)
+
+    def close(self) -> None:
+        """Close the connections."""
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def write(
+        self,
+        operations: Iterable[Operation],
+        *,
+        idempotency_key: str | None = None,
+        elastic: bool = False,
+        raise_on_error: bool = True,
+    ) -> list[WriteResult]:
+        """Apply any number of operations, each atomic by itself, and return their results.
+
+        Operations on one id apply in order, and once one fails, so do the later ones. Any
+        failure raises BatchError, unless `raise_on_error` is off. An `elastic` write uses only
+        the capacity that other writes leave. Repeating a call with the same `idempotency_key`
+        within 10 minutes applies only what was not yet applied.
+        """
+        results = Writer(self._transport, idempotency_key, elastic).write_operations(operations)
+        if raise_on_error and any(result.error is not None for result in results):
+            raise BatchError(results)
+        return results
+
+    def _write_one(self, operation: Operation, idempotency_key: str | None) -> WriteResult:
+        (result,) = self.write([operation], idempotency_key=idempotency_key, raise_on_error=False)
+        if result.error is not None:
+            raise result.error
+        return result
+
+    def put(
+        self,
+        id: str,
+        *,
+        fields: Fields | None = None,
+        embedding: ArrayLike | None = None,
+        payload: object = None,
+        if_version: int | None = None,
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Create or replace a record, and return its version. `if_version=0` only creates."""
+        put = Put(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
+        return self._write_one(put, idempotency_key).version
+
+    def put_many(
+        self,
+        ids: Ids,
+        embeddings: ArrayLike | None = None,
+        *,
+        fields: Sequence[Fields | None] | None = None,
+        payloads: Sequence[object] | None = None,
+        idempotency_key: str | None = None,
+        elastic: bool = False,
+    ) -> NDArray[np.int64]:
+        """Put one record for each id and row of `embeddings`, and return the versions."""
+        id_list = convert_ids(ids)
+        matrix = None if embeddings is None else convert_embeddings("embeddings", embeddings, 2)
+        columns: list[Any] = []
+        for name, column in ("embeddings", matrix), ("fields", fields), ("payloads", payloads):
+            if isinstance(column, dict | str):
+                raise InvalidArgumentError(f"{name} is a {type(column).__name__}, expected a list")
+            if column is not None and len(column) != len(id_list):
+                raise InvalidArgumentError(
+                    f"{name} has {len(column)} rows, expected {len(id_list)} as in ids"
+                )
+            columns.append([None] * len(id_list) if column is None else column)
+        operations = (
+            Put(id, fields=row_fields, embedding=embedding, payload=payload)
+            for id, embedding, row_fields, payload in zip(id_list, *columns, strict=True)
+        )
+        results = self.write(operations, idempotency_key=idempotency_key, elastic=elastic)
+        return np.array([result.version for result in results], dtype=np.int64)
+
+    def patch(
+        self,
+        id: str,
+        *,
+        fields: Fields | None = None,
+        embedding: ArrayLike | Unchanged | None = UNCHANGED,
+        payload: object = UNCHANGED,
+        if_version: int | None = None,
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Change the given parts of an existing record, and return its version. None clears."""
+        edit = Patch(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
+        return self._write_one(edit, idempotency_key).version
+
+    def delete(
+        self, id: str, *, if_version: int | None = None, idempotency_key: str | None = None
+    ) -> bool:
+        """Remove a record, and return whether it existed."""
+        return self._write_one(Delete(id, if_version=if_version), idempotency_key).found
+
+    def _post(self, path: str, policy: Policy = Policy.READ, **members: object) -> dict[str, Any]:
+        body = encode_json({key: value for key, value in members.items() if value is not None})
+        return self._transport.send("POST", path, body, policy)
+
+    def get(self, id: str) -> Record:
+        """Read a record with its embedding, linearizably, or raise NotFoundError."""
+        (record,) = self.read([id], with_embedding=True)
+        if record is None:
+            raise NotFoundError(f"record {id!r} does not exist")
+        return record
+
+    def read(self, ids: Ids, *, with_embedding: bool = False) -> list[Record | None]:
+        """Read any number of records, each linearizably. An absent one is None."""
+        id_list = convert_ids(ids)
+        results: list[Record | None] = []
+        for start in range(0, len(id_list), MAX_BATCH_SIZE):
+            batch = id_list[start : start + MAX_BATCH_SIZE]
+            objects = self._post("/v1/read", ids=batch, with_embedding=with_embedding)["records"]
+            found = iter(decode_records([item for item in objects if item is not None]))
+            results.extend(None if item is None else next(found) for item in objects)
+        return results
+
+    def query(
+        self,
+        filter: Filter | None = None,
+        *,
+        order_by: str | None = None,
+        descending: bool = False,
+        limit: int = 100,
+        cursor: str | None = None,
+        consistency: Consistency = "bounded",
+        allow_partial: bool = False,
+        with_embedding: bool = False,
+    ) -> Records:
+        """Return one page of the records that match `filter`, after `cursor` if it is given."""
+        if descending and order_by is None:
+            raise InvalidArgumentError("descending is True, which requires order_by")
+        response = self._post(
+            "/v1/query",
+            filter=filter,
+            order_by=None if order_by is None else {"field": order_by, "descending": descending},
+            limit=limit,
+            cursor=cursor,
+            consistency=consistency,
+            allow_partial=allow_partial,
+            with_embedding=with_embedding,
+        )
+        return decode_page(response)
+
+    def iterate_records(
+        self,
+        filter: Filter | None = None,
+        *,
+        order_by: str | None = None,
+        descending: bool = False,
+        page_size: int = 1000,
+        consistency: Consistency = "bounded",
+        with_embedding: bool = False,
+    ) -> Iterator[Record]:
+        """Yield every match. A record that does not change meanwhile appears exactly once."""
+        cursor = None
+        while True:
+            page = self.query(
+                filter,
+                order_by=order_by,
+                descending=descending,
+                limit=page_size,
+                cursor=cursor,
+                consistency=consistency,
+                with_embedding=with_embedding,
+            )
+            yield from page
+            if (cursor := page.next_cursor) is None:
+                return
+
+    def count(
+        self,
+        filter: Filter | None = None,
+        *,
+        consistency: Consistency = "bounded",
+        allow_partial: bool = False,
+    ) -> Count:
+        """Return the number of records that match `filter`."""
+        response = self._post(
+            "/v1/count", filter=filter, consistency=consistency, allow_partial=allow_partial
+        )
+        return Count(response["count"], response["missing_shards"])
+
+    def search(
+        self,
+        embedding: ArrayLike | None = None,
+        *,
+        like_id: str | None = None,
+        k: int = 10,
+        filter: Filter | None = None,
+        ef: int | None = None,
+        exact: bool = False,
+        consistency: Consistency = "bounded",
+        allow_partial: bool = False,
+        with_embedding: bool = False,
+    ) -> Records:
+        """Return the `k` records nearest to `embedding` or to record `like_id`, nearest first."""
+        response = self._post(
+            "/v1/search",
+            embedding=None if embedding is None else convert_embeddings("embedding", embedding, 1),
+            like_id=like_id,
+            k=k,
+            filter=filter,
+            ef=ef,
+            exact=exact,
+            consistency=consistency,
+            allow_partial=allow_partial,
+            with_embedding=with_embedding,
+        )
+        return decode_page(response)
+
+    def preview_purge(self, filter: Filter) -> int:
+        """Return the number of records that a purge would delete, and delete nothing."""
+        return int(self._post("/v1/purges", filter=filter, dry_run=True)["count"])
+
+    def create_purge(self, filter: Filter) -> str:
+        """Start deleting every record that matches `filter`, and return the purge's id.
+
+        It is not retried after an unknown outcome, which could start a second purge.
+        """
+        return str(self._post("/v1/purges", Policy.AT_MOST_ONCE, filter=filter)["purge_id"])
+
+    def _call_purge(self, method: str, purge_id: str, policy: Policy) -> Purge:
+        path = f"/v1/purges/{quote(purge_id, safe='')}"
+        response = self._transport.send(method, path, policy=policy)
+        return Purge(purge_id, response["state"], response["deleted_count"])
+
+    def get_purge(self, purge_id: str) -> Purge:
+        """Return the progress of a purge."""
+        return self._call_purge("GET", purge_id, Policy.READ)
+
+    def cancel_purge(self, purge_id: str) -> Purge:
+        """Stop a purge. Records that it has deleted stay deleted."""
+        return self._call_purge("DELETE", purge_id, Policy.IDEMPOTENT)
+
+    def wait_for_purge(self, purge_id: str, *, timeout: float | None = None) -> Purge:
+        """Return once the purge is done or canceled, or raise TimeoutError after `timeout` s."""
+        start = time.monotonic()
+        while (purge := self.get_purge(purge_id)).state == "running":
+            if timeout is not None and time.monotonic() - start >= timeout:
+                raise TimeoutError(f"purge {purge_id} is still running after {timeout} s")
+            time.sleep(_PURGE_POLL_INTERVAL)
+        return purge
+
+    def get_status(self) -> Status:
+        """Return the nodes, shards and schema."""
+        return cast(Status, self._transport.send("GET", "/v1/status"))
+
+    def verify(self) -> Verification:
+        """Compare every index with its base data, and replicas with each other."""
+        return cast(Verification, self._post("/v1/verify", Policy.LONG_RUNNING))

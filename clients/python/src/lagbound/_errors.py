@@ -1,0 +1,125 @@
+"""One exception class for each error code of the API."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, ClassVar
+
+
+class LagboundError(Exception):
+    """A failed call or operation. A write was not applied, unless a subclass says otherwise.
+
+    `retry_after` is the delay in seconds that the cluster requests before a retry.
+    """
+
+    code: ClassVar[str] = "UNKNOWN"
+    is_retryable: ClassVar[bool] = False
+
+    def __init__(self, message: str, retry_after: float = 0.0) -> None:
+        super().__init__(message)
+        self.message = message
+        self.retry_after = retry_after
+
+
+class InvalidArgumentError(LagboundError, ValueError):
+    """The request is malformed or exceeds a limit."""
+
+    code = "INVALID_ARGUMENT"
+
+
+class UnauthenticatedError(LagboundError):
+    """The token is missing or unknown."""
+
+    code = "UNAUTHENTICATED"
+
+
+class PermissionDeniedError(LagboundError):
+    """The token's role does not allow the request."""
+
+    code = "PERMISSION_DENIED"
+
+
+class NotFoundError(LagboundError):
+    """The record or purge does not exist."""
+
+    code = "NOT_FOUND"
+
+
+class VersionConflictError(LagboundError):
+    """The record's version differs from `if_version`."""
+
+    code = "VERSION_CONFLICT"
+
+
+class OverloadedError(LagboundError):
+    """The cluster refused the request until the timeout."""
+
+    code = "OVERLOADED"
+    is_retryable = True
+
+
+class UnavailableError(LagboundError):
+    """No node could serve the request before the timeout."""
+
+    code = "UNAVAILABLE"
+    is_retryable = True
+
+
+class OutcomeUnknownError(LagboundError):
+    """The write may have been applied. Only a retry with the same idempotency key settles it."""
+
+    code = "OUTCOME_UNKNOWN"
+    is_retryable = True
+
+
+class CapacityExceededError(LagboundError):
+    """The cluster has no room for the record."""
+
+    code = "CAPACITY_EXCEEDED"
+
+
+_CLASSES_BY_CODE = {subclass.code: subclass for subclass in LagboundError.__subclasses__()}
+
+
+@dataclass(slots=True)
+class WriteResult:
+    """The outcome of one operation: its `error`, or else the new `version`.
+
+    `found` says whether the record existed before the operation.
+    """
+
+    id: str
+    version: int = 0
+    found: bool = False
+    error: LagboundError | None = None
+
+
+class BatchError(LagboundError):
+    """Some operations failed. The others were applied. `results` has one entry for each."""
+
+    def __init__(self, results: list[WriteResult]) -> None:
+        self.results = results
+        self.failures = [result for result in results if result.error is not None]
+        first = self.failures[0]
+        super().__init__(
+            f"{len(self.failures)} of {len(results)} operations failed, "
+            f"the first on id {first.id!r} with {first.error!r}"
+        )
+
+    def __reduce__(self) -> tuple[type["BatchError"], tuple[list[WriteResult]]]:
+        return BatchError, (self.results,)
+
+
+def decode_error(error: Mapping[str, Any]) -> LagboundError:
+    """Convert the `error` member of a response."""
+    error_class = _CLASSES_BY_CODE.get(error["code"], LagboundError)
+    return error_class(error["message"], error.get("retry_after_ms", 0) / 1000)
+
+
+def mark_unknown(error: LagboundError) -> LagboundError:
+    """Return `error` as the failure of a write that an earlier attempt may have applied."""
+    if isinstance(error, OutcomeUnknownError):
+        return error
+    return OutcomeUnknownError(
+        f"an attempt may have been applied, and the last attempt failed with {error.code}: {error}",
+        error.retry_after,
+    )

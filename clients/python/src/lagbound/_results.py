@@ -1,0 +1,175 @@
+"""Result types, and their conversion from JSON."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal, Self, TypedDict
+
+import numpy as np
+from numpy.typing import NDArray
+
+# JSON numbers are parsed as float64. The shortest text of one float32 magnitude lands on
+# the midpoint between two float32 values, from where a cast rounds to the wrong one.
+_MIDPOINT = 7.038531e-26
+_MIDPOINT_SOURCE = np.uint32(0x15AE43FD).view(np.float32)
+
+
+@dataclass(slots=True, eq=False)
+class Record:
+    """A record. `embedding` is None unless it was requested, and `distance` outside a search."""
+
+    id: str
+    version: int
+    fields: dict[str, str | int]
+    embedding: NDArray[np.float32] | None = None
+    payload: Any = None
+    distance: float | None = None
+
+
+class Records(list[Record]):
+    """The records of a query or search.
+
+    `next_cursor` continues a query whose page is full. `missing_shards` lists the shards
+    that `allow_partial` skipped.
+    """
+
+    def __init__(
+        self,
+        records: Iterable[Record] = (),
+        next_cursor: str | None = None,
+        missing_shards: Sequence[int] = (),
+    ) -> None:
+        super().__init__(records)
+        self.next_cursor = next_cursor
+        self.missing_shards = missing_shards
+
+    @property
+    def ids(self) -> list[str]:
+        """The id of each record."""
+        return [record.id for record in self]
+
+    @property
+    def distances(self) -> NDArray[np.float32]:
+        """The distance of each search result."""
+        return np.array([record.distance for record in self], dtype=np.float32)
+
+    @property
+    def embeddings(self) -> NDArray[np.float32]:
+        """A matrix with one row for each record. Raises ValueError if one has no embedding."""
+        for record in self:
+            if record.embedding is None:
+                raise ValueError(f"record {record.id!r} has no embedding, or with_embedding is off")
+        if not self:
+            return np.empty((0, 0), dtype=np.float32)
+        return np.array([record.embedding for record in self])
+
+
+class Count(int):
+    """A number of records. `missing_shards` lists the shards that `allow_partial` skipped."""
+
+    missing_shards: Sequence[int]
+
+    def __new__(cls, count: int, missing_shards: Sequence[int] = ()) -> Self:
+        result = super().__new__(cls, count)
+        result.missing_shards = missing_shards
+        return result
+
+
+@dataclass(frozen=True, slots=True)
+class Purge:
+    """The progress of a purge."""
+
+    id: str
+    state: Literal["running", "done", "canceled"]
+    deleted_count: int
+
+
+class Schema(TypedDict):
+    dimensions: int
+    metric: Literal["cosine", "l2", "dot"]
+    fields: dict[str, Literal["keyword", "int64"]]
+
+
+class NodeStatus(TypedDict):
+    name: str
+    state: Literal["live", "down", "decommissioning"]
+    replica_count: int
+    memory_bytes: int
+    memory_limit_bytes: int
+    peak_memory_bytes: int
+    cpu_seconds: float
+    record_count: int
+    record_capacity: int
+    tombstone_count: int
+    disk_bytes: int
+    zone: str
+    grpc_address: str
+    http_address: str
+
+
+class ReplicaStatus(TypedDict):
+    node: str
+    state: Literal["serving", "recovering", "down"]
+    index_lag_ms: int
+
+
+class ShardStatus(TypedDict):
+    id: int
+    leader: str
+    replicas: list[ReplicaStatus]
+    record_count: int
+
+
+class Status(TypedDict):
+    """The response of GET /v1/status."""
+
+    record_count: int
+    max_index_lag_ms: int
+    tombstone_count: int
+    nodes: list[NodeStatus]
+    shards: list[ShardStatus]
+    schema: Schema
+    lag_bound_ms: int
+    warnings: list[str]
+
+
+class Verification(TypedDict):
+    """The response of POST /v1/verify."""
+
+    consistent: bool
+    record_count: int
+    missing_count: int
+    stale_count: int
+    duplicate_count: int
+    unreachable_count: int
+    diverged_replica_count: int
+
+
+def _decode_embeddings(rows: list[list[float]]) -> NDArray[np.float32]:
+    parsed = np.array(rows, dtype=np.float64)
+    matrix = parsed.astype(np.float32)
+    matrix[parsed == _MIDPOINT] = _MIDPOINT_SOURCE
+    matrix[parsed == -_MIDPOINT] = -_MIDPOINT_SOURCE
+    return matrix
+
+
+def decode_records(objects: Sequence[Mapping[str, Any]]) -> list[Record]:
+    """Convert JSON records. Their embeddings are the rows of one matrix."""
+    rows = [item["embedding"] for item in objects if "embedding" in item]
+    embeddings = iter(_decode_embeddings(rows) if rows else ())
+    return [
+        Record(
+            item["id"],
+            item["version"],
+            item["fields"],
+            next(embeddings) if "embedding" in item else None,
+            item.get("payload"),
+            item.get("distance"),
+        )
+        for item in objects
+    ]
+
+
+def decode_page(response: Mapping[str, Any]) -> Records:
+    """Convert the response of a query or search."""
+    records = decode_records(response["records"])
+    return Records(records, response.get("next_cursor"), response["missing_shards"])

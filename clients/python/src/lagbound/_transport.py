@@ -1,0 +1,248 @@
+"""Connections, failover and the retry schedule."""
+
+import enum
+import ipaddress
+import itertools
+import math
+import os
+import random
+import ssl
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import orjson
+import urllib3
+
+from lagbound._errors import (
+    InvalidArgumentError,
+    LagboundError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    UnauthenticatedError,
+    UnavailableError,
+    decode_error,
+    mark_unknown,
+)
+
+_MIN_BACKOFF = 0.01
+# The limit is short so that writes resume soon after an election.
+_MAX_BACKOFF = 0.15
+# An attempt with less time than this would turn a definite refusal into an unknown outcome.
+_MIN_ATTEMPT_TIMEOUT = 0.25
+# Other endpoints are preferred for this many seconds after one has failed.
+_DOWN_INTERVAL = 5.0
+_MAX_IDLE_CONNECTIONS = 32
+_PROXY_ERRORS = {401: UnauthenticatedError, 403: PermissionDeniedError}
+
+
+class Policy(enum.Enum):
+    """How a request may be repeated."""
+
+    READ = enum.auto()
+    IDEMPOTENT = enum.auto()
+    """A lost response is an unknown outcome, and a retry is safe."""
+    AT_MOST_ONCE = enum.auto()
+    """There is no retry after an unknown outcome."""
+    LONG_RUNNING = enum.auto()
+    """A read whose response may take any time."""
+
+
+@dataclass(frozen=True, slots=True)
+class Timeouts:
+    """The timeouts of `Client`, in seconds."""
+
+    total: float
+    attempt: float
+    connect: float
+
+
+@dataclass(slots=True)
+class _Endpoint:
+    url: str
+    pool: urllib3.HTTPConnectionPool
+    failed_at: float = -math.inf
+
+
+def _create_endpoint(address: str, ca_file: str | os.PathLike[str] | None) -> _Endpoint:
+    url = address if "://" in address else f"{'https' if ca_file else 'http'}://{address}"
+    parsed = urllib3.util.parse_url(url)
+    if parsed.scheme not in ("http", "https") or not parsed.host or parsed.request_uri != "/":
+        raise ValueError(f"endpoint is {address!r}, expected host:port or http[s]://host:port")
+    if ca_file and parsed.scheme == "http":
+        raise ValueError(f"endpoint is {address!r}, expected https because ca_file is set")
+    options: dict[str, Any] = {"maxsize": _MAX_IDLE_CONNECTIONS}
+    if parsed.scheme == "https":
+        options["ssl_context"] = ssl.create_default_context(cafile=ca_file)
+    return _Endpoint(url, urllib3.connection_from_url(url, **options))
+
+
+def _is_confidential(pool: urllib3.HTTPConnectionPool) -> bool:
+    """Report whether requests are encrypted or stay on this machine."""
+    if pool.scheme == "https" or pool.host == "localhost":
+        return True
+    try:
+        return ipaddress.ip_address(pool.host).is_loopback
+    except ValueError:
+        return False
+
+
+def _is_unsent(error: urllib3.exceptions.HTTPError) -> bool:
+    """Report whether `error` proves that no node received the request."""
+    return isinstance(error, urllib3.exceptions.ConnectTimeoutError) or any(
+        isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args
+    )
+
+
+def _decode_response(url: str, status: int, data: bytes, is_mutation: bool) -> dict[str, Any]:
+    try:
+        body = orjson.loads(data)
+    except orjson.JSONDecodeError:
+        body = None
+    if isinstance(body, dict):
+        if status == 200:
+            return body
+        if isinstance(body.get("error"), dict) and {"code", "message"} <= body["error"].keys():
+            raise decode_error(body["error"])
+    message = f"endpoint {url} returned HTTP {status} with {data[:100]!r}, expected Lagbound's JSON"
+    if 300 <= status < 500 and status not in (408, 429):
+        raise _PROXY_ERRORS.get(status, InvalidArgumentError)(message)
+    raise OutcomeUnknownError(message) if is_mutation else UnavailableError(message)
+
+
+class Transport:
+    """Sends requests to any of the endpoints. It is safe for concurrent use."""
+
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        token: str | None,
+        ca_file: str | os.PathLike[str] | None,
+        timeouts: Timeouts,
+        insecure: bool,
+    ) -> None:
+        if not addresses:
+            raise ValueError("endpoints is empty, expected at least one host:port")
+        if token and not (token.isascii() and token.isprintable()):
+            raise ValueError("token has a line break or non-ASCII text, expected printable ASCII")
+        self._endpoints = [_create_endpoint(address.strip(), ca_file) for address in addresses]
+        for endpoint in self._endpoints:
+            if token and not insecure and not _is_confidential(endpoint.pool):
+                raise ValueError(
+                    f"endpoint {endpoint.url} would receive the token unencrypted, "
+                    "expected https, ca_file or insecure=True"
+                )
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token}"
+        self.timeouts = timeouts
+        self._rotation = itertools.count(random.randrange(len(addresses)))
+        self._has_responded = False
+
+    def close(self) -> None:
+        """Close every connection."""
+        for endpoint in self._endpoints:
+            endpoint.pool.close()
+
+    def _select_endpoint(self) -> _Endpoint:
+        threshold = time.monotonic() - _DOWN_INTERVAL
+        healthy = [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
+        if not healthy:
+            return min(self._endpoints, key=lambda endpoint: endpoint.failed_at)
+        return healthy[next(self._rotation) % len(healthy)]
+
+    def send_once(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        policy: Policy,
+        timeout: float,
+        headers: Mapping[str, str] | None = None,
+    ) -> dict[str, Any]:
+        """Make one attempt, and raise LagboundError if it fails."""
+        endpoint = self._select_endpoint()
+        is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
+        read_timeout = None if policy is Policy.LONG_RUNNING else timeout
+        try:
+            response = endpoint.pool.urlopen(
+                method,
+                path,
+                body,
+                {**self._headers, **headers} if headers else self._headers,
+                retries=False,
+                redirect=False,
+                assert_same_host=False,
+                timeout=urllib3.Timeout(connect=timeout, read=read_timeout),
+            )
+        except urllib3.exceptions.ClosedPoolError:
+            raise RuntimeError("the client is closed") from None
+        except urllib3.exceptions.HTTPError as error:
+            endpoint.failed_at = time.monotonic()
+            is_unknown = is_mutation and not _is_unsent(error)
+            error_class = OutcomeUnknownError if is_unknown else UnavailableError
+            raise error_class(f"endpoint {endpoint.url}: {error}") from error
+        self._has_responded = True
+        if response.status in (502, 503, 504):
+            endpoint.failed_at = time.monotonic()
+        return _decode_response(endpoint.url, response.status, response.data, is_mutation)
+
+    def send(
+        self, method: str, path: str, body: bytes | None = None, policy: Policy = Policy.READ
+    ) -> dict[str, Any]:
+        """Send a request until it succeeds, fails permanently or times out."""
+        schedule = RetrySchedule(self, self.timeouts.total)
+        may_be_applied = False
+        for timeout in schedule:
+            try:
+                # An attempt that cannot be repeated gets all the time.
+                is_single = policy is Policy.AT_MOST_ONCE
+                return self.send_once(
+                    method, path, body, policy, self.timeouts.total if is_single else timeout
+                )
+            except LagboundError as error:
+                failure, schedule.retry_after = error, error.retry_after
+            may_be_applied = may_be_applied or isinstance(failure, OutcomeUnknownError)
+            if not failure.is_retryable or (may_be_applied and is_single):
+                break
+        raise mark_unknown(failure) if may_be_applied else failure
+
+    def is_unreachable(self, attempt_count: int, elapsed: float) -> bool:
+        """Report whether a call should end early because no node has ever responded."""
+        tried_all = attempt_count >= len(self._endpoints)
+        return not self._has_responded and tried_all and elapsed >= self.timeouts.connect
+
+
+class RetrySchedule:
+    """Yields the timeout of each attempt of one call, and sleeps between attempts.
+
+    The caller sets `retry_after` to the delay that the last failure requested.
+    """
+
+    def __init__(self, transport: Transport, timeout: float) -> None:
+        self._transport = transport
+        self._timeout = timeout
+        self.retry_after = 0.0
+
+    def __iter__(self) -> Iterator[float]:
+        start = time.monotonic()
+        attempt_timeout, backoff = self._transport.timeouts.attempt, _MIN_BACKOFF
+        for attempt_count in itertools.count(1):
+            attempt_start = time.monotonic()
+            remaining = start + self._timeout - attempt_start
+            yield min(attempt_timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT))
+            now = time.monotonic()
+            # A growing timeout lets a slow request finish.
+            if now - attempt_start >= attempt_timeout:
+                attempt_timeout *= 2
+            delay = max(backoff, self.retry_after) * random.uniform(1, 1.5)
+            if now + delay - start >= self._timeout:
+                return
+            if self._transport.is_unreachable(attempt_count, now - start):
+                return
+            time.sleep(delay)
+            backoff = min(2 * backoff, _MAX_BACKOFF)
+            # The process may have been suspended, and an idempotency key may have expired.
+            if time.monotonic() - start >= self._timeout:
+                return

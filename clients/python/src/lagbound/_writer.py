@@ -1,0 +1,164 @@
+"""Splits operations into requests, and retries them under idempotency keys."""
+
+import hashlib
+import secrets
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from itertools import chain, islice
+from typing import Any
+
+from lagbound._errors import (
+    InvalidArgumentError,
+    LagboundError,
+    OutcomeUnknownError,
+    UnavailableError,
+    WriteResult,
+    decode_error,
+    mark_unknown,
+)
+from lagbound._operations import Operation, encode_operation
+from lagbound._transport import Policy, RetrySchedule, Transport
+
+MAX_BATCH_SIZE = 1000
+_MAX_BATCH_BYTES = 2 << 20
+_MAX_CONCURRENCY = 4
+# Half the time for which the cluster keeps idempotency keys, so no retry outlives its key.
+_MAX_WRITE_TIMEOUT = 300.0
+
+
+@dataclass(slots=True)
+class _Entry:
+    """An operation and what the attempts so far say about it."""
+
+    result: WriteResult
+    encoded: bytes = b""
+    is_applied: bool = False
+    may_be_applied: bool = False
+
+
+@dataclass(slots=True)
+class _Batch:
+    key: str
+    entries: list[_Entry] = field(default_factory=list)
+    ids: set[str] = field(default_factory=set)
+
+
+class Writer:
+    """One call to `Client.write`. Requests that share no id run concurrently."""
+
+    def __init__(self, transport: Transport, idempotency_key: str | None, elastic: bool) -> None:
+        self._transport = transport
+        # A digest is a valid header value whatever the caller's key is.
+        key = idempotency_key or secrets.token_hex(16)
+        self._key = hashlib.sha256(key.encode()).hexdigest()
+        self._prefix = b'{"elastic":true,"operations":[' if elastic else b'{"operations":['
+        self._results: list[WriteResult] = []
+        self._errors_by_id: dict[str, LagboundError] = {}
+        # Set once a whole request has failed, so that the rest do not each wait for the timeout.
+        self._fatal_error: LagboundError | None = None
+
+    def write_operations(self, operations: Iterable[Operation]) -> list[WriteResult]:
+        """Return one result for each operation, in order."""
+        batches = self._split_batches(operations)
+        head = list(islice(batches, 2))
+        if len(head) == 1:
+            self._send_batch(head[0])
+            return self._results
+        in_flight: deque[tuple[set[str], Future[None]]] = deque()
+        with ThreadPoolExecutor(_MAX_CONCURRENCY, "lagbound-write") as executor:
+            for batch in chain(head, batches):
+                while len(in_flight) == _MAX_CONCURRENCY or not all(
+                    ids.isdisjoint(batch.ids) for ids, _ in in_flight
+                ):
+                    in_flight.popleft()[1].result()
+                in_flight.append((batch.ids, executor.submit(self._send_batch, batch)))
+            for _, future in in_flight:
+                future.result()
+        return self._results
+
+    def _split_batches(self, operations: Iterable[Operation]) -> Iterator[_Batch]:
+        """The batches depend only on `operations`, so a repeated call repeats their keys."""
+        batch, byte_count = _Batch(f"{self._key}/0"), 0
+        for operation in operations:
+            if len(batch.entries) == MAX_BATCH_SIZE or byte_count >= _MAX_BATCH_BYTES:
+                yield batch
+                batch, byte_count = _Batch(f"{self._key}/{len(self._results)}"), 0
+            entry = _Entry(WriteResult(operation.id))
+            try:
+                entry.encoded = encode_operation(operation)
+            except InvalidArgumentError as error:
+                entry.result.error = error
+            self._results.append(entry.result)
+            batch.entries.append(entry)
+            batch.ids.add(operation.id)
+            byte_count += len(entry.encoded)
+        if batch.entries:
+            yield batch
+
+    def _send_batch(self, batch: _Batch) -> None:
+        sendable = []
+        for entry in batch.entries:
+            result = entry.result
+            if result.error is not None:
+                self._errors_by_id.setdefault(result.id, result.error)
+            elif blocker := self._errors_by_id.get(result.id) or self._fatal_error:
+                is_unknown = isinstance(blocker, OutcomeUnknownError)
+                error_class = UnavailableError if is_unknown else type(blocker)
+                result.error = error_class(f"not sent, because an earlier one failed: {blocker}")
+            else:
+                sendable.append(entry)
+        if sendable:
+            self._send_entries(batch.key, sendable)
+        for entry in sendable:
+            result = entry.result
+            if result.error is not None:
+                if entry.may_be_applied:
+                    result.error = mark_unknown(result.error)
+                self._errors_by_id.setdefault(result.id, result.error)
+
+    def _send_entries(self, key: str, entries: list[_Entry]) -> None:
+        """A retry resends every operation of an id, since the cluster counts their positions."""
+        timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT)
+        schedule = RetrySchedule(self._transport, timeout)
+        for attempt_timeout in schedule:
+            request_error = self._attempt_entries(key, entries, attempt_timeout)
+            first_errors: dict[str, LagboundError] = {}
+            for entry in entries:
+                if entry.result.error is not None:
+                    first_errors.setdefault(entry.result.id, entry.result.error)
+            delays = {id: e.retry_after for id, e in first_errors.items() if e.is_retryable}
+            if not delays:
+                break
+            entries = [entry for entry in entries if entry.result.id in delays]
+            schedule.retry_after = max(delays.values())
+        else:
+            request_error = request_error or first_errors[entries[0].result.id]
+        self._fatal_error = self._fatal_error or request_error
+
+    def _attempt_entries(
+        self, key: str, entries: list[_Entry], timeout: float
+    ) -> LagboundError | None:
+        """Record one attempt in `entries`, and return its error if the whole request failed."""
+        body = self._prefix + b",".join([entry.encoded for entry in entries]) + b"]}"
+        request_error = None
+        try:
+            outcomes: list[dict[str, Any]] = self._transport.send_once(
+                "POST", "/v1/write", body, Policy.IDEMPOTENT, timeout, {"Idempotency-Key": key}
+            ).get("results", [])
+            if len(outcomes) != len(entries):
+                raise OutcomeUnknownError(f"{len(outcomes)} results for {len(entries)} operations")
+        except LagboundError as error:
+            request_error, outcomes = error, [{}] * len(entries)
+        for entry, outcome in zip(entries, outcomes, strict=True):
+            result = entry.result
+            if entry.is_applied:
+                continue
+            if "version" in outcome:
+                result.version, result.found = outcome["version"], outcome["found"]
+                result.error, entry.is_applied = None, True
+            else:
+                result.error = request_error or decode_error(outcome["error"])
+                entry.may_be_applied |= isinstance(result.error, OutcomeUnknownError)
+        return request_error

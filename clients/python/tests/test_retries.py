@@ -1,0 +1,117 @@
+"""Retries and failover, through a proxy that injects faults in front of a real node."""
+
+import os
+import signal
+import socket
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import urllib3
+from conftest import Cluster
+
+import lagbound
+from lagbound import Client
+
+
+class FaultProxy(ThreadingHTTPServer):
+    """Applies one of `faults` to each request, and repeats the last."""
+
+    def __init__(self, target: str) -> None:
+        super().__init__(("127.0.0.1", 0), FaultHandler)
+        self.target = target
+        self.address = f"127.0.0.1:{self.server_port}"
+        self.faults = ["forward"]
+        self.client_ports: list[int] = []
+
+
+class FaultHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: FaultProxy
+
+    def do_POST(self) -> None:
+        faults = self.server.faults
+        fault = faults.pop(0) if len(faults) > 1 else faults[0]
+        self.server.client_ports.append(self.client_address[1])
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        status, data = 429, b'{"error":{"code":"OVERLOADED","message":"x","retry_after_ms":20}}'
+        if fault != "overload":
+            url = f"http://{self.server.target}{self.path}"
+            response = urllib3.request("POST", url, body=body, headers=dict(self.headers))
+            status, data = response.status, response.data
+        if fault == "drop_response":
+            self.close_connection = True
+            return
+        if fault == "bad_gateway":
+            status, data = 502, b"<html>"
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(data)))
+        self.end_headers()
+        self.wfile.write(data)
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[FaultProxy]:
+    with FaultProxy(cluster.http_addresses[0]) as proxy:
+        threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
+        yield proxy
+        proxy.shutdown()
+
+
+@pytest.fixture
+def refusing_address() -> Iterator[str]:
+    """The address of a socket that is bound and does not listen."""
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{reserved.getsockname()[1]}"
+
+
+def test_lost_response_is_settled_by_retry(client: Client, proxy: FaultProxy) -> None:
+    proxy.faults = ["overload", "drop_response", "bad_gateway", "overload", "forward"]
+    with Client(proxy.address) as proxied:
+        assert proxied.put("a", if_version=0) == client.get("a").version
+    assert proxy.faults == ["forward"]
+
+
+def test_refusal_after_lost_response_stays_unknown(proxy: FaultProxy) -> None:
+    proxy.faults = ["drop_response", "overload"]
+    with Client(proxy.address, timeout=1) as proxied:
+        with pytest.raises(lagbound.OutcomeUnknownError):
+            proxied.put("a")
+        with pytest.raises(lagbound.OverloadedError) as raised:
+            proxied.put("a")
+    assert raised.value.retry_after == 0.02
+
+
+def test_purge_is_not_repeated_after_lost_response(proxy: FaultProxy) -> None:
+    proxy.faults = ["overload", "drop_response", "forward"]
+    with Client(proxy.address) as proxied, pytest.raises(lagbound.OutcomeUnknownError):
+        proxied.create_purge({"seller": "nobody"})
+    assert len(proxy.client_ports) == 2
+
+
+def test_reads_are_retried_and_reuse_connection(proxy: FaultProxy) -> None:
+    proxy.faults = ["drop_response", "overload", "forward"]
+    with Client(proxy.address) as proxied:
+        for _ in range(3):
+            assert proxied.read(["absent"]) == [None]
+    assert len(set(proxy.client_ports)) == 2
+
+
+def test_unsent_write_is_unavailable(refusing_address: str) -> None:
+    with Client(refusing_address, connect_timeout=0.1) as client:
+        operations = (lagbound.Put(str(index)) for index in range(9000))
+        results = client.write(operations, raise_on_error=False)
+    assert {type(result.error) for result in results} == {lagbound.UnavailableError}
+
+
+@pytest.mark.usefixtures("client")
+def test_fails_over_from_refusing_and_paused_nodes(cluster: Cluster, refusing_address: str) -> None:
+    os.kill(cluster.pids[0], signal.SIGSTOP)
+    try:
+        with Client([refusing_address, *cluster.http_addresses], attempt_timeout=0.5) as client:
+            for index in range(12):
+                assert client.put(f"m{index}", if_version=0) == client.get(f"m{index}").version
+    finally:
+        os.kill(cluster.pids[0], signal.SIGCONT)
