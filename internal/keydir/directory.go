@@ -4,8 +4,6 @@ package keydir
 
 import (
 	"cmp"
-	"math"
-	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -43,12 +41,8 @@ func (e Entry) isLess(other Entry) bool {
 
 type pageArray = [pageCapacity]Entry
 
-type page struct {
-	array *pageArray
-	count int
-}
-
-func (p page) getEntries() []Entry { return p.array[:p.count] }
+// page is the used part of a pageArray.
+type page = []Entry
 
 // Directory is an ordered set of entries. Readers may run concurrently with
 // each other, but not with a writer.
@@ -56,11 +50,12 @@ type Directory struct {
 	// pages[i] holds the entries from bounds[i] up to, but excluding, bounds[i+1].
 	pages  []page
 	bounds []Entry
+	hints  pageHints
 	count  int
 
 	arena      *memory.Array[pageArray]
 	arenaCount int
-	free       []*pageArray
+	free       []page
 	scratch    []Entry
 }
 
@@ -73,6 +68,7 @@ func New(budget *memory.Budget) (*Directory, error) {
 	}
 	d := &Directory{arena: arena, bounds: []Entry{{}}}
 	d.pages = []page{d.allocatePage()}
+	d.countPageChanges(1)
 	return d, nil
 }
 
@@ -84,42 +80,15 @@ func (d *Directory) GetCount() int { return d.count }
 
 func (d *Directory) allocatePage() page {
 	if last := len(d.free) - 1; last >= 0 {
-		array := d.free[last]
+		reused := d.free[last]
 		d.free = d.free[:last]
-		return page{array: array}
+		return reused[:0]
 	}
 	if d.arena.Grow(d.arenaCount+1) != nil {
-		return page{array: new(pageArray)}
+		return make(page, 0, pageCapacity)
 	}
 	d.arenaCount++
-	return page{array: &d.arena.Items[d.arenaCount-1]}
-}
-
-// search returns the page whose bounds contain target, and the index in it of
-// the first entry that is not below target.
-func (d *Directory) search(target Entry) (pageIndex, index int, isFound bool) {
-	for size := len(d.bounds); size > 1; size -= size / 2 {
-		if !target.isLess(d.bounds[pageIndex+size/2]) {
-			pageIndex += size / 2
-		}
-	}
-	entries, low, high := d.pages[pageIndex].getEntries(), d.bounds[pageIndex].Hash, uint64(math.MaxUint64)
-	if pageIndex+1 < len(d.bounds) {
-		high = d.bounds[pageIndex+1].Hash
-	}
-	// Hashes are uniform, so interpolation is within a few entries.
-	if high > low {
-		productHigh, productLow := bits.Mul64(target.Hash-low, uint64(len(entries)))
-		estimate, _ := bits.Div64(productHigh, productLow, high-low)
-		index = int(estimate)
-	}
-	for index > 0 && !entries[index-1].isLess(target) {
-		index--
-	}
-	for index < len(entries) && entries[index].isLess(target) {
-		index++
-	}
-	return pageIndex, index, index < len(entries) && entries[index] == target
+	return d.arena.Items[d.arenaCount-1][:0]
 }
 
 // Contains reports whether entry is present.
@@ -133,7 +102,7 @@ func (d *Directory) Contains(entry Entry) bool {
 func (d *Directory) AppendRange(buffer []Entry, first, last uint64, limit int) (_ []Entry, covered uint64) {
 	collector := collector{buffer, len(buffer) + limit, last}
 	pageIndex, index, _ := d.search(Entry{Hash: first})
-	for ; pageIndex < len(d.pages) && collector.add(d.pages[pageIndex].getEntries()[index:]); index = 0 {
+	for ; pageIndex < len(d.pages) && collector.add(d.pages[pageIndex][index:]); index = 0 {
 		pageIndex++
 	}
 	return collector.entries, collector.last
@@ -162,21 +131,19 @@ func (c *collector) add(entries []Entry) bool {
 // Insert adds entry, and reports whether it was absent.
 func (d *Directory) Insert(entry Entry) bool {
 	pageIndex, index, isFound := d.search(entry)
-	switch count := d.pages[pageIndex].count; {
+	switch count := len(d.pages[pageIndex]); {
 	case isFound:
 		return false
 	case pageIndex == len(d.pages)-1 && index == count && count >= targetPageCount:
 		// Ascending inserts fill one page after another.
 		d.pages, d.bounds = append(d.pages, d.allocatePage()), append(d.bounds, entry)
 		pageIndex, index = pageIndex+1, 0
+		d.countPageChanges(1)
 	case count == pageCapacity:
 		d.rebalance(pageIndex)
 		pageIndex, index, _ = d.search(entry)
 	}
-	target := &d.pages[pageIndex]
-	copy(target.array[index+1:], target.array[index:target.count])
-	target.array[index] = entry
-	target.count++
+	d.pages[pageIndex] = slices.Insert(d.pages[pageIndex], index, entry)
 	d.count++
 	return true
 }
@@ -187,11 +154,9 @@ func (d *Directory) Remove(entry Entry) bool {
 	if !isFound {
 		return false
 	}
-	target := &d.pages[pageIndex]
-	copy(target.array[index:], target.array[index+1:target.count])
-	target.count--
+	d.pages[pageIndex] = slices.Delete(d.pages[pageIndex], index, index+1)
 	d.count--
-	if target.count < minPageCount && len(d.pages) > windowSize {
+	if len(d.pages[pageIndex]) < minPageCount && len(d.pages) > windowSize {
 		d.rebalance(pageIndex)
 	}
 	return true
@@ -201,7 +166,7 @@ func (d *Directory) Remove(entry Entry) bool {
 // the other entries of the page.
 func (d *Directory) Move(entry Entry, location datalog.Location) (isRemoved, isInserted bool) {
 	pageIndex, index, isFound := d.search(entry)
-	entries := d.pages[pageIndex].getEntries()
+	entries := d.pages[pageIndex]
 	if isFound && index > 0 && index+1 < len(entries) && entries[index-1].Hash != entry.Hash && entries[index+1].Hash != entry.Hash {
 		entries[index].Location = location
 		return true, true
@@ -215,14 +180,13 @@ func (d *Directory) rebalance(pageIndex int) {
 	end := min(start+windowSize, len(d.pages))
 	d.scratch = d.scratch[:0]
 	for _, source := range d.pages[start:end] {
-		d.scratch, d.free = append(d.scratch, source.getEntries()...), append(d.free, source.array)
+		d.scratch, d.free = append(d.scratch, source...), append(d.free, source)
 	}
 	pages, bounds := make([]page, 0, windowSize+1), append(make([]Entry, 0, windowSize+1), d.bounds[start])
 	remaining := d.scratch
 	for count := max(1, (len(remaining)+targetPageCount-1)/targetPageCount); count > 0; count-- {
-		filled := d.allocatePage()
-		filled.count = copy(filled.array[:], remaining[:len(remaining)/count])
-		if pages, remaining = append(pages, filled), remaining[filled.count:]; count > 1 {
+		filled := append(d.allocatePage(), remaining[:len(remaining)/count]...)
+		if pages, remaining = append(pages, filled), remaining[len(filled):]; count > 1 {
 			bounds = append(bounds, remaining[0])
 		}
 	}
@@ -232,4 +196,5 @@ func (d *Directory) rebalance(pageIndex int) {
 		return
 	}
 	d.pages, d.bounds = slices.Replace(d.pages, start, end, pages...), slices.Replace(d.bounds, start, end, bounds...)
+	d.countPageChanges(max(len(pages)-(end-start), end-start-len(pages)))
 }

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/record"
@@ -73,7 +72,7 @@ func (t *transaction) closeView() {
 	}
 }
 
-// loadRows reads, in key order, the records that commands name.
+// loadRows reads the records that commands name.
 func (t *transaction) loadRows(commands []Command) error {
 	var keys []record.Key
 	for _, command := range commands {
@@ -86,10 +85,14 @@ func (t *transaction) loadRows(commands []Command) error {
 			keys = append(keys, command.Keys...)
 		}
 	}
-	slices.SortFunc(keys, record.Key.Compare)
+	view, err := t.getView()
+	if err != nil {
+		return err
+	}
+	view.Prefetch(keys)
 	for _, key := range keys {
 		if _, isLoaded := t.rowIndexes[key]; !isLoaded {
-			if err := t.loadRow(key); err != nil {
+			if err := t.loadRow(view, key); err != nil {
 				return err
 			}
 		}
@@ -97,11 +100,7 @@ func (t *transaction) loadRows(commands []Command) error {
 	return nil
 }
 
-func (t *transaction) loadRow(key record.Key) error {
-	view, err := t.getView()
-	if err != nil {
-		return err
-	}
+func (t *transaction) loadRow(view *store.View, key record.Key) error {
 	encoded, err := view.GetRecordForUpdate(t.batch, key)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -174,9 +175,11 @@ func (r *relocation) addFrame(frame *datalog.Frame) error {
 		return err
 	}
 	r.entries = r.entries[:0]
+	written := slices.DeleteFunc(r.edit.updates, func(change update) bool { return change.next == 0 })
 	s.directoryMutex.RLock()
-	for _, change := range r.edit.updates {
-		if entry := (keydir.Entry{Hash: change.hash, Location: change.next}); change.next != 0 && s.directory.Contains(entry) {
+	s.directory.Prefetch(len(written), func(i int) uint64 { return written[i].hash })
+	for _, change := range written {
+		if entry := (keydir.Entry{Hash: change.hash, Location: change.next}); s.directory.Contains(entry) {
 			r.entries = append(r.entries, entry)
 		}
 	}

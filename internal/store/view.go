@@ -101,6 +101,13 @@ func (v *View) GetRecord(key record.Key) ([]byte, error) {
 	return v.last.record, err
 }
 
+// Prefetch makes the next lookups of keys faster.
+func (v *View) Prefetch(keys []record.Key) {
+	v.store.directoryMutex.RLock()
+	defer v.store.directoryMutex.RUnlock()
+	v.store.directory.Prefetch(len(keys), func(i int) uint64 { return keys[i].Hash() })
+}
+
 // GetRecordForUpdate is GetRecord for a key that batch may then write, and saves
 // the commit a read. The result is valid until that commit.
 func (v *View) GetRecordForUpdate(batch *Batch, key record.Key) ([]byte, error) {
