@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/coordinator"
+	"github.com/lagbound/lagbound/internal/dashboard"
 	"github.com/lagbound/lagbound/internal/dataservice"
 	"github.com/lagbound/lagbound/internal/grpcapi"
 	"github.com/lagbound/lagbound/internal/httpapi"
@@ -179,7 +180,7 @@ func (n *node) startEdges(sockets listeners) {
 	})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
-		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
+		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
 	n.closeLater("HTTP server", n.httpServer.Close)
