@@ -1,0 +1,80 @@
+# Example Prometheus rules. They expect the scrape job to be named "lagbound".
+groups:
+  - name: lagbound
+    rules:
+      - alert: LagboundNodeDown
+        expr: up{job="lagbound"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart or replace it."
+      - alert: LagboundShardWithoutLeader
+        expr: max by (job, shard) (lagbound_replica_is_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, so it accepts no writes. Bring back a majority of its nodes."
+      - alert: LagboundReplicaFenced
+        expr: lagbound_fenced_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} may hold acknowledged writes that the other replicas lost. Copy its data directory."
+      - alert: LagboundShardUnderReplicated
+        expr: sum by (job, shard) (lagbound_replica_serving) < on (job) group_left max by (job) (lagbound_replication_factor)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has only {{ $value }} serving replicas."
+      - alert: LagboundLagNearBound
+        expr: (lagbound_replica_index_lag_seconds and lagbound_replica_serving == 1) > ignoring (shard) group_left 0.8 * lagbound_index_lag_bound_seconds
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} lags by {{ $value }} s. Check its CPU and disk."
+      - alert: LagboundRefusingWrites
+        expr: sum by (job, reason) (rate(lagbound_write_refusals_total{reason!="elastic"}[5m])) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes have been refused for 15 minutes ({{ $labels.reason }}). Add nodes or lower the rate."
+      - alert: LagboundRequestsFailing
+        expr: >
+          sum by (job) (rate(lagbound_requests_total{code=~"UNAVAILABLE|OUTCOME_UNKNOWN"}[5m]))
+          / sum by (job) (rate(lagbound_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail."
+      - alert: LagboundCapacityLow
+        expr: lagbound_records / (lagbound_record_capacity > 0) > 0.9 or lagbound_keywords_full == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The index of {{ $labels.instance }} is nearly full. Add nodes, raise --memory-limit or purge."
+      - alert: LagboundMemoryAboveLimit
+        expr: lagbound_memory_peak_bytes > lagbound_memory_limit_bytes
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has exceeded --memory-limit, which is a bug."
+      - alert: LagboundTombstonesAccumulating
+        expr: lagbound_tombstones / (lagbound_record_capacity > 0) > 0.2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reclaims deleted graph slots too slowly. Check its CPU."
+      - alert: LagboundDiskFull
+        expr: lagbound_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has too little disk for anything but deletes."
+      - alert: LagboundPurgeStalled
+        expr: max by (job, purge_id) (changes(lagbound_purge_deleted_records[5m]) and lagbound_purge_deleted_records) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Purge {{ $labels.purge_id }} deletes nothing. A shard is unavailable or overloaded."
+      - alert: LagboundCertificateExpiring
+        expr: lagbound_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -1,0 +1,28 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  # Shard 1 is healthy. Shard 2 has no leader, and a recovering replica whose lag is no alert.
+  - interval: 1m
+    input_series:
+      - {series: 'lagbound_index_lag_bound_seconds{job="lagbound", instance="n1"}', values: 5x20}
+      - {series: 'lagbound_replication_factor{job="lagbound", instance="n1"}', values: 1x20}
+      - {series: 'lagbound_replica_serving{job="lagbound", instance="n1", shard="1"}', values: 1x20}
+      - {series: 'lagbound_replica_serving{job="lagbound", instance="n1", shard="2"}', values: 0x20}
+      - {series: 'lagbound_replica_is_leader{job="lagbound", instance="n1", shard="1"}', values: 1x20}
+      - {series: 'lagbound_replica_is_leader{job="lagbound", instance="n1", shard="2"}', values: 0x20}
+      - {series: 'lagbound_replica_index_lag_seconds{job="lagbound", instance="n1", shard="1"}', values: 1x10 4.5x9}
+      - {series: 'lagbound_replica_index_lag_seconds{job="lagbound", instance="n1", shard="2"}', values: 60x20}
+      - {series: 'lagbound_purge_deleted_records{job="lagbound", instance="n1", purge_id="1"}', values: 0+100x20}
+      - {series: 'lagbound_purge_deleted_records{job="lagbound", instance="n1", purge_id="2"}', values: 7x20}
+    promql_expr_test:
+      - expr: count by (alertname, shard, purge_id) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="LagboundShardWithoutLeader", shard="2"}', value: 1}
+      - expr: count by (alertname, shard, purge_id) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LagboundShardWithoutLeader", shard="2"}', value: 1}
+          - {labels: '{alertname="LagboundShardUnderReplicated", shard="2"}', value: 1}
+          - {labels: '{alertname="LagboundLagNearBound", shard="1"}', value: 1}
+          - {labels: '{alertname="LagboundPurgeStalled", purge_id="2"}', value: 1}
