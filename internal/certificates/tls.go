@@ -98,6 +98,10 @@ func verifyNode(chain []*x509.Certificate, roots *x509.CertPool) (expiry time.Ti
 	if len(chain) == 0 {
 		return expiry, errors.New("the peer presented no certificate")
 	}
+	if len(chain[0].ExtKeyUsage) == 0 {
+		// Package x509 would take this to allow every usage.
+		return expiry, fmt.Errorf("%q has no extended key usage, expected serverAuth and clientAuth", chain[0].Subject.CommonName)
+	}
 	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)

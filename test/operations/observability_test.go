@@ -3,14 +3,18 @@ package operations
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -21,6 +25,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/wal"
 )
 
 // dialGRPC connects to the first node of a secure cluster.
@@ -112,4 +117,78 @@ func TestStatusReportsPurgesAndWholeDisk(t *testing.T) {
 		require.Equal(collector, lagboundv1.PurgeState_PURGE_STATE_DONE, status.GetPurges()[0].GetState())
 		require.EqualValues(collector, 100, status.GetPurges()[0].GetDeletedCount())
 	})
+}
+
+func TestStatusWarnsOfFencedReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3, Secure: true})
+	c.putRecords("a", 100)
+	node := c.nodes[0]
+	require.NoError(t, node.Stop(newContext(t)))
+	// Package multiraft tests the failure that stores this mark.
+	log, err := wal.Open(wal.Config{
+		FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "current", "raft"), OnFailure: func(err error) { t.Error(err) },
+	})
+	require.NoError(t, err)
+	state := log.GetState(2)
+	state.IsFenced = true
+	log.Append(wal.Write{Group: log.GetGroup(2), State: state, Done: func() {}})
+	require.NoError(t, log.Sync())
+	require.NoError(t, log.Close())
+	require.NoError(t, node.Start())
+
+	waitUntil(t, func(t *assert.CollectT) {
+		_, body := c.sendRequest("GET", c.nodes[1].GetURL("/v1/status"), c.getToken("read"), "")
+		require.Contains(t, body, "the replica of shard 2 on n1 is fenced")
+		values, _ := c.scrapeMetrics(t)
+		require.Subset(t, values, map[string]float64{"lagbound_fenced_replicas": 1, "lagbound_ready": 0})
+	})
+
+	// The documented repair.
+	require.NoError(t, node.Stop(newContext(t)))
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, node.Start())
+	require.NoError(t, node.WaitUntilReady(newContext(t)))
+	c.requireHealthy(100)
+}
+
+func TestRefusalsAreCountedByReason(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, localcluster.Config{NodeCount: 1, Secure: true})
+	require.NoError(t, c.StartNodes())
+	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Replicas: 1, LagBoundMs: 100})
+	require.NoError(t, err)
+	ctx, stopWriters := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stopWriters()
+	for range 8 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = c.client.Write(ctx, newRandomWrite()) // It is meant to be refused.
+			}
+		})
+	}
+	waitUntil(t, func(collector *assert.CollectT) {
+		status, err := c.client.Status(ctx, &lagboundv1.StatusRequest{})
+		require.NoError(collector, err)
+		count := status.GetNodes()[0].GetRefusalCounts()["index_lag"]
+		require.Positive(collector, count)
+		values, _ := c.scrapeMetrics(collector)
+		require.GreaterOrEqual(collector, values[`lagbound_write_refusals_total{reason="index_lag"}`], float64(count))
+	})
+}
+
+func newRandomWrite() *lagboundv1.WriteRequest {
+	request := &lagboundv1.WriteRequest{}
+	for range 500 {
+		embedding := make([]float32, 64)
+		for i := range embedding {
+			embedding[i] = rand.Float32()
+		}
+		request.Operations = append(request.Operations, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: strconv.Itoa(rand.Int()), Embedding: embedding,
+		})
+	}
+	return request
 }
