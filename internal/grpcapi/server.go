@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// budgetBytesPerConnection gives 512 connections for a 32 MiB budget.
+	// budgetBytesPerConnection gives 512 connections for a 32 MiB budget, without TLS.
 	budgetBytesPerConnection = 64 << 10
 	// budgetBytesPerStream gives 64 streaming calls for a 32 MiB budget.
 	budgetBytesPerStream = 512 << 10
@@ -72,7 +72,7 @@ type server struct {
 
 // NewServer returns a server with all its services registered.
 func NewServer(config Config) *grpc.Server {
-	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, int(config.Budget.Limit()/budgetBytesPerConnection))}
+	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, inflight.GetConnectionLimit(config.Budget.Limit(), budgetBytesPerConnection, config.TLS != nil))}
 	s.limiter.AdmitWrite = config.AdmitWrite
 	grpcServer := grpc.NewServer(
 		grpc.Creds(newCredentials(config.TLS, s.limiter)),

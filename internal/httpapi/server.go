@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// budgetBytesPerConnection gives 1,024 connections for a 32 MiB budget.
+	// budgetBytesPerConnection gives 1,024 connections for a 32 MiB budget, without TLS.
 	budgetBytesPerConnection = 32 << 10
 	maxHeaderBytes           = 8 << 10
 	readHeaderTimeout        = 10 * time.Second
@@ -56,7 +56,7 @@ type Config struct {
 
 // NewServer returns a server to pass to Serve.
 func NewServer(config Config) *http.Server {
-	limiter := inflight.NewLimiter(config.Budget, int(config.Budget.Limit()/budgetBytesPerConnection))
+	limiter := inflight.NewLimiter(config.Budget, inflight.GetConnectionLimit(config.Budget.Limit(), budgetBytesPerConnection, config.TLS != nil))
 	limiter.AdmitWrite = config.AdmitWrite
 	tracker := &connectionTracker{limiter: limiter}
 	// HTTP/2 would buffer request bodies before they are admitted.

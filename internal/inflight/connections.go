@@ -18,6 +18,19 @@ const (
 	connectionPollInterval = 2 * time.Millisecond
 )
 
+// tlsConnectionBytes is the record buffers that crypto/tls keeps for a connection
+// after a large transfer, as measured in journal/security.md.
+const tlsConnectionBytes = 48 << 10
+
+// GetConnectionLimit returns how many connections of connectionBytes each, before
+// TLS, take as much memory as budgetBytes.
+func GetConnectionLimit(budgetBytes, connectionBytes int64, hasTLS bool) int {
+	if hasTLS {
+		connectionBytes += tlsConnectionBytes
+	}
+	return int(budgetBytes / connectionBytes)
+}
+
 type connectionSet struct {
 	maxCount int
 

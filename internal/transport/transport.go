@@ -41,6 +41,9 @@ type NodeID uint64
 // String returns the ID as 16 hexadecimal digits.
 func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
+// LogValue makes JSON logs show the ID as text logs do.
+func (id NodeID) LogValue() slog.Value { return slog.StringValue(id.String()) }
+
 // Config describes the local end of a Transport.
 type Config struct {
 	NodeID NodeID
