@@ -38,3 +38,20 @@ admission would have to treat every put as a create, and would refuse replacemen
 Instead the leader logs the record limit with each entry, and the state machine compares it with the
 exact count. Each node's limit for a shard is its capacity times the shard's share of the node's key
 ranges, so several leaders cannot overcommit one node and no credit is ever in flight.
+
+## The third replica
+
+Waiting for a majority alone was the first rule, with a rate cap of 95% of a lagging replica's own
+estimate. On three virtual machines of unequal speed at saturation, the slowest replica drifted to
+4.5-4.7 s and then out of service: its estimate was too high by more than 5%. Now its window counts
+like the others', above a floor of half the majority's rate, so no estimate is involved.
+
+A recovering replica at first capped the rate at once. After a power loss at 12,000 changes/s that
+refused 44% of writes for seconds, because a restarted node's estimate starts low. The cap now waits 15 s.
+
+## Refusing is not free
+
+At ten times capacity the first version spent its CPU on decoding and routing writes that leaders then
+refused. Each node now passes only 1.5 times what leaders have lately accepted, and refuses the rest
+before reading the body. The builder also leaves at least two processors free, since the Go scheduler
+has no priorities.

@@ -97,6 +97,13 @@ func TestBurstKeepsGoodputAndLag(t *testing.T) {
 	}
 }
 
+func TestSlowerReplicaStaysWithinTheBound(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 60_000)
+	s.replicas[2].reportedRate = 80_000
+	require.Greater(t, s.offer(300_000, 2*time.Minute, false), 58_000.0)
+	require.Less(t, s.replicas[2].maxLag, testLagBound*3/5)
+}
+
 func TestLagStaysBoundedWhenTheRateIsOverestimated(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 100_000)
 	for _, replica := range s.replicas {

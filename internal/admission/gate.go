@@ -6,8 +6,10 @@ const (
 	// catchUpDelay lets a restarted replica catch up by itself, as it usually does,
 	// before CatchUpRate applies.
 	catchUpDelay = 15 * time.Second
-	// catchUpBurst is how much unused CatchUpRate may accumulate.
-	catchUpBurst = 500 * time.Millisecond
+	// recoveryGrace is the time for a replica that serves again to clear its backlog.
+	recoveryGrace = 5 * time.Second
+	// rateHorizon bounds both the credit and the debt of a limited rate.
+	rateHorizon = 250 * time.Millisecond
 	// elasticFloorInterval guarantees progress to elastic work under any load.
 	elasticFloorInterval = 100 * time.Millisecond
 
@@ -39,11 +41,11 @@ type Request struct {
 // Gate applies a Policy to one shard's writes. It is not safe for concurrent use.
 type Gate struct {
 	Policy Policy
-	// paidUntil is when CatchUpRate will have covered all admitted weight.
-	paidUntil time.Time
-	// behindSince is when a replica fell behind, or zero if none has.
-	behindSince time.Time
+	// paidUntil is when the limited rate will have covered all admitted weight.
+	paidUntil   time.Time
 	lastElastic time.Time
+	// A replica was recovering from recoveryStart until recoveryEnd.
+	recoveryStart, recoveryEnd time.Time
 }
 
 // Admit returns Admitted, or the reason for a refusal and a retry delay. A write
@@ -61,30 +63,33 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 		delay := convertToDuration(request.AdmittedWeight+request.Weight-limit, policy.DrainRate)
 		return reason, min(max(delay, minRetryDelay), maxRetryDelay)
 	}
-	if g.isCatchUpDue(now) {
-		if debt := g.paidUntil.Sub(now); debt > 0 {
-			return CatchUp, min(max(debt, minRetryDelay), maxRetryDelay)
-		}
-		if earliest := now.Add(-catchUpBurst); g.paidUntil.Before(earliest) {
-			g.paidUntil = earliest
-		}
-		g.paidUntil = g.paidUntil.Add(convertToDuration(request.Weight, policy.CatchUpRate))
+	rate, isLimited := g.getLimitedRate(now, request.AdmittedWeight)
+	debt := g.paidUntil.Sub(now)
+	if isLimited && debt > 0 {
+		return CatchUp, min(max(debt, minRetryDelay), maxRetryDelay)
 	}
+	// Every write is charged, so that the limited rate includes those that the
+	// windows admit.
+	g.paidUntil = now.Add(min(max(debt, -rateHorizon), rateHorizon) + convertToDuration(request.Weight, rate))
 	if request.Elastic {
 		g.lastElastic = now
 	}
 	return Admitted, 0
 }
 
-func (g *Gate) isCatchUpDue(now time.Time) bool {
-	if g.Policy.CatchUpRate == 0 {
-		g.behindSince = time.Time{}
-		return false
+// getLimitedRate returns the rate that a minority allows, and whether it applies.
+func (g *Gate) getLimitedRate(now time.Time, admittedWeight uint64) (rate float64, isLimited bool) {
+	policy := &g.Policy
+	wasRecovering := now.Sub(g.recoveryEnd) < recoveryGrace
+	if policy.CatchUpRate == 0 {
+		isExcused := wasRecovering && now.Sub(g.recoveryStart) < catchUpDelay
+		return floorShare * policy.DrainRate, admittedWeight >= policy.MinorityLimit && !isExcused
 	}
-	if g.behindSince.IsZero() {
-		g.behindSince = now
+	if !wasRecovering {
+		g.recoveryStart = now
 	}
-	return now.Sub(g.behindSince) >= catchUpDelay
+	g.recoveryEnd = now
+	return policy.CatchUpRate, now.Sub(g.recoveryStart) >= catchUpDelay
 }
 
 func convertToDuration(weight uint64, rate float64) time.Duration {

@@ -13,12 +13,13 @@ const (
 	// elasticWindowDivisor leaves most of each window to foreground writes.
 	elasticWindowDivisor = 5
 
-	// A replica that is behind limits writes to a share of its own drain rate, so
-	// that it catches up, but never to less than minMajorityShare of what the
-	// majority can drain.
-	servingShare     = 0.95
-	recoveringShare  = 0.7
-	minMajorityShare = 0.5
+	// A replica outside the fastest majority limits writes too, so that it stays
+	// within the bound or returns to it, but never to less than floorShare of what
+	// the majority can drain. A recovering one allows catchUpShare of its own rate.
+	floorShare   = 0.5
+	catchUpShare = 0.7
+	// The window of such a replica counts only while its reports are this recent.
+	minorityReportLifetime = 500 * time.Millisecond
 )
 
 // Report is the latest news from one replica of a shard.
@@ -37,15 +38,19 @@ type Report struct {
 
 func (r Report) getLimit() uint64 { return r.IndexedWeight + r.Window }
 
+func (r Report) getElasticLimit() uint64 { return r.IndexedWeight + r.Window/elasticWindowDivisor }
+
 // Policy is what a set of reports allows. Its zero value allows nothing.
 type Policy struct {
 	// HasServingReplica is false if no index is known to be within the lag bound.
 	HasServingReplica bool
-	// Limit and ElasticLimit bound the shard's cumulative weight.
-	Limit, ElasticLimit uint64
+	// Limit and ElasticLimit bound the shard's cumulative weight. Beyond
+	// MinorityLimit, which all serving replicas allow, only a floor rate passes.
+	Limit, ElasticLimit, MinorityLimit uint64
 	// DrainRate is the weight per second of the replica that sets Limit.
 	DrainRate float64
-	// CatchUpRate, unless 0, bounds the weight admitted per second.
+	// CatchUpRate is the weight per second that lets every recovering replica
+	// catch up, or 0 if there is none.
 	CatchUpRate float64
 	// RecordLimit is the number of records that every voter has memory for.
 	RecordLimit  uint64
@@ -83,7 +88,13 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 	slowest := serving[min(majority, len(serving))-1]
 	policy.HasServingReplica = true
 	policy.Limit = slowest.getLimit()
-	policy.ElasticLimit = slowest.IndexedWeight + slowest.Window/elasticWindowDivisor
+	policy.ElasticLimit, policy.MinorityLimit = slowest.getElasticLimit(), policy.Limit
+	for _, report := range serving {
+		if report.Age < minorityReportLifetime {
+			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
+			policy.MinorityLimit = min(policy.MinorityLimit, report.getLimit())
+		}
+	}
 	policy.DrainRate = slowest.DrainRate
 	policy.CatchUpRate = computeCatchUpRate(reports, slowest)
 	policy.DiskFull = voterCount-fullDiskCount < majority
@@ -93,14 +104,10 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 func computeCatchUpRate(reports []Report, slowest Report) float64 {
 	catchUpRate := 0.0
 	for _, report := range reports {
-		share := recoveringShare
-		if report.Serving {
-			share = servingShare
-		}
-		if report.Age >= ReportLifetime || report.Serving && report.getLimit() >= slowest.IndexedWeight+slowest.Window/2 {
+		if report.Serving || report.Age >= ReportLifetime {
 			continue
 		}
-		if rate := max(share*report.DrainRate, minMajorityShare*slowest.DrainRate); catchUpRate == 0 || rate < catchUpRate {
+		if rate := max(catchUpShare*report.DrainRate, floorShare*slowest.DrainRate); catchUpRate == 0 || rate < catchUpRate {
 			catchUpRate = rate
 		}
 	}
