@@ -76,6 +76,12 @@ func (c *testCluster) write(nodes []*testNode, writes ...*checker.Write) {
 func (c *testCluster) query(node *testNode, request checker.QueryRequest) (query checker.Query) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("%+v succeeds", request), func(ctx context.Context) error {
+		if request.Kind == checker.FieldQuery && len(query.Pages) > 1 {
+			// The previous attempt had too little time for its pages.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(c.t.Context(), recoveryTimeout)
+			defer cancel()
+		}
 		query = node.client.Query(ctx, request)
 		return convertCall(query.GetLastPage().Call)
 	})
