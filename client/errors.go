@@ -29,6 +29,7 @@ const (
 	Unavailable      = lagboundv1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	OutcomeUnknown   = lagboundv1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	CapacityExceeded = lagboundv1.ErrorCode_ERROR_CODE_CAPACITY_EXCEEDED
+	CursorExpired    = lagboundv1.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
 )
 
 // Error is the failure of a call or of one operation. If the call's context

@@ -28,6 +28,7 @@ const (
 	Unavailable      = lagboundv1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	OutcomeUnknown   = lagboundv1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	CapacityExceeded = lagboundv1.ErrorCode_ERROR_CODE_CAPACITY_EXCEEDED
+	CursorExpired    = lagboundv1.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
 )
 
 var grpcCodes = map[Code]codes.Code{
@@ -40,6 +41,7 @@ var grpcCodes = map[Code]codes.Code{
 	Unavailable:      codes.Unavailable,
 	OutcomeUnknown:   codes.DeadlineExceeded,
 	CapacityExceeded: codes.FailedPrecondition,
+	CursorExpired:    codes.OutOfRange,
 }
 
 // Error is a failure that a client can act on.

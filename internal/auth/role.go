@@ -19,12 +19,13 @@ func (r Role) String() string {
 
 var requiredRoles = map[string]Role{
 	"Get": Read, "Read": Read, "Query": Read, "Count": Read, "Search": Read,
-	"GetPurge": Read, "Status": Read, "GetRoutes": Read,
+	"GetPurge": Read, "Status": Read, "GetRoutes": Read, "ReadChanges": Read,
 
 	"Put": Write, "Patch": Write, "Delete": Write, "Write": Write,
 	"CreatePurge": Write, "CancelPurge": Write,
 
 	"Verify": Admin, "Init": Admin, "Decommission": Admin,
+	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin,
 }
 
 // GetRequiredRole returns the lowest role that may call an RPC of the public

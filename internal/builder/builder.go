@@ -40,6 +40,7 @@ type Config struct {
 	Store          *store.Store
 	Index          index.Config
 	Logger         *slog.Logger
+	Retention      Retention
 	// MinCheckpointInterval overrides the default of 10 s.
 	MinCheckpointInterval time.Duration
 }
@@ -51,6 +52,8 @@ type Builder struct {
 	// run is nil while no index is loaded.
 	run  atomic.Pointer[run]
 	wake chan struct{}
+	// history is guarded by the truncation mutex of the current run.
+	history logHistory
 
 	cancel  context.CancelFunc
 	stopped sync.WaitGroup
@@ -69,7 +72,8 @@ func New(config Config) *Builder {
 	if config.MinCheckpointInterval == 0 {
 		config.MinCheckpointInterval = 10 * time.Second
 	}
-	return &Builder{config: config, wake: make(chan struct{}, 1), cancel: func() {}}
+	history := logHistory{retention: config.Retention, dimensions: config.Index.Schema.Dimensions}
+	return &Builder{config: config, history: history, wake: make(chan struct{}, 1), cancel: func() {}}
 }
 
 // Start loads the checkpoint and consumes the change logs, in the background.

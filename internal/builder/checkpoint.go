@@ -107,7 +107,8 @@ func (b *Builder) listWatermarks() (watermarks []watermark, resetCount uint64) {
 	return watermarks, b.resetCount
 }
 
-// saveCheckpoint replaces the checkpoint, and truncates the change logs below it.
+// saveCheckpoint replaces the checkpoint, and truncates the change logs below it
+// as far as retention allows.
 func (r *run) saveCheckpoint(ctx context.Context) error {
 	r.checkpointMutex.Lock()
 	defer r.checkpointMutex.Unlock()
@@ -142,7 +143,10 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	r.busyTime -= savedBusyTime
 	r.turn.Unlock()
 	failpoint.Reach("checkpoint/before-truncate")
-	return b.config.Store.DeleteGarbage(func(state *store.ShardState) uint64 { return b.getTruncationPoint(state, watermarks) })
+	r.truncation.Lock()
+	defer r.truncation.Unlock()
+	r.savedWatermarks = watermarks
+	return r.truncateChangeLogsLocked()
 }
 
 func (r *run) writeCheckpoint(ctx context.Context, writer io.Writer, watermarks []watermark, source *index.CheckpointWriter) error {

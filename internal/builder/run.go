@@ -34,6 +34,9 @@ type run struct {
 	busyTime time.Duration
 
 	checkpointMutex sync.Mutex
+	// truncation guards savedWatermarks, which are those of the durable checkpoint.
+	truncation      sync.Mutex
+	savedWatermarks []watermark
 }
 
 func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error {
@@ -61,11 +64,12 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 		r.index.Close()
 		return err
 	}
+	r.savedWatermarks = watermarks
 	b.assignWatermarks(watermarks)
 	b.run.Store(r)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func() error{r.build, r.saveCheckpoints} {
+	for _, task := range []func() error{r.build, r.saveCheckpoints, r.expireChanges} {
 		tasks.Go(func() { r.fail(convertPanic(task)) })
 	}
 	<-r.ctx.Done()

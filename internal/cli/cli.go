@@ -32,19 +32,22 @@ type commands struct {
 	Init  initCommand  `cmd:"" group:"Run a cluster" help:"Create a cluster from running nodes." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.
 	Certs certsCommand `cmd:"" group:"Run a cluster" help:"Create a CA, node certificates and tokens."`
 
-	Put    putCommand    `cmd:"" group:"Read and write" help:"Create or replace a record."`
-	Get    getCommand    `cmd:"" group:"Read and write" help:"Read a record."`
-	Patch  patchCommand  `cmd:"" group:"Read and write" help:"Change parts of a record."`
-	Delete deleteCommand `cmd:"" group:"Read and write" help:"Delete a record."`
-	Query  queryCommand  `cmd:"" group:"Read and write" help:"List the records that match a filter."`
-	Count  countCommand  `cmd:"" group:"Read and write" help:"Count the records that match a filter."`
-	Search searchCommand `cmd:"" group:"Read and write" help:"Find the records nearest to an embedding or to a record."`
-	Purge  purgeCommand  `cmd:"" group:"Read and write" help:"Delete every record that matches a filter."`
-	Import importCommand `cmd:"" group:"Read and write" help:"Load records from a JSON Lines, CSV or Parquet file." set:"timeout=1m"`
-	Export exportCommand `cmd:"" group:"Read and write" help:"Write records to a JSON Lines, CSV or Parquet file." set:"timeout=1m"`
+	Put     putCommand     `cmd:"" group:"Read and write" help:"Create or replace a record."`
+	Get     getCommand     `cmd:"" group:"Read and write" help:"Read a record."`
+	Patch   patchCommand   `cmd:"" group:"Read and write" help:"Change parts of a record."`
+	Delete  deleteCommand  `cmd:"" group:"Read and write" help:"Delete a record."`
+	Query   queryCommand   `cmd:"" group:"Read and write" help:"List the records that match a filter."`
+	Count   countCommand   `cmd:"" group:"Read and write" help:"Count the records that match a filter."`
+	Search  searchCommand  `cmd:"" group:"Read and write" help:"Find the records nearest to an embedding or to a record."`
+	Purge   purgeCommand   `cmd:"" group:"Read and write" help:"Delete every record that matches a filter."`
+	Changes changesCommand `cmd:"" group:"Read and write" help:"Print the changes to all records as they happen." set:"timeout=1m"`
+	Import  importCommand  `cmd:"" group:"Read and write" help:"Load records from a JSON Lines, CSV or Parquet file." set:"timeout=1m"`
+	Export  exportCommand  `cmd:"" group:"Read and write" help:"Write records to a JSON Lines, CSV or Parquet file." set:"timeout=1m"`
 
 	Status       statusCommand       `cmd:"" group:"Operate" help:"Show the nodes, shards and schema."`
 	Verify       verifyCommand       `cmd:"" group:"Operate" help:"Check every index and replica against the base data." set:"timeout=0"`
+	Backup       backupCommand       `cmd:"" group:"Operate" help:"Copy all records to a directory or an S3 bucket." set:"timeout=1m"`
+	Restore      restoreCommand      `cmd:"" group:"Operate" help:"Load a backup into an empty cluster." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.
 	Bench        benchCommand        `cmd:"" group:"Operate" help:"Measure a cluster under a generated workload, and check every answer." set:"timeout=1m"`
 	Decommission decommissionCommand `cmd:"" group:"Operate" help:"Move every replica off a node." set:"timeout=0"`
 	Version      versionCommand      `cmd:"" group:"Operate" help:"Print the version."`

@@ -15,25 +15,27 @@ import (
 )
 
 type nodeCommand struct {
-	Name              string        `required:"" help:"The node's name, unique in the cluster."`
-	DataDir           string        `required:"" placeholder:"DIR" help:"Data directory, created if absent."`
-	MemoryLimit       byteSize      `default:"512MiB" help:"Limit on the process's resident memory."`
-	HTTPAddr          string        `name:"http-addr" default:"127.0.0.1:7400" help:"Address for HTTP clients."`
-	GRPCAddr          string        `name:"grpc-addr" default:"${endpoint}" help:"Address for gRPC clients."`
-	PeerAddr          string        `default:"127.0.0.1:7402" help:"Address for other nodes."`
-	AdvertisePeerAddr string        `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default: --peer-addr)."`
-	Join              []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
-	Zone              string        `help:"Failure domain. A shard's replicas are spread over zones."`
-	ReplaceAfter      time.Duration `default:"60s" help:"How long a node stays down before its replicas are re-created elsewhere."`
-	ShutdownDelay     time.Duration `default:"0s" help:"How long to keep serving after a signal while /readyz fails, so that load balancers notice."`
-	TLSCA             string        `group:"Security" name:"tls-ca" placeholder:"FILE" help:"The cluster's CA certificates, which other nodes' certificates must chain to."`
-	TLSCert           string        `group:"Security" name:"tls-cert" placeholder:"FILE" help:"This node's certificate, for all three addresses."`
-	TLSKey            string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`
-	TokensFile        string        `group:"Security" placeholder:"FILE" help:"Clients' tokens, with one \"ROLE TOKEN\" pair on each line."`
-	Insecure          bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
-	LogLevel          slog.Level    `default:"info" help:"debug, info, warn or error."`
-	LogFormat         string        `default:"text" enum:"text,json" help:"text or json."`
-	ExitOnStdinClose  bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
+	Name                string        `required:"" help:"The node's name, unique in the cluster."`
+	DataDir             string        `required:"" placeholder:"DIR" help:"Data directory, created if absent."`
+	MemoryLimit         byteSize      `default:"512MiB" help:"Limit on the process's resident memory."`
+	HTTPAddr            string        `name:"http-addr" default:"127.0.0.1:7400" help:"Address for HTTP clients."`
+	GRPCAddr            string        `name:"grpc-addr" default:"${endpoint}" help:"Address for gRPC clients."`
+	PeerAddr            string        `default:"127.0.0.1:7402" help:"Address for other nodes."`
+	AdvertisePeerAddr   string        `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default: --peer-addr)."`
+	Join                []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
+	Zone                string        `help:"Failure domain. A shard's replicas are spread over zones."`
+	ReplaceAfter        time.Duration `default:"60s" help:"How long a node stays down before its replicas are re-created elsewhere."`
+	ShutdownDelay       time.Duration `default:"0s" help:"How long to keep serving after a signal while /readyz fails, so that load balancers notice."`
+	ChangeRetention     time.Duration `default:"10m" help:"How long the change feed keeps changes for consumers."`
+	ChangeRetentionSize byteSize      `default:"2GiB" help:"Approximate limit on the disk space of retained changes."`
+	TLSCA               string        `group:"Security" name:"tls-ca" placeholder:"FILE" help:"The cluster's CA certificates, which other nodes' certificates must chain to."`
+	TLSCert             string        `group:"Security" name:"tls-cert" placeholder:"FILE" help:"This node's certificate, for all three addresses."`
+	TLSKey              string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`
+	TokensFile          string        `group:"Security" placeholder:"FILE" help:"Clients' tokens, with one \"ROLE TOKEN\" pair on each line."`
+	Insecure            bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
+	LogLevel            slog.Level    `default:"info" help:"debug, info, warn or error."`
+	LogFormat           string        `default:"text" enum:"text,json" help:"text or json."`
+	ExitOnStdinClose    bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
@@ -42,6 +44,9 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	if c.ShutdownDelay < 0 {
 		return newInvalidArgument("--shutdown-delay is %s, expected a duration that is not negative", c.ShutdownDelay)
+	}
+	if c.ChangeRetention < 0 {
+		return newInvalidArgument("--change-retention is %s, expected a duration that is not negative", c.ChangeRetention)
 	}
 	logger := c.newLogger(streams.stderr)
 	ctx, cancel := context.WithCancel(ctx)
@@ -55,6 +60,7 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	err := node.Run(ctx, node.Config{
 		Name: c.Name, Zone: c.Zone, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
+		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
 		HTTPAddress: c.HTTPAddr, GRPCAddress: c.GRPCAddr, PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
 		Join: c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: getVersion(), Logger: logger,
 		TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey}, TokensPath: c.TokensFile,

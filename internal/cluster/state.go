@@ -55,6 +55,8 @@ type State struct {
 
 	Purges      []Purge `json:"purges,omitempty"`
 	NextPurgeID uint64  `json:"next_purge_id"`
+
+	Restore Restore `json:"restore,omitzero"`
 }
 
 // Node is one member of the cluster.

@@ -57,6 +57,8 @@ type Coordinator struct {
 	router       *routing.Router
 	purges       *purge.Manager
 	retryTimeout time.Duration
+	// longPollCount is the number of ReadChanges calls that are waiting.
+	longPollCount atomic.Int32
 	// lastRouteRefresh is when GetRoutes last collected reports.
 	lastRouteRefresh atomic.Pointer[time.Time]
 	shedder          admission.Shedder

@@ -84,6 +84,9 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if err != nil {
 		return nil, err
 	}
+	if err := table.State.CheckWritable(); err != nil {
+		return nil, err
+	}
 	size, err := request.MeasureOperations(messages)
 	if err != nil {
 		return nil, err

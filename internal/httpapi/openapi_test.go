@@ -126,6 +126,26 @@ func (sampleService) Decommission(context.Context, *v1.DecommissionRequest) (*v1
 	return newSample[v1.DecommissionResponse](), nil
 }
 
+func (sampleService) ReadChanges(context.Context, *v1.ReadChangesRequest) (*v1.ReadChangesResponse, error) {
+	return newSample[v1.ReadChangesResponse](), nil
+}
+
+func (sampleService) ReadBackup(context.Context, *v1.ReadBackupRequest) (*v1.ReadBackupResponse, error) {
+	return newSample[v1.ReadBackupResponse](), nil
+}
+
+func (sampleService) BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error) {
+	return newSample[v1.BeginRestoreResponse](), nil
+}
+
+func (sampleService) RestoreRecords(context.Context, *v1.RestoreRecordsRequest) (*v1.RestoreRecordsResponse, error) {
+	return newSample[v1.RestoreRecordsResponse](), nil
+}
+
+func (sampleService) FinishRestore(context.Context, *v1.FinishRestoreRequest) (*v1.FinishRestoreResponse, error) {
+	return newSample[v1.FinishRestoreResponse](), nil
+}
+
 type mediaTypes map[string]struct {
 	Schema struct {
 		Reference string `json:"$ref"`

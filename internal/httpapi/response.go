@@ -40,6 +40,7 @@ var statusCodes = map[apierror.Code]int{
 	apierror.Unavailable:      http.StatusServiceUnavailable,
 	apierror.OutcomeUnknown:   http.StatusGatewayTimeout,
 	apierror.CapacityExceeded: http.StatusInsufficientStorage,
+	apierror.CursorExpired:    http.StatusGone,
 }
 
 // writeResponse keeps response charged to the budget until the client has read it.

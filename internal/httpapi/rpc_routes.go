@@ -41,6 +41,11 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodGet, "/v1/routes", "GetRoutes", parseEmpty[lagboundv1.GetRoutesRequest], service.GetRoutes),
 		newRPCRoute(http.MethodPost, "/v1/init", "Init", newBodyParser(jsonapi.DecodeInitRequest), service.Init),
 		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest), service.Decommission),
+		newRPCRoute(http.MethodPost, "/v1/changes", "ReadChanges", newBodyParser(jsonapi.DecodeReadChangesRequest), service.ReadChanges),
+		newRPCRoute(http.MethodPost, "/v1/backup/read", "ReadBackup", newBodyParser(jsonapi.DecodeReadBackupRequest), service.ReadBackup),
+		newRPCRoute(http.MethodPost, "/v1/restore/begin", "BeginRestore", newBodyParser(jsonapi.DecodeBeginRestoreRequest), service.BeginRestore),
+		newRPCRoute(http.MethodPost, "/v1/restore/records", "RestoreRecords", newBodyParser(jsonapi.DecodeRestoreRecordsRequest), service.RestoreRecords),
+		newRPCRoute(http.MethodPost, "/v1/restore/finish", "FinishRestore", newBodyParser(jsonapi.DecodeFinishRestoreRequest), service.FinishRestore),
 	}
 }
 

@@ -26,9 +26,9 @@ const (
 // GetClass returns the class of an RPC of the public service, such as "Put".
 func GetClass(rpcName string) Class {
 	switch rpcName {
-	case "Put", "Patch", "Delete", "Write":
+	case "Put", "Patch", "Delete", "Write", "RestoreRecords":
 		return Write
-	case "Get", "Read", "Query", "Count", "Search":
+	case "Get", "Read", "Query", "Count", "Search", "ReadChanges", "ReadBackup":
 		return Read
 	default:
 		return Control

@@ -27,26 +27,28 @@ var (
 
 // DecodeRecord is the inverse of AppendRecord. Every key is optional.
 func DecodeRecord(data []byte) (*lagboundv1.Record, error) {
-	return decode(NewInput(data), func(d *decoder, result *lagboundv1.Record) error {
-		change := change{Operation: &lagboundv1.Operation{Op: putKind}}
-		err := d.readOptions(recordKeys, func(key string) (err error) {
-			switch key {
-			case "version":
-				result.Version, err = readUnsigned[uint64](d)
-			case "distance":
-				result.Distance, err = d.readDistance()
-			default:
-				err = d.readChangeValue(key, &change)
-			}
-			return err
-		})
-		if err != nil {
-			return err
+	return decode(NewInput(data), (*decoder).readRecord)
+}
+
+func (d *decoder) readRecord(result *lagboundv1.Record) error {
+	change := change{Operation: &lagboundv1.Operation{Op: putKind}}
+	err := d.readOptions(recordKeys, func(key string) (err error) {
+		switch key {
+		case "version":
+			result.Version, err = readUnsigned[uint64](d)
+		case "distance":
+			result.Distance, err = d.readDistance()
+		default:
+			err = d.readChangeValue(key, &change)
 		}
-		err = change.resolveNulls()
-		result.Id, result.Fields, result.Embedding, result.Payload = change.Id, change.Fields, change.Embedding, change.Payload
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	err = change.resolveNulls()
+	result.Id, result.Fields, result.Embedding, result.Payload = change.Id, change.Fields, change.Embedding, change.Payload
+	return err
 }
 
 func (d *decoder) readDistance() (*float32, error) {

@@ -176,6 +176,10 @@ func (e *encoder) encodeResponse(response proto.Message) {
 	case *lagboundv1.SearchResponse:
 		encodeList(e, `{"records":`, response.GetRecords(), AppendRecord)
 		encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
+	case *lagboundv1.ReadChangesResponse:
+		e.encodeChangePage(response)
+	case *lagboundv1.ReadBackupResponse:
+		e.encodeBackupPage(response)
 	case *lagboundv1.CreatePurgeResponse:
 		if response.GetPurgeId() != "" {
 			e.buffer = appendString(append(e.buffer, `{"purge_id":`...), response.GetPurgeId())

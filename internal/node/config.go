@@ -30,6 +30,9 @@ type Config struct {
 	Insecure bool
 	// ReplaceAfter is how long a node stays down before its replicas are re-created.
 	ReplaceAfter time.Duration
+	// The change feed keeps changes for ChangeRetention, up to about ChangeRetentionBytes.
+	ChangeRetention      time.Duration
+	ChangeRetentionBytes int64
 	// ShutdownDelay is how long a node that is shutting down serves while it is not ready.
 	ShutdownDelay time.Duration
 	// Version is the program's, for logs and metrics.

@@ -145,10 +145,15 @@ func (d *dataDirectory) pruneRetired() error {
 	return err
 }
 
-// isFull returns false on a file system that does not report its usage.
-func (d *dataDirectory) isFull() bool {
+func (d *dataDirectory) isFull() bool { return d.isBelowReserve(1) }
+
+// isLow reports that the change feed must give up its retention, before writes fail.
+func (d *dataDirectory) isLow() bool { return d.isBelowReserve(2) }
+
+// isBelowReserve returns false on a file system that does not report its usage.
+func (d *dataDirectory) isBelowReserve(factor uint64) bool {
 	usage, err := d.fs.GetDiskUsage(d.root)
-	return err == nil && usage.AvailBytes < min(minFreeBytes, usage.TotalBytes/minFreeDivisor)
+	return err == nil && usage.AvailBytes < factor*min(minFreeBytes, usage.TotalBytes/minFreeDivisor)
 }
 
 // measureLogAndCheckpoint returns their size in bytes. It skips the files that

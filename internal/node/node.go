@@ -157,6 +157,10 @@ func (n *node) openStorage() (err error) {
 		CompleteReport: n.completeReport,
 	})
 	peerpb.RegisterDataServer(n.transport, n.service)
+	peerpb.RegisterChangeLogServer(n.transport, dataservice.NewChangeLogServer(n.service))
+	backups := dataservice.NewBackupServer(n.service)
+	peerpb.RegisterBackupServer(n.transport, backups)
+	n.closeLater("backup snapshots", backups.Close)
 	n.closers = append(n.closers, n.closeData, n.transport.Close)
 	n.host, err = multiraft.Open(multiraft.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
@@ -213,6 +217,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
 	data.Builder = builder.New(builder.Config{
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
+		Retention: builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.config.ChangeRetentionBytes, IsDiskLow: n.directory.isLow},
 		Index: index.Config{
 			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Index), Workers: getIndexWorkerCount(),
 		},

@@ -4,6 +4,7 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -78,7 +79,7 @@ func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, 
 	_, err := m.cluster.Update(ctx, func(state *cluster.State) error {
 		id = max(1, state.NextPurgeID)
 		job := cluster.Purge{ID: id, Filter: encodedFilter, State: cluster.PurgeRunning}
-		if err := checkCapacity(state, job); err != nil {
+		if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
 			return err
 		}
 		state.Purges, state.NextPurgeID = append(state.Purges, job), id+1

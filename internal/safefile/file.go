@@ -17,23 +17,28 @@ const syncIntervalBytes = 4 << 20
 // Write replaces the file at path atomically and durably. If encode fails, the
 // previous file stays in place.
 func Write(fs vfs.FS, path string, format Format, encode func(io.Writer) error) error {
+	return Replace(fs, path, format.Name, func(file io.Writer) error { return Encode(file, format, encode) })
+}
+
+// Replace is Write for a file with its own format. name prefixes its failpoints.
+func Replace(fs vfs.FS, path, name string, write func(io.Writer) error) error {
 	temporaryPath := path + ".tmp"
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes})
-	if err = Encode(file, format, encode); err == nil {
+	if err = write(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, fs.Remove(temporaryPath)))
 	}
-	failpoint.Reach(format.Name + "/before-rename")
+	failpoint.Reach(name + "/before-rename")
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	failpoint.Reach(format.Name + "/after-rename")
+	failpoint.Reach(name + "/after-rename")
 	return SyncDirectory(fs, fs.PathDir(path))
 }
 

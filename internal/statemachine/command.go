@@ -19,6 +19,7 @@ const (
 	purgeKind
 	splitKind
 	checksumKind
+	restoreKind
 )
 
 // Header carries the leader's observations, so that all replicas decide alike.
@@ -33,7 +34,7 @@ type Header struct {
 	KeywordsFull, DiskFull bool
 }
 
-// Command is one request in a log entry: *Write, *Purge, *Split or *Checksum.
+// Command is one request in a log entry: *Write, *Purge, *Restore, *Split or *Checksum.
 type Command interface {
 	// GetWeight returns the command's admission weight.
 	GetWeight() uint64
@@ -85,6 +86,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 			commands = append(commands, readWrite(&decoder))
 		case purgeKind:
 			commands = append(commands, readPurge(&decoder))
+		case restoreKind:
+			commands = append(commands, readRestore(&decoder))
 		case splitKind:
 			commands = append(commands, readSplit(&decoder))
 		case checksumKind:

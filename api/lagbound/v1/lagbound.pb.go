@@ -37,21 +37,24 @@ const (
 	// Perhaps applied. Retry with the same idempotency key.
 	ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN   ErrorCode = 8
 	ErrorCode_ERROR_CODE_CAPACITY_EXCEEDED ErrorCode = 9
+	// The changes after a change feed cursor are past retention on every replica.
+	ErrorCode_ERROR_CODE_CURSOR_EXPIRED ErrorCode = 10
 )
 
 // Enum value maps for ErrorCode.
 var (
 	ErrorCode_name = map[int32]string{
-		0: "ERROR_CODE_UNSPECIFIED",
-		1: "ERROR_CODE_INVALID_ARGUMENT",
-		2: "ERROR_CODE_UNAUTHENTICATED",
-		3: "ERROR_CODE_PERMISSION_DENIED",
-		4: "ERROR_CODE_NOT_FOUND",
-		5: "ERROR_CODE_VERSION_CONFLICT",
-		6: "ERROR_CODE_OVERLOADED",
-		7: "ERROR_CODE_UNAVAILABLE",
-		8: "ERROR_CODE_OUTCOME_UNKNOWN",
-		9: "ERROR_CODE_CAPACITY_EXCEEDED",
+		0:  "ERROR_CODE_UNSPECIFIED",
+		1:  "ERROR_CODE_INVALID_ARGUMENT",
+		2:  "ERROR_CODE_UNAUTHENTICATED",
+		3:  "ERROR_CODE_PERMISSION_DENIED",
+		4:  "ERROR_CODE_NOT_FOUND",
+		5:  "ERROR_CODE_VERSION_CONFLICT",
+		6:  "ERROR_CODE_OVERLOADED",
+		7:  "ERROR_CODE_UNAVAILABLE",
+		8:  "ERROR_CODE_OUTCOME_UNKNOWN",
+		9:  "ERROR_CODE_CAPACITY_EXCEEDED",
+		10: "ERROR_CODE_CURSOR_EXPIRED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":       0,
@@ -64,6 +67,7 @@ var (
 		"ERROR_CODE_UNAVAILABLE":       7,
 		"ERROR_CODE_OUTCOME_UNKNOWN":   8,
 		"ERROR_CODE_CAPACITY_EXCEEDED": 9,
+		"ERROR_CODE_CURSOR_EXPIRED":    10,
 	}
 )
 
@@ -3413,6 +3417,641 @@ func (*DecommissionResponse) Descriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
+type ReadChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From an earlier response. Empty returns, at once, a cursor for the present.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// At most 1,000, which is the default.
+	Limit *uint32 `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// How long to wait if there is no change yet. At most 30,000.
+	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WithEmbedding bool   `protobuf:"varint,4,opt,name=with_embedding,json=withEmbedding,proto3" json:"with_embedding,omitempty"`
+	WithPayload   bool   `protobuf:"varint,5,opt,name=with_payload,json=withPayload,proto3" json:"with_payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesRequest) Reset() {
+	*x = ReadChangesRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesRequest) ProtoMessage() {}
+
+func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
+func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ReadChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadChangesRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetWithEmbedding() bool {
+	if x != nil {
+		return x.WithEmbedding
+	}
+	return false
+}
+
+func (x *ReadChangesRequest) GetWithPayload() bool {
+	if x != nil {
+		return x.WithPayload
+	}
+	return false
+}
+
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id, the version and all fields after the change. With with_embedding it
+	// has the embedding if that changed, and with with_payload the payload.
+	Record  *Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Deleted bool    `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The change set or cleared the embedding, as every put does.
+	EmbeddingChanged bool `protobuf:"varint,3,opt,name=embedding_changed,json=embeddingChanged,proto3" json:"embedding_changed,omitempty"`
+	// With with_payload: the payload is unknown, because a later change to the id
+	// follows in the feed.
+	Superseded    bool `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *Change) GetRecord() *Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Change) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Change) GetEmbeddingChanged() bool {
+	if x != nil {
+		return x.EmbeddingChanged
+	}
+	return false
+}
+
+func (x *Change) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
+// A response without changes means that the cursor is past every change that was
+// acknowledged before the request.
+type ReadChangesResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Cursor  string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Shards that did not answer. Their changes follow in later responses.
+	MissingShards []uint64 `protobuf:"varint,3,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesResponse) Reset() {
+	*x = ReadChangesResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesResponse) ProtoMessage() {}
+
+func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
+func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ReadChangesResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ReadChangesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadChangesResponse) GetMissingShards() []uint64 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return nil
+}
+
+type ReadBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without a cursor, opens a snapshot from this hash to the end of its shard.
+	// Route describes hashes.
+	FirstHash uint64 `protobuf:"varint,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	// The call fails with NOT_FOUND if the cursor's snapshot is lost.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBackupRequest) Reset() {
+	*x = ReadBackupRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBackupRequest) ProtoMessage() {}
+
+func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
+func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ReadBackupRequest) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *ReadBackupRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ReadBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty in the response that opens a snapshot.
+	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Empty in the last page.
+	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The last hash that the snapshot covers.
+	LastHash uint64 `protobuf:"varint,3,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	// The highest version that the shard had given out, also to a delete.
+	MaxVersion    uint64 `protobuf:"varint,4,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBackupResponse) Reset() {
+	*x = ReadBackupResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBackupResponse) ProtoMessage() {}
+
+func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
+func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ReadBackupResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadBackupResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ReadBackupResponse) GetLastHash() uint64 {
+	if x != nil {
+		return x.LastHash
+	}
+	return 0
+}
+
+func (x *ReadBackupResponse) GetMaxVersion() uint64 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+type BeginRestoreRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// The cluster must have the same dimensions and metric, and at least these fields.
+	Schema *Schema `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
+	// Every version given out after the restore is above this.
+	MaxVersion    uint64 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRestoreRequest) Reset() {
+	*x = BeginRestoreRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRestoreRequest) ProtoMessage() {}
+
+func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
+func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *BeginRestoreRequest) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *BeginRestoreRequest) GetSchema() *Schema {
+	if x != nil {
+		return x.Schema
+	}
+	return nil
+}
+
+func (x *BeginRestoreRequest) GetMaxVersion() uint64 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+type BeginRestoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster has finished restoring this backup before.
+	Done          bool `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRestoreResponse) Reset() {
+	*x = BeginRestoreResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRestoreResponse) ProtoMessage() {}
+
+func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
+func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *BeginRestoreResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+type RestoreRecordsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// At most 1,000 records and 1 MiB.
+	Records       []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRecordsRequest) Reset() {
+	*x = RestoreRecordsRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRecordsRequest) ProtoMessage() {}
+
+func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
+func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *RestoreRecordsRequest) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *RestoreRecordsRequest) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type RestoreRecordsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRecordsResponse) Reset() {
+	*x = RestoreRecordsResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRecordsResponse) ProtoMessage() {}
+
+func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
+func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+}
+
+type FinishRestoreRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// The call fails with INVALID_ARGUMENT if the cluster holds fewer records.
+	RecordCount   uint64 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestoreRequest) Reset() {
+	*x = FinishRestoreRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestoreRequest) ProtoMessage() {}
+
+func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
+func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *FinishRestoreRequest) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *FinishRestoreRequest) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+type FinishRestoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount   uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestoreResponse) Reset() {
+	*x = FinishRestoreResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestoreResponse) ProtoMessage() {}
+
+func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
+func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *FinishRestoreResponse) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
 
 const file_lagbound_v1_lagbound_proto_rawDesc = "" +
@@ -3683,7 +4322,52 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\acreated\x18\x01 \x01(\bR\acreated\")\n" +
 	"\x13DecommissionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14DecommissionResponse*\xbe\x02\n" +
+	"\x14DecommissionResponse\"\xb4\x01\n" +
+	"\x12ReadChangesRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x19\n" +
+	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12%\n" +
+	"\x0ewith_embedding\x18\x04 \x01(\bR\rwithEmbedding\x12!\n" +
+	"\fwith_payload\x18\x05 \x01(\bR\vwithPayloadB\b\n" +
+	"\x06_limit\"\x9c\x01\n" +
+	"\x06Change\x12+\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12+\n" +
+	"\x11embedding_changed\x18\x03 \x01(\bR\x10embeddingChanged\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x04 \x01(\bR\n" +
+	"superseded\"\x83\x01\n" +
+	"\x13ReadChangesResponse\x12-\n" +
+	"\achanges\x18\x01 \x03(\v2\x13.lagbound.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
+	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\"J\n" +
+	"\x11ReadBackupRequest\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xa2\x01\n" +
+	"\x12ReadBackupResponse\x12-\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12\x1b\n" +
+	"\tlast_hash\x18\x03 \x01(\x04R\blastHash\x12\x1f\n" +
+	"\vmax_version\x18\x04 \x01(\x04R\n" +
+	"maxVersion\"\x80\x01\n" +
+	"\x13BeginRestoreRequest\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12+\n" +
+	"\x06schema\x18\x02 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12\x1f\n" +
+	"\vmax_version\x18\x03 \x01(\x04R\n" +
+	"maxVersion\"*\n" +
+	"\x14BeginRestoreResponse\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"c\n" +
+	"\x15RestoreRecordsRequest\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12-\n" +
+	"\arecords\x18\x02 \x03(\v2\x13.lagbound.v1.RecordR\arecords\"\x18\n" +
+	"\x16RestoreRecordsResponse\"V\n" +
+	"\x14FinishRestoreRequest\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12!\n" +
+	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\":\n" +
+	"\x15FinishRestoreResponse\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount*\xdd\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1e\n" +
@@ -3694,7 +4378,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x06\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\a\x12\x1e\n" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\b\x12 \n" +
-	"\x1cERROR_CODE_CAPACITY_EXCEEDED\x10\t*|\n" +
+	"\x1cERROR_CODE_CAPACITY_EXCEEDED\x10\t\x12\x1d\n" +
+	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\n" +
+	"*|\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x18\n" +
@@ -3719,7 +4405,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x19REPLICA_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REPLICA_STATE_SERVING\x10\x01\x12\x1c\n" +
 	"\x18REPLICA_STATE_RECOVERING\x10\x02\x12\x16\n" +
-	"\x12REPLICA_STATE_DOWN\x10\x032\x92\t\n" +
+	"\x12REPLICA_STATE_DOWN\x10\x032\xbb\f\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -3737,7 +4423,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06Status\x12\x1a.lagbound.v1.StatusRequest\x1a\x1b.lagbound.v1.StatusResponse\x12J\n" +
 	"\tGetRoutes\x12\x1d.lagbound.v1.GetRoutesRequest\x1a\x1e.lagbound.v1.GetRoutesResponse\x12;\n" +
 	"\x04Init\x12\x18.lagbound.v1.InitRequest\x1a\x19.lagbound.v1.InitResponse\x12S\n" +
-	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponseB9Z7github.com/lagbound/lagbound/api/lagbound/v1;lagboundv1b\x06proto3"
+	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponse\x12P\n" +
+	"\vReadChanges\x12\x1f.lagbound.v1.ReadChangesRequest\x1a .lagbound.v1.ReadChangesResponse\x12M\n" +
+	"\n" +
+	"ReadBackup\x12\x1e.lagbound.v1.ReadBackupRequest\x1a\x1f.lagbound.v1.ReadBackupResponse\x12S\n" +
+	"\fBeginRestore\x12 .lagbound.v1.BeginRestoreRequest\x1a!.lagbound.v1.BeginRestoreResponse\x12Y\n" +
+	"\x0eRestoreRecords\x12\".lagbound.v1.RestoreRecordsRequest\x1a#.lagbound.v1.RestoreRecordsResponse\x12V\n" +
+	"\rFinishRestore\x12!.lagbound.v1.FinishRestoreRequest\x1a\".lagbound.v1.FinishRestoreResponseB9Z7github.com/lagbound/lagbound/api/lagbound/v1;lagboundv1b\x06proto3"
 
 var (
 	file_lagbound_v1_lagbound_proto_rawDescOnce sync.Once
@@ -3752,82 +4444,93 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
-	(ErrorCode)(0),               // 0: lagbound.v1.ErrorCode
-	(OperationKind)(0),           // 1: lagbound.v1.OperationKind
-	(Consistency)(0),             // 2: lagbound.v1.Consistency
-	(PurgeState)(0),              // 3: lagbound.v1.PurgeState
-	(NodeState)(0),               // 4: lagbound.v1.NodeState
-	(ReplicaState)(0),            // 5: lagbound.v1.ReplicaState
-	(*Error)(nil),                // 6: lagbound.v1.Error
-	(*Value)(nil),                // 7: lagbound.v1.Value
-	(*Record)(nil),               // 8: lagbound.v1.Record
-	(*PutRequest)(nil),           // 9: lagbound.v1.PutRequest
-	(*PutResponse)(nil),          // 10: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),         // 11: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),        // 12: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),        // 13: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 14: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),           // 15: lagbound.v1.GetRequest
-	(*GetResponse)(nil),          // 16: lagbound.v1.GetResponse
-	(*Operation)(nil),            // 17: lagbound.v1.Operation
-	(*WriteRequest)(nil),         // 18: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),      // 19: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),        // 20: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),          // 21: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),           // 22: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),         // 23: lagbound.v1.ReadResponse
-	(*ValueList)(nil),            // 24: lagbound.v1.ValueList
-	(*Condition)(nil),            // 25: lagbound.v1.Condition
-	(*OrderBy)(nil),              // 26: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),         // 27: lagbound.v1.QueryRequest
-	(*QueryResponse)(nil),        // 28: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),         // 29: lagbound.v1.CountRequest
-	(*CountResponse)(nil),        // 30: lagbound.v1.CountResponse
-	(*SearchRequest)(nil),        // 31: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),       // 32: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),   // 33: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),  // 34: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),      // 35: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),     // 36: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),   // 37: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),  // 38: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),        // 39: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),       // 40: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),           // 41: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),        // 42: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),          // 43: lagbound.v1.ShardStatus
-	(*Schema)(nil),               // 44: lagbound.v1.Schema
-	(*PurgeStatus)(nil),          // 45: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),        // 46: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),       // 47: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),     // 48: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                // 49: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),    // 50: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),          // 51: lagbound.v1.InitRequest
-	(*InitResponse)(nil),         // 52: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),  // 53: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil), // 54: lagbound.v1.DecommissionResponse
-	nil,                          // 55: lagbound.v1.Record.FieldsEntry
-	nil,                          // 56: lagbound.v1.PutRequest.FieldsEntry
-	nil,                          // 57: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                          // 58: lagbound.v1.Operation.FieldsEntry
-	nil,                          // 59: lagbound.v1.QueryRequest.FilterEntry
-	nil,                          // 60: lagbound.v1.CountRequest.FilterEntry
-	nil,                          // 61: lagbound.v1.SearchRequest.FilterEntry
-	nil,                          // 62: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                          // 63: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                          // 64: lagbound.v1.Schema.FieldsEntry
+	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
+	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
+	(Consistency)(0),               // 2: lagbound.v1.Consistency
+	(PurgeState)(0),                // 3: lagbound.v1.PurgeState
+	(NodeState)(0),                 // 4: lagbound.v1.NodeState
+	(ReplicaState)(0),              // 5: lagbound.v1.ReplicaState
+	(*Error)(nil),                  // 6: lagbound.v1.Error
+	(*Value)(nil),                  // 7: lagbound.v1.Value
+	(*Record)(nil),                 // 8: lagbound.v1.Record
+	(*PutRequest)(nil),             // 9: lagbound.v1.PutRequest
+	(*PutResponse)(nil),            // 10: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),           // 11: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),          // 12: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),          // 13: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 14: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),             // 15: lagbound.v1.GetRequest
+	(*GetResponse)(nil),            // 16: lagbound.v1.GetResponse
+	(*Operation)(nil),              // 17: lagbound.v1.Operation
+	(*WriteRequest)(nil),           // 18: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),        // 19: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),          // 20: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),            // 21: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),             // 22: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),           // 23: lagbound.v1.ReadResponse
+	(*ValueList)(nil),              // 24: lagbound.v1.ValueList
+	(*Condition)(nil),              // 25: lagbound.v1.Condition
+	(*OrderBy)(nil),                // 26: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),           // 27: lagbound.v1.QueryRequest
+	(*QueryResponse)(nil),          // 28: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),           // 29: lagbound.v1.CountRequest
+	(*CountResponse)(nil),          // 30: lagbound.v1.CountResponse
+	(*SearchRequest)(nil),          // 31: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),         // 32: lagbound.v1.SearchResponse
+	(*CreatePurgeRequest)(nil),     // 33: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),    // 34: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),        // 35: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),       // 36: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),     // 37: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),    // 38: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),          // 39: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 40: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),             // 41: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),          // 42: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),            // 43: lagbound.v1.ShardStatus
+	(*Schema)(nil),                 // 44: lagbound.v1.Schema
+	(*PurgeStatus)(nil),            // 45: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),          // 46: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),         // 47: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),       // 48: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                  // 49: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),      // 50: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),            // 51: lagbound.v1.InitRequest
+	(*InitResponse)(nil),           // 52: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),    // 53: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),   // 54: lagbound.v1.DecommissionResponse
+	(*ReadChangesRequest)(nil),     // 55: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                 // 56: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),    // 57: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),      // 58: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),     // 59: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),    // 60: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),   // 61: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),  // 62: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil), // 63: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),   // 64: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),  // 65: lagbound.v1.FinishRestoreResponse
+	nil,                            // 66: lagbound.v1.Record.FieldsEntry
+	nil,                            // 67: lagbound.v1.PutRequest.FieldsEntry
+	nil,                            // 68: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                            // 69: lagbound.v1.Operation.FieldsEntry
+	nil,                            // 70: lagbound.v1.QueryRequest.FilterEntry
+	nil,                            // 71: lagbound.v1.CountRequest.FilterEntry
+	nil,                            // 72: lagbound.v1.SearchRequest.FilterEntry
+	nil,                            // 73: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                            // 74: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 75: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,  // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
-	55, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	56, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	57, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	66, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	67, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	68, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	8,  // 4: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	1,  // 5: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	58, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	69, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	17, // 7: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	6,  // 8: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	19, // 9: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -3841,23 +4544,23 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	7,  // 17: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
 	7,  // 18: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
 	7,  // 19: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	59, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	70, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	26, // 21: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	2,  // 22: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	8,  // 23: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	60, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	71, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	2,  // 25: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	61, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	72, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	2,  // 27: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	8,  // 28: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	62, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	73, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
 	3,  // 30: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	3,  // 31: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,  // 32: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	63, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	74, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	5,  // 34: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	42, // 35: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	64, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	75, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	3,  // 37: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	41, // 38: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	43, // 39: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
@@ -3865,53 +4568,68 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	45, // 41: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
 	49, // 42: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
 	44, // 43: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	7,  // 44: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 45: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 46: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 47: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	25, // 48: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 49: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 50: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 51: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	9,  // 52: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	11, // 53: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	13, // 54: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	15, // 55: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	18, // 56: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	21, // 57: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	27, // 58: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	29, // 59: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	31, // 60: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	33, // 61: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	35, // 62: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	37, // 63: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	39, // 64: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	46, // 65: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	48, // 66: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	51, // 67: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	53, // 68: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	10, // 69: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	12, // 70: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	14, // 71: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	16, // 72: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	20, // 73: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	23, // 74: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	28, // 75: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	30, // 76: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	32, // 77: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	34, // 78: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	36, // 79: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	38, // 80: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	40, // 81: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	47, // 82: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	50, // 83: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	52, // 84: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	54, // 85: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	69, // [69:86] is the sub-list for method output_type
-	52, // [52:69] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	8,  // 44: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	56, // 45: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	8,  // 46: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	44, // 47: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	8,  // 48: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	7,  // 49: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	7,  // 50: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	7,  // 51: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	7,  // 52: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	25, // 53: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	25, // 54: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	25, // 55: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	25, // 56: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	9,  // 57: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	11, // 58: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	13, // 59: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	15, // 60: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	18, // 61: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	21, // 62: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	27, // 63: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	29, // 64: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	31, // 65: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	33, // 66: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	35, // 67: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	37, // 68: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	39, // 69: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	46, // 70: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	48, // 71: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	51, // 72: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	53, // 73: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	55, // 74: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	58, // 75: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	60, // 76: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	62, // 77: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	64, // 78: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	10, // 79: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	12, // 80: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	14, // 81: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	16, // 82: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	20, // 83: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	23, // 84: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	28, // 85: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	30, // 86: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	32, // 87: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	34, // 88: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	36, // 89: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	38, // 90: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	40, // 91: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	47, // 92: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	50, // 93: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	52, // 94: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	54, // 95: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	57, // 96: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	59, // 97: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	61, // 98: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	63, // 99: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	65, // 100: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	79, // [79:101] is the sub-list for method output_type
+	57, // [57:79] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -3930,13 +4648,14 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[11].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   59,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

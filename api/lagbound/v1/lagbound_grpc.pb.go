@@ -19,23 +19,28 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Lagbound_Put_FullMethodName          = "/lagbound.v1.Lagbound/Put"
-	Lagbound_Patch_FullMethodName        = "/lagbound.v1.Lagbound/Patch"
-	Lagbound_Delete_FullMethodName       = "/lagbound.v1.Lagbound/Delete"
-	Lagbound_Get_FullMethodName          = "/lagbound.v1.Lagbound/Get"
-	Lagbound_Write_FullMethodName        = "/lagbound.v1.Lagbound/Write"
-	Lagbound_Read_FullMethodName         = "/lagbound.v1.Lagbound/Read"
-	Lagbound_Query_FullMethodName        = "/lagbound.v1.Lagbound/Query"
-	Lagbound_Count_FullMethodName        = "/lagbound.v1.Lagbound/Count"
-	Lagbound_Search_FullMethodName       = "/lagbound.v1.Lagbound/Search"
-	Lagbound_CreatePurge_FullMethodName  = "/lagbound.v1.Lagbound/CreatePurge"
-	Lagbound_GetPurge_FullMethodName     = "/lagbound.v1.Lagbound/GetPurge"
-	Lagbound_CancelPurge_FullMethodName  = "/lagbound.v1.Lagbound/CancelPurge"
-	Lagbound_Verify_FullMethodName       = "/lagbound.v1.Lagbound/Verify"
-	Lagbound_Status_FullMethodName       = "/lagbound.v1.Lagbound/Status"
-	Lagbound_GetRoutes_FullMethodName    = "/lagbound.v1.Lagbound/GetRoutes"
-	Lagbound_Init_FullMethodName         = "/lagbound.v1.Lagbound/Init"
-	Lagbound_Decommission_FullMethodName = "/lagbound.v1.Lagbound/Decommission"
+	Lagbound_Put_FullMethodName            = "/lagbound.v1.Lagbound/Put"
+	Lagbound_Patch_FullMethodName          = "/lagbound.v1.Lagbound/Patch"
+	Lagbound_Delete_FullMethodName         = "/lagbound.v1.Lagbound/Delete"
+	Lagbound_Get_FullMethodName            = "/lagbound.v1.Lagbound/Get"
+	Lagbound_Write_FullMethodName          = "/lagbound.v1.Lagbound/Write"
+	Lagbound_Read_FullMethodName           = "/lagbound.v1.Lagbound/Read"
+	Lagbound_Query_FullMethodName          = "/lagbound.v1.Lagbound/Query"
+	Lagbound_Count_FullMethodName          = "/lagbound.v1.Lagbound/Count"
+	Lagbound_Search_FullMethodName         = "/lagbound.v1.Lagbound/Search"
+	Lagbound_CreatePurge_FullMethodName    = "/lagbound.v1.Lagbound/CreatePurge"
+	Lagbound_GetPurge_FullMethodName       = "/lagbound.v1.Lagbound/GetPurge"
+	Lagbound_CancelPurge_FullMethodName    = "/lagbound.v1.Lagbound/CancelPurge"
+	Lagbound_Verify_FullMethodName         = "/lagbound.v1.Lagbound/Verify"
+	Lagbound_Status_FullMethodName         = "/lagbound.v1.Lagbound/Status"
+	Lagbound_GetRoutes_FullMethodName      = "/lagbound.v1.Lagbound/GetRoutes"
+	Lagbound_Init_FullMethodName           = "/lagbound.v1.Lagbound/Init"
+	Lagbound_Decommission_FullMethodName   = "/lagbound.v1.Lagbound/Decommission"
+	Lagbound_ReadChanges_FullMethodName    = "/lagbound.v1.Lagbound/ReadChanges"
+	Lagbound_ReadBackup_FullMethodName     = "/lagbound.v1.Lagbound/ReadBackup"
+	Lagbound_BeginRestore_FullMethodName   = "/lagbound.v1.Lagbound/BeginRestore"
+	Lagbound_RestoreRecords_FullMethodName = "/lagbound.v1.Lagbound/RestoreRecords"
+	Lagbound_FinishRestore_FullMethodName  = "/lagbound.v1.Lagbound/FinishRestore"
 )
 
 // LagboundClient is the client API for Lagbound service.
@@ -79,6 +84,16 @@ type LagboundClient interface {
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error)
+	// ReadChanges returns the changes after a cursor, in order for each id.
+	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
+	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
+	ReadBackup(ctx context.Context, in *ReadBackupRequest, opts ...grpc.CallOption) (*ReadBackupResponse, error)
+	// BeginRestore reserves an empty cluster for one backup, and refuses other writes.
+	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
+	// RestoreRecords creates those of the records that are absent, with their versions.
+	RestoreRecords(ctx context.Context, in *RestoreRecordsRequest, opts ...grpc.CallOption) (*RestoreRecordsResponse, error)
+	// FinishRestore opens the cluster for writes.
+	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error)
 }
 
 type lagboundClient struct {
@@ -259,6 +274,56 @@ func (c *lagboundClient) Decommission(ctx context.Context, in *DecommissionReque
 	return out, nil
 }
 
+func (c *lagboundClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadChangesResponse)
+	err := c.cc.Invoke(ctx, Lagbound_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) ReadBackup(ctx context.Context, in *ReadBackupRequest, opts ...grpc.CallOption) (*ReadBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadBackupResponse)
+	err := c.cc.Invoke(ctx, Lagbound_ReadBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BeginRestoreResponse)
+	err := c.cc.Invoke(ctx, Lagbound_BeginRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) RestoreRecords(ctx context.Context, in *RestoreRecordsRequest, opts ...grpc.CallOption) (*RestoreRecordsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreRecordsResponse)
+	err := c.cc.Invoke(ctx, Lagbound_RestoreRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishRestoreResponse)
+	err := c.cc.Invoke(ctx, Lagbound_FinishRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LagboundServer is the server API for Lagbound service.
 // All implementations must embed UnimplementedLagboundServer
 // for forward compatibility.
@@ -300,6 +365,16 @@ type LagboundServer interface {
 	Init(context.Context, *InitRequest) (*InitResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error)
+	// ReadChanges returns the changes after a cursor, in order for each id.
+	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
+	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
+	ReadBackup(context.Context, *ReadBackupRequest) (*ReadBackupResponse, error)
+	// BeginRestore reserves an empty cluster for one backup, and refuses other writes.
+	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
+	// RestoreRecords creates those of the records that are absent, with their versions.
+	RestoreRecords(context.Context, *RestoreRecordsRequest) (*RestoreRecordsResponse, error)
+	// FinishRestore opens the cluster for writes.
+	FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error)
 	mustEmbedUnimplementedLagboundServer()
 }
 
@@ -360,6 +435,21 @@ func (UnimplementedLagboundServer) Init(context.Context, *InitRequest) (*InitRes
 }
 func (UnimplementedLagboundServer) Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decommission not implemented")
+}
+func (UnimplementedLagboundServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
+}
+func (UnimplementedLagboundServer) ReadBackup(context.Context, *ReadBackupRequest) (*ReadBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadBackup not implemented")
+}
+func (UnimplementedLagboundServer) BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginRestore not implemented")
+}
+func (UnimplementedLagboundServer) RestoreRecords(context.Context, *RestoreRecordsRequest) (*RestoreRecordsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreRecords not implemented")
+}
+func (UnimplementedLagboundServer) FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishRestore not implemented")
 }
 func (UnimplementedLagboundServer) mustEmbedUnimplementedLagboundServer() {}
 func (UnimplementedLagboundServer) testEmbeddedByValue()                  {}
@@ -688,6 +778,96 @@ func _Lagbound_Decommission_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).ReadChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_ReadChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).ReadChanges(ctx, req.(*ReadChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_ReadBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).ReadBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_ReadBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).ReadBackup(ctx, req.(*ReadBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_BeginRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).BeginRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_BeginRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).BeginRestore(ctx, req.(*BeginRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_RestoreRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreRecordsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).RestoreRecords(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_RestoreRecords_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).RestoreRecords(ctx, req.(*RestoreRecordsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_FinishRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).FinishRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_FinishRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).FinishRestore(ctx, req.(*FinishRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lagbound_ServiceDesc is the grpc.ServiceDesc for Lagbound service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -762,6 +942,26 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Decommission",
 			Handler:    _Lagbound_Decommission_Handler,
+		},
+		{
+			MethodName: "ReadChanges",
+			Handler:    _Lagbound_ReadChanges_Handler,
+		},
+		{
+			MethodName: "ReadBackup",
+			Handler:    _Lagbound_ReadBackup_Handler,
+		},
+		{
+			MethodName: "BeginRestore",
+			Handler:    _Lagbound_BeginRestore_Handler,
+		},
+		{
+			MethodName: "RestoreRecords",
+			Handler:    _Lagbound_RestoreRecords_Handler,
+		},
+		{
+			MethodName: "FinishRestore",
+			Handler:    _Lagbound_FinishRestore_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+// repeatablePolicy is for mutations that have the same effect when repeated.
+var repeatablePolicy = callPolicy{isLongRunning: true, isMutation: true}
+
+// ReadBackup opens a snapshot of one shard, or returns the next page of one. It
+// fails with NotFound if the snapshot is lost, and the caller then starts that
+// key range again.
+func (c *Client) ReadBackup(ctx context.Context, request *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
+	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.ReadBackup, request)
+}
+
+// BeginRestore reserves an empty cluster for one backup.
+func (c *Client) BeginRestore(ctx context.Context, request *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
+	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.BeginRestore, request)
+}
+
+// RestoreRecords creates those of the records that are absent, with their versions.
+func (c *Client) RestoreRecords(ctx context.Context, request *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
+	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.RestoreRecords, request)
+}
+
+// FinishRestore opens the cluster for writes.
+func (c *Client) FinishRestore(ctx context.Context, request *lagboundv1.FinishRestoreRequest) (*lagboundv1.FinishRestoreResponse, error) {
+	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.FinishRestore, request)
+}

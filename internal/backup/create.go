@@ -1,0 +1,206 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+const (
+	defaultPartBytes = 16 << 20
+	// maxSnapshotAttempts bounds how often one key range is started again.
+	maxSnapshotAttempts = 10
+)
+
+// Config configures Create, Verify and Restore.
+type Config struct {
+	Storage Storage
+	// Client is not used by Verify.
+	Client *client.Client
+	// Concurrency is the number of shards or parts in progress. It is at least 1.
+	Concurrency int
+	// PartBytes overrides the size at which a part ends.
+	PartBytes int
+	// OnProgress, if set, is called concurrently with the number of records done.
+	OnProgress func(doneCount, totalCount uint64)
+}
+
+// progress counts the records that are done.
+type progress struct {
+	report     func(doneCount, totalCount uint64)
+	doneCount  atomic.Int64
+	totalCount uint64
+}
+
+func (p *progress) add(count int64) {
+	if doneCount := p.doneCount.Add(count); p.report != nil {
+		p.report(uint64(doneCount), p.totalCount)
+	}
+}
+
+// writer is the state of one call of Create.
+type writer struct {
+	config   Config
+	progress progress
+	backupID string
+	// mutex guards manifest.
+	mutex    sync.Mutex
+	manifest *Manifest
+}
+
+// Create writes a backup that holds each shard as of one moment after the call
+// began. It refuses a location that holds a complete backup.
+func Create(ctx context.Context, config Config) (*Manifest, error) {
+	if _, err := config.Storage.ReadObject(ctx, manifestName); err == nil {
+		return nil, fmt.Errorf("%s holds a backup already, expected a new location", config.Storage)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	status, err := config.Client.Status(ctx, &lagboundv1.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	routes, err := config.Client.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	w := &writer{config: config, progress: progress{report: config.OnProgress, totalCount: status.GetRecordCount()}, manifest: newManifest(status)}
+	w.backupID = w.manifest.BackupID
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(config.Concurrency)
+	for i, route := range routes.GetRoutes() {
+		keyRange := record.Range{First: route.GetFirstHash(), Last: math.MaxUint64}
+		if i+1 < len(routes.Routes) {
+			keyRange.Last = routes.Routes[i+1].GetFirstHash() - 1
+		}
+		group.Go(func() error { return w.copyRange(groupContext, keyRange) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(w.manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
+	w.manifest.FinishedAt = time.Now().UTC()
+	return w.manifest, writeManifest(ctx, config.Storage, w.manifest)
+}
+
+func newManifest(status *lagboundv1.StatusResponse) *Manifest {
+	now, schema := time.Now().UTC(), status.GetSchema()
+	return &Manifest{
+		FormatVersion: formatVersion, BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
+		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: schema.GetFields(), LagBoundMs: status.GetLagBoundMs(),
+	}
+}
+
+// copyRange copies a range that was one shard, and may have been split since.
+func (w *writer) copyRange(ctx context.Context, keyRange record.Range) error {
+	for attempt := 1; ; attempt++ {
+		copied := &snapshotCopy{writer: w, keyRange: keyRange, fields: map[string]string{}}
+		err := copied.run(ctx)
+		if err != nil {
+			w.progress.add(-copied.recordCount)
+			if client.GetCode(err) != client.NotFound || attempt == maxSnapshotAttempts {
+				return fmt.Errorf("back up the key range %s: %w", keyRange, err)
+			}
+			continue
+		}
+		w.addSnapshot(copied)
+		if copied.keyRange.Last == keyRange.Last {
+			return nil
+		}
+		keyRange.First, attempt = copied.keyRange.Last+1, 0
+	}
+}
+
+func (w *writer) addSnapshot(copied *snapshotCopy) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	manifest := w.manifest
+	manifest.Parts = append(manifest.Parts, copied.parts...)
+	manifest.RecordCount += uint64(copied.recordCount)
+	manifest.MaxVersion = max(manifest.MaxVersion, copied.maxVersion)
+	// A field may have been added after the schema was read.
+	for name, typeName := range copied.fields {
+		manifest.Fields[name] = typeName
+	}
+}
+
+// snapshotCopy is one attempt to copy the shard that starts keyRange.
+type snapshotCopy struct {
+	writer *writer
+	// keyRange ends where the snapshot does, once that is open.
+	keyRange    record.Range
+	parts       []Part
+	fields      map[string]string
+	recordCount int64
+	maxVersion  uint64
+
+	buffer        bytes.Buffer
+	bufferedCount uint64
+}
+
+func (c *snapshotCopy) run(ctx context.Context) error {
+	config := &c.writer.config
+	for request := (&lagboundv1.ReadBackupRequest{FirstHash: c.keyRange.First}); ; {
+		page, err := config.Client.ReadBackup(ctx, request)
+		if err != nil {
+			return err
+		}
+		c.keyRange.Last, c.maxVersion = min(c.keyRange.Last, page.GetLastHash()), page.GetMaxVersion()
+		if err := c.addRecords(page.GetRecords()); err != nil {
+			return err
+		}
+		isDone := page.GetNextCursor() == ""
+		if c.buffer.Len() >= cmp.Or(config.PartBytes, defaultPartBytes) || isDone && c.bufferedCount > 0 {
+			name := fmt.Sprintf("%s-%016x-%06d.part", c.writer.backupID, c.keyRange.First, len(c.parts))
+			part, err := writePart(ctx, config.Storage, name, c.buffer.Bytes(), c.bufferedCount)
+			if err != nil {
+				return err
+			}
+			c.parts, c.bufferedCount = append(c.parts, part), 0
+			c.buffer.Reset()
+		}
+		if isDone {
+			return nil
+		}
+		request = &lagboundv1.ReadBackupRequest{Cursor: page.GetNextCursor()}
+	}
+}
+
+func (c *snapshotCopy) addRecords(records []*lagboundv1.Record) error {
+	// A node that has yet to learn of a split may return both halves, of which the
+	// upper belongs to another range.
+	records = slices.DeleteFunc(records, func(message *lagboundv1.Record) bool {
+		return !c.keyRange.Contains(record.NewKey(message.GetId()).Hash())
+	})
+	c.recordCount, c.bufferedCount = c.recordCount+int64(len(records)), c.bufferedCount+uint64(len(records))
+	c.writer.progress.add(int64(len(records)))
+	for _, message := range records {
+		if _, err := protodelim.MarshalTo(&c.buffer, message); err != nil {
+			return err
+		}
+		for name, value := range message.GetFields() {
+			c.fields[name] = record.Int64.String()
+			if _, isKeyword := value.GetKind().(*lagboundv1.Value_Keyword); isKeyword {
+				c.fields[name] = record.Keyword.String()
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+)
+
+// A foreground request waits behind at most one batch of these sizes.
+const (
+	restoreBatchSize  = 256
+	restoreBatchBytes = 256 << 10
+)
+
+// visitParts calls visit, concurrently, with the verified content of each part.
+func visitParts(ctx context.Context, config Config, manifest *Manifest, visit func(context.Context, *progress, Part, []byte) error) error {
+	// Neighboring parts belong to one shard, so a random order spreads the load.
+	parts := slices.Clone(manifest.Parts)
+	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	counter := &progress{report: config.OnProgress, totalCount: manifest.RecordCount}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(config.Concurrency)
+	for _, part := range parts {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			data, err := readPart(ctx, config.Storage, part)
+			if err != nil {
+				return err
+			}
+			return visit(ctx, counter, part, data)
+		})
+	}
+	return group.Wait()
+}
+
+// Verify reads every part of a backup and compares its digest with the manifest's.
+func Verify(ctx context.Context, config Config, manifest *Manifest) error {
+	return visitParts(ctx, config, manifest, func(_ context.Context, counter *progress, part Part, _ []byte) error {
+		counter.add(int64(part.RecordCount))
+		return nil
+	})
+}
+
+// Restore loads a backup into an initialized, empty cluster, or completes an
+// interrupted restore of the same backup. It does nothing and returns false if
+// the cluster has completed that restore before.
+func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored bool, err error) {
+	begun, err := config.Client.BeginRestore(ctx, &lagboundv1.BeginRestoreRequest{
+		BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
+	})
+	if err != nil || begun.GetDone() {
+		return false, err
+	}
+	// The first attempt to finish succeeds if an earlier run has sent every record.
+	finish := &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: manifest.RecordCount}
+	if _, err = config.Client.FinishRestore(ctx, finish); client.GetCode(err) != client.InvalidArgument {
+		return err == nil, err
+	}
+	err = visitParts(ctx, config, manifest, func(ctx context.Context, counter *progress, part Part, data []byte) error {
+		if err := restorePart(ctx, config.Client, manifest.BackupID, counter, data); err != nil {
+			return fmt.Errorf("restore %s: %w", part.Name, err)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = config.Client.FinishRestore(ctx, finish)
+	}
+	return err == nil, err
+}
+
+func restorePart(ctx context.Context, connection *client.Client, backupID string, counter *progress, data []byte) error {
+	var batch []*lagboundv1.Record
+	batchBytes := 0
+	sendBatch := func() error {
+		_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{BackupId: backupID, Records: batch})
+		if err == nil {
+			counter.add(int64(len(batch)))
+		}
+		batch, batchBytes = nil, 0
+		return err
+	}
+	err := decodePart(data, func(message *lagboundv1.Record) error {
+		batch, batchBytes = append(batch, message), batchBytes+proto.Size(message)
+		if len(batch) < restoreBatchSize && batchBytes < restoreBatchBytes {
+			return nil
+		}
+		return sendBatch()
+	})
+	if err != nil || len(batch) == 0 {
+		return err
+	}
+	return sendBatch()
+}

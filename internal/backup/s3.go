@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+)
+
+const (
+	s3AttemptCount   = 6
+	s3FirstBackoff   = 200 * time.Millisecond
+	s3RequestTimeout = 2 * time.Minute
+)
+
+// S3Config locates an S3-compatible service. Credentials are never discovered.
+type S3Config struct {
+	// Endpoint is a URL under which buckets are paths. Empty selects Amazon S3 in Region.
+	Endpoint                                   string
+	Region                                     string
+	AccessKeyID, SecretAccessKey, SessionToken string
+}
+
+// s3Storage needs only PutObject and GetObject, because parts are small. It uses
+// the AWS SDK's signer without a service client, which every node would map
+// (journal/backup.md).
+type s3Storage struct {
+	config   S3Config
+	location string
+	// base is the URL of the prefix.
+	base   url.URL
+	client *http.Client
+}
+
+func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
+	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
+	if bucket == "" {
+		return nil, fmt.Errorf("location is s3://%s, expected s3://BUCKET/PREFIX", bucketAndPrefix)
+	}
+	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
+		return nil, errors.New("an s3:// location needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	base := &url.URL{Scheme: "https", Host: "s3." + config.Region + ".amazonaws.com"}
+	switch {
+	case config.Endpoint != "":
+		var err error
+		if base, err = url.Parse(config.Endpoint); err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" {
+			return nil, fmt.Errorf("--s3-endpoint is %q, expected a URL such as https://s3.example.com", config.Endpoint)
+		}
+	case !strings.Contains(bucket, "."):
+		// Amazon's certificates do not cover bucket names with dots.
+		base.Host, bucket = bucket+"."+base.Host, ""
+	}
+	base.Path = path.Join("/", base.Path, bucket, prefix)
+	// A redirect would send the signed request to a host that the user did not name.
+	client := &http.Client{Timeout: s3RequestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return &s3Storage{config: config, location: "s3://" + strings.TrimSuffix(bucketAndPrefix, "/"), base: *base, client: client}, nil
+}
+
+func (s *s3Storage) String() string { return s.location }
+
+func (s *s3Storage) WriteObject(ctx context.Context, name string, data []byte) error {
+	_, err := s.sendWithRetries(ctx, http.MethodPut, name, data)
+	return err
+}
+
+func (s *s3Storage) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	return s.sendWithRetries(ctx, http.MethodGet, name, nil)
+}
+
+func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, body []byte) ([]byte, error) {
+	for attempt := 1; ; attempt++ {
+		data, isRetryable, err := s.send(ctx, method, name, body)
+		if err == nil {
+			return data, nil
+		}
+		if !isRetryable || attempt == s3AttemptCount {
+			return nil, fmt.Errorf("%s %s/%s: %w", method, s.location, name, err)
+		}
+		select {
+		case <-time.After(s3FirstBackoff << (attempt - 1)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *s3Storage) send(ctx context.Context, method, name string, body []byte) (data []byte, isRetryable bool, err error) {
+	target := s.base
+	target.Path = path.Join(target.Path, name)
+	target.RawPath = httpbinding.EscapePath(target.Path, false)
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, false, err
+	}
+	digest := computeDigest(body)
+	request.Header.Set("X-Amz-Content-Sha256", digest)
+	credentials := aws.Credentials{AccessKeyID: s.config.AccessKeyID, SecretAccessKey: s.config.SecretAccessKey, SessionToken: s.config.SessionToken}
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	if err := signer.SignHTTP(ctx, credentials, request, digest, "s3", s.config.Region, time.Now()); err != nil {
+		return nil, false, err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, true, err
+	}
+	defer response.Body.Close()
+	if data, err = io.ReadAll(io.LimitReader(response.Body, maxObjectBytes)); err != nil || response.StatusCode == http.StatusOK {
+		return data, true, err
+	}
+	var failure struct{ Code, Message string }
+	if xml.Unmarshal(data, &failure) != nil {
+		return nil, response.StatusCode >= http.StatusInternalServerError, fmt.Errorf("status %s: %.200q", response.Status, data)
+	}
+	if failure.Code == "NoSuchKey" {
+		return nil, false, fs.ErrNotExist
+	}
+	isRetryable = response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || failure.Code == "RequestTimeout"
+	return nil, isRetryable, fmt.Errorf("status %s: %s: %s", response.Status, failure.Code, failure.Message)
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/backup"
+)
+
+const (
+	maxBackupConcurrency   = 64
+	backupProgressInterval = 2 * time.Second
+)
+
+// backupFlags are the flags that backup and restore share.
+type backupFlags struct {
+	Location    string `arg:"" help:"A directory, or s3://BUCKET/PREFIX with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+	S3Endpoint  string `name:"s3-endpoint" env:"LAGBOUND_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"URL of an S3-compatible service (default: Amazon S3)."`
+	S3Region    string `name:"s3-region" env:"LAGBOUND_S3_REGION,AWS_REGION" default:"us-east-1" help:"The bucket's region."`
+	Concurrency int    `default:"4" help:"Shards or parts in progress at once."`
+	clientFlags
+}
+
+// newConfig returns a configuration without a client.
+func (f *backupFlags) newConfig() (backup.Config, error) {
+	if f.Concurrency < 1 || f.Concurrency > maxBackupConcurrency {
+		return backup.Config{}, newInvalidArgument("--concurrency is %d, expected 1 to %d", f.Concurrency, maxBackupConcurrency)
+	}
+	storage, err := backup.OpenStorage(f.Location, backup.S3Config{
+		Endpoint: f.S3Endpoint, Region: f.S3Region, AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"),
+		SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	})
+	return backup.Config{Storage: storage, Concurrency: f.Concurrency}, err
+}
+
+// newRecordReporter returns a function that prints progress at intervals.
+func newRecordReporter(streams *streams, verb string) func(doneCount, totalCount uint64) {
+	var mutex sync.Mutex
+	previous := time.Now()
+	return func(doneCount, totalCount uint64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(previous) >= backupProgressInterval {
+			previous = time.Now()
+			fmt.Fprintf(streams.stderr, "%s %d of %d records.\n", verb, doneCount, max(doneCount, totalCount))
+		}
+	}
+}
+
+func (f *backupFlags) printResult(streams *streams, manifest *backup.Manifest, text string) error {
+	if f.JSON {
+		return json.NewEncoder(streams.stdout).Encode(map[string]any{"backup_id": manifest.BackupID, "record_count": manifest.RecordCount})
+	}
+	_, err := fmt.Fprintf(streams.stdout, "%s Backup ID: %s. Records: %d.\n", text, escapeText(manifest.BackupID), manifest.RecordCount)
+	return err
+}
+
+type backupCommand struct {
+	backupFlags
+}
+
+func (c *backupCommand) Run(ctx context.Context, streams *streams) error {
+	config, err := c.newConfig()
+	if err != nil {
+		return err
+	}
+	if config.Client, err = c.connect(); err != nil {
+		return err
+	}
+	defer config.Client.Close()
+	config.OnProgress = newRecordReporter(streams, "Copied")
+	manifest, err := backup.Create(ctx, config)
+	if err != nil {
+		return err
+	}
+	return c.printResult(streams, manifest, fmt.Sprintf("Wrote the backup to %s.", config.Storage))
+}

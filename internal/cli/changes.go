@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/safefile"
+)
+
+const changesWaitMs = 20_000
+
+type changesCommand struct {
+	Cursor        string `help:"Continue after this cursor (default: that of --cursor-file, or the present)."`
+	CursorFile    string `placeholder:"FILE" help:"Continue after the cursor in this file if it exists, and update it after each page."`
+	Follow        bool   `default:"true" negatable:"" help:"Wait for further changes. With --no-follow, exit after the last one."`
+	WithEmbedding bool   `help:"Include the embeddings that changed."`
+	WithPayload   bool   `help:"Include the payload of each change that is still its record's newest."`
+	clientFlags
+}
+
+func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
+	request := &lagboundv1.ReadChangesRequest{Cursor: c.Cursor, WithEmbedding: c.WithEmbedding, WithPayload: c.WithPayload}
+	if c.Follow {
+		request.WaitMs = changesWaitMs
+	}
+	if c.Cursor == "" && c.CursorFile != "" {
+		data, err := os.ReadFile(c.CursorFile)
+		if request.Cursor = strings.TrimSpace(string(data)); err == nil && request.Cursor == "" {
+			err = fmt.Errorf("%s is empty, expected a cursor or no file", c.CursorFile)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("--cursor-file: %w", err)
+		}
+	}
+	connection, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	err = c.printChanges(ctx, streams, connection, request)
+	if request.Cursor != "" && c.CursorFile == "" && (err == nil || ctx.Err() != nil || client.GetCode(err) == client.Unavailable) {
+		fmt.Fprintf(streams.stderr, "Continue with: --cursor %s\n", request.Cursor)
+	}
+	if ctx.Err() != nil && client.GetCode(err) != 0 {
+		return nil // A signal is the usual end of this command.
+	}
+	return err
+}
+
+// printChanges advances request.Cursor past every page that it has printed.
+func (c *changesCommand) printChanges(ctx context.Context, streams *streams, connection *client.Client, request *lagboundv1.ReadChangesRequest) error {
+	for {
+		page, err := connection.ReadChanges(ctx, request)
+		if err != nil {
+			return err
+		}
+		if len(page.GetMissingShards()) > 0 {
+			fmt.Fprintf(streams.stderr, "Shards %v are unavailable, so their changes are delayed.\n", page.GetMissingShards())
+		}
+		if _, err := streams.stdout.Write(c.formatChanges(page.GetChanges())); err != nil {
+			return err
+		}
+		if c.CursorFile != "" && page.GetCursor() != request.Cursor {
+			err := safefile.Replace(vfs.Default, c.CursorFile, "cursor", func(writer io.Writer) error {
+				_, err := fmt.Fprintln(writer, page.GetCursor())
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("--cursor-file: %w", err)
+			}
+		}
+		if request.Cursor = page.GetCursor(); !c.Follow && len(page.GetChanges()) == 0 {
+			return nil
+		}
+	}
+}
+
+// formatChanges returns one line for each change.
+func (c *changesCommand) formatChanges(changes []*lagboundv1.Change) []byte {
+	var lines []byte
+	for _, change := range changes {
+		changed := change.GetRecord()
+		switch {
+		case c.JSON:
+			// JSON has line breaks only as whitespace, which a payload may contain.
+			line := jsonapi.AppendChange(nil, change)
+			lines = append(lines, bytes.ReplaceAll(bytes.ReplaceAll(line, []byte("\n"), []byte(" ")), []byte("\r"), []byte(" "))...)
+		case change.GetDeleted():
+			lines = fmt.Appendf(lines, "delete %s version %d", escapeText(changed.GetId()), changed.GetVersion())
+		default:
+			lines = fmt.Appendf(lines, "set    %s version %d%s", escapeText(changed.GetId()), changed.GetVersion(), formatChangedContent(changed))
+		}
+		lines = append(lines, '\n')
+	}
+	return lines
+}
+
+func formatChangedContent(changed *lagboundv1.Record) string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(changed.GetFields())) {
+		fmt.Fprintf(&text, " %s=%s", name, formatValue(changed.GetFields()[name]))
+	}
+	if len(changed.GetEmbedding()) > 0 {
+		text.WriteString(" embedding " + formatEmbedding(changed.GetEmbedding()))
+	}
+	if changed.GetPayload() != "" {
+		text.WriteString(" payload " + changed.GetPayload())
+	}
+	return escapeText(text.String())
+}

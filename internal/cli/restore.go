@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/backup"
+)
+
+type restoreCommand struct {
+	backupFlags
+	VerifyOnly  bool           `help:"Only check the backup's checksums. No cluster is needed."`
+	Shards      *uint32        `group:"New cluster" placeholder:"N" help:"Number of shards (default: one per node)."`
+	Replicas    *uint32        `group:"New cluster" placeholder:"N" help:"Replicas of each shard (default 3)."`
+	LagBound    *time.Duration `group:"New cluster" placeholder:"DURATION" help:"How far indexes may lag behind writes (default: the backup's)."`
+	ExpectNodes *uint32        `group:"New cluster" placeholder:"N" help:"Wait for this many nodes (default: the number of replicas)."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
+	config, err := c.newConfig()
+	if err != nil {
+		return err
+	}
+	manifest, err := backup.ReadManifest(ctx, config.Storage)
+	if err != nil {
+		return err
+	}
+	// A damaged part is found before the cluster is reserved for this backup.
+	config.OnProgress = newRecordReporter(streams, "Verified")
+	if err := backup.Verify(ctx, config, manifest); err != nil {
+		return err
+	}
+	if c.VerifyOnly {
+		return c.printResult(streams, manifest, "The backup is intact.")
+	}
+	if err := c.initializeCluster(ctx, streams, manifest); err != nil {
+		return err
+	}
+	if config.Client, err = c.connect(); err != nil {
+		return err
+	}
+	defer config.Client.Close()
+	config.OnProgress = newRecordReporter(streams, "Restored")
+	isRestored, err := backup.Restore(ctx, config, manifest)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return fmt.Errorf("interrupted; run the same command again to finish the restore: %w", err)
+	case err != nil:
+		return err
+	case isRestored:
+		return c.printResult(streams, manifest, "Restored the backup.")
+	default:
+		return c.printResult(streams, manifest, "The cluster has restored this backup before, so nothing was changed.")
+	}
+}
+
+// initializeCluster creates the cluster if it is new, and otherwise compares schemas.
+func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams, manifest *backup.Manifest) error {
+	flags := initFlags{Shards: c.Shards, Replicas: c.Replicas, LagBound: c.LagBound, ExpectNodes: c.ExpectNodes}
+	request, err := flags.buildRequest(streams)
+	if err != nil {
+		return err
+	}
+	request.Schema = manifest.GetSchema()
+	if c.LagBound == nil {
+		request.LagBoundMs = manifest.LagBoundMs
+	}
+	if _, err := callCluster(ctx, &c.clientFlags, (*client.Client).Init, request); err != nil {
+		return fmt.Errorf("initialize the cluster with the backup's schema: %w", err)
+	}
+	return nil
+}

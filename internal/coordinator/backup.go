@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	snapshotPageTimeout = 5 * time.Second
+	// snapshotPageMemory holds a page as a peer's response and as public records.
+	snapshotPageMemory = 3*peerpb.SnapshotPageBytes + record.MaxBatchSize*recordOverheadBytes
+)
+
+// ReadBackup opens a snapshot of one shard, or returns the next page of one.
+func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
+	table, err := c.getTable()
+	if err != nil {
+		return nil, err
+	}
+	// A backup of a partly restored cluster would look complete.
+	if err := table.State.CheckWritable(); err != nil {
+		return nil, err
+	}
+	clusterID := table.State.ClusterID
+	var cursor request.BackupCursor
+	response := &lagboundv1.ReadBackupResponse{}
+	isDone := false
+	if message.Cursor == "" {
+		cursor, err = c.openSnapshot(ctx, table.FindShard(message.FirstHash), message.FirstHash)
+	} else if cursor, err = request.ParseBackupCursor(clusterID, message.Cursor); err == nil {
+		response.Records, isDone, err = c.readSnapshotPage(ctx, &cursor)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response.LastHash, response.MaxVersion = cursor.LastHash, cursor.MaxVersion
+	if !isDone {
+		response.NextCursor = cursor.Encode(clusterID)
+	}
+	return response, nil
+}
+
+func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, firstHash uint64) (cursor request.BackupCursor, err error) {
+	message := &peerpb.OpenSnapshotRequest{Range: peerpb.NewRange(record.Range{First: firstHash, Last: shard.Range.Last})}
+	failures := c.router.CallAnyReplica(ctx, shard, func(ctx context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
+		response, err := peerpb.NewBackupClient(c.router.GetConnection(node)).OpenSnapshot(ctx, message)
+		cursor = request.BackupCursor{Node: uint64(node), LeaseID: response.GetLeaseId(), LastHash: response.GetRange().GetLast(), MaxVersion: response.GetMaxVersion()}
+		return response.GetRefusal(), err
+	})
+	if failures != nil {
+		return cursor, routing.NewShardError(shard.ID, failures[0])
+	}
+	return cursor, nil
+}
+
+// readSnapshotPage advances cursor past the page that it returns.
+func (c *Coordinator) readSnapshotPage(ctx context.Context, cursor *request.BackupCursor) (records []*lagboundv1.Record, isDone bool, err error) {
+	memory := reservation{budget: c.budget}
+	defer memory.release()
+	if err := memory.reserveHeadroom(snapshotPageMemory); err != nil {
+		return nil, false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, snapshotPageTimeout)
+	defer cancel()
+	client := peerpb.NewBackupClient(c.router.GetConnection(transport.NodeID(cursor.Node)))
+	page, err := client.ReadSnapshot(ctx, &peerpb.ReadSnapshotRequest{LeaseId: cursor.LeaseID, AfterKey: cursor.After[:]})
+	if err != nil {
+		cause := apierror.From(err, apierror.Unavailable)
+		if cause.Code == apierror.Unavailable {
+			// No other replica has this snapshot, so the caller must open another.
+			cause = apierror.New(apierror.NotFound, "the snapshot on node %s is unreadable: %s", c.router.GetTable().GetNodeName(transport.NodeID(cursor.Node)), cause.Message)
+		}
+		return nil, false, cause
+	}
+	schema := c.cluster.GetState().Schema
+	records = make([]*lagboundv1.Record, len(page.Records))
+	for i, stored := range page.Records {
+		base, err := record.DecodeRecord(stored.GetRecord())
+		if err != nil {
+			return nil, false, newMalformedResponseError("records")
+		}
+		records[i] = request.NewRecordMessage(schema, base, stored.Embedding)
+	}
+	if len(records) > 0 {
+		cursor.After = record.NewKey(records[len(records)-1].Id)
+	}
+	return records, page.Done, nil
+}

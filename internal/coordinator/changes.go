@@ -1,0 +1,213 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/placement"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	maxChangeWait = 30 * time.Second
+	// A long poll asks the shards again after a delay that doubles between these.
+	minChangePollDelay = 10 * time.Millisecond
+	maxChangePollDelay = 160 * time.Millisecond
+	// maxLongPollCount keeps waiting consumers from taking the memory of other requests.
+	maxLongPollCount = 128
+	// changePageBytes is the size from which a page takes no further change.
+	changePageBytes = 512 << 10
+	// changeWaveSize is the number of shards that one page reads concurrently.
+	changeWaveSize = 8
+	// changePageMemory holds a page and one wave, in which each shard may pass its
+	// share by one change, as peers' responses and as public changes.
+	changePageMemory = 2 * (changePageBytes + changeWaveSize*record.MaxPayloadBytes)
+)
+
+// ReadChanges returns the changes after a cursor, or a cursor for the present.
+func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
+	table, err := c.getTable()
+	if err != nil {
+		return nil, err
+	}
+	reader := &changeReader{coordinator: c, request: message, limit: record.MaxResultCount}
+	if message.Limit != nil {
+		reader.limit = int(*message.Limit)
+	}
+	wait := time.Duration(message.WaitMs) * time.Millisecond
+	switch {
+	case reader.limit < 1 || reader.limit > record.MaxResultCount:
+		return nil, apierror.New(apierror.InvalidArgument, "limit is %d, expected 1 to %d", reader.limit, record.MaxResultCount)
+	case wait > maxChangeWait:
+		return nil, apierror.New(apierror.InvalidArgument, "wait_ms is %d, expected at most %d", message.WaitMs, maxChangeWait.Milliseconds())
+	case message.Cursor == "":
+		reader.cursor.Positions = []request.ChangePosition{{Range: record.FullRange}}
+	default:
+		if reader.cursor, err = request.ParseChangeCursor(table.State.ClusterID, message.Cursor, placement.MaxShardCount); err != nil {
+			return nil, err
+		}
+	}
+	if err := reader.pollShards(ctx, time.Now().Add(wait)); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.ReadChangesResponse{
+		Changes: reader.changes, Cursor: reader.cursor.Encode(table.State.ClusterID), MissingShards: reader.missingShards,
+	}, nil
+}
+
+// changeReader assembles one page of the change feed.
+type changeReader struct {
+	coordinator *Coordinator
+	request     *lagboundv1.ReadChangesRequest
+	limit       int
+	cursor      request.ChangeCursor
+
+	changes   []*lagboundv1.Change
+	byteCount int
+	// missingShards did not answer in the last pass, and failure is why one did not.
+	missingShards []uint64
+	failure       error
+}
+
+// pollShards makes passes until one yields changes, or deadline passes. A page
+// without changes is returned only if every shard answered.
+func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error {
+	c, isWaiting := r.coordinator, false
+	for delay := minChangePollDelay; ; delay = min(2*delay, maxChangePollDelay) {
+		table := c.router.GetTable()
+		if err := r.readShards(ctx, table); err != nil || len(r.changes) > 0 {
+			return err
+		}
+		if r.failure != nil && len(c.router.GetTable().Shards) > len(table.Shards) {
+			continue // A refusal revealed a split.
+		}
+		if r.request.Cursor == "" || !time.Now().Before(deadline) {
+			return r.failure
+		}
+		if !isWaiting {
+			isWaiting = true
+			defer c.longPollCount.Add(-1)
+			if c.longPollCount.Add(1) > maxLongPollCount {
+				return apierror.NewOverloaded(time.Second, "%d requests are waiting for changes on this node, which is the limit", maxLongPollCount)
+			}
+		}
+		if !routing.Sleep(ctx, min(delay, time.Until(deadline))) {
+			return apierror.From(ctx.Err(), apierror.Unavailable)
+		}
+	}
+}
+
+// splitPositions gives each shard of table its own position. Both halves of a
+// split continue from the sequence of the whole.
+func (r *changeReader) splitPositions(table *routing.Table) {
+	var positions []request.ChangePosition
+	for _, position := range r.cursor.Positions {
+		for _, part := range table.SplitRanges(position.Range) {
+			positions = append(positions, request.ChangePosition{Range: part, Sequence: position.Sequence})
+		}
+	}
+	r.cursor.Positions = positions
+}
+
+func (r *changeReader) isFull() bool {
+	return len(r.changes) >= r.limit || r.byteCount >= changePageBytes
+}
+
+// readShards asks each shard at most once, in waves, until the page is full.
+func (r *changeReader) readShards(ctx context.Context, table *routing.Table) error {
+	memory := reservation{budget: r.coordinator.budget}
+	defer memory.release()
+	if err := memory.reserveHeadroom(changePageMemory); err != nil {
+		return err
+	}
+	r.splitPositions(table)
+	r.missingShards, r.failure = nil, nil
+	positions, first := r.cursor.Positions, r.cursor.Next
+	for start := 0; start < len(positions) && !r.isFull(); start += changeWaveSize {
+		count := min(changeWaveSize, len(positions)-start)
+		getIndex := func(i int) int { return (first + start + i) % len(positions) }
+		pages, failures := make([]*peerpb.ScanChangesResponse, count), make([]*apierror.Error, count)
+		routing.RunParallel(count, func(i int) { pages[i], failures[i] = r.scanShard(ctx, table, positions[getIndex(i)], count) })
+		for i := 0; i < count && !r.isFull(); i++ {
+			position := &positions[getIndex(i)]
+			shardID := table.FindShard(position.Range.First).ID
+			r.cursor.Next = getIndex(i + 1)
+			switch {
+			case failures[i] == nil:
+				if err := r.addPage(position, pages[i]); err != nil {
+					return err
+				}
+			case failures[i].Code == apierror.CursorExpired:
+				return routing.NewShardError(shardID, failures[i])
+			default:
+				r.missingShards, r.failure = append(r.missingShards, shardID), routing.NewShardError(shardID, failures[i])
+			}
+		}
+	}
+	slices.Sort(r.missingShards)
+	r.missingShards = slices.Compact(r.missingShards)
+	return nil
+}
+
+// scanShard reads one of shareCount equal shares of what the page still takes.
+func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, position request.ChangePosition, shareCount int) (*peerpb.ScanChangesResponse, *apierror.Error) {
+	message := &peerpb.ScanChangesRequest{
+		Range: peerpb.NewRange(position.Range), WithEmbedding: r.request.WithEmbedding, WithPayload: r.request.WithPayload,
+		Limit: uint32((r.limit - len(r.changes) + shareCount - 1) / shareCount), MaxBytes: uint32((changePageBytes-r.byteCount)/shareCount + 1),
+	}
+	if r.request.Cursor != "" {
+		message.AfterSequence = &position.Sequence
+	}
+	var page *peerpb.ScanChangesResponse
+	router := r.coordinator.router
+	failures := router.CallAnyReplica(ctx, table.FindShard(position.Range.First), func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
+		page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
+		return page.GetRefusal(), err
+	})
+	if failures == nil {
+		return page, nil
+	}
+	return nil, selectChangeFailure(failures)
+}
+
+// selectChangeFailure returns CursorExpired only if every replica did.
+func selectChangeFailure(failures []*apierror.Error) *apierror.Error {
+	isExpired := func(failure *apierror.Error) bool { return failure.Code == apierror.CursorExpired }
+	others := slices.DeleteFunc(slices.Clone(failures), isExpired)
+	switch len(others) {
+	case 0:
+		return apierror.New(apierror.CursorExpired, "the changes after the cursor are past retention (--change-retention, --change-retention-size) on every replica: "+
+			"get a new cursor, then read all records again")
+	case len(failures):
+		return others[0]
+	default:
+		return apierror.New(apierror.Unavailable, "the cursor is past retention on %d of %d replicas, and another failed: %s",
+			len(failures)-len(others), len(failures), others[0].Message)
+	}
+}
+
+// addPage adds as many of page's changes as the limit allows, and advances position.
+func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.ScanChangesResponse) error {
+	schema := r.coordinator.cluster.GetState().Schema
+	for _, logged := range page.Changes {
+		if len(r.changes) == r.limit {
+			return nil
+		}
+		base := record.Record{ID: logged.Id, Version: logged.Version, Fields: logged.Fields, Payload: logged.Payload}
+		message := request.NewRecordMessage(schema, base, logged.Embedding)
+		r.changes = append(r.changes, &lagboundv1.Change{
+			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
+		})
+		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload)
+		position.Sequence = logged.Sequence
+	}
+	position.Sequence = page.LastSequence
+	return nil
+}

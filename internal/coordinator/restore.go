@@ -1,0 +1,188 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+)
+
+const (
+	// restoreVersionGap separates a restore's version floor from its limit. It
+	// leaves room for the writes of nodes that have yet to learn of the restore.
+	restoreVersionGap = 1 << 24
+	// maxRestoredVersion leaves half of the range below 2^53 for later versions.
+	maxRestoredVersion = 1 << 52
+	// metadataTimeout bounds an update of the cluster's metadata.
+	metadataTimeout = 10 * time.Second
+	// restoreStepTimeout is how long a step waits for leaders and for admission.
+	restoreStepTimeout = 5 * time.Second
+)
+
+// BeginRestore reserves an empty cluster for one backup, or reports how far the
+// restore of that backup is.
+func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	if err := request.ValidateID("backup_id", message.BackupId); err != nil {
+		return nil, err
+	}
+	if message.MaxVersion > maxRestoredVersion {
+		return nil, apierror.New(apierror.InvalidArgument, "max_version is %d, expected at most %d", message.MaxVersion, uint64(maxRestoredVersion))
+	}
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	state, err := c.cluster.Update(ctx, func(state *cluster.State) error {
+		if state.Restore.BackupID == message.BackupId {
+			return nil
+		}
+		if state.CheckWritable() != nil {
+			return apierror.New(apierror.InvalidArgument, "backup_id is %s, but the cluster holds part of backup %s: finish that restore, or use a new cluster", message.BackupId, state.Restore.BackupID)
+		}
+		if err := checkRestoredSchema(state.Schema, message.Schema); err != nil {
+			return err
+		}
+		totals, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{}, nil)
+		if err == nil && totals.RecordCount > 0 {
+			err = apierror.New(apierror.InvalidArgument, "the cluster holds %d records, expected an empty cluster to restore into", totals.RecordCount)
+		}
+		state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: max(totals.MaxVersion, message.MaxVersion)}
+		return err
+	})
+	if err != nil {
+		return nil, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	return &lagboundv1.BeginRestoreResponse{Done: state.Restore.Done}, nil
+}
+
+// checkRestoredSchema accepts a cluster that has further fields.
+func checkRestoredSchema(existing *record.Schema, restored *lagboundv1.Schema) error {
+	if existing.Dimensions != int(restored.GetDimensions()) || existing.Metric.String() != restored.GetMetric() {
+		return apierror.New(apierror.InvalidArgument, "the backup has %d dimensions and the metric %.16q, but the cluster has %d and %q",
+			restored.GetDimensions(), restored.GetMetric(), existing.Dimensions, existing.Metric)
+	}
+	for _, name := range slices.Sorted(maps.Keys(restored.GetFields())) {
+		if field, found := existing.FindField(name); !found || field.Type.String() != restored.Fields[name] {
+			return apierror.New(apierror.InvalidArgument, "the backup has the %.16s field %.64q, which the cluster lacks", restored.Fields[name], name)
+		}
+	}
+	return nil
+}
+
+// findRestore returns a state in which the restore of backupID has begun.
+func (c *Coordinator) findRestore(ctx context.Context, backupID string) (*cluster.State, error) {
+	if err := request.ValidateID("backup_id", backupID); err != nil {
+		return nil, err
+	}
+	table, err := c.getTable()
+	if err != nil {
+		return nil, err
+	}
+	state := table.State
+	if state.Restore.BackupID != backupID {
+		ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+		defer cancel()
+		if state, err = c.cluster.Refresh(ctx); err != nil {
+			return nil, apierror.From(err, apierror.Unavailable)
+		}
+	}
+	if state.Restore.BackupID != backupID {
+		return nil, apierror.New(apierror.NotFound, "backup_id %q names no restore that has begun", backupID)
+	}
+	return state, nil
+}
+
+// RestoreRecords creates those of the records that are absent, with their versions.
+func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
+	state, err := c.findRestore(ctx, message.BackupId)
+	if err != nil {
+		return nil, err
+	}
+	floor := state.Restore.VersionFloor
+	records, err := request.ParseRestoredRecords(state.Schema, message.Records, floor, peerpb.MaxShardWriteBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(records) > 0 {
+		keyRange := record.Range{First: records[0].Hash, Last: records[len(records)-1].Hash}
+		_, err = c.stepRestore(ctx, keyRange, &peerpb.RestoreRequest{VersionFloor: floor, VersionLimit: floor + restoreVersionGap}, records)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.RestoreRecordsResponse{}, nil
+}
+
+// FinishRestore opens the cluster for writes if it holds the expected records.
+func (c *Coordinator) FinishRestore(ctx context.Context, message *lagboundv1.FinishRestoreRequest) (*lagboundv1.FinishRestoreResponse, error) {
+	state, err := c.findRestore(ctx, message.BackupId)
+	if err != nil {
+		return nil, err
+	}
+	totals, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	// Until a shard is sealed, the missing records can still be sent.
+	limit := state.Restore.VersionFloor + restoreVersionGap
+	if totals.RecordCount < message.RecordCount && totals.MaxVersion < limit {
+		return nil, apierror.New(apierror.InvalidArgument, "record_count is %d, but the cluster holds only %d records", message.RecordCount, totals.RecordCount)
+	}
+	if _, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{VersionFloor: limit}, nil); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	_, err = c.cluster.Update(ctx, func(state *cluster.State) error {
+		state.Restore.Done = state.Restore.Done || state.Restore.BackupID == message.BackupId
+		return nil
+	})
+	if err != nil {
+		return nil, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	return &lagboundv1.FinishRestoreResponse{RecordCount: totals.RecordCount}, nil
+}
+
+// stepRestore sends the versions in template to the shards in keyRange, each with
+// its part of records. If there are records, shards without any are left out. It
+// returns the sum of the record counts and the highest version.
+func (c *Coordinator) stepRestore(ctx context.Context, keyRange record.Range, template *peerpb.RestoreRequest, records []request.RestoredRecord) (*peerpb.RestoreResponse, error) {
+	var mutex sync.Mutex
+	totals, deadline := &peerpb.RestoreResponse{}, time.Now().Add(restoreStepTimeout)
+	step := func(ctx context.Context, _ peerpb.DataClient, shardRange record.Range) (bool, *peerpb.Refusal, error) {
+		message := &peerpb.RestoreRequest{Range: peerpb.NewRange(shardRange), VersionFloor: template.VersionFloor, VersionLimit: template.VersionLimit}
+		for _, restored := range records {
+			if shardRange.Contains(restored.Hash) {
+				message.Operations = append(message.Operations, restored.Encoded...)
+			}
+		}
+		if len(records) > 0 && len(message.Operations) == 0 {
+			return true, nil, nil
+		}
+		leader := c.router.GetTable().FindShard(shardRange.First).Leader
+		response, err := peerpb.NewBackupClient(c.router.GetConnection(leader)).Restore(ctx, message)
+		if err != nil || response.Refusal != nil {
+			return false, response.GetRefusal(), err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		totals.RecordCount, totals.MaxVersion = totals.RecordCount+response.RecordCount, max(totals.MaxVersion, response.MaxVersion)
+		return true, nil, nil
+	}
+	err := c.router.StepShards(ctx, keyRange, step, func(cause *apierror.Error) bool {
+		return cause.Code != apierror.InvalidArgument && cause.Code != apierror.CapacityExceeded && time.Now().Before(deadline)
+	})
+	if err != nil {
+		return totals, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	return totals, nil
+}

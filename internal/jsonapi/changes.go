@@ -1,0 +1,45 @@
+package jsonapi
+
+import (
+	"strconv"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+var readChangesKeys = []string{"cursor", "limit", "wait_ms", "with_embedding", "with_payload"}
+
+// DecodeReadChangesRequest decodes the body that reads the change feed.
+func DecodeReadChangesRequest(input Input) (*lagboundv1.ReadChangesRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.ReadChangesRequest) error {
+		return d.readOptions(readChangesKeys, func(key string) (err error) {
+			switch key {
+			case "cursor":
+				request.Cursor, err = d.readString()
+			case "limit":
+				request.Limit, err = readOptionalUnsigned[uint32](d)
+			case "wait_ms":
+				request.WaitMs, err = readUnsigned[uint32](d)
+			case "with_embedding":
+				request.WithEmbedding, err = d.readBool()
+			case "with_payload":
+				request.WithPayload, err = d.readBool()
+			}
+			return err
+		})
+	})
+}
+
+// AppendChange appends one entry of the change feed.
+func AppendChange(buffer []byte, change *lagboundv1.Change) []byte {
+	buffer = AppendRecord(append(buffer, `{"record":`...), change.GetRecord())
+	buffer = strconv.AppendBool(append(buffer, `,"deleted":`...), change.GetDeleted())
+	buffer = strconv.AppendBool(append(buffer, `,"embedding_changed":`...), change.GetEmbeddingChanged())
+	return append(strconv.AppendBool(append(buffer, `,"superseded":`...), change.GetSuperseded()), '}')
+}
+
+// encodeChangePage leaves the object open.
+func (e *encoder) encodeChangePage(page *lagboundv1.ReadChangesResponse) {
+	encodeList(e, `{"changes":`, page.GetChanges(), AppendChange)
+	e.buffer = appendString(append(e.buffer, `,"cursor":`...), page.GetCursor())
+	encodeList(e, `,"missing_shards":`, page.GetMissingShards(), appendUint64)
+}
