@@ -80,11 +80,11 @@ func checkRestoredSchema(existing *record.Schema, restored *lagboundv1.Schema) e
 
 // findRestore returns a state in which the restore of backupID has begun.
 func (c *Coordinator) findRestore(ctx context.Context, backupID string) (*cluster.State, error) {
-	if err := request.ValidateID("backup_id", backupID); err != nil {
-		return nil, err
-	}
 	table, err := c.getTable()
 	if err != nil {
+		return nil, err
+	}
+	if err := request.ValidateID("backup_id", backupID); err != nil {
 		return nil, err
 	}
 	state := table.State
