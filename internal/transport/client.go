@@ -44,44 +44,45 @@ func (t *Transport) GetConnectionByAddress(address string) grpc.ClientConnInterf
 	return &client{transport: t, address: address}
 }
 
+// GetRelayedConnection returns a handle for unary calls to node that pass
+// through relay, for when only the direct path to node has failed.
+func (t *Transport) GetRelayedConnection(relay, node NodeID) grpc.ClientConnInterface {
+	return &client{transport: t, recipient: relay, relayTo: node}
+}
+
 // client sets either recipient or address.
 type client struct {
-	transport *Transport
-	recipient NodeID
-	address   string
+	transport          *Transport
+	recipient, relayTo NodeID
+	address            string
 }
 
-var unaryDescription = &grpc.StreamDesc{}
-
-// Invoke runs a unary call as a stream, to tell a failure to open the stream
-// from a failure after the request was sent.
-func (c *client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	stream, err := c.NewStream(ctx, unaryDescription, method, options...)
-	if err != nil {
-		return err
+func (c *client) findAddress() (string, error) {
+	if c.address != "" {
+		return c.address, nil
 	}
-	if err := stream.SendMsg(request); err != nil {
-		return err
-	}
-	err = stream.RecvMsg(reply)
-	if status.Code(err) == codes.FailedPrecondition && len(stream.Trailer().Get(refusalTrailer)) > 0 {
-		return notSentError{err}
-	}
-	return err
+	return c.transport.findAddress(c.recipient)
 }
 
+func (t *Transport) findAddress(node NodeID) (string, error) {
+	if address := t.getAddress(node); address != "" {
+		return address, nil
+	}
+	return "", status.Errorf(codes.Unavailable, "node %s has no known address", node)
+}
+
+// NewStream implements grpc.ClientConnInterface.
 func (c *client) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	t, address := c.transport, c.address
-	if address == "" {
-		if address = t.getAddress(c.recipient); address == "" {
-			return nil, notSentError{status.Errorf(codes.Unavailable, "node %s has no known address", c.recipient)}
-		}
+	t := c.transport
+	address, err := c.findAddress()
+	if err != nil {
+		return nil, notSentError{err}
 	}
 	connection, err := t.openConnection(address)
 	if err != nil {
 		return nil, notSentError{status.Errorf(codes.Unavailable, "connect to %s: %v", address, err)}
 	}
-	header := identity{t.clusterID.Load(), t.config.NodeID, c.recipient, t.config.AdvertiseAddress}.encode()
+	header := t.encodeIdentity(c.recipient)
 	stream, err := connection.NewStream(metadata.AppendToOutgoingContext(ctx, identityHeader, header), description, method, options...)
 	if err != nil {
 		return nil, notSentError{err}
@@ -98,7 +99,7 @@ func (t *Transport) openConnection(address string) (*grpc.ClientConn, error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isClosed {
+	if t.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
 	if connection := t.connections[address]; connection != nil {

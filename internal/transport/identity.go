@@ -13,15 +13,14 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 
 	identityHeader = "lagbound-identity-bin"
-	// refusalTrailer marks a call that was refused before its handler ran. A
-	// status code cannot, because handlers return the errors of their own calls.
-	refusalTrailer = "lagbound-refused"
 
 	identityFixedBytes = 25
 )
+
+var errNotNode = errors.New("this is a peer address and the caller is not a node; clients use the client address")
 
 // identity is the header of every call.
 type identity struct {
@@ -55,29 +54,46 @@ func decodeIdentity(header string) (identity, error) {
 	}, nil
 }
 
-func readIdentity(ctx context.Context) (identity, error) {
-	values := metadata.ValueFromIncomingContext(ctx, identityHeader)
-	if len(values) != 1 {
-		return identity{}, errors.New("this is a peer address and the caller is not a node; clients use the client address")
-	}
-	return decodeIdentity(values[0])
+func (t *Transport) encodeIdentity(recipient NodeID) string {
+	return identity{t.clusterID.Load(), t.config.NodeID, recipient, t.config.AdvertiseAddress}.encode()
 }
+
+func readIdentityHeader(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, identityHeader); len(values) == 1 {
+		return values[0]
+	}
+	return ""
+}
+
+// senderKey is the context key of a unary call's sender.
+type senderKey struct{}
 
 // GetSender returns the calling node, given the context of a handler.
 func GetSender(ctx context.Context) NodeID {
-	caller, err := readIdentity(ctx)
+	if sender, exists := ctx.Value(senderKey{}).(NodeID); exists {
+		return sender
+	}
+	caller, err := decodeIdentity(readIdentityHeader(ctx))
 	if err != nil {
 		return 0
 	}
 	return caller.sender
 }
 
-// checkCaller verifies the identity header and learns the caller's address.
-func (t *Transport) checkCaller(ctx context.Context) error {
-	caller, err := readIdentity(ctx)
-	if err != nil {
-		return err
+// checkIdentity verifies an identity header, and returns its sender.
+func (t *Transport) checkIdentity(header string) (NodeID, error) {
+	if header == "" {
+		return 0, errNotNode
 	}
+	caller, err := decodeIdentity(header)
+	if err != nil {
+		return 0, err
+	}
+	return caller.sender, t.checkCaller(caller)
+}
+
+// checkCaller verifies the cluster and the recipient, and learns the caller's address.
+func (t *Transport) checkCaller(caller identity) error {
 	if clusterID := t.clusterID.Load(); clusterID != 0 && caller.clusterID != 0 && clusterID != caller.clusterID {
 		return fmt.Errorf("the caller belongs to cluster %016x, and %s belongs to cluster %016x", caller.clusterID, t.config.AdvertiseAddress, clusterID)
 	}
@@ -90,21 +106,14 @@ func (t *Transport) checkCaller(ctx context.Context) error {
 	return nil
 }
 
-func refuseCall(ctx context.Context, reason error) error {
-	err := errors.Join(reason, grpc.SetTrailer(ctx, metadata.Pairs(refusalTrailer, "1")))
-	return status.Error(codes.FailedPrecondition, err.Error())
-}
-
-func (t *Transport) interceptUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := t.checkCaller(ctx); err != nil {
-		return nil, refuseCall(ctx, err)
-	}
-	return handler(ctx, request)
+// refuseUnary answers a unary gRPC call. Nodes send theirs over a Stream.
+func refuseUnary(context.Context, any, *grpc.UnaryServerInfo, grpc.UnaryHandler) (any, error) {
+	return nil, status.Error(codes.FailedPrecondition, errNotNode.Error())
 }
 
 func (t *Transport) interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if err := t.checkCaller(stream.Context()); err != nil {
-		return refuseCall(stream.Context(), err)
+	if _, err := t.checkIdentity(readIdentityHeader(stream.Context())); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return handler(service, stream)
 }

@@ -1,6 +1,9 @@
-// Package transport carries gRPC calls between nodes. Every call names its
+// Package transport carries calls and streams between nodes. Each names its
 // protocol version, cluster, sender and intended recipient, and the recipient
 // refuses a mismatch before any handler runs.
+//
+// Services are described by generated gRPC code, but only their streaming calls
+// use gRPC. Unary calls and Raft messages use a Stream, which costs less CPU.
 package transport
 
 import (
@@ -18,6 +21,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/lagbound/lagbound/internal/memory"
 )
 
 // MaxMessageBytes is the largest message that a call may carry.
@@ -27,7 +32,8 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 	maxStreamsPerPeer     = 1024
-	streamWorkerCount     = 32
+	maxIdleWorkers        = 32
+	defaultBudgetBytes    = 32 << 20
 
 	// keepaliveInterval is the smallest interval that gRPC allows a client.
 	keepaliveInterval = 10 * time.Second
@@ -54,6 +60,8 @@ type Config struct {
 	// ServerTLS and ClientTLS are nil for plaintext.
 	ServerTLS, ClientTLS *tls.Config
 	Logger               *slog.Logger
+	// Budget is charged for the requests of all peers. Nil means 32 MiB.
+	Budget *memory.Budget
 	// Dial replaces the TCP dialer, so that tests can inject network faults.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -64,11 +72,22 @@ type Transport struct {
 	config    Config
 	server    *grpc.Server
 	clusterID atomic.Uint64
+	// methods and streamHandlers are immutable after Serve.
+	methods        map[string]unaryMethod
+	streamHandlers map[string]StreamHandler
+
+	// ctx ends at Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// tasks is received from by idle workers.
+	tasks                     chan func()
+	workerCount, inboundCount atomic.Int64
 
 	mutex       sync.RWMutex
 	addresses   map[NodeID]string
 	connections map[string]*grpc.ClientConn
-	isClosed    bool
+	callClients map[string]*callClient
 }
 
 // New returns a Transport that accepts no call until Serve.
@@ -82,22 +101,29 @@ func New(config Config) *Transport {
 	if config.Dial == nil {
 		config.Dial = dialTCP
 	}
+	if config.Budget == nil {
+		config.Budget = memory.NewBudget("peer request memory", defaultBudgetBytes)
+	}
 	t := &Transport{
+		methods:     map[string]unaryMethod{},
+		tasks:       make(chan func()),
+		callClients: map[string]*callClient{},
 		config:      config,
 		addresses:   map[NodeID]string{config.NodeID: config.AdvertiseAddress},
 		connections: map[string]*grpc.ClientConn{},
 	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.streamHandlers = map[string]StreamHandler{callStreamName: t.serveCalls}
 	t.server = grpc.NewServer(
 		grpc.Creds(newCredentials(config.ServerTLS)),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerPeer),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
-		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(t.interceptUnary),
+		grpc.UnaryInterceptor(refuseUnary),
 		grpc.StreamInterceptor(t.interceptStream),
 	)
 	return t
@@ -113,25 +139,37 @@ func newCredentials(config *tls.Config) credentials.TransportCredentials {
 // RegisterService adds a peer service. It must be called before Serve.
 func (t *Transport) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	t.server.RegisterService(description, implementation)
+	for _, method := range description.Methods {
+		t.methods["/"+description.ServiceName+"/"+method.MethodName] = unaryMethod{method.Handler, implementation}
+	}
 }
 
-// Serve blocks while it accepts calls, and returns nil after Close.
-func (t *Transport) Serve() error {
-	if err := t.server.Serve(t.config.Listener); !errors.Is(err, grpc.ErrServerStopped) {
-		return err
+// RegisterStream adds the handler of OpenStream for name. It must be called before Serve.
+func (t *Transport) RegisterStream(name string, handler StreamHandler) {
+	t.streamHandlers[name] = handler
+}
+
+// spawn runs function on a goroutine that Close waits for, unless it was called.
+func (t *Transport) spawn(function func()) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.ctx.Err() != nil {
+		return false
 	}
-	return nil
+	t.goroutines.Go(function)
+	return true
 }
 
 // Close cancels all calls in both directions and waits for running handlers.
 func (t *Transport) Close() {
 	t.mutex.Lock()
-	t.isClosed = true
+	t.cancel()
 	for address := range t.connections {
 		t.closeConnectionLocked(address)
 	}
 	t.mutex.Unlock()
 	t.server.Stop()
+	defer t.goroutines.Wait()
 	// Stop has closed the listener already unless Serve was never called.
 	if err := t.config.Listener.Close(); err != nil && !errors.Is(err, net.ErrClosed) {
 		t.config.Logger.Warn("closing the peer listener failed", "error", err)
@@ -183,6 +221,10 @@ func (t *Transport) closeIfUnusedLocked(address string) {
 }
 
 func (t *Transport) closeConnectionLocked(address string) {
+	if calls := t.callClients[address]; calls != nil {
+		delete(t.callClients, address)
+		calls.cancel()
+	}
 	connection := t.connections[address]
 	if connection == nil {
 		return

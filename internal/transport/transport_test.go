@@ -87,8 +87,8 @@ func TestMismatchedIdentityNeverReachesTheHandler(t *testing.T) {
 	require.ErrorContains(t, callCheck(plain), "peer address")
 	require.Zero(t, b.lastSender.Load())
 
-	_, err = decodeIdentity("\x02")
-	require.ErrorContains(t, err, "version 2")
+	_, err = decodeIdentity("\x03")
+	require.ErrorContains(t, err, "version 3")
 }
 
 func TestCallThatReachedTheHandlerCountsAsSent(t *testing.T) {
