@@ -40,6 +40,7 @@ func newBarrierID() uint64 { return rand.Uint64() }
 // committed before the call. It retries across leader changes until ctx ends.
 func (g *Group) ReadBarrier(ctx context.Context) (index uint64, err error) {
 	shared, err := g.joinBarrier()
+	g.host.flushPeers()
 	if err != nil {
 		return 0, err
 	}

@@ -162,9 +162,15 @@ func (g *Group) startNode() (err error) {
 	return err
 }
 
-// run calls function under the group's mutex and handles Raft's output. It
-// does nothing if the replica is suspended or stopped.
+// run is step followed by Host.flushPeers.
 func (g *Group) run(function func()) {
+	g.step(function)
+	g.host.flushPeers()
+}
+
+// step calls function under the group's mutex and queues Raft's output. It does
+// nothing if the replica is suspended or stopped.
+func (g *Group) step(function func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.runLocked(function)

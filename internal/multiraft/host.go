@@ -3,7 +3,8 @@
 //
 // A group has no event loop. Whichever goroutine has an input for it (a
 // proposer, a stream reader, the log writer, the ticker) takes the group's
-// mutex, steps Raft and queues the output. Syncs and Apply run outside that
+// mutex, steps Raft and queues the output. After its last input it sends one frame
+// to each peer, for all groups. Syncs and Apply run outside that
 // mutex, so neither delays a heartbeat.
 //
 // A node holds either a complete replica or none. It answers messages for an
@@ -71,7 +72,7 @@ func Open(config Config) (*Host, error) {
 	}
 	var err error
 	h.log, err = wal.Open(wal.Config{
-		FS: config.FS, Directory: config.Directory, OnFailure: h.fail,
+		FS: config.FS, Directory: config.Directory, OnFailure: h.fail, OnCommit: h.flushPeers,
 		RetainedBytes: config.RetainedLogBytes, CacheBytes: h.cacheQuota.limit,
 	})
 	if err != nil {
@@ -82,6 +83,7 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.closeOnce = sync.OnceValue(h.close)
 	config.Transport.RegisterService(&serviceDescription, h)
+	config.Transport.RegisterStream(messageStreamName, h.serveMessageStream)
 	return h, nil
 }
 
@@ -241,10 +243,11 @@ func (h *Host) runTicker() {
 		}
 		if h.startup.isComplete() {
 			for _, g := range h.listGroups() {
-				g.run(func() { g.handleTick(tick) })
+				g.step(func() { g.handleTick(tick) })
 			}
 		}
 		h.tickPeers(tick)
+		h.flushPeers()
 		h.log.FlushStamps()
 	}
 }

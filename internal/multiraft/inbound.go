@@ -19,7 +19,7 @@ var errFenced = fmt.Errorf("%w: it is fenced, because a leader contradicted its 
 func (h *Host) dispatchMessage(sender transport.NodeID, incoming message) {
 	m, g := incoming.raft, h.findGroup(incoming.group)
 	if g != nil && g.replicaID == m.GetTo() {
-		g.run(func() { g.handleMessage(sender, incoming) })
+		g.step(func() { g.handleMessage(sender, incoming) })
 		return
 	}
 	if incoming.kind != kindRaft || m.GetType() != raftpb.MsgHeartbeat {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -113,10 +114,11 @@ func TestHeartbeatBeyondTheLogMeansStaleDisk(t *testing.T) {
 func TestMalformedFrameClosesOnlyItsStream(t *testing.T) {
 	c := startCluster(t, threeNodes...)
 	c.start(4)
-	stream, err := c.getProcess(4).host.openStream(context.Background(), 1, messagesMethod)
+	stream, err := c.getProcess(4).host.config.Transport.OpenStream(context.Background(), 1, messageStreamName)
 	require.NoError(t, err)
-	require.NoError(t, stream.RecvMsg(consumer(discardData)))
-	require.NoError(t, stream.SendMsg([]byte("short")))
-	require.ErrorContains(t, stream.RecvMsg(consumer(discardData)), errInvalidMessage.Error())
+	defer stream.Close()
+	require.NoError(t, stream.Receive(discardData))
+	require.NoError(t, stream.Send(nil, []byte("short")))
+	require.ErrorIs(t, stream.Receive(discardData), io.EOF)
 	c.requireAgreement(threeNodes)
 }

@@ -2,12 +2,11 @@ package multiraft
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -16,8 +15,6 @@ const (
 	minReconnectDelay = 10 * time.Millisecond
 	maxReconnectDelay = 100 * time.Millisecond
 	handshakeTimeout  = 3 * time.Second
-	// A stream that accepts no frame for sendStallTicks is reopened, which frees its queue.
-	sendStallTicks = 100
 	// A stream to a node that shares no group is closed after idlePeerTicks.
 	idlePeerTicks = 200
 
@@ -36,6 +33,10 @@ type peerTable struct {
 	mutex    sync.RWMutex
 	outbound map[transport.NodeID]*peer
 	inbound  map[transport.NodeID]*inboundStream
+
+	// due holds the peers that have a message which must not wait for a tick.
+	dueMutex sync.Mutex
+	due      []*peer
 }
 
 // inboundStream lets only a peer's newest stream deliver frames, so that no
@@ -66,21 +67,28 @@ func (s *inboundStream) replaceStream(abort func()) (generation uint64) {
 
 // peer sends the messages of all groups to one node.
 type peer struct {
-	host   *Host
-	node   transport.NodeID
-	stop   context.CancelFunc
+	host *Host
+	node transport.NodeID
+	stop context.CancelFunc
+	// wakeup tells the peer's goroutine that the stream has a backlog.
 	wakeup chan struct{}
-	// sendTick is when the frame being sent was started, or zero.
-	sendTick atomic.Int64
+
+	// sendMutex orders frames, guards the next four fields, and is taken before mutex.
+	sendMutex sync.Mutex
+	// stream is nil until its handshake has been checked.
+	stream         *transport.Stream
+	spareFrame     []byte
+	largeFrameTick int64
+	// sentBytes is the reservation of the frame in the stream's backlog.
+	sentBytes int64
 
 	mutex sync.Mutex
 	// frame is empty or holds a header and the queued messages.
 	frame         []byte
 	reservedBytes int64
 	// isDown is set from a stream's failure until the next handshake.
-	isDown      bool
-	usedTick    int64
-	closeStream context.CancelFunc
+	isDown   bool
+	usedTick int64
 }
 
 func (h *Host) getPeer(node transport.NodeID) *peer {
@@ -101,8 +109,8 @@ func (h *Host) getPeer(node transport.NodeID) *peer {
 	return p
 }
 
-// send queues a message, and reports false if it was dropped. A deferred
-// message leaves with the next other message or at the end of the next tick.
+// send queues a message, and reports false if it was dropped. It leaves at the
+// next flushPeers, or if deferred, with the next other message or tick.
 func (h *Host) send(node transport.NodeID, outgoing message, isDeferred bool) bool {
 	if node == 0 {
 		return false
@@ -111,9 +119,29 @@ func (h *Host) send(node transport.NodeID, outgoing message, isDeferred bool) bo
 	p := h.getPeer(node)
 	isQueued := p.enqueue(outgoing)
 	if isQueued && !isDeferred {
-		p.wake()
+		h.peers.markDue(p)
 	}
 	return isQueued
+}
+
+func (t *peerTable) markDue(p *peer) {
+	t.dueMutex.Lock()
+	defer t.dueMutex.Unlock()
+	if !slices.Contains(t.due, p) {
+		t.due = append(t.due, p)
+	}
+}
+
+// flushPeers sends the due frames on the calling goroutine. It never waits for a peer.
+func (h *Host) flushPeers() {
+	var buffer [8]*peer
+	h.peers.dueMutex.Lock()
+	due := append(buffer[:0], h.peers.due...)
+	h.peers.due = h.peers.due[:0]
+	h.peers.dueMutex.Unlock()
+	for _, p := range due {
+		p.sendFrame()
+	}
 }
 
 func (p *peer) enqueue(outgoing message) bool {
@@ -172,62 +200,85 @@ func (p *peer) run(ctx context.Context) {
 }
 
 func (p *peer) runStream(ctx context.Context) (wasOpen bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	closeStream := func() { cancel(context.DeadlineExceeded) }
-	timeout := time.AfterFunc(handshakeTimeout, closeStream)
-	defer timeout.Stop()
-	stream, err := p.host.openStream(ctx, p.node, messagesMethod)
+	stream, err := p.host.config.Transport.OpenStream(ctx, p.node, messageStreamName)
 	if err != nil {
 		return false, err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, stream.Close)
+	timeout := time.AfterFunc(handshakeTimeout, stream.Close)
+	defer timeout.Stop()
 	var reply handshake
-	if err := stream.RecvMsg(consumer(reply.decode)); err != nil {
+	if err := stream.Receive(reply.decode); err != nil {
 		return false, err
 	}
 	timeout.Stop()
 	p.mutex.Lock()
-	p.isDown, p.closeStream = false, closeStream
+	p.isDown = false
 	p.mutex.Unlock()
 	if err := p.host.checkHandshake(p.node, reply); err != nil {
 		return false, err
 	}
 	go func() {
-		cancel(stream.RecvMsg(consumer(discardData)))
+		cancel(stream.Receive(discardData))
 		p.wake()
 	}()
-	return true, p.sendFrames(ctx, stream)
+	p.setStream(stream)
+	defer p.setStream(nil)
+	for ; ctx.Err() == nil; <-p.wakeup {
+		stream.WaitUntilDrained()
+		p.sendFrame()
+	}
+	return true, context.Cause(ctx)
 }
 
-func (p *peer) sendFrames(ctx context.Context, stream grpc.ClientStream) error {
-	var frame []byte
-	var largeFrameTick int64
-	for ; ctx.Err() == nil; <-p.wakeup {
-		p.mutex.Lock()
-		reservedBytes := p.reservedBytes
-		frame, p.frame, p.reservedBytes = p.frame, frame[:0], 0
-		p.mutex.Unlock()
-		if len(frame) == 0 {
-			continue
-		}
-		// The stamp is read last, so it covers every vote and acknowledgment in the frame.
-		putStamp(frame, p.host.log.GetStamp())
-		tick := p.host.tick.Load()
-		p.sendTick.Store(tick)
-		err := stream.SendMsg(frame)
-		p.sendTick.Store(0)
-		p.host.sendQuota.release(reservedBytes)
-		if err != nil {
-			return err
-		}
-		if len(frame) > smallFrameBytes {
-			largeFrameTick = tick
-		}
-		if cap(frame) > maxReusedFrameBytes || (cap(frame) > smallFrameBytes && tick-largeFrameTick > electionTicks) {
-			frame = nil
+func (p *peer) setStream(stream *transport.Stream) {
+	p.sendMutex.Lock()
+	defer p.sendMutex.Unlock()
+	p.host.sendQuota.release(p.sentBytes)
+	p.stream, p.sentBytes = stream, 0
+}
+
+// sendFrame sends the queued messages. During a backlog they stay in the queue,
+// which is bounded, until the peer's goroutine calls it again.
+func (p *peer) sendFrame() {
+	p.sendMutex.Lock()
+	defer p.sendMutex.Unlock()
+	if p.stream == nil || p.host.ctx.Err() != nil {
+		return
+	}
+	if p.stream.GetBacklogBytes() == 0 {
+		p.writeQueue()
+		if p.stream.GetBacklogBytes() == 0 {
+			p.host.sendQuota.release(p.sentBytes)
+			p.sentBytes = 0
+			return
 		}
 	}
-	return context.Cause(ctx)
+	p.wake()
+}
+
+func (p *peer) writeQueue() {
+	p.mutex.Lock()
+	frame := p.frame
+	p.frame, p.sentBytes, p.reservedBytes = p.spareFrame[:0], p.sentBytes+p.reservedBytes, 0
+	p.mutex.Unlock()
+	if len(frame) > 0 {
+		// The stamp is read last, so it covers every vote and acknowledgment in the frame.
+		putStamp(frame, p.host.log.GetStamp())
+		if p.stream.Send(nil, frame) != nil {
+			p.stream.Close() // runStream reports the failure.
+		}
+	}
+	tick := p.host.tick.Load()
+	if len(frame) > smallFrameBytes {
+		p.largeFrameTick = tick
+	}
+	if cap(frame) > maxReusedFrameBytes || (cap(frame) > smallFrameBytes && tick-p.largeFrameTick > electionTicks) {
+		frame = nil
+	}
+	p.spareFrame = frame
 }
 
 // collectMemberNodes returns the other nodes of all groups.
@@ -242,7 +293,7 @@ func (h *Host) collectMemberNodes() map[transport.NodeID]bool {
 	return nodes
 }
 
-// tickPeers flushes deferred messages, and closes stalled and unused streams.
+// tickPeers makes deferred messages due, and closes unused streams.
 func (h *Host) tickPeers(tick int64) {
 	var members map[transport.NodeID]bool
 	if tick%electionTicks == 0 {
@@ -254,21 +305,18 @@ func (h *Host) tickPeers(tick int64) {
 	h.peers.mutex.Lock()
 	defer h.peers.mutex.Unlock()
 	for node, p := range h.peers.outbound {
-		if idleTicks := p.flush(tick); members != nil && !members[node] && idleTicks > idlePeerTicks {
+		if idleTicks := p.handleTick(tick); members != nil && !members[node] && idleTicks > idlePeerTicks {
 			p.stop()
 			delete(h.peers.outbound, node)
 		}
 	}
 }
 
-func (p *peer) flush(tick int64) (idleTicks int64) {
+func (p *peer) handleTick(tick int64) (idleTicks int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if started := p.sendTick.Load(); started != 0 && tick-started > sendStallTicks {
-		p.closeStream()
-	}
 	if len(p.frame) > 0 {
-		p.wake()
+		p.host.peers.markDue(p)
 	}
 	return tick - p.usedTick
 }

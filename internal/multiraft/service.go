@@ -16,10 +16,10 @@ import (
 
 const (
 	// serviceName carries the version of the stream formats.
-	serviceName    = "lagbound.raft.v1.Raft"
-	messagesMethod = "Messages"
-	snapshotMethod = "Snapshot"
-	codecName      = "lagbound-raft"
+	serviceName       = "lagbound.raft.v1.Raft"
+	messageStreamName = "raft.v1"
+	snapshotMethod    = "Snapshot"
+	codecName         = "lagbound-raft"
 )
 
 var (
@@ -29,16 +29,9 @@ var (
 	serviceDescription = grpc.ServiceDesc{
 		ServiceName: serviceName,
 		HandlerType: (*any)(nil),
-		Streams: []grpc.StreamDesc{
-			describeStream(messagesMethod, (*Host).receiveMessages),
-			describeStream(snapshotMethod, (*Host).receiveSnapshot),
-		},
+		Streams:     []grpc.StreamDesc{describeStream(snapshotMethod, (*Host).receiveSnapshot)},
 	}
 )
-
-// bufferPool has finer size classes than gRPC's default pool, which takes 1 MiB
-// for any message above 32 KiB.
-var bufferPool = mem.NewTieredBufferPool(2<<10, 8<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20)
 
 func init() { encoding.RegisterCodecV2(rawCodec{}) }
 
@@ -55,7 +48,7 @@ func (rawCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if !ok {
 		return nil, fmt.Errorf("codec %s cannot send a %T", codecName, value)
 	}
-	return mem.BufferSlice{mem.Copy(data, bufferPool)}, nil
+	return mem.BufferSlice{mem.Copy(data, transport.BufferPool)}, nil
 }
 
 func (rawCodec) Unmarshal(data mem.BufferSlice, value any) error {
@@ -63,7 +56,7 @@ func (rawCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return fmt.Errorf("codec %s cannot receive into a %T", codecName, value)
 	}
-	buffer := data.MaterializeToBuffer(bufferPool)
+	buffer := data.MaterializeToBuffer(transport.BufferPool)
 	defer buffer.Free()
 	return consume(buffer.ReadOnlyData())
 }
@@ -97,15 +90,24 @@ func (h *Host) openStream(ctx context.Context, node transport.NodeID, method str
 	return h.config.Transport.GetConnection(node).NewStream(ctx, &streamDescription, "/"+serviceName+"/"+method, grpc.CallContentSubtype(codecName))
 }
 
+// serveMessageStream runs receiveMessages on a goroutine that Close waits for.
+func (h *Host) serveMessageStream(_ context.Context, sender transport.NodeID, stream *transport.Stream) error {
+	result := make(chan error, 1)
+	if !h.spawn(func() { result <- h.receiveMessages(sender, stream) }) {
+		return errHostStopped
+	}
+	return <-result
+}
+
 // receiveMessages serves a peer's message stream. The peer sends nothing until
 // it has compared the handshake with its log, so every stamp and message here
 // comes from a disk that holds all that this node has counted.
-func (h *Host) receiveMessages(stream grpc.ServerStream, abort func()) error {
-	sender := transport.GetSender(stream.Context())
+func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream) error {
+	defer context.AfterFunc(h.ctx, stream.Close)()
 	inbound := h.peers.getInbound(sender)
-	generation := inbound.replaceStream(abort)
+	generation := inbound.replaceStream(stream.Close)
 	reply := handshake{h.log.GetWitnessedStamp(uint64(sender)), h.log.GetLastEntries()}
-	err := stream.SendMsg(reply.encode())
+	err := stream.Send(nil, reply.encode())
 
 	visitStamp := func(stamp wal.Stamp) { h.log.WitnessStamp(uint64(sender), stamp) }
 	visit := func(incoming message) {
@@ -113,7 +115,8 @@ func (h *Host) receiveMessages(stream grpc.ServerStream, abort func()) error {
 			h.dispatchMessage(sender, incoming)
 		}
 	}
-	consume := consumer(func(frame []byte) error {
+	consume := func(frame []byte) error {
+		defer h.flushPeers()
 		inbound.mutex.Lock()
 		defer inbound.mutex.Unlock()
 		if inbound.generation != generation {
@@ -124,9 +127,9 @@ func (h *Host) receiveMessages(stream grpc.ServerStream, abort func()) error {
 			h.config.Logger.Warn("closing a peer's Raft stream", "peer", sender, "error", err)
 		}
 		return err
-	})
+	}
 	for err == nil {
-		err = stream.RecvMsg(consume)
+		err = stream.Receive(consume)
 	}
 	inbound.mutex.Lock()
 	defer inbound.mutex.Unlock()

@@ -46,6 +46,8 @@ type Config struct {
 	CacheBytes int64
 	// OnFailure is called once if a write fails. No Done is called afterwards.
 	OnFailure func(error)
+	// OnCommit, if not nil, is called after the last Done of each group commit.
+	OnCommit func()
 }
 
 // Write is one group's part of a group commit.
@@ -236,6 +238,9 @@ func (l *Log) commitWrites(writes []Write) error {
 	}
 	for i := range writes {
 		writes[i].Done()
+	}
+	if l.config.OnCommit != nil {
+		l.config.OnCommit()
 	}
 	if l.writer.segment.size >= l.getSegmentBytes() || l.writer.entryCount >= maxSegmentEntries {
 		return l.rotateSegment()
