@@ -70,6 +70,7 @@ func (r queryRanking) isSettled(last, frontier rank, _ int) bool {
 
 // Query returns one page of the records that match a filter.
 func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
+	ctx = peerpb.WithStartTime(ctx)
 	session, err := c.startSession()
 	if err != nil {
 		return nil, err

@@ -116,6 +116,7 @@ func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.Sear
 
 // Search returns the records nearest to an embedding.
 func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
+	ctx = peerpb.WithStartTime(ctx)
 	session, err := c.startSession()
 	if err != nil {
 		return nil, err

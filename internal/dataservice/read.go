@@ -67,13 +67,13 @@ func (r *recordReader) passBarriers(ctx context.Context, replicas []*shard.Repli
 			owners = append(owners, owner)
 		}
 	}
-	errs := make([]error, len(owners))
-	runConcurrently(len(owners), func(i int) { _, errs[i] = owners[i].ReadBarrier(ctx) })
+	start, _ := peerpb.GetStartTime(ctx)
+	barriers := shard.PassBarriers(ctx, owners, start)
 	for i, owner := range owners {
-		if errs[i] == nil {
+		if barriers[i].Err == nil {
 			r.replicas = append(r.replicas, owner)
 		} else {
-			r.response.Refusals = append(r.response.Refusals, r.service.refuse(owner.GetState().Range, errs[i]))
+			r.response.Refusals = append(r.response.Refusals, r.service.refuse(owner.GetState().Range, barriers[i].Err))
 		}
 	}
 }

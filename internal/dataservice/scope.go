@@ -99,17 +99,24 @@ func (s *Service) resolveScope(request *peerpb.Scope, refusals []*peerpb.Refusal
 	return parts
 }
 
-// waitForParts waits concurrently only if it expects a barrier per part.
+// waitForParts waits for the index of each part. A bounded scan for this node's
+// own coordinator starts the barriers that the read of its candidates will need.
 func waitForParts(ctx context.Context, parts []scopePart, strong bool) {
-	wait := func(i int) {
-		parts[i].minSequence, parts[i].err = parts[i].replica.WaitForIndex(ctx, strong, parts[i].minSequence)
+	replicas := make([]*shard.Replica, len(parts))
+	for i := range parts {
+		replicas[i] = parts[i].replica
 	}
-	if strong {
-		runConcurrently(len(parts), wait)
-		return
+	if start, isLocal := peerpb.GetStartTime(ctx); strong {
+		for i, barrier := range shard.PassBarriers(ctx, replicas, start) {
+			parts[i].minSequence, parts[i].err = max(parts[i].minSequence, barrier.Sequence), barrier.Err
+		}
+	} else if isLocal {
+		shard.StartBarriers(replicas, start)
 	}
 	for i := range parts {
-		wait(i)
+		if part := &parts[i]; part.err == nil {
+			part.minSequence, part.err = part.replica.WaitForIndex(ctx, false, part.minSequence)
+		}
 	}
 }
 

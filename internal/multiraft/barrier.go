@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,16 +17,20 @@ const barrierRetryTicks = 3
 type barrier struct {
 	id          uint64
 	waiterCount int
+	// sentAt precedes the first sending of the request.
+	sentAt time.Time
 	// index and err are readable once done is closed.
 	done  chan struct{}
 	index uint64
 	err   error
 }
 
-// barrierState holds a barrier at each stage. Calls join only next, which is
-// not sent yet, so their request is made after they began.
+// barrierState holds a barrier at each stage. A call joins next, which is not
+// sent yet, or latest if that was sent after the call's request began.
 type barrierState struct {
 	next, inFlight *barrier
+	// latest is the last barrier to be sent, or nil if that was abandoned.
+	latest *barrier
 	// confirmed have a read index and wait for Apply.
 	confirmed []*barrier
 	sentTick  int64
@@ -36,49 +41,96 @@ type barrierState struct {
 // matches no request of this one.
 func newBarrierID() uint64 { return rand.Uint64() }
 
+// Barrier is one caller's share of a read barrier.
+type Barrier struct {
+	group  *Group
+	shared *barrier
+	err    error
+}
+
 // ReadBarrier returns once this replica has applied every entry that was
 // committed before the call. It retries across leader changes until ctx ends.
 func (g *Group) ReadBarrier(ctx context.Context) (index uint64, err error) {
-	shared, err := g.joinBarrier()
-	g.host.flushPeers()
-	if err != nil {
-		return 0, err
-	}
-	select {
-	case <-shared.done:
-		return shared.index, shared.err
-	case <-ctx.Done():
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		shared.waiterCount--
-		return 0, ctx.Err()
-	}
+	joined, _ := g.JoinBarrier(time.Now())
+	g.host.SendBarriers()
+	return joined.Wait(ctx)
 }
 
-func (g *Group) joinBarrier() (*barrier, error) {
+// JoinBarrier returns a barrier for the entries that were committed before since,
+// which must not be in the future. Unless isSent, call Host.SendBarriers after
+// joining the barriers of all groups. Then call Wait or Leave.
+func (g *Group) JoinBarrier(since time.Time) (joined Barrier, isSent bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.stopErr != nil {
-		return nil, g.stopErr
+		return Barrier{err: g.stopErr}, true
 	}
 	state := &g.barriers
+	if state.latest != nil && state.latest.sentAt.After(since) {
+		state.latest.waiterCount++
+		return Barrier{group: g, shared: state.latest}, true
+	}
 	if state.next == nil {
 		state.lastID++
 		state.next = &barrier{id: state.lastID, done: make(chan struct{})}
+		if state.inFlight == nil {
+			g.host.rounds.addGroup(g)
+		}
 	}
-	shared := state.next
-	shared.waiterCount++
-	if state.inFlight == nil {
-		g.runLocked(g.resendBarrier)
+	state.next.waiterCount++
+	return Barrier{group: g, shared: state.next}, false
+}
+
+// IsDone reports whether Wait would return at once.
+func (b Barrier) IsDone() bool {
+	if b.err != nil {
+		return true
 	}
-	return shared, nil
+	select {
+	case <-b.shared.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Wait returns once the replica has applied the barrier's entries, or ctx ends.
+func (b Barrier) Wait(ctx context.Context) (index uint64, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	select {
+	case <-b.shared.done:
+	case <-ctx.Done():
+	}
+	if !b.IsDone() {
+		b.Leave()
+		return 0, ctx.Err()
+	}
+	return b.shared.index, b.shared.err
+}
+
+// Leave gives up the share. The barrier is still sent once, and may be joined again.
+func (b Barrier) Leave() {
+	if !b.IsDone() {
+		b.group.mutex.Lock()
+		defer b.group.mutex.Unlock()
+		b.shared.waiterCount--
+	}
+}
+
+func (g *Group) sendNextBarrier() {
+	if g.barriers.inFlight == nil {
+		g.resendBarrier()
+	}
 }
 
 // resendBarrier sends the request in flight again, or else the next one.
 func (g *Group) resendBarrier() {
 	state := &g.barriers
-	if state.inFlight == nil {
-		state.inFlight, state.next = state.next, nil
+	if state.inFlight == nil && state.next != nil {
+		state.next.sentAt = time.Now()
+		state.inFlight, state.latest, state.next = state.next, state.next, nil
 	}
 	if state.inFlight != nil {
 		state.sentTick = g.host.tick.Load()
@@ -94,7 +146,9 @@ func (g *Group) confirmBarrier(read raft.ReadState) {
 	state.inFlight.index = g.raiseReadIndex(read.Index)
 	state.confirmed, state.inFlight = append(state.confirmed, state.inFlight), nil
 	g.releaseBarriers()
-	g.resendBarrier()
+	if state.next != nil {
+		g.host.rounds.addGroup(g)
+	}
 }
 
 // raiseReadIndex covers a sole voter, which Raft lets answer before it has
@@ -121,14 +175,15 @@ func (g *Group) answerReadIndex(request *raftpb.Message) bool {
 	return true
 }
 
-// releaseBarriers completes the barriers that are applied or abandoned.
+// releaseBarriers completes the barriers that are applied, and drops the abandoned
+// ones that no call can join again.
 func (g *Group) releaseBarriers() {
 	g.barriers.confirmed = slices.DeleteFunc(g.barriers.confirmed, func(b *barrier) bool {
 		if b.index <= g.applied.Index {
 			close(b.done)
 			return true
 		}
-		return b.waiterCount == 0
+		return b.waiterCount == 0 && b != g.barriers.latest
 	})
 }
 
@@ -139,7 +194,7 @@ func (g *Group) tickBarriers(tick int64) {
 		return
 	}
 	if state.inFlight != nil && state.inFlight.waiterCount == 0 {
-		state.inFlight = nil
+		state.inFlight, state.latest = nil, nil
 	}
 	g.resendBarrier()
 }

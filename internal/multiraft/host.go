@@ -45,6 +45,7 @@ type Host struct {
 
 	startup   startupCheck
 	peers     peerTable
+	rounds    barrierRounds
 	snapshots snapshotSlots
 
 	// creationMutex serializes the log records that create replicas.
@@ -247,7 +248,7 @@ func (h *Host) runTicker() {
 			}
 		}
 		h.tickPeers(tick)
-		h.flushPeers()
+		h.startRound(0)
 		h.log.FlushStamps()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/multiraft"
 )
 
 const (
@@ -77,26 +78,72 @@ func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBo
 // ReadBarrier returns once the store holds every write that was acknowledged
 // before the call. It returns a sequence at or above those writes.
 func (r *Replica) ReadBarrier(ctx context.Context) (uint64, error) {
-	if !r.freshness.isConnected.Load() {
-		return 0, fmt.Errorf("shard %d: %w", r.id, errBehind)
-	}
-	return r.takeBarrier(ctx)
+	result := PassBarriers(ctx, []*Replica{r}, time.Now())[0]
+	return result.Sequence, result.Err
 }
 
-func (r *Replica) takeBarrier(ctx context.Context) (uint64, error) {
-	group := r.getGroup()
-	if group == nil {
-		return 0, fmt.Errorf("shard %d: %w", r.id, errNoGroup)
+// BarrierResult is the outcome of one replica's read barrier.
+type BarrierResult struct {
+	// Sequence is at or above the writes that the barrier covers.
+	Sequence uint64
+	Err      error
+	joined   multiraft.Barrier
+}
+
+// joinBarriers refuses a replica that is not connected, unless isProbe.
+func joinBarriers(replicas []*Replica, since time.Time, isProbe bool) []BarrierResult {
+	results, areSent := make([]BarrierResult, len(replicas)), true
+	for i, replica := range replicas {
+		if group := replica.getGroup(); group == nil {
+			results[i].Err = fmt.Errorf("shard %d: %w", replica.id, errNoGroup)
+		} else if !isProbe && !replica.freshness.isConnected.Load() {
+			results[i].Err = fmt.Errorf("shard %d: %w", replica.id, errBehind)
+		} else {
+			joined, isSent := group.JoinBarrier(since)
+			results[i].joined, areSent = joined, areSent && isSent
+		}
 	}
-	sentAt := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
-	defer cancel()
-	if _, err := group.ReadBarrier(ctx); err != nil {
-		return 0, fmt.Errorf("shard %d: %w: %w", r.id, errBehind, err)
+	if !areSent {
+		replicas[0].set.config.Host.SendBarriers()
 	}
-	sequence := r.GetState().Sequence
-	r.freshness.add(barrier{sentAt, sequence}, r.getBarrierInterval()/2)
-	return sequence, nil
+	return results
+}
+
+// StartBarriers sends the barriers that PassBarriers with the same since will need.
+func StartBarriers(replicas []*Replica, since time.Time) {
+	for _, result := range joinBarriers(replicas, since, false) {
+		if result.Err == nil {
+			result.joined.Leave()
+		}
+	}
+}
+
+// PassBarriers returns once the store holds every write to the replicas that was
+// acknowledged before since. Their barriers share one round of messages.
+func PassBarriers(ctx context.Context, replicas []*Replica, since time.Time) []BarrierResult {
+	return passBarriers(ctx, replicas, since, false)
+}
+
+func passBarriers(ctx context.Context, replicas []*Replica, since time.Time, isProbe bool) []BarrierResult {
+	results := joinBarriers(replicas, since, isProbe)
+	if slices.ContainsFunc(results, func(result BarrierResult) bool { return result.Err == nil && !result.joined.IsDone() }) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, barrierTimeout)
+		defer cancel()
+	}
+	for i, replica := range replicas {
+		result := &results[i]
+		if result.Err != nil {
+			continue
+		}
+		if _, err := result.joined.Wait(ctx); err != nil {
+			result.Err = fmt.Errorf("shard %d: %w: %w", replica.id, errBehind, err)
+			continue
+		}
+		result.Sequence = replica.GetState().Sequence
+		replica.freshness.add(barrier{since, result.Sequence}, replica.getBarrierInterval()/2)
+	}
+	return results
 }
 
 // runBarriers takes a barrier whenever requests have not taken one lately.
@@ -107,7 +154,7 @@ func (r *Replica) runBarriers() {
 		delay := r.getBarrierInterval() - time.Since(latestAt)
 		if delay <= 0 || !r.freshness.isConnected.Load() {
 			delay = barrierRetryDelay
-			_, err := r.takeBarrier(r.ctx)
+			err := passBarriers(r.ctx, []*Replica{r}, time.Now(), true)[0].Err
 			r.freshness.isConnected.Store(err == nil)
 		}
 		select {
