@@ -125,6 +125,9 @@ func (g *Group) applyQueue(queue []*raftpb.Message) error {
 	}
 	g.applier.entries = entries
 	defer clear(entries)
+	if err := g.log.LoadEntries(entries); err != nil {
+		return err
+	}
 	for len(entries) > 0 && !g.isRemoved.Load() {
 		count := len(entries)
 		if position := slices.IndexFunc(entries, isMembershipEntry); position >= 0 {

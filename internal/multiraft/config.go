@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -43,6 +44,8 @@ var (
 	ErrNotLeader = errors.New("this replica is not the leader")
 	// ErrDropped reports a proposal that was not applied and never will be.
 	ErrDropped = errors.New("the proposal was dropped")
+	// ErrBacklogFull is the ErrDropped of a leader that has too many entries pending.
+	ErrBacklogFull = fmt.Errorf("%w: too many entries are waiting for the log or for Apply", ErrDropped)
 	// ErrOutcomeUnknown reports a proposal that may or may not be applied.
 	ErrOutcomeUnknown = errors.New("the outcome of the proposal is unknown")
 	// ErrStopped reports a closed or failed host, or a removed replica.

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/transport"
 	"github.com/lagbound/lagbound/internal/wal"
@@ -53,6 +52,7 @@ type Group struct {
 	routes map[uint64]transport.NodeID
 
 	writes     writeState
+	reads      readState
 	applier    applierState
 	proposals  []proposal
 	barriers   barrierState
@@ -263,32 +263,11 @@ func (g *Group) handleTick(tick int64) {
 		g.tickFollower(tick)
 	}
 	g.tickBarriers(tick)
+	if tick-g.reads.tick > responsiveTicks {
+		g.reads.entries = nil
+	}
 	if tick%truncationTicks == 0 && g.log.GetExpiredIndex() > 0 {
 		g.applier.isTruncationDue = true
 		g.applier.wake()
 	}
-}
-
-// storage implements raft.Storage.
-type storage struct {
-	*wal.GroupLog
-	group *Group
-}
-
-func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	state := s.group.hardState
-	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.group.applied.newConfState(), nil
-}
-
-func (s storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.GroupLog.Entries(low, high, maxBytes)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) {
-		s.group.host.fail(err) // Raft's panic would lose the error's type.
-	}
-	return entries, err
-}
-
-// Snapshot never returns one: startTransfers sends snapshots outside Raft.
-func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }

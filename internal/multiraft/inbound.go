@@ -50,6 +50,12 @@ func (g *Group) handleMessage(sender transport.NodeID, incoming message) {
 	if !g.admitSender(sender, incoming) {
 		return
 	}
+	if incoming.kind == kindResignation {
+		if m.GetTerm() == g.hardState.Term && m.GetFrom() == g.softState.Lead {
+			g.suspectLeader()
+		}
+		return
+	}
 	if g.isLeader() {
 		g.noteFollowerMessage(incoming)
 	}

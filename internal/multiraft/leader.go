@@ -37,9 +37,9 @@ type leadershipState struct {
 	earlierCommits [2]uint64
 	// lastReadSequence is the last value that Raft sent in a heartbeat's context.
 	lastReadSequence uint64
-	// lastTick is the last tick at which this replica was the leader.
-	lastTick  int64
-	slowScore int
+	// This replica was the leader from firstTick to lastTick.
+	firstTick, lastTick int64
+	slowScore           int
 
 	nextTransferTick, transferIntervalTicks int64
 }
@@ -75,7 +75,8 @@ func (g *Group) beginLeadership() {
 	state := &g.leadership
 	state.firstIndex, state.membershipIndex, state.lastReadSequence = g.lastIndex, g.lastIndex, 0
 	state.earlierCommits = [2]uint64{g.lastIndex, g.lastIndex}
-	state.lastTick = g.host.tick.Load()
+	state.firstTick = g.host.tick.Load()
+	state.lastTick = state.firstTick
 }
 
 func (g *Group) getFollower(replicaID uint64) *follower {
@@ -105,6 +106,10 @@ func (g *Group) noteFollowerMessage(incoming message) {
 	}
 }
 
+func (g *Group) isResponsive(f *follower) bool {
+	return g.host.tick.Load()-f.responseTick <= responsiveTicks
+}
+
 func (g *Group) refreshProgress() {
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id != g.replicaID {
@@ -128,6 +133,10 @@ func (g *Group) tickLeader(tick int64) {
 	state := &g.leadership
 	state.lastTick = tick
 	if tick%heartbeatTicks != 0 {
+		return
+	}
+	if !g.hasRecentMajority(tick) {
+		g.resignLeadership()
 		return
 	}
 	g.refreshProgress()
@@ -164,6 +173,33 @@ func (g *Group) findFasterSuccessor() uint64 {
 	return raft.None
 }
 
+// hasRecentMajority reports whether a majority answered within electionTicks.
+func (g *Group) hasRecentMajority(tick int64) bool {
+	count := 0
+	for _, member := range g.applied.Members {
+		if member.isVoter() && (member.ReplicaID == g.replicaID ||
+			tick-max(g.getFollower(member.ReplicaID).responseTick, g.leadership.firstTick) <= electionTicks) {
+			count++
+		}
+	}
+	return 2*count > g.applied.countVoters()
+}
+
+// resignLeadership steps down and tells the followers. If they still hear this
+// replica, Raft alone would take up to three election timeouts to replace it.
+func (g *Group) resignLeadership() {
+	// The first check clears Raft's record of active followers, so the second fails.
+	for range 2 {
+		g.stepRaft(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	for _, member := range g.applied.Members {
+		if member.ReplicaID != g.replicaID {
+			notice := &raftpb.Message{To: &member.ReplicaID, From: &g.replicaID, Term: &g.hardState.Term}
+			g.host.send(member.Node, message{kind: kindResignation, group: g.id, raft: notice}, false)
+		}
+	}
+}
+
 func (g *Group) newPlanner() planner {
 	p, tick := planner{state: g.applied, target: g.target, leader: g.replicaID}, g.host.tick.Load()
 	p.getHealth = func(member Member) health {
@@ -171,7 +207,7 @@ func (g *Group) newPlanner() planner {
 		switch {
 		case member.ReplicaID == g.replicaID:
 			return caughtUp
-		case f == nil || f.isDraining || tick-f.responseTick > responsiveTicks:
+		case f == nil || f.isDraining || !g.isResponsive(f):
 			return unresponsive
 		case f.behindTick > 0 && tick-f.behindTick <= 2*applyBehindTicks, f.match < max(g.leadership.earlierCommits[0], g.leadership.firstIndex):
 			return lagging

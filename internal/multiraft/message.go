@@ -22,6 +22,8 @@ const (
 	kindNoReplica
 	// kindRemoved tells a replica that its group has removed it.
 	kindRemoved
+	// kindResignation tells a follower that the leader of a term has stepped down.
+	kindResignation
 )
 
 const (
@@ -35,8 +37,8 @@ const frameHeaderBytes = 16
 
 var errInvalidMessage = errors.New("invalid Raft message")
 
-// message is the unit of the peer stream. For kindNoReplica and kindRemoved,
-// raft holds only From and To.
+// message is the unit of the peer stream. From kindNoReplica on, raft holds only
+// From, To and Term.
 type message struct {
 	kind  messageKind
 	group GroupID
@@ -131,11 +133,11 @@ const maxMessageEntries = maxAppendBytes / 4
 // isValid makes the checks that need no replica state.
 func (e message) isValid() bool {
 	m := e.raft
-	if m.GetTo() == 0 || m.GetFrom() == 0 || m.GetTo() == m.GetFrom() || e.kind > kindRemoved ||
+	if m.GetTo() == 0 || m.GetFrom() == 0 || m.GetTo() == m.GetFrom() || e.kind > kindResignation ||
 		max(m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()) > maxRaftValue {
 		return false
 	}
-	if e.kind == kindNoReplica || e.kind == kindRemoved {
+	if e.kind >= kindNoReplica {
 		return true
 	}
 	// Raft takes a message without a term for a local one.

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/wal"
@@ -13,8 +14,8 @@ import (
 const proposalGraceTicks = 6
 
 var (
-	errBacklogFull = fmt.Errorf("%w: too many entries are waiting for the log or for Apply, or the leadership is being transferred", ErrDropped)
-	errOverwritten = fmt.Errorf("%w: another leader replaced its entry", ErrDropped)
+	errTransferring = fmt.Errorf("%w: the leadership is being transferred", ErrDropped)
+	errOverwritten  = fmt.Errorf("%w: another leader replaced its entry", ErrDropped)
 )
 
 type proposal struct {
@@ -45,11 +46,14 @@ func (g *Group) appendProposal(data []byte, done func(any, error)) error {
 	// A third of the quota is left for the appends of other leaders.
 	size, unsynced := int64(len(data))+wal.EntryOverheadBytes, &g.host.unsyncedQuota
 	if !unsynced.tryReserve(size, unsynced.limit*2/3) {
-		return errBacklogFull
+		return ErrBacklogFull
 	}
 	g.writes.reservedBytes = size
 	if g.node.Propose(data) != nil {
-		return errBacklogFull
+		if status := g.node.BasicStatus(); status.LeadTransferee != raft.None {
+			return errTransferring
+		}
+		return ErrBacklogFull
 	}
 	g.proposals = append(g.proposals, proposal{wal.EntryID{Index: g.lastIndex + 1, Term: g.hardState.Term}, done})
 	return nil

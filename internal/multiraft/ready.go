@@ -33,7 +33,9 @@ func (g *Group) stepRaft(m *raftpb.Message) {
 // handleReady queues everything that Raft has produced. It never waits.
 func (g *Group) handleReady() {
 	for g.node != nil && g.node.HasReady() {
+		g.reads.isCollectingReady = true
 		ready := g.node.Ready()
+		g.reads.isCollectingReady = false
 		if state := ready.HardState; state != nil {
 			g.hardState.Term, g.hardState.Vote, g.hardState.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		}

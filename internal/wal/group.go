@@ -98,8 +98,37 @@ func (g *GroupLog) Term(index uint64) (uint64, error) {
 	return g.getTerm(index), nil
 }
 
+// placeholderData backs the data of every placeholder. Nothing reads or writes
+// it, so it takes no resident memory.
+var placeholderData [4 << 20]byte
+
+func isPlaceholder(entry *raftpb.Entry) bool {
+	return len(entry.GetData()) > 0 && &entry.GetData()[0] == &placeholderData[0]
+}
+
+// CountLoaded returns the number of entries before the first placeholder.
+func CountLoaded(entries []*raftpb.Entry) int {
+	if index := slices.IndexFunc(entries, isPlaceholder); index >= 0 {
+		return index
+	}
+	return len(entries)
+}
+
 // Entries implements raft.Storage. A damaged entry gives ErrCorrupt.
 func (g *GroupLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := g.PeekEntries(low, high, maxBytes)
+	if err == nil {
+		err = g.LoadEntries(entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// PeekEntries is Entries without disk reads. For an uncached entry it returns a
+// placeholder, which has only the entry's index, term and approximate size.
+func (g *GroupLog) PeekEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if low <= g.base.Index {
@@ -108,7 +137,7 @@ func (g *GroupLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 	if high > g.getLastIndex()+1 {
 		return nil, raft.ErrUnavailable
 	}
-	entries := make([]*raftpb.Entry, 0, min(high-low, 64))
+	entries := make([]*raftpb.Entry, 0, min(max(high, low)-low, 64))
 	cached := g.cache[g.searchCache(low):]
 	for index, size := low, uint64(0); index < high; index++ {
 		location := g.positions[index-g.base.Index-1]
@@ -119,27 +148,55 @@ func (g *GroupLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 			entries, cached = append(entries, cached[0]), cached[1:]
 			continue
 		}
-		entry, err := g.readEntry(index, location)
-		if err != nil {
-			return nil, fmt.Errorf("read entry %d of group %d from segment %d: %w", index, g.id, location.segment, err)
-		}
-		entries = append(entries, entry)
+		data := placeholderData[:min(int(location.size), len(placeholderData))]
+		entries = append(entries, NewEntry(EntryID{index, g.getTerm(index)}, raftpb.EntryNormal, data))
 	}
 	return entries, nil
 }
 
-func (g *GroupLog) readEntry(index uint64, location position) (*raftpb.Entry, error) {
+// LoadEntries replaces the placeholders among entries. It returns
+// raft.ErrCompacted if one has left the log, and ErrCorrupt if one is damaged.
+func (g *GroupLog) LoadEntries(entries []*raftpb.Entry) error {
+	for i, entry := range entries {
+		if !isPlaceholder(entry) {
+			continue
+		}
+		loaded, err := g.readEntry(EntryID{entry.GetIndex(), entry.GetTerm()})
+		if err != nil {
+			return fmt.Errorf("read entry %d of group %d: %w", entry.GetIndex(), g.id, err)
+		}
+		entries[i] = loaded
+	}
+	return nil
+}
+
+func (g *GroupLog) findPosition(id EntryID) (position, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if id.Index <= g.base.Index || id.Index > g.getLastIndex() || g.getTerm(id.Index) != id.Term {
+		return position{}, raft.ErrCompacted
+	}
+	return g.positions[id.Index-g.base.Index-1], nil
+}
+
+func (g *GroupLog) readEntry(id EntryID) (*raftpb.Entry, error) {
+	g.log.readMutex.RLock()
+	defer g.log.readMutex.RUnlock()
+	location, err := g.findPosition(id)
+	if err != nil {
+		return nil, err
+	}
 	data := make([]byte, location.size)
 	if err := g.log.findSegment(location.segment).readAt(data, int64(location.offset)); err != nil {
 		return nil, err
 	}
 	end := len(data) - checksumBytes
 	if crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
-		return nil, fmt.Errorf("%w: checksum mismatch at offset %d", ErrCorrupt, location.offset)
+		return nil, fmt.Errorf("%w: checksum mismatch at offset %d of segment %d", ErrCorrupt, location.offset, location.segment)
 	}
 	stored, err := readRecord(new(wire.NewDecoder(data)))
-	if err != nil || stored.owner != g.id || stored.id != (EntryID{index, g.getTerm(index)}) {
-		return nil, fmt.Errorf("%w: offset %d holds entry %+v of group %d", ErrCorrupt, location.offset, stored.id, stored.owner)
+	if err != nil || stored.owner != g.id || stored.id != id {
+		return nil, fmt.Errorf("%w: offset %d of segment %d holds entry %+v of group %d", ErrCorrupt, location.offset, location.segment, stored.id, stored.owner)
 	}
 	return NewEntry(stored.id, stored.entryType, stored.data), nil
 }

@@ -71,6 +71,9 @@ type Log struct {
 	cachedBytes atomic.Int64
 	stamps      stampBook
 
+	// readMutex keeps a segment open while an entry is read from it. It is taken first.
+	readMutex sync.RWMutex
+
 	mutex    sync.Mutex // Taken after GroupLog.mutex.
 	groups   map[uint64]*GroupLog
 	segments []*segment // In order of number. The last is being written.

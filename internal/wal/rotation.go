@@ -50,10 +50,12 @@ func (l *Log) rotateSegment() error {
 	if next.file, err = fs.Open(path); err != nil {
 		return err
 	}
+	l.readMutex.Lock()
 	l.mutex.Lock()
 	previous := l.segments
 	l.segments = append(slices.Clone(needed), next)
 	l.mutex.Unlock()
+	l.readMutex.Unlock()
 	for _, old := range previous {
 		if !slices.Contains(needed, old) {
 			err = errors.Join(err, old.file.Close(), l.removeFile(formatSegmentName(old.number)))
