@@ -13,10 +13,16 @@ import (
 )
 
 const (
-	// While maxEntriesInFlight entries are uncommitted or unapplied, new commands
-	// wait and then share an entry.
+	// An entry costs a sync and two frames on each replica, whatever its size. So
+	// while one is uncommitted or unapplied, commands wait and then share the next,
+	// unless they amount to pipelinedBytes.
+	pipelinedBytes     = 32 << 10
 	maxEntriesInFlight = 3
-	maxEntryBytes      = 256 << 10
+	// After an entry of several commands, the next waits for a multiple of
+	// entryInterval on the wall clock. Shards that do so together share syncs and
+	// frames. A single writer never waits, and a clock error costs only that sharing.
+	entryInterval = 2 * time.Millisecond
+	maxEntryBytes = 256 << 10
 	// maxApplyBacklog bounds the time that an admitted write waits to be applied.
 	maxApplyBacklog = 400 * time.Millisecond
 	backlogRetry    = 50 * time.Millisecond
@@ -50,6 +56,11 @@ type proposer struct {
 	// pendingWeight sums the commands that are queued or in flight.
 	pendingWeight uint64
 	inFlightCount int
+	queuedBytes   int
+	// nextEntryAt is when a small entry may be proposed. timer fires then, if isScheduled.
+	nextEntryAt time.Time
+	timer       *time.Timer
+	isScheduled bool
 	// lastTerm and lastTime are those of the previous entry.
 	lastTerm uint64
 	lastTime time.Time
@@ -103,6 +114,7 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 	}
 	p.queue = append(p.queue, proposal)
 	p.pendingWeight += weight
+	p.queuedBytes += proposal.command.GetSize()
 	return nil
 }
 
@@ -130,12 +142,41 @@ func (r *Replica) proposeQueued() {
 	}
 }
 
+// scheduleEntryLocked reports whether an entry is due now. Otherwise the timer or
+// the completion of an entry proposes the queued commands later.
+func (r *Replica) scheduleEntryLocked() bool {
+	p := &r.proposer
+	if p.queuedBytes >= pipelinedBytes {
+		return p.inFlightCount < maxEntriesInFlight
+	}
+	if len(p.queue) == 0 || p.inFlightCount > 0 || p.isScheduled {
+		return false
+	}
+	delay := time.Until(p.nextEntryAt)
+	if delay <= 0 {
+		return true
+	}
+	if p.isScheduled = true; p.timer == nil {
+		p.timer = time.AfterFunc(delay, r.proposeScheduled)
+	} else {
+		p.timer.Reset(delay)
+	}
+	return false
+}
+
+func (r *Replica) proposeScheduled() {
+	r.proposer.mutex.Lock()
+	r.proposer.isScheduled = false
+	r.proposer.mutex.Unlock()
+	r.proposeQueued()
+}
+
 func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Proposal) {
 	p := &r.proposer
 	header.Term = r.GetRaftStatus().Term
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.queue) == 0 || p.inFlightCount == maxEntriesInFlight {
+	if !r.scheduleEntryLocked() {
 		return header, nil
 	}
 	count, size := 1, p.queue[0].command.GetSize()
@@ -149,6 +190,12 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	clear(p.queue[:count])
 	p.queue = p.queue[count:]
 	p.inFlightCount++
+	for _, proposal := range proposals {
+		p.queuedBytes -= proposal.command.GetSize()
+	}
+	if now := time.Now(); count > 1 {
+		p.nextEntryAt = now.Add(entryInterval - time.Duration(now.UnixNano())%entryInterval)
+	}
 
 	if header.Term != p.lastTerm {
 		p.lastTerm, p.lastTime = header.Term, time.Now()
@@ -187,6 +234,9 @@ func (r *Replica) convertProposalError(err error) *apierror.Error {
 	switch {
 	case errors.Is(err, multiraft.ErrNotLeader):
 		return apierror.New(apierror.Unavailable, "this node does not lead shard %d", r.id)
+	case errors.Is(err, multiraft.ErrBacklogFull):
+		r.set.config.OnRefusal("log_backlog")
+		return apierror.NewOverloaded(backlogRetry, "shard %d did not log the write: %v", r.id, err)
 	case errors.Is(err, multiraft.ErrDropped):
 		return apierror.New(apierror.Unavailable, "shard %d did not log the write: %v", r.id, err)
 	default:
