@@ -33,6 +33,8 @@ func (*cannedNode) NodeID() transport.NodeID { return 1 }
 
 func (*cannedNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
 
+func (*cannedNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
+
 func (n *cannedNode) Search(context.Context, *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
 	return &n.search, nil
 }

@@ -165,9 +165,13 @@ func (c *collector) openSources(ctx context.Context, ranges []record.Range) erro
 }
 
 func (c *collector) scanIndexes(ctx context.Context, assignments []routing.Assignment, planScan func([]record.Range) scan) ([]routing.Part[scanReply], []routing.Failure) {
-	ranking := c.ranking
+	ranking, hedgeBytes := c.ranking, int64(0)
+	if len(assignments) > 0 {
+		hedgeBytes = min(int64(planScan(assignments[0].Ranges).limit*candidateBytes), c.memory.budget.Limit()/8)
+	}
 	gather := routing.Gather[scanReply]{
 		Router: c.router, CallTimeout: c.callTimeout, RetryTimeout: c.retryTimeout,
+		Budget: c.memory.budget, HedgeBytes: hedgeBytes,
 		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (scanReply, []*peerpb.Refusal, error) {
 			return ranking.fetchCandidates(ctx, client, ranges, planScan(ranges))
 		},

@@ -88,8 +88,10 @@ func visitStoredRecord(index int, stored *peerpb.StoredRecord, visit func(int, r
 
 // readRound reads as many of the pending keys as fit in recordBytes for each.
 func (s *session) readRound(ctx context.Context, read baseRead, pending []int, recordBytes int) ([]routing.Part[readReply], []routing.Failure) {
+	assignments := s.assignKeys(read, pending)
 	gather := routing.Gather[readReply]{
 		Router: s.router, PassesBarrier: true, CallTimeout: retryTimeout, RetryTimeout: s.retryTimeout,
+		Budget: s.memory.budget, HedgeBytes: int64(recordBytes * len(pending) / max(1, len(assignments))),
 		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (readReply, []*peerpb.Refusal, error) {
 			reply := readReply{indexes: slices.DeleteFunc(slices.Clone(pending), func(index int) bool {
 				return !routing.ContainsKey(ranges, read.keys[index])
@@ -112,7 +114,7 @@ func (s *session) readRound(ctx context.Context, read baseRead, pending []int, r
 			return reply, response.GetRefusals(), err
 		},
 	}
-	return gather.Run(ctx, s.assignKeys(read, pending))
+	return gather.Run(ctx, assignments)
 }
 
 // assignKeys returns assignments for the shards of the pending keys only.

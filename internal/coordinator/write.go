@@ -11,6 +11,13 @@ import (
 	"github.com/lagbound/lagbound/internal/request"
 )
 
+const (
+	// encodedCopies counts an operation's encoding and its copy in a shard's message.
+	encodedCopies = 2
+	// operationBytes estimates an operation's state and result.
+	operationBytes = 256
+)
+
 // operation is one write on its way to a shard leader. Operations on one id are
 // in one shard, so one goroutine handles them, in order.
 type operation struct {
@@ -95,6 +102,12 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
 		return nil, err
 	}
+	// The charge is capped, so that it fits beside the largest request.
+	bufferBytes := min(int64(encodedCopies*size+operationBytes*len(messages)), c.budget.Limit()/4)
+	if err := c.budget.TryReserve(bufferBytes); err != nil {
+		return nil, apierror.NewOverloaded(overloadRetryDelay, "%v", err)
+	}
+	defer c.budget.Release(bufferBytes)
 	operations := encodeOperations(table.State.Schema, messages, size)
 	pending := make([]*operation, 0, len(operations))
 	for i := range operations {

@@ -167,3 +167,20 @@ func TestRequestsBeforeInitAreUnavailable(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteIsRelayedAroundAPartialPartition(t *testing.T) {
+	f := newFixture(t, 3)
+	f.transports[1].RemoveNode(2)
+	ids := f.findIDs(2, 2)
+	for i, key := range []string{"", "key"} {
+		require.Nil(t, f.writeBatch(key, newPut(ids[i], 1))[0].GetError())
+	}
+}
+
+func TestWriteBuffersAreCharged(t *testing.T) {
+	f := newFixture(t, 3)
+	require.NoError(t, f.budget.TryReserve(f.budget.Limit()))
+	_, err := f.applyOperation(t.Context(), newPut("a", 1), "")
+	f.budget.Release(f.budget.Limit())
+	requireCode(t, apierror.Overloaded, err)
+}

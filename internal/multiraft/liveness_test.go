@@ -20,8 +20,7 @@ func TestResignationStartsAnElectionWithoutATimeout(t *testing.T) {
 	leader, follower := c.getGroup(1), c.getGroup(2)
 	follower.run(func() {
 		if follower.softState.Lead == leader.replicaID {
-			notice := newMessage(0, leader.replicaID, func(*raftpb.Message) {})
-			notice.kind, notice.raft.To, notice.raft.Term = kindResignation, &follower.replicaID, new(follower.hardState.Term)
+			notice := message{kind: kindResignation, raft: &raftpb.Message{From: &leader.replicaID, To: &follower.replicaID, Term: new(follower.hardState.Term)}}
 			follower.handleMessage(1, notice)
 			require.Zero(t, follower.node.BasicStatus().Lead)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transport"
@@ -46,6 +47,10 @@ type Gather[T any] struct {
 	CallTimeout time.Duration
 	// RetryTimeout is how long ranges that every replica refuses are retried.
 	RetryTimeout time.Duration
+	// Budget, if not nil, is charged HedgeBytes for each hedge, whose responses
+	// come on top of the slow call's.
+	Budget     *memory.Budget
+	HedgeBytes int64
 }
 
 type outcome[T any] struct {
@@ -192,6 +197,14 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []tr
 		}
 	}
 	cause := apierror.New(apierror.Unavailable, "node %s did not answer in time", g.Router.GetTable().GetNodeName(slow.Node))
+	if g.Budget != nil {
+		for g.Budget.TryReserve(g.HedgeBytes) != nil {
+			if !Sleep(ctx, silenceInterval) {
+				return newFailedOutcome[T](slow.Ranges, cause)
+			}
+		}
+		defer g.Budget.Release(g.HedgeBytes)
+	}
 	result := g.callOthers(ctx, slow, excluded, cause)
 	if len(result.failures) > 0 && !health.failedProbe.Load() {
 		g.Router.WaitUntilUnresponsive(ctx, slow.Node, 1)

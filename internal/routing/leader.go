@@ -3,6 +3,8 @@ package routing
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
@@ -29,8 +31,9 @@ type LeaderCall struct {
 	Repeatable bool
 }
 
-// CallLeader runs send on the calling goroutine. If it is slow, its context ends
-// once other leaders are known, or after a timeout. The error is Unavailable if
+// CallLeader runs send on the calling goroutine, through another member if the
+// leader does not answer this node. If it is slow, its context ends once other
+// leaders or a better path are known, or after a timeout. The error is Unavailable if
 // the call certainly had no effect, and OutcomeUnknown if it may have had one,
 // unless the node itself reported another code.
 func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(context.Context, peerpb.DataClient) error) *apierror.Error {
@@ -38,37 +41,68 @@ func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(cont
 	if err := ctx.Err(); err != nil {
 		return apierror.From(err, apierror.Unavailable)
 	}
+	client, relay := r.GetClient(node), r.findRelay(call.Shards[0])
+	if relay != 0 {
+		client = peerpb.NewDataClient(r.transport.GetRelayedConnection(relay, node))
+		r.markSuspect(node) // Its probes notice when the direct path works again.
+	}
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(leaderCheckDelay, func() {
-		r.waitForOtherLeader(callContext, call)
+		r.waitForOtherRoute(callContext, call, relay != 0)
 		cancel()
 	})
 	defer timer.Stop()
 	// A call to a paused node has an unknown outcome. If it cannot be repeated, a
 	// probe takes that risk in its place.
 	health := r.getHealth(node)
-	if !call.Repeatable && node != r.self && health.lastLeaderReply.getAge() > leaderIdleInterval && !r.fetchReport(callContext, node) {
+	if !call.Repeatable && node != r.self && health.lastLeaderReply.getAge() > leaderIdleInterval && !r.probeLeader(callContext, node, relay != 0, client) {
 		return apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond", r.GetTable().GetNodeName(node))
 	}
-	err := send(callContext, r.GetClient(node))
+	err := send(callContext, client)
 	if err == nil {
 		health.lastLeaderReply.setToNow()
 		return nil
-	}
-	if ctx.Err() == nil && node != r.self {
-		r.markSuspect(node)
 	}
 	code := apierror.OutcomeUnknown
 	if transport.WasNotSent(err) {
 		code = apierror.Unavailable
 	}
 	cause := *apierror.From(err, code)
+	if ctx.Err() == nil && node != r.self && cause.Code != apierror.Overloaded {
+		r.markSuspect(node)
+	}
 	cause.Message = "the call to node " + r.GetTable().GetNodeName(node) + " failed: " + cause.Message
 	return &cause
 }
 
-func (r *Router) waitForOtherLeader(ctx context.Context, call LeaderCall) {
+// findRelay returns a voter that may reach the shard's leader if this node
+// cannot, or 0.
+func (r *Router) findRelay(shard *Shard) transport.NodeID {
+	if shard.Leader == r.self || !r.getHealth(shard.Leader).failedProbe.Load() {
+		return 0
+	}
+	relays := slices.DeleteFunc(slices.Clone(shard.Voters), func(node transport.NodeID) bool {
+		return node == r.self || r.getHealth(node).failedProbe.Load()
+	})
+	if len(relays) == 0 {
+		return 0
+	}
+	return relays[rand.IntN(len(relays))]
+}
+
+// probeLeader reports whether node answers through client.
+func (r *Router) probeLeader(ctx context.Context, node transport.NodeID, isRelayed bool, client peerpb.DataClient) bool {
+	if !isRelayed {
+		return r.fetchReport(ctx, node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := client.GetReport(ctx, &peerpb.GetReportRequest{})
+	return err == nil
+}
+
+func (r *Router) waitForOtherRoute(ctx context.Context, call LeaderCall, isRelayed bool) {
 	for deadline := time.Now().Add(leaderCallTimeout); time.Now().Before(deadline); {
 		table, changedCount := r.GetTable(), 0
 		for _, called := range call.Shards {
@@ -78,7 +112,8 @@ func (r *Router) waitForOtherLeader(ctx context.Context, call LeaderCall) {
 				r.RefreshShard(shard)
 			}
 		}
-		if changedCount == len(call.Shards) || changedCount > 0 && call.Repeatable || !Sleep(ctx, leaderCheckInterval) {
+		hasOtherRoute := changedCount > 0 || !isRelayed && r.findRelay(call.Shards[0]) != 0
+		if changedCount == len(call.Shards) || hasOtherRoute && call.Repeatable || !Sleep(ctx, leaderCheckInterval) {
 			return
 		}
 	}

@@ -18,6 +18,7 @@ import (
 type Transport interface {
 	NodeID() transport.NodeID
 	GetConnection(transport.NodeID) grpc.ClientConnInterface
+	GetRelayedConnection(relay, node transport.NodeID) grpc.ClientConnInterface
 }
 
 // Router holds a node's routing table and its view of other nodes' health. It

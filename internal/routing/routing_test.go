@@ -23,6 +23,8 @@ func (firstNode) NodeID() transport.NodeID { return 1 }
 
 func (firstNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
 
+func (firstNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
+
 // newRingState puts shard i on nodes i, i+1 and i+2.
 func newRingState(nodeCount int) *cluster.State {
 	state := &cluster.State{}

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/memory"
 )
 
 type testNode struct {
@@ -126,4 +131,65 @@ func TestConnectionRecoversWhenThePeerIsReachable(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err))
 	isReachable.Store(true)
 	require.Eventually(t, func() bool { return callCheck(connection) == nil }, 20*time.Second, 5*time.Millisecond)
+}
+
+func TestRelayTellsWhetherTheCallWasSent(t *testing.T) {
+	a, b, c := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2}), startNode(t, Config{NodeID: 3})
+	a.SetAddress(2, b.config.AdvertiseAddress)
+	require.True(t, WasNotSent(callCheck(a.GetRelayedConnection(2, 3))))
+	b.SetAddress(3, c.config.AdvertiseAddress)
+	require.NoError(t, callCheck(a.GetRelayedConnection(2, 3)))
+	c.handle.Store(new(func(context.Context) error { return status.Error(codes.NotFound, "absent") }))
+	err := callCheck(a.GetRelayedConnection(2, 3))
+	require.Equal(t, codes.NotFound, status.Code(err))
+	require.False(t, WasNotSent(err))
+}
+
+func TestInboundRequestsShareOneBudget(t *testing.T) {
+	budget := memory.NewBudget("requests", 1<<20)
+	server := startNode(t, Config{NodeID: 9, Budget: budget})
+	entered := make(chan struct{}, 3)
+	server.handle.Store(new(func(ctx context.Context) error {
+		entered <- struct{}{}
+		<-ctx.Done()
+		return ctx.Err()
+	}))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	errs := make(chan error, 3)
+	for id := range NodeID(3) {
+		client := grpc_health_v1.NewHealthClient(startNode(t, Config{NodeID: id + 1}).GetConnectionByAddress(server.config.AdvertiseAddress))
+		go func() {
+			_, err := client.Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", 8<<20)})
+			errs <- err
+		}()
+	}
+	<-entered
+	<-entered
+	err := <-errs
+	require.True(t, WasNotSent(err))
+	require.Equal(t, apierror.Overloaded, apierror.From(err, apierror.Unavailable).Code)
+	cancel()
+	require.Eventually(t, func() bool { return budget.Used() == 0 }, 20*time.Second, 5*time.Millisecond)
+}
+
+func TestSendDoesNotBlockAndKeepsOrder(t *testing.T) {
+	client, server := net.Pipe()
+	base := newSocket(client)
+	sender, receiver := newStream(base, base), newStream(newSocket(server), server)
+	sizes := []int{0, 1, maxCopiedBytes, maxCopiedBytes + 1, 5}
+	for i, size := range sizes {
+		require.NoError(t, sender.Send([]byte{byte(i)}, make([]byte, size)))
+	}
+	require.Positive(t, sender.GetBacklogBytes())
+	for i, size := range sizes {
+		require.NoError(t, receiver.Receive(func(frame []byte) error {
+			require.Equal(t, [2]int{i, size + 1}, [2]int{int(frame[0]), len(frame)})
+			return nil
+		}))
+	}
+	sender.WaitUntilDrained()
+	require.Zero(t, sender.GetBacklogBytes())
+	sender.Close()
+	require.ErrorIs(t, receiver.Receive(nil), io.EOF)
 }
