@@ -33,7 +33,8 @@ type encodedResponse struct {
 }
 
 func (c *call) encodeResponse(message proto.Message) (*encodedResponse, error) {
-	size := proto.Size(message)
+	encoder := newResponseEncoder(message)
+	size := encoder.size
 	if err := c.reservation.SwitchToResponse(int64(size)); err != nil {
 		return nil, err
 	}
@@ -43,7 +44,7 @@ func (c *call) encodeResponse(message proto.Message) (*encodedResponse, error) {
 	}
 	response.buffer = response.Get(max(size, minResponseBufferBytes))
 	var err error
-	if *response.buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*response.buffer)[:0], message); err != nil {
+	if *response.buffer, err = encoder.appendTo((*response.buffer)[:0]); err != nil {
 		return nil, fmt.Errorf("encode the response: %w", err)
 	}
 	// A queued response cannot be withdrawn, so a timeout closes the connection.
