@@ -1,6 +1,9 @@
 package fieldindex
 
 import (
+	"fmt"
+	"runtime/debug"
+
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lagbound/lagbound/internal/record"
@@ -20,8 +23,9 @@ func (t *Table) InsertUnindexed(key record.Key, version uint64, fields record.Fi
 }
 
 // BuildIndexes ends a bulk load, on at most workerCount goroutines. Of several
-// rows with one key it keeps the first.
-func (t *Table) BuildIndexes(workerCount int) error {
+// rows with one key it keeps the first. It returns a panic as an error.
+func (t *Table) BuildIndexes(workerCount int) (err error) {
+	defer capturePanic(&err)
 	for row := range uint32(t.GetRowLimit()) {
 		if t.FindRow(t.GetKey(row)) != NoRow {
 			t.deleteUnindexed(row)
@@ -33,6 +37,7 @@ func (t *Table) BuildIndexes(workerCount int) error {
 	group.SetLimit(max(1, workerCount))
 	for _, c := range t.columns {
 		group.Go(func() (err error) {
+			defer capturePanic(&err)
 			for row := uint32(0); err == nil && int(row) < t.GetRowLimit(); row++ {
 				if c.get(row).isPresent {
 					err = c.index.reserveAndInsert(row)
@@ -42,6 +47,13 @@ func (t *Table) BuildIndexes(workerCount int) error {
 		})
 	}
 	return group.Wait()
+}
+
+// capturePanic, when deferred, turns a panic of a loading goroutine into *err.
+func capturePanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic while building field indexes: %v\n%s", value, debug.Stack())
+	}
 }
 
 func (x *orderedIndex) reserveAndInsert(row uint32) error {

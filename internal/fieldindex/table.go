@@ -29,7 +29,7 @@ const (
 // ErrNotIndexed reports a filter or an order on a field that has no column.
 var ErrNotIndexed = errors.New("field is not indexed")
 
-type rowHeader struct{ keyHigh, keyLow, version uint64 }
+type rowHeader struct{ keyHigh, keyLow uint64 }
 
 // Table holds one row per key. A row keeps its number until it is deleted.
 type Table struct {
@@ -40,6 +40,8 @@ type Table struct {
 
 	rows     pool[rowHeader]
 	liveRows bitset
+	// versions holds the low byte of each row's version. No answer depends on it.
+	versions *memory.Array[uint8]
 	keyIndex orderedIndex
 	columns  []*column // by field ID
 	// insertCount is the number of rows ever inserted.
@@ -63,7 +65,9 @@ func NewTable(budget *memory.Budget, maxRows int) (*Table, error) {
 		return nil, fmt.Errorf("maxRows is %d, expected 1 to %d", maxRows, RowLimit)
 	}
 	t := &Table{budget: budget, maxRows: maxRows, rowMask: 1<<bits.Len(uint(maxRows)) - 1}
-	err := errors.Join(t.rows.initialize(budget, maxRows), t.liveRows.initialize(budget, maxRows), t.keyIndex.initialize(t, nil))
+	var err error
+	t.versions, err = memory.NewArray[uint8](budget, maxRows)
+	err = errors.Join(err, t.rows.initialize(budget, maxRows), t.liveRows.initialize(budget, maxRows), t.keyIndex.initialize(t, nil))
 	if err != nil {
 		t.Close()
 		return nil, err
@@ -79,6 +83,7 @@ func (t *Table) Close() {
 	t.keyIndex.close()
 	t.liveRows.array.Close()
 	t.rows.array.Close()
+	t.versions.Close()
 }
 
 // SetFields keeps the columns of fields, adds missing ones with every value
@@ -181,8 +186,8 @@ func (t *Table) GetKey(row uint32) (key record.Key) {
 	return key
 }
 
-// GetVersion returns the version of a live row.
-func (t *Table) GetVersion(row uint32) uint64 { return t.rows.get(row).version }
+// GetVersionByte returns the low byte of the version of a live row.
+func (t *Table) GetVersionByte(row uint32) uint8 { return t.versions.Items[row] }
 
 // AppendFields appends the indexed values of a live row.
 func (t *Table) AppendFields(fields record.Fields, row uint32) record.Fields {

@@ -117,13 +117,3 @@ func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 		require.Equal(t, [2]bool{name == "repeated key", name != "repeated key"}, [2]bool{duplicateCount > 0, corruptCount > 0}, name)
 	}
 }
-
-func TestEstimateArrayBytesAgreesWithArray(t *testing.T) {
-	array, err := memory.NewArray[byte](memory.NewBudget("array", 16<<20), 16<<20)
-	require.NoError(t, err)
-	defer array.Close()
-	for _, size := range []int{0, 1, 64 << 10, 1 << 20, 2 << 20, 2<<20 + 1, 7 << 20} {
-		require.NoError(t, array.Grow(size))
-		require.Equal(t, array.ChargedBytes(), EstimateArrayBytes(int64(size)))
-	}
-}

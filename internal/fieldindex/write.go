@@ -30,7 +30,8 @@ func (t *Table) allocateRow(key record.Key, version uint64, fields record.Fields
 		return NoRow, err
 	}
 	row, halves := t.rows.allocate(), splitKey(key)
-	*t.rows.get(row) = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow, version: version}
+	*t.rows.get(row) = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow}
+	t.versions.Items[row] = uint8(version)
 	t.liveRows.set(row, true)
 	t.insertCount++
 	return row, nil
@@ -39,7 +40,7 @@ func (t *Table) allocateRow(key record.Key, version uint64, fields record.Fields
 func (t *Table) reserveRow() error {
 	if t.rows.freeCount == 0 {
 		rowLimit := t.GetRowLimit() + 1
-		if err := errors.Join(t.rows.reserve(1), t.liveRows.grow(rowLimit)); err != nil {
+		if err := errors.Join(t.rows.reserve(1), t.liveRows.grow(rowLimit), t.versions.Grow(rowLimit)); err != nil {
 			return err
 		}
 		for _, c := range t.columns {
@@ -57,7 +58,7 @@ func (t *Table) Update(row uint32, version uint64, fields record.Fields) (isChan
 	if err := t.acquireValues(row, fields); err != nil {
 		return false, err
 	}
-	t.rows.get(row).version = version
+	t.versions.Items[row] = uint8(version)
 	t.commitValues(row)
 	return len(t.pending) > 0, nil
 }

@@ -59,7 +59,7 @@ func newBenchmarkFixture(b *testing.B) *fixture {
 	metric, err := vector.ParseMetric(*benchmarkMetric)
 	require.NoError(b, err)
 	config := newConfig(metric, *benchmarkDimensions)
-	config.MaxSlots, config.Workers = 2**benchmarkSlots, *benchmarkWorkers
+	config.MaxSlots, config.Workers = *benchmarkSlots*5/4, *benchmarkWorkers
 	f := newFixture(b, config)
 	f.generator = newGenerator(config.Dimensions, 1000)
 	return f
@@ -93,8 +93,7 @@ func logSearches(b *testing.B, f *fixture, label string, queries [][]float32) {
 	}
 	edgeCount := 0
 	for _, slot := range f.liveSlots {
-		degree, _ := f.edges.getRow(slot, 0).findTarget(NoSlot)
-		edgeCount += degree
+		edgeCount += len(f.edges.getRow(slot, 0).loadTargets(new(edgeBuffer)))
 	}
 	b.Logf("%s: mean degree %.1f, %d unreachable", label, float64(edgeCount)/float64(len(f.liveSlots)), f.CountUnreachable(nil))
 }

@@ -6,12 +6,12 @@ import "encoding/binary"
 //
 //	header: version u32, dimensions u32, metric u32, seed u64
 //	blocks: length u32, then that many bytes of whole slots; length 0 ends the checkpoint
-//	slot:   state u8, generation u32; unless free: the code, then for each of
+//	slot:   state u8, generation u8; unless free: the code, then for each of
 //	        its layers an edge count u8 and the edges, u32 each
 //
 // It has no checksum: the enclosing file provides one.
 const (
-	checkpointVersion = 1
+	checkpointVersion = 2
 	headerBytes       = 20
 	// A block ends with the slot that reaches targetBlockBytes.
 	targetBlockBytes = 64 << 10
@@ -52,7 +52,7 @@ func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, d
 		w.wroteHeader = true
 	}
 	// The reserve covers the largest slot, a block length and the terminator.
-	reserve := 5 + g.codes.GetSerializedSize() + layerCount*(1+4*maxDegree) + 8
+	reserve := 2 + g.codes.GetSerializedSize() + layerCount*(1+4*maxDegree) + 8
 	canAppend := func() bool {
 		return int(w.nextSlot) < g.slots.getCount() && (w.nextSlot == firstSlot || len(buffer)-start+reserve <= maxBytes)
 	}
@@ -81,14 +81,14 @@ func (g *Graph) appendSlot(buffer []byte, slot uint32) []byte {
 	} else if g.slots.occupied.contains(slot) {
 		state = stateTombstone
 	}
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, state), g.GetGeneration(slot))
+	buffer = append(buffer, state, g.GetGeneration(slot))
 	if state == stateFree {
 		return buffer
 	}
 	buffer = g.codes.AppendCode(buffer, slot)
-	var edgeBuffer [maxDegree]uint32
+	var decoded edgeBuffer
 	for layer := range g.edges.getLevel(slot) + 1 {
-		edges := g.edges.getRow(slot, layer).appendEdges(edgeBuffer[:0])
+		edges := g.edges.getRow(slot, layer).loadEdges(&decoded)
 		buffer = append(buffer, byte(len(edges)))
 		for _, edge := range edges {
 			buffer = binary.LittleEndian.AppendUint32(buffer, edge)

@@ -122,7 +122,7 @@ func FuzzLoad(f *testing.F) {
 		for graph.Stats().TombstoneCount > 0 {
 			graph.Reclaim(0)
 		}
-		if err := graph.InsertBatch([][]float32{{1, 2}}, make([]uint32, 1)); err != nil {
+		if err := graph.InsertBatch([][]float32{{1, 2}}, nil, make([]uint32, 1)); err != nil {
 			require.ErrorIs(t, err, memory.ErrExhausted)
 		}
 		requireInvariants(t, graph)

@@ -2,8 +2,8 @@ package hnsw
 
 import (
 	"errors"
-	"hash/maphash"
 	"math/bits"
+	"math/rand/v2"
 
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/vector"
@@ -13,22 +13,22 @@ const slotsPerBucket = 2
 
 // duplicateIndex finds the live slot of a code. It is a chained hash table that
 // grows one bucket at a time (linear hashing), so it never pauses to rehash.
-// Links hold slot+1, and 0 ends a chain. Only the writer uses it.
+// Links hold slot+1, and 0 ends a chain. Only writer methods use it.
 type duplicateIndex struct {
 	codes       *vector.CodeTable
-	seed        maphash.Seed
-	buckets     *memory.Array[uint32]
-	links       *memory.Array[uint32]
+	seed        uint64
+	buckets     memory.PackedArray
+	links       memory.PackedArray
 	bucketCount int
 }
 
 func countBuckets(slotCount int) int { return slotCount/slotsPerBucket + 1 }
 
 func (d *duplicateIndex) initialize(config Config, codes *vector.CodeTable) error {
-	d.codes, d.seed, d.bucketCount = codes, maphash.MakeSeed(), 1
+	d.codes, d.seed, d.bucketCount = codes, rand.Uint64(), 1
 	var bucketsErr, linksErr error
-	d.buckets, bucketsErr = memory.NewArray[uint32](config.Budget, countBuckets(config.MaxSlots))
-	d.links, linksErr = memory.NewArray[uint32](config.Budget, config.MaxSlots)
+	d.buckets, bucketsErr = memory.NewPackedArray(config.Budget, countBuckets(config.MaxSlots), uint32(config.MaxSlots))
+	d.links, linksErr = memory.NewPackedArray(config.Budget, config.MaxSlots, uint32(config.MaxSlots))
 	return errors.Join(bucketsErr, linksErr)
 }
 
@@ -37,13 +37,13 @@ func (d *duplicateIndex) grow(slotCount int) error {
 		return err
 	}
 	for d.bucketCount < countBuckets(slotCount) {
-		splitBucket := &d.buckets.Items[d.bucketCount-1<<(bits.Len(uint(d.bucketCount))-1)]
-		link := *splitBucket
-		*splitBucket = 0
+		splitBucket := uint32(d.bucketCount - 1<<(bits.Len(uint(d.bucketCount))-1))
+		link := d.buckets.Get(splitBucket)
+		d.buckets.Set(splitBucket, 0)
 		d.bucketCount++
 		for link != 0 {
 			slot := link - 1
-			link = d.links.Items[slot]
+			link = d.links.Get(slot)
 			d.add(slot)
 		}
 	}
@@ -55,18 +55,15 @@ func (d *duplicateIndex) close() {
 	d.links.Close()
 }
 
-func (d *duplicateIndex) getBucket(code *vector.Code) *uint32 {
-	mask := uint64(1)<<bits.Len(uint(d.bucketCount)) - 1
-	index := code.ComputeHash(d.seed) & mask
-	if index >= uint64(d.bucketCount) {
-		index &= mask >> 1
-	}
-	return &d.buckets.Items[index]
+func (d *duplicateIndex) getBucket(hash uint32) uint32 {
+	mask := uint32(1)<<bits.Len(uint(d.bucketCount)) - 1
+	bucket := uint32(mixBits(d.seed+uint64(hash))>>32) & mask
+	return bucket & (mask >> convertToInt(int(bucket) >= d.bucketCount))
 }
 
 // find returns a slot that has code, or NoSlot.
 func (d *duplicateIndex) find(code *vector.Code) uint32 {
-	for link := *d.getBucket(code); link != 0; link = d.links.Items[link-1] {
+	for link := d.buckets.Get(d.getBucket(d.codes.ComputeHash(code))); link != 0; link = d.links.Get(link - 1) {
 		if stored := d.codes.GetCode(link - 1); stored.Equal(code) {
 			return link - 1
 		}
@@ -74,18 +71,45 @@ func (d *duplicateIndex) find(code *vector.Code) uint32 {
 	return NoSlot
 }
 
+// appendFound appends a slot for each of at most maxDegree hashes that a code
+// has. It follows all chains one step at a time, so that their cache misses overlap.
+func (d *duplicateIndex) appendFound(found, hashes []uint32) []uint32 {
+	var pending, slots, links [maxDegree]uint32
+	count := copy(pending[:], hashes)
+	for i, hash := range pending[:count] {
+		links[i] = d.buckets.Get(d.getBucket(hash))
+	}
+	for count > 0 {
+		remainingCount := 0
+		for i, link := range links[:count] {
+			pending[remainingCount], slots[remainingCount] = pending[i], link-1
+			remainingCount += convertToInt(link != 0)
+		}
+		count = remainingCount
+		d.codes.Prefetch(slots[:count])
+		for i, slot := range slots[:count] {
+			links[i] = d.links.Get(slot)
+		}
+		for i, slot := range slots[:count] {
+			if d.codes.ComputeSlotHash(slot) == pending[i] {
+				found, links[i] = append(found, slot), 0
+			}
+		}
+	}
+	return found
+}
+
 func (d *duplicateIndex) add(slot uint32) {
-	code := d.codes.GetCode(slot)
-	bucket := d.getBucket(&code)
-	d.links.Items[slot], *bucket = *bucket, slot+1
+	bucket := d.getBucket(d.codes.ComputeSlotHash(slot))
+	d.links.Set(slot, d.buckets.Get(bucket))
+	d.buckets.Set(bucket, slot+1)
 }
 
 // remove requires that slot was added.
 func (d *duplicateIndex) remove(slot uint32) {
-	code := d.codes.GetCode(slot)
-	link := d.getBucket(&code)
-	for *link != slot+1 {
-		link = &d.links.Items[*link-1]
+	array, index := &d.buckets, d.getBucket(d.codes.ComputeSlotHash(slot))
+	for array.Get(index) != slot+1 {
+		array, index = &d.links, array.Get(index)-1
 	}
-	*link = d.links.Items[slot]
+	array.Set(index, d.links.Get(slot))
 }

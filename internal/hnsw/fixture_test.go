@@ -72,7 +72,7 @@ type fixture struct {
 }
 
 func newConfig(metric vector.Metric, dimensions int) Config {
-	return Config{Dimensions: dimensions, Metric: metric, MaxSlots: 1 << 21, Budget: memory.NewBudget("graph", 4<<30), Workers: 4, Seed: 7}
+	return Config{Dimensions: dimensions, Metric: metric, MaxSlots: NarrowSlotLimit, Budget: memory.NewBudget("graph", 4<<30), Workers: 4, Seed: 7}
 }
 
 func newFixture(t testing.TB, config Config) *fixture {
@@ -84,7 +84,7 @@ func newFixture(t testing.TB, config Config) *fixture {
 
 func (f *fixture) insertEmbeddings(embeddings [][]float32) []uint32 {
 	slots := make([]uint32, len(embeddings))
-	require.NoError(f.t, f.InsertBatch(embeddings, slots))
+	require.NoError(f.t, f.InsertBatch(embeddings, nil, slots))
 	f.embeddings = append(f.embeddings, make([][]float32, f.Stats().SlotCount-len(f.embeddings))...)
 	for i, slot := range slots {
 		if f.embeddings[slot] == nil {
@@ -158,7 +158,7 @@ func searchGraph(g *Graph, query []float32, ef int) []Neighbor {
 // computeLimits returns each query's exact distance to its tenth nearest slot.
 func (f *fixture) computeLimits(queries [][]float32) []float32 {
 	limits := make([]float32, len(queries))
-	f.runForEach(len(queries), 1, func(_ *worker, i int) {
+	f.runForEach(len(queries), len(queries), func(_ *worker, i int) {
 		nearest := f.findNearest(queries[i], resultCount)
 		limits[i] = f.computeDistance(queries[i], nearest[len(nearest)-1])
 	})
@@ -218,7 +218,7 @@ func requireInvariants(t testing.TB, g *Graph) {
 		}
 		for layer := range g.edges.getLevel(slot) + 1 {
 			var targets []uint32
-			for _, edge := range g.edges.getRow(slot, layer).appendEdges(nil) {
+			for _, edge := range g.edges.getRow(slot, layer).loadEdges(new(edgeBuffer)) {
 				target := edge &^ treeFlag
 				if target == slot || !g.slots.occupied.contains(target) || g.edges.getLevel(target) < layer || slices.Contains(targets, target) ||
 					edge != target && !g.edges.precedes(slot, target) || g.sweep.getPhase() == phaseDrain && g.slots.retired.contains(target) {

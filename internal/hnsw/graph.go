@@ -1,7 +1,7 @@
 // Package hnsw is an off-heap hierarchical navigable small world graph over
 // int8 codes, with lock-free readers and incremental repair after deletes.
 //
-// InsertBatch, Delete, Reclaim, CountUnreachable, FinishLoad and
+// InsertBatch, AppendHint, Delete, Reclaim, CountUnreachable, FinishLoad and
 // CheckpointWriter.AppendSlice are writer methods: one goroutine calls them at
 // a time, concurrently with any number of Searchers.
 //
@@ -25,6 +25,9 @@ const (
 	NoSlot = ^uint32(0)
 	// SlotLimit is the largest Config.MaxSlots.
 	SlotLimit = math.MaxInt32
+	// NarrowSlotLimit is the largest Config.MaxSlots with 64-byte edge rows.
+	// Larger graphs have 128-byte rows.
+	NarrowSlotLimit = narrowMask
 )
 
 // Config holds the parameters of a graph.
@@ -61,6 +64,8 @@ type Graph struct {
 
 	readers   readerEpochs
 	searchers sync.Pool
+	// largeSearch is held by the one Searcher whose scratch memory is large.
+	largeSearch sync.Mutex
 
 	workers      []*worker
 	sweep        sweep
@@ -68,17 +73,18 @@ type Graph struct {
 	batch        insertBatch
 }
 
-// BytesPerSlot returns the amortized bytes charged per slot, for any metric.
-// A cosine graph charges 4 fewer. Rounding to huge pages adds up to 2 MiB for
-// each of the graph's large arrays, 8 at a million slots.
-func BytesPerSlot(dimensions int) int {
-	const (
-		edgeBytes       = 4 * maxDegree
-		generationBytes = 4
-		duplicateBytes  = 4 + 4/slotsPerBucket
-		sharedBytes     = 9 // upper layers (8.53) and five bitsets (0.63), rounded
-	)
-	return vector.GetBytesPerCode(dimensions) + edgeBytes + generationBytes + duplicateBytes + sharedBytes
+// EstimateBytes returns the bytes that a graph with this config charges for slotCount slots.
+func (c *Config) EstimateBytes(slotCount int) int64 {
+	const bitsetCount = 5
+	size := vector.EstimateTableBytes(c.Metric, c.Dimensions, slotCount) +
+		memory.EstimateArrayBytes(int64(slotCount)) + // generations
+		bitsetCount*memory.EstimateArrayBytes(8*int64(countWords(slotCount))) +
+		memory.EstimatePackedBytes(slotCount, uint32(c.MaxSlots)) +
+		memory.EstimatePackedBytes(countBuckets(slotCount), uint32(c.MaxSlots))
+	for layer := range layerCount {
+		size += memory.EstimateArrayBytes(8 * int64(getLayerLength(layer, slotCount, countRowWords(c.MaxSlots))))
+	}
+	return size
 }
 
 // New returns an empty graph.
@@ -169,13 +175,13 @@ func (g *Graph) IsLive(slot uint32) bool {
 	return int(slot) < g.slots.getCount() && g.slots.live.contains(slot)
 }
 
-// GetGeneration returns a number that changes whenever slot is reused, or 0 if
-// slot is out of range. Any goroutine may call it.
-func (g *Graph) GetGeneration(slot uint32) uint32 {
+// GetGeneration returns how often slot was allocated, modulo 256, or 0 if slot
+// is out of range. The caller must be the writer, or run while the slot cannot be reused.
+func (g *Graph) GetGeneration(slot uint32) uint8 {
 	if int(slot) >= g.slots.getCount() {
 		return 0
 	}
-	return g.slots.generations.Items[slot].Load()
+	return g.slots.generations.Items[slot]
 }
 
 // HasEmbedding reports whether the code of slot is the code of embedding. The

@@ -153,8 +153,8 @@ func TestFailedBatchInsertsNothing(t *testing.T) {
 		f := newFixture(t, config)
 		f.insertGenerated(500)
 		embeddings, slots := f.generateEmbeddings(5000), make([]uint32, 5000)
-		require.ErrorIs(t, f.InsertBatch(embeddings, slots), memory.ErrExhausted)
-		require.ErrorContains(t, f.InsertBatch([][]float32{embeddings[0], {1}}, slots), "has 1 dimensions, expected 64")
+		require.ErrorIs(t, f.InsertBatch(embeddings, nil, slots), memory.ErrExhausted)
+		require.ErrorContains(t, f.InsertBatch([][]float32{embeddings[0], {1}}, nil, slots), "has 1 dimensions, expected 64")
 		require.False(t, f.IsLive(500))
 		f.requireHealthy(0.95)
 
@@ -166,14 +166,15 @@ func TestFailedBatchInsertsNothing(t *testing.T) {
 	}
 }
 
-func TestBytesPerSlotCoversCharges(t *testing.T) {
-	const slotCount = 1 << 21
-	for _, dimensions := range []int{1, 64, 100} {
-		f := newFixture(t, newConfig(vector.L2, dimensions))
+func TestEstimateBytesEqualsCharges(t *testing.T) {
+	const slotCount = 100_000
+	for i, dimensions := range []int{1, 64, 100} {
+		config := newConfig(allMetrics[i], dimensions)
+		config.MaxSlots += i
+		f := newFixture(t, config)
 		f.slots.count.Store(slotCount - 1)
 		require.NoError(t, f.addSlot())
-		// Each large array is rounded up to a huge page.
-		require.InDelta(t, BytesPerSlot(dimensions)*slotCount, f.config.Budget.Used(), 4<<20)
+		require.Equal(t, config.EstimateBytes(slotCount), config.Budget.Used())
 	}
 }
 

@@ -7,23 +7,29 @@ import (
 )
 
 // minGroupsPerWorker makes a worker's share outweigh the cost of waking it.
-const minGroupsPerWorker = 4
+const minGroupsPerWorker = 8
 
 // insertBatch is the scratch memory of InsertBatch.
 type insertBatch struct {
 	code     vector.Code
 	newSlots []uint32
+	// hints holds the hint of each of newSlots.
+	hints []Hint
+	// searched and hinted are the new slots by how they find their neighbors.
+	searched, hinted []uint32
 }
 
 // InsertBatch links each embedding and stores its slot in slots. An embedding
 // with the code of a live slot, or of an earlier one in the batch, gets that
 // slot. The graph counts no references. On an error, such as
 // memory.ErrExhausted, nothing is inserted.
-func (g *Graph) InsertBatch(embeddings [][]float32, slots []uint32) error {
+//
+// hints is nil, or has a possibly empty Hint for each embedding.
+func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32) error {
 	if len(slots) < len(embeddings) {
 		return fmt.Errorf("slots has length %d, expected at least %d", len(slots), len(embeddings))
 	}
-	g.batch.newSlots = g.batch.newSlots[:0]
+	g.batch.newSlots, g.batch.hints = g.batch.newSlots[:0], g.batch.hints[:0]
 	for i, embedding := range embeddings {
 		var err error
 		if slots[i], err = g.assignSlot(embedding); err != nil {
@@ -33,11 +39,19 @@ func (g *Graph) InsertBatch(embeddings [][]float32, slots []uint32) error {
 			}
 			return fmt.Errorf("insert embedding %d of %d: %w", i, len(embeddings), err)
 		}
+		if len(g.batch.hints) < len(g.batch.newSlots) {
+			var hint Hint
+			if hints != nil {
+				hint = hints[i]
+			}
+			g.batch.hints = append(g.batch.hints, hint)
+		}
 	}
 	for _, slot := range g.batch.newSlots {
 		g.slots.markLive(slot)
 	}
-	g.linkNewSlots(g.batch.newSlots)
+	g.linkNewSlots()
+	clear(g.batch.hints)
 	return nil
 }
 
@@ -57,7 +71,7 @@ func (g *Graph) assignSlot(embedding []float32) (uint32, error) {
 		}
 	}
 	g.slots.occupied.add(slot)
-	g.slots.generations.Items[slot].Add(1)
+	g.slots.generations.Items[slot]++
 	g.codes.SetCode(slot, &g.batch.code)
 	for layer := range g.edges.getLevel(slot) + 1 {
 		g.edges.getRow(slot, layer).setEdges(nil)
@@ -69,33 +83,51 @@ func (g *Graph) assignSlot(embedding []float32) (uint32, error) {
 }
 
 // linkNewSlots first links the slots that replace the root, so that the root is
-// constant while the others are linked in parallel. It reorders newSlots.
-func (g *Graph) linkNewSlots(newSlots []uint32) {
-	others := newSlots[:0]
-	for _, slot := range newSlots {
-		root, retiredRoot := g.getEntries()
-		if root != NoSlot && g.edges.precedes(root, slot) {
-			others = append(others, slot)
-			continue
-		}
-		if root != NoSlot {
+// constant while the others are linked in parallel.
+func (g *Graph) linkNewSlots() {
+	b := &g.batch
+	b.searched, b.hinted = b.searched[:0], b.hinted[:0]
+	for i, slot := range b.newSlots {
+		switch root, retiredRoot := g.getEntries(); {
+		case root == NoSlot:
+			g.setEntries(slot, retiredRoot)
+		case g.edges.precedes(slot, root):
 			g.workers[0].linkSlot(slot, 0)
 			g.workers[0].attachBelow(slot, root)
+			g.setEntries(slot, retiredRoot)
+		case len(b.hints[i]) > 0 && g.edges.getLevel(slot) == 0:
+			b.hints[len(b.hinted)] = b.hints[i]
+			b.hinted = append(b.hinted, slot)
+		default:
+			b.searched = append(b.searched, slot)
 		}
-		g.setEntries(slot, retiredRoot)
 	}
-	groupCount := (len(others) + groupSize - 1) / groupSize
-	// A search cannot find the slots that are still being linked, so it starts from them too.
-	windowSize := groupSize * max(1, min(len(g.workers), groupCount/minGroupsPerWorker))
-	g.runForEach(groupCount, minGroupsPerWorker, func(w *worker, groupIndex int) {
-		start := groupIndex * groupSize
-		linkers := w.linkers[:min(groupSize, len(others)-start)]
-		for i := range linkers {
-			linkers[i].prepareLink(others[start+i], admitLive, others[max(0, start+i-windowSize):start+i])
-		}
-		w.linkGroup(linkers, 0)
-		for i := range linkers {
-			w.attachToTree(linkers[i].source, linkers[i].beam.items)
+	searchedCount, hintedCount := countGroups(b.searched), countGroups(b.hinted)
+	workerCount := max(1, min(len(g.workers), (searchedCount+hintedCount/hintSpeedup)/minGroupsPerWorker))
+	g.runForEach(searchedCount+hintedCount, workerCount, func(w *worker, groupIndex int) {
+		if groupIndex < searchedCount {
+			w.insertGroup(b.searched, nil, groupIndex*groupSize, workerCount*groupSize)
+		} else {
+			w.insertGroup(b.hinted, b.hints, (groupIndex-searchedCount)*groupSize, workerCount*groupSize)
 		}
 	})
+}
+
+func countGroups(slots []uint32) int { return (len(slots) + groupSize - 1) / groupSize }
+
+// insertGroup links up to groupSize of slots, from index start on. A search
+// cannot find the windowSize slots before its own, which may still be unlinked,
+// so it starts from them too.
+func (w *worker) insertGroup(slots []uint32, hints []Hint, start, windowSize int) {
+	linkers := w.linkers[:min(groupSize, len(slots)-start)]
+	for i := range linkers {
+		linkers[i].prepareLink(slots[start+i], admitLive, slots[max(0, start+i-windowSize):start+i])
+		if hints != nil {
+			linkers[i].applyHint(hints[start+i])
+		}
+	}
+	w.linkGroup(linkers, 0)
+	for i := range linkers {
+		w.attachToTree(linkers[i].source, linkers[i].beam.items)
+	}
 }

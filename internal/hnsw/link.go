@@ -18,7 +18,8 @@ const (
 // linker finds the neighbors of one slot.
 type linker struct {
 	traversal
-	neighbors [layerCount][]uint32
+	neighbors  [layerCount][]uint32
+	hintBuffer edgeBuffer
 }
 
 // prepareLink starts the search for the neighbors of slot on its layers.
@@ -39,17 +40,26 @@ func (w *worker) linkSlot(slot uint32, lowestLayer int) {
 // linkGroup runs the prepared searches down to lowestLayer, and adds edges in
 // both directions. The last layer's candidates remain in each beam.
 func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
-	var buffer [groupSize]*traversal
-	group, topLayer := buffer[:len(linkers)], w.getTopLayer()
+	topLayer := w.getTopLayer()
 	for i := range linkers {
-		group[i], topLayer = &linkers[i].traversal, max(topLayer, linkers[i].targetLayer)
+		topLayer = max(topLayer, linkers[i].targetLayer)
 	}
 	for layer := topLayer; layer >= lowestLayer; layer-- {
-		searchLayer(group, layer)
+		var buffer [groupSize]*traversal
+		group := buffer[:0]
+		for i := range linkers {
+			if layer == 0 || len(linkers[i].hintSeeds) == 0 {
+				group = append(group, &linkers[i].traversal)
+			}
+		}
+		if len(group) > 0 {
+			searchLayer(group, layer)
+		}
 		for i := range linkers {
 			if l := &linkers[i]; layer <= l.targetLayer {
 				l.beam.items = slices.DeleteFunc(l.beam.items, func(item candidate) bool { return item.getSlot() == l.source })
 				l.neighbors[layer] = w.selectNeighbors(l.neighbors[layer][:0], l.beam.items)
+				w.edges.prefetch(l.neighbors[layer], layer)
 			}
 		}
 	}

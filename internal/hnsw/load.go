@@ -88,7 +88,7 @@ func (g *Graph) readBlocks(reader io.Reader) error {
 
 // parseSlot appends the slot at the start of data and returns the remaining data.
 func (g *Graph) parseSlot(data []byte) ([]byte, error) {
-	if len(data) < 5 {
+	if len(data) < 2 {
 		return nil, errTruncatedSlot
 	}
 	slot, state := uint32(g.slots.getCount()), data[0]
@@ -98,8 +98,8 @@ func (g *Graph) parseSlot(data []byte) ([]byte, error) {
 	if err := g.addSlot(); err != nil {
 		return nil, err
 	}
-	g.slots.generations.Items[slot].Store(binary.LittleEndian.Uint32(data[1:]))
-	if data = data[5:]; state == stateFree {
+	g.slots.generations.Items[slot] = data[1]
+	if data = data[2:]; state == stateFree {
 		return data, nil
 	}
 	codeSize := min(len(data), g.codes.GetSerializedSize())
@@ -124,13 +124,15 @@ func (g *Graph) parseRows(slot uint32, data []byte) ([]byte, error) {
 		if edgeCount > maxDegree {
 			return nil, fmt.Errorf("layer %d has %d edges, expected at most %d", layer, edgeCount, maxDegree)
 		}
-		row := g.edges.getRow(slot, layer).getUnshared()
-		for i := range edgeCount {
-			row[i] = binary.LittleEndian.Uint32(data[1+4*i:])
+		// A graph with a larger MaxSlots may have had more edges, and to more slots.
+		var buffer edgeBuffer
+		row, edges := g.edges.getRow(slot, layer), buffer[:0]
+		for i := range min(edgeCount, row.getCapacity()) {
+			if edge := binary.LittleEndian.Uint32(data[1+4*i:]); int(edge&^treeFlag) < g.config.MaxSlots {
+				edges = append(edges, edge)
+			}
 		}
-		if edgeCount < len(row) {
-			row[edgeCount] = NoSlot
-		}
+		row.setEdges(edges)
 		data = data[1+4*edgeCount:]
 	}
 	return data, nil
@@ -146,14 +148,14 @@ func (g *Graph) restoreInvariants() {
 	g.setEntries(root, NoSlot)
 	hasParent := &g.reachability.reached
 	hasParent.add(root)
-	g.runForEach(wordCount, minWordsPerWorker, func(_ *worker, wordIndex int) {
+	g.runForEach(wordCount, wordCount/minWordsPerWorker, func(_ *worker, wordIndex int) {
 		for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)) {
 			for layer := range g.edges.getLevel(slot) + 1 {
 				g.validateRow(slot, layer, hasParent)
 			}
 		}
 	})
-	g.runForEach(wordCount, minWordsPerWorker, func(w *worker, wordIndex int) {
+	g.runForEach(wordCount, wordCount/minWordsPerWorker, func(w *worker, wordIndex int) {
 		for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)&^hasParent.words[wordIndex].Load()) {
 			w.relinkOrphan(slot)
 		}
@@ -168,16 +170,16 @@ func (g *Graph) restoreInvariants() {
 // validateRow drops the edges that lead to no other slot of the layer or that
 // repeat, and clears the tree flags that violate the tree's invariants.
 func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
-	var edgeBuffer, targetBuffer [maxDegree]uint32
+	var buffer, targetBuffer edgeBuffer
 	row := g.edges.getRow(slot, layer)
-	kept, targets, childCount := edgeBuffer[:0], targetBuffer[:0], 0
-	for _, edge := range row.appendEdges(edgeBuffer[:0]) {
+	kept, targets, childCount := buffer[:0], targetBuffer[:0], 0
+	for _, edge := range row.loadEdges(&buffer) {
 		target := edge &^ treeFlag
 		if target == slot || int(target) >= g.slots.getCount() || !g.slots.occupied.contains(target) ||
 			layer > 0 && g.edges.getLevel(target) < layer || slices.Contains(targets, target) {
 			continue
 		}
-		if edge != target && layer == 0 && childCount < maxChildren && g.edges.precedes(slot, target) && hasParent.add(target) {
+		if edge != target && layer == 0 && childCount < row.getMaxChildren() && g.edges.precedes(slot, target) && hasParent.add(target) {
 			childCount++
 		} else {
 			edge = target
@@ -190,10 +192,10 @@ func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
 // relinkOrphan restores the in-edges of a slot, which are typically missing
 // because it was inserted after its neighbors were copied.
 func (w *worker) relinkOrphan(slot uint32) {
-	var buffer [maxDegree]uint32
+	var buffer edgeBuffer
 	for layer := range w.edges.getLevel(slot) + 1 {
-		for _, edge := range w.edges.getRow(slot, layer).appendEdges(buffer[:0]) {
-			w.addEdges(edge&^treeFlag, layer, slot)
+		for _, target := range w.edges.getRow(slot, layer).loadTargets(&buffer) {
+			w.addEdges(target, layer, slot)
 		}
 	}
 	w.reattachToTree(slot)

@@ -36,13 +36,12 @@ type neighborhood struct {
 // collectMembers makes n the neighborhood of retiredSlot on layer.
 func (n *neighborhood) collectMembers(retiredSlot uint32, layer int) {
 	var (
-		edgeBuffer      [maxDegree]uint32
+		buffer          edgeBuffer
 		tombstoneBuffer [maxTombstoneRows]uint32
 	)
 	members, tombstones := n.members[:0], append(tombstoneBuffer[:0], retiredSlot)
 	for i := 0; i < len(tombstones) && len(members) < minMembers; i++ {
-		for _, edge := range n.graph.edges.getRow(tombstones[i], layer).appendEdges(edgeBuffer[:0]) {
-			target := edge &^ treeFlag
+		for _, target := range n.graph.edges.getRow(tombstones[i], layer).loadTargets(&buffer) {
 			if n.graph.slots.live.contains(target) {
 				n.memberIndex[hashKey(target, memberIndexLength)] = uint8(len(members))
 				members = append(members, target)
@@ -100,7 +99,7 @@ func (n *neighborhood) chooseReplacement(slot uint32, edges []uint32) uint32 {
 		index := findNearestMember(distances, untried)
 		untried &^= 1 << index
 		member, isRedundant := n.members[index], n.hasNearerMember(index, neighbors, distances[index])
-		if isRedundant && fallback != NoSlot || member == slot || slices.Contains(edges, member) || slices.Contains(edges, member|treeFlag) {
+		if isRedundant && fallback != NoSlot || member == slot || findTarget(edges, member) >= 0 {
 			continue
 		}
 		if !isRedundant {

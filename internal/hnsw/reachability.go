@@ -87,7 +87,7 @@ func (g *Graph) markSlice(cursor *int) bool {
 		}
 	}
 	wordCount := g.slots.getWordCount()
-	var buffer [maxDegree]uint32
+	var buffer edgeBuffer
 	for work, emptyCount := 0, 0; emptyCount < wordCount; {
 		if r.pending.words[*cursor].Load() == 0 {
 			*cursor = (*cursor + 1) % wordCount
@@ -103,8 +103,8 @@ func (g *Graph) markSlice(cursor *int) bool {
 		word := r.pending.words[*cursor].Swap(0) & g.slots.occupied.words[*cursor].Load()
 		for slot := range iterateSlots(*cursor, word) {
 			work++
-			for _, edge := range g.edges.getRow(slot, 0).appendEdges(buffer[:0]) {
-				if target := edge &^ treeFlag; r.markReached(target) {
+			for _, target := range g.edges.getRow(slot, 0).loadTargets(&buffer) {
+				if r.markReached(target) {
 					r.pending.add(target)
 				}
 			}

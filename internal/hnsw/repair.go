@@ -3,9 +3,9 @@ package hnsw
 import "slices"
 
 const (
-	// A layer-0 row with more than maxRepairedDegree edges loses an edge to a retired
-	// slot without a replacement.
-	maxRepairedDegree = 24
+	// A layer-0 row with fewer than minSpareEdges free positions loses an edge to a
+	// retired slot without a replacement.
+	minSpareEdges = 4
 	// A live slot left with fewer than minRepairedDegree edges by a repair that
 	// found no replacement is linked again by a search.
 	minRepairedDegree = 4
@@ -29,8 +29,8 @@ func (w *worker) detachWord(wordIndex int) {
 	root, _ := w.getEntries()
 	for _, retiredSlot := range retiredSlots {
 		w.neighborhood.collectMembers(retiredSlot, 0)
-		var edgeBuffer [maxDegree]uint32
-		for _, edge := range w.edges.getRow(retiredSlot, 0).appendEdges(edgeBuffer[:0]) {
+		var decoded edgeBuffer
+		for _, edge := range w.edges.getRow(retiredSlot, 0).loadEdges(&decoded) {
 			neighbor := edge &^ treeFlag
 			if w.slots.retired.contains(neighbor) {
 				continue
@@ -67,12 +67,9 @@ func (w *worker) scanWord(wordIndex int) {
 // optionally their rows.
 func (w *worker) prefetchNeighborhoods(slots []uint32, includeRows bool) {
 	w.edges.prefetch(slots, 0)
-	var buffer [maxDegree]uint32
+	var buffer edgeBuffer
 	for _, slot := range slots {
-		neighbors := w.edges.getRow(slot, 0).appendEdges(buffer[:0])
-		for i := range neighbors {
-			neighbors[i] &^= treeFlag
-		}
+		neighbors := w.edges.getRow(slot, 0).loadTargets(&buffer)
 		w.codes.Prefetch(neighbors)
 		if includeRows {
 			w.edges.prefetch(neighbors, 0)
@@ -85,14 +82,10 @@ func (w *worker) appendRetiredTargets(targets []uint32, slot uint32, layer int) 
 	lock := w.edges.getLock(slot)
 	lock.Lock()
 	defer lock.Unlock()
-	row := w.edges.getRow(slot, layer)
-	for i := range row {
-		edge := row[i].Load()
-		if edge == NoSlot {
-			break
-		}
-		if w.slots.retired.contains(edge &^ treeFlag) {
-			targets = append(targets, edge&^treeFlag)
+	var buffer edgeBuffer
+	for _, target := range w.edges.getRow(slot, layer).loadTargets(&buffer) {
+		if w.slots.retired.contains(target) {
+			targets = append(targets, target)
 		}
 	}
 	return targets
@@ -125,14 +118,18 @@ func (w *worker) repairEdge(slot uint32) {
 		return
 	}
 	if replacement != NoSlot {
-		lock := w.edges.getLock(replacement)
-		lock.Lock()
-		w.edges.getRow(replacement, layer).tryAppend(slot)
-		lock.Unlock()
+		w.addEdgeIfRoom(replacement, layer, slot)
 	}
 	if needsSearch {
 		w.linkSlot(slot, layer)
 	}
+}
+
+func (w *worker) addEdgeIfRoom(slot uint32, layer int, target uint32) {
+	lock := w.edges.getLock(slot)
+	lock.Lock()
+	defer lock.Unlock()
+	w.edges.getRow(slot, layer).tryAppend(target)
 }
 
 func (w *worker) replaceEdge(slot uint32) (replacement uint32, needsSearch bool) {
@@ -140,21 +137,22 @@ func (w *worker) replaceEdge(slot uint32) (replacement uint32, needsSearch bool)
 	lock.Lock()
 	defer lock.Unlock()
 	row := w.edges.getRow(slot, w.neighborhood.layer)
-	index, found := row.findTarget(w.neighborhood.retiredSlot)
+	var buffer edgeBuffer
+	edges := row.loadEdges(&buffer)
+	index := findTarget(edges, w.neighborhood.retiredSlot)
 	// Until every child has a new parent, tree edges to retired slots are in use.
-	if !found || row[index].Load()&treeFlag != 0 && w.sweep.getPhase() == phaseDetach {
+	if index < 0 || edges[index]&treeFlag != 0 && w.sweep.getPhase() == phaseDetach {
 		return NoSlot, false
 	}
-	var buffer [maxDegree]uint32
-	edges := row.appendEdges(buffer[:0])
-	if len(edges) <= maxRepairedDegree || w.neighborhood.layer > 0 {
+	if len(edges)+minSpareEdges <= row.getCapacity() || w.neighborhood.layer > 0 {
 		if replacement = w.neighborhood.chooseReplacement(slot, edges); replacement != NoSlot {
-			row[index].Store(replacement)
+			edges[index] = replacement
+			row.setEdges(edges)
 			return replacement, false
 		}
 	}
 	last := len(edges) - 1
-	row[index].Store(edges[last])
-	row[last].Store(NoSlot)
+	edges[index] = edges[last]
+	row.setEdges(edges[:last])
 	return NoSlot, last < minRepairedDegree
 }

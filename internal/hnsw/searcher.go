@@ -50,6 +50,10 @@ func (s *Searcher) Release() {
 	g.readers.leave(s.epoch)
 	s.traversal.accept = nil
 	s.traversal.releaseLargeBuffers()
+	if s.traversal.isLarge {
+		s.traversal.isLarge = false
+		g.largeSearch.Unlock()
+	}
 	g.searchers.Put(s)
 }
 
@@ -58,7 +62,8 @@ func (s *Searcher) Release() {
 // If accept is not nil, it filters a batch of slots in place and returns the
 // remainder. Rejected slots and tombstones are traversed. If maxVisits is not 0,
 // Search stops after about that many distance computations and returns what it
-// has, with complete false. Scratch memory grows with the visits, by about 50 bytes each.
+// has, with complete false. A search that needs more than 400 KiB of scratch
+// memory waits until the previous such Searcher is released.
 func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32) []uint32, maxVisits int) (neighbors []Neighbor, complete bool) {
 	t := &s.traversal
 	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {

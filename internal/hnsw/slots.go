@@ -56,7 +56,7 @@ type slotTable struct {
 	occupied    bitset // every slot that is not free
 	live        bitset
 	retired     bitset
-	generations *memory.Array[atomic.Uint32]
+	generations *memory.Array[uint8]
 
 	count atomic.Int64
 	// stateCounts holds the tombstone count in its high half and the live count
@@ -72,7 +72,7 @@ const (
 )
 
 func (t *slotTable) initialize(config Config) (err error) {
-	t.generations, err = memory.NewArray[atomic.Uint32](config.Budget, config.MaxSlots)
+	t.generations, err = memory.NewArray[uint8](config.Budget, config.MaxSlots)
 	return errors.Join(err, t.occupied.initialize(config), t.live.initialize(config), t.retired.initialize(config))
 }
 

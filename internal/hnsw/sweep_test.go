@@ -82,7 +82,7 @@ func (f *fixture) startQueries() {
 			for i := 0; !stopped.Load(); i++ {
 				searcher := f.AcquireSearcher(queries[i%len(queries)])
 				neighbors, _ := searcher.Search(nil, 20, nil, 0)
-				slots, generations := make([]uint32, len(neighbors)), make([]uint32, len(neighbors))
+				slots, generations := make([]uint32, len(neighbors)), make([]uint8, len(neighbors))
 				for j, neighbor := range neighbors {
 					slots[j], generations[j] = neighbor.Slot, f.GetGeneration(neighbor.Slot)
 				}
@@ -168,7 +168,7 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		metric := rapid.SampledFrom(allMetrics).Draw(r, "metric")
 		config := newConfig(metric, rapid.SampledFrom([]int{1, 2, 8}).Draw(r, "dimensions"))
-		config.MaxSlots, config.Seed = 10_000, rapid.Uint64().Draw(r, "seed")
+		config.MaxSlots, config.Seed = rapid.SampledFrom([]int{10_000, NarrowSlotLimit + 1}).Draw(r, "maxSlots"), rapid.Uint64().Draw(r, "seed")
 		f := newFixture(t, config)
 		defer f.Close()
 		for range 10 {
@@ -183,7 +183,7 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 				}
 			}
 			requireInvariants(t, f.Graph)
-			require.Len(r, searchGraph(f.Graph, f.clusters[0][0], config.MaxSlots), len(f.liveSlots))
+			require.Len(r, searchGraph(f.Graph, f.clusters[0][0], 10_000), len(f.liveSlots))
 		}
 	})
 }
@@ -195,7 +195,7 @@ func TestSteadyStateDoesNotAllocatePerSlot(t *testing.T) {
 	f.insertGenerated(3000)
 	embeddings, slots := f.generateEmbeddings(500), make([]uint32, 500)
 	allocationCount := testing.AllocsPerRun(3, func() {
-		require.NoError(t, f.InsertBatch(embeddings, slots))
+		require.NoError(t, f.InsertBatch(embeddings, nil, slots))
 		for _, slot := range slots {
 			f.Delete(slot)
 		}

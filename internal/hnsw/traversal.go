@@ -19,6 +19,9 @@ const (
 	// These size the visited cache so that a typical search does not grow it.
 	visitedPerBeamItem = 64
 	minVisitedLength   = 2048
+	// maxSmallSearchSlots keeps a query's scratch memory under 400 KiB. One query
+	// at a time may remember more slots.
+	maxSmallSearchSlots = 16_000
 )
 
 // admission selects the slots that may enter the beam.
@@ -47,6 +50,9 @@ type searchPlan struct {
 	remainingVisits int
 	// baseSeeds are additional starting points on layer 0.
 	baseSeeds []uint32
+	// With hintSeeds, the search starts from them on layer 0, and expands only the
+	// nearest hintExpansionWidth items of its beam.
+	hintSeeds []uint32
 }
 
 // traversal is the state of a best-first search, reused between searches.
@@ -64,6 +70,8 @@ type traversal struct {
 	// filtered holds the slots that were rejected or passed to accept, so that
 	// neither happens twice when visited forgets a slot.
 	filtered slotSet
+	// isLarge is set while the traversal holds Graph.largeSearch.
+	isLarge bool
 
 	// A step passes slots from expanding (rows being loaded) to measuring (codes
 	// being loaded) to the beam.
@@ -72,7 +80,7 @@ type traversal struct {
 	scratch   struct {
 		seeds      []uint32
 		expanding  [maxExpansions]uint32
-		gathered   [groupSize * maxBatchSize]uint32
+		gathered   [groupSize*maxBatchSize + 1]uint32
 		offered    [maxBatchSize]uint32
 		distances  [maxBatchSize]float32
 		candidates [maxBatchSize]candidate
@@ -155,7 +163,7 @@ func (t *traversal) enterLayer(layer int) {
 		}
 	}
 	if layer == 0 {
-		seeds = append(seeds, t.baseSeeds...)
+		seeds = append(append(seeds, t.hintSeeds...), t.baseSeeds...)
 	}
 	// Every live slot is reachable from the entries, but not from every seed.
 	root, retiredRoot := t.graph.getEntries()
@@ -189,8 +197,13 @@ func (t *traversal) selectExpansions(count int) {
 // popNearest returns the nearest unexpanded candidate within the beam's
 // threshold, or noCandidate.
 func (t *traversal) popNearest() candidate {
-	nearest := t.beam.peekUnexpanded()
-	if len(t.rejected) > 0 && t.rejected[0] < min(nearest, t.beam.getThreshold()) {
+	nearest, threshold := t.beam.peekUnexpanded(), t.beam.getThreshold()
+	if len(t.hintSeeds) > 0 && len(t.beam.items) > hintExpansionWidth {
+		if threshold = t.beam.items[hintExpansionWidth]; nearest >= threshold {
+			nearest = noCandidate
+		}
+	}
+	if len(t.rejected) > 0 && t.rejected[0] < min(nearest, threshold) {
 		return t.rejected.pop()
 	}
 	if nearest != noCandidate {
@@ -230,6 +243,10 @@ func (t *traversal) measurePending() {
 	}
 	if t.isAlone {
 		t.graph.edges.prefetch(slots[:count], t.layer)
+	}
+	if t.filtered.count+len(t.beam.items) > maxSmallSearchSlots && t.query != nil && !t.isLarge {
+		t.graph.largeSearch.Lock()
+		t.isLarge = true
 	}
 	t.beam.merge(t.admitCandidates(candidates[:count]))
 }

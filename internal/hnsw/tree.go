@@ -1,13 +1,15 @@
 package hnsw
 
+import "slices"
+
 // A spanning tree on layer 0 keeps every live slot reachable. Each unretired
 // slot except the root has an in-edge, marked with treeFlag, from a slot that
 // precedes it. The order is fixed, so a parent can be replaced without a cycle
 // check. Pruning never removes a tree edge.
 
-// maxChildren limits a slot's unretired children. Its retired children are
+// getMaxChildren limits a slot's unretired children. Its retired children are
 // limited likewise, so all tree edges fit in a row.
-const maxChildren = maxDegree / 2
+func (r edgeRow) getMaxChildren() int { return r.getCapacity() / 2 }
 
 // attachToTree gives child, which is not the root, a parent: the first suitable
 // one of candidates if there is any, otherwise a near slot of a higher layer.
@@ -27,17 +29,15 @@ func (w *worker) attachToTree(child uint32, candidates []candidate) {
 
 // reattachToTree gives child a parent among its own neighbors, if possible.
 func (w *worker) reattachToTree(child uint32) {
-	var buffer [2 * maxDegree]uint32
-	edges := w.edges.getRow(child, 0).appendEdges(buffer[:0])
+	var (
+		decoded edgeBuffer
+		buffer  [2 * maxDegree]uint32
+	)
+	targets := append(buffer[:0], w.edges.getRow(child, 0).loadTargets(&decoded)...)
 	if level := w.edges.getLevel(child); level > 0 {
-		edges = w.edges.getRow(child, level).appendEdges(edges)
+		targets = append(targets, w.edges.getRow(child, level).loadTargets(&decoded)...)
 	}
-	candidates := edges[:0]
-	for _, edge := range edges {
-		if w.canAdopt(edge&^treeFlag, child) {
-			candidates = append(candidates, edge)
-		}
-	}
+	candidates := slices.DeleteFunc(targets, func(target uint32) bool { return !w.canAdopt(target, child) })
 	// The copy outlives the pruning of a full parent, which also ranks slots.
 	var rankedBuffer [len(buffer)]candidate
 	w.attachToTree(child, append(rankedBuffer[:0], w.rankTargets(child, candidates)...))
@@ -63,12 +63,12 @@ func (w *worker) tryAdopt(parent, child uint32) bool {
 	return w.tryAdoptLocked(parent, child) == NoSlot
 }
 
-// tryAdoptLocked adds a tree edge and returns NoSlot. If parent has maxChildren
-// already, it returns a pseudo-random one of them instead.
+// tryAdoptLocked adds a tree edge and returns NoSlot. If parent has its most
+// children already, it returns a pseudo-random one of them instead.
 func (w *worker) tryAdoptLocked(parent, child uint32) uint32 {
-	var buffer [maxDegree]uint32
-	siblings := buffer[:0]
-	for _, edge := range w.edges.getRow(parent, 0).appendEdges(buffer[:0]) {
+	var buffer edgeBuffer
+	row, siblings := w.edges.getRow(parent, 0), buffer[:0]
+	for _, edge := range row.loadEdges(&buffer) {
 		if edge == child|treeFlag {
 			return NoSlot
 		}
@@ -76,7 +76,7 @@ func (w *worker) tryAdoptLocked(parent, child uint32) uint32 {
 			siblings = append(siblings, edge&^treeFlag)
 		}
 	}
-	if len(siblings) >= maxChildren {
+	if len(siblings) >= row.getMaxChildren() {
 		return siblings[mixBits(uint64(parent)<<32|uint64(child))>>32%uint64(len(siblings))]
 	}
 	w.addEdgeLocked(parent, 0, child|treeFlag)
@@ -105,8 +105,10 @@ func (w *worker) adoptOrDescend(parent, child uint32) (nextParent, nextChild uin
 		return sibling, child
 	}
 	row := w.edges.getRow(parent, 0)
-	index, _ := row.findTarget(sibling)
-	row[index].Store(sibling)
+	var buffer edgeBuffer
+	edges := row.loadEdges(&buffer)
+	edges[findTarget(edges, sibling)] = sibling
+	row.setEdges(edges)
 	w.tryAdoptLocked(parent, child)
 	return child, sibling
 }

@@ -24,23 +24,33 @@ func hashKey(key uint32, length int) int { return int(uint64(key*0x9e3779b1) * u
 // slot, which costs a repeated distance but no unpredictable branch.
 type visitedCache struct{ slotHashTable }
 
-// maxVisitedLength bounds a visitedCache at 1 MiB.
-const maxVisitedLength = 256 << 10
+// maxVisitedLength bounds a visitedCache at 128 KiB.
+const maxVisitedLength = 32 << 10
 
 // appendUnvisited adds the targets of row to the cache, and appends those that
 // were absent to slots, which has the capacity for all of them.
 func (c *visitedCache) appendUnvisited(slots []uint32, row edgeRow) []uint32 {
 	keys, output, count := c.keys, slots[:cap(slots)], len(slots)
-	for i := range row {
-		edge := row[i].Load()
-		if edge == NoSlot {
-			break
+	// An empty field has key 0, which at worst evicts one key.
+	add := func(key uint32) {
+		entry := &keys[hashKey(key, len(keys))]
+		output[count] = key - 1
+		count += convertToInt(*entry != key) & convertToInt(key != 0)
+		*entry = key
+	}
+	if row.isNarrow() {
+		for i := range row {
+			word := row[i].Load()
+			add(uint32(word & narrowMask))
+			add(uint32(word >> narrowBits & narrowMask))
+			add(uint32(word >> (2 * narrowBits) & narrowMask))
 		}
-		slot := edge &^ treeFlag
-		entry := &keys[hashKey(slot+1, len(keys))]
-		output[count] = slot
-		count += convertToInt(*entry != slot+1)
-		*entry = slot + 1
+	} else {
+		for i := 0; i < len(row) && row[i].Load() != 0; i++ {
+			word := row[i].Load()
+			add(uint32(word & wideMask))
+			add(uint32(word >> wideBits & wideMask))
+		}
 	}
 	if c.count += count - len(slots); 2*c.count > len(keys) && len(keys) < maxVisitedLength {
 		c.grow()
@@ -85,7 +95,7 @@ func (s *slotSet) add(slot uint32) bool {
 
 func (s *slotSet) grow() {
 	keys := s.keys
-	s.keys, s.count = make([]uint32, 4*len(keys)), 0
+	s.keys, s.count = make([]uint32, 2*len(keys)), 0
 	for _, key := range keys {
 		if key != 0 {
 			s.add(key - 1)

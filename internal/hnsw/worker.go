@@ -63,10 +63,10 @@ func (g *Graph) runWorkers(workerCount int, work func(w *worker)) {
 }
 
 // runForEach calls work for each index below count, in ascending order of
-// start, with one worker for every minPerWorker indexes.
-func (g *Graph) runForEach(count, minPerWorker int, work func(w *worker, index int)) {
+// start, on up to workerCount workers.
+func (g *Graph) runForEach(count, workerCount int, work func(w *worker, index int)) {
 	var next atomic.Int64
-	g.runWorkers(count/minPerWorker, func(w *worker) {
+	g.runWorkers(workerCount, func(w *worker) {
 		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
 			work(w, index)
 		}
@@ -131,8 +131,8 @@ func (w *worker) addEdgeLocked(slot uint32, layer int, edge uint32) {
 	if row.tryAppend(edge) {
 		return
 	}
-	var edgeBuffer, selectedBuffer, keptBuffer [maxDegree + 1]uint32
-	edges := append(row.appendEdges(edgeBuffer[:0]), edge)
+	var buffer, selectedBuffer, keptBuffer edgeBuffer
+	edges := append(row.loadEdges(&buffer), edge)
 	selected := w.selectNeighbors(selectedBuffer[:0], w.rankTargets(slot, edges))
 	kept := keptBuffer[:0]
 	for _, edge := range edges {
@@ -142,7 +142,7 @@ func (w *worker) addEdgeLocked(slot uint32, layer int, edge uint32) {
 	}
 	treeEdges := kept
 	for _, target := range selected {
-		if len(kept) < len(row) && !slices.Contains(treeEdges, target|treeFlag) {
+		if len(kept) < row.getCapacity() && !slices.Contains(treeEdges, target|treeFlag) {
 			kept = append(kept, target)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/record"
 )
@@ -28,6 +29,8 @@ type Change struct {
 	// Otherwise the row keeps its own.
 	EmbeddingChanged bool
 	Embedding        record.Embedding
+	// Hint, if not empty, is from AppendHint of an index with the same key ranges.
+	Hint hnsw.Hint
 }
 
 // netChange is the combined effect of a batch on one key.
@@ -51,6 +54,7 @@ type batch struct {
 
 	values     []float32
 	embeddings [][]float32
+	hints      []hnsw.Hint
 	newSlots   []uint32
 	// vacatedSlots may have lost their last row, or never received one.
 	vacatedSlots []uint32
@@ -170,13 +174,13 @@ func (x *Index) insertEmbeddings(changes []netChange) ([]netChange, error) {
 			memory.ErrExhausted, len(changes), stats.SlotCount, stats.LiveCount, stats.TombstoneCount)
 	}
 	count := min(len(changes), spareCount, maxDecodedBytes/(4*dimensions))
-	b.values, b.embeddings = slices.Grow(b.values[:0], count*dimensions), b.embeddings[:0]
+	b.values, b.embeddings, b.hints = slices.Grow(b.values[:0], count*dimensions), b.embeddings[:0], b.hints[:0]
 	for i, net := range changes[:count] {
 		b.values = b.changes[net.lastEmbedding].Embedding.Decode(b.values)
-		b.embeddings = append(b.embeddings, b.values[i*dimensions:])
+		b.embeddings, b.hints = append(b.embeddings, b.values[i*dimensions:]), append(b.hints, b.changes[net.lastEmbedding].Hint)
 	}
 	b.newSlots = slices.Grow(b.newSlots[:0], count)[:count]
-	if err := x.graph.InsertBatch(b.embeddings, b.newSlots); err != nil {
+	if err := x.graph.InsertBatch(b.embeddings, b.hints, b.newSlots); err != nil {
 		return nil, err
 	}
 	b.vacatedSlots = append(b.vacatedSlots, b.newSlots...)

@@ -59,8 +59,18 @@ func (x *Index) getMaxRows() int {
 	return int(min(x.config.Budget.Limit()/minRowBytes+1, fieldindex.RowLimit))
 }
 
+// getMaxSlots stays within the graph's narrow layout for as long as that holds
+// more records than the wide one.
 func (x *Index) getMaxSlots() int {
-	return int(min(x.config.Budget.Limit()/int64(hnsw.BytesPerSlot(x.config.Schema.Dimensions)-4)+1, hnsw.SlotLimit))
+	// These are the bytes per slot beside the code: a lower bound, and a typical
+	// value in the wide layout, with the slot's share of the rows.
+	const minSlotBytes, wideSlotBytes = 64, 225
+	limit, codeBytes := x.config.Budget.Limit(), int64(max(64, x.config.Schema.Dimensions))
+	maxSlots := min(limit/(codeBytes+minSlotBytes)+1, hnsw.SlotLimit)
+	if limit/(codeBytes+wideSlotBytes) <= hnsw.NarrowSlotLimit {
+		maxSlots = min(maxSlots, hnsw.NarrowSlotLimit)
+	}
+	return int(maxSlots)
 }
 
 func addTombstoneSlack(recordCount int) int {
@@ -71,7 +81,7 @@ func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
 	limit := x.config.Budget.Limit()
 	keywordBytes, _ := x.table.GetKeywordBytes()
 	available := limit - keywordBytes - min(maxKeywordReserveBytes, limit/32)
-	capacity := sort.Search(x.getMaxSlots(), func(count int) bool { return x.estimateBytes(count+1, graph) > available })
+	capacity := sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool { return x.estimateBytes(count+1, graph) > available })
 	if capacity > 0 {
 		return capacity
 	}
@@ -87,23 +97,8 @@ func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
 
 // estimateBytes returns the bytes charged for recordCount records, apart from keywords.
 func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
-	rowLimit := int64(max(recordCount, x.table.GetRowLimit()))
-	slotCount := int64(max(addTombstoneSlack(recordCount), graph.SlotCount))
-	size := x.table.EstimateBytes(recordCount) + x.edits.rows.ChargedBytes()
-	for _, linkBytes := range [...]int64{4 * rowLimit, 8 * rowLimit, 4 * slotCount} {
-		size += fieldindex.EstimateArrayBytes(linkBytes)
-	}
-	return size + estimateGraphBytes(slotCount, x.config.Schema.Dimensions)
-}
-
-// estimateGraphBytes adds to the slots an allowance for the graph's arrays, each
-// of which is charged in steps of up to 2 MiB.
-func estimateGraphBytes(slotCount int64, dimensions int) int64 {
-	const minAllowance, largeArrayAllowance, maxSmallArraysAllowance = 1 << 20, 4 << 20, 4 << 20
-	size := slotCount * int64(hnsw.BytesPerSlot(dimensions))
-	allowance := minAllowance + min(size/48, maxSmallArraysAllowance)
-	if size > 2<<20 {
-		allowance += largeArrayAllowance
-	}
-	return size + allowance
+	rowLimit, slotCount := max(recordCount, x.table.GetRowLimit()), max(addTombstoneSlack(recordCount), graph.SlotCount)
+	graphConfig := x.getGraphConfig()
+	return x.table.EstimateBytes(recordCount) + x.edits.rows.ChargedBytes() +
+		x.links.estimateBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
 }

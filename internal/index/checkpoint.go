@@ -16,12 +16,12 @@ import (
 //	row blocks:    whole rows; an empty block ends them
 //	trailer block: field list of the fields that stayed indexed throughout
 //	field list:    count, then for each field: ID, type, length-prefixed name
-//	row:           key, version, length-prefixed record.Fields, slot+1 or 0,
-//	               and with a slot its generation
+//	row:           key, version byte, length-prefixed record.Fields, slot+1 or 0,
+//	               and with a slot its generation byte
 //
 // It has no checksum: the enclosing file provides one.
 const (
-	checkpointVersion = 1
+	checkpointVersion = 2
 	// A block ends with the row that reaches targetBlockBytes.
 	targetBlockBytes = 64 << 10
 	maxBlockBytes    = 2 * targetBlockBytes
@@ -98,10 +98,10 @@ func (w *CheckpointWriter) appendRow(buffer []byte, row uint32) []byte {
 	x := w.index
 	key, slot := x.table.GetKey(row), x.links.getSlot(row)
 	w.rowFields = x.table.AppendFields(w.rowFields[:0], row)
-	buffer = binary.AppendUvarint(append(buffer, key[:]...), x.table.GetVersion(row))
-	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, w.rowFields), uint64(newLink(slot)))
+	buffer = append(append(buffer, key[:]...), x.table.GetVersionByte(row))
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, w.rowFields), uint64(slot+1))
 	if slot != noSlot {
-		buffer = binary.AppendUvarint(buffer, uint64(x.graph.GetGeneration(slot)))
+		buffer = append(buffer, x.graph.GetGeneration(slot))
 	}
 	return buffer
 }

@@ -169,7 +169,7 @@ func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
 }
 
 func TestMillionRecordsFitDefaultBudget(t *testing.T) {
-	require.Greater(t, newIndex(t, newConfig(t, 64, 345<<20)).GetStats().RecordCapacity, 1_000_000)
+	require.Greater(t, newIndex(t, newConfig(t, 64, 360<<20)).GetStats().RecordCapacity, 1_500_000)
 }
 
 func TestInvalidInputIsRejected(t *testing.T) {
@@ -206,8 +206,8 @@ func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 	for name, damage := range map[string]func(x *Index){
 		"deleted slot":     func(x *Index) { x.graph.Delete(x.links.getSlot(5)) },
 		"slot without row": func(x *Index) { x.links.setSlot(5, noSlot) },
-		"wrong slot":       func(x *Index) { x.links.slots.Items[5] = x.links.slots.Items[6] },
-		"wrong sibling":    func(x *Index) { x.links.siblings.Items[5].next = newLink(6) },
+		"wrong slot":       func(x *Index) { x.links.slots.setTarget(5, x.links.getSlot(6)) },
+		"wrong sibling":    func(x *Index) { x.links.nextRows.setTarget(5, 6) },
 		"deleted row":      func(x *Index) { x.table.Delete(5) },
 	} {
 		x := newIndex(t, newConfig(t, 4, 16<<20))

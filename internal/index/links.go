@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"math"
 
 	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/hnsw"
@@ -13,41 +14,48 @@ const (
 	noSlot = hnsw.NoSlot
 )
 
-// link is a row or slot number plus one, so that zeroed memory means noRow or noSlot.
-type link uint32
+// linkArray holds row or slot numbers plus one, so that zeroed memory means noRow or noSlot.
+type linkArray struct{ memory.PackedArray }
 
-func newLink(target uint32) link { return link(target + 1) }
+func (a *linkArray) getTarget(index uint32) uint32 { return a.Get(index) - 1 }
 
-func (l link) getTarget() uint32 { return uint32(l) - 1 }
-
-type siblings struct{ previous, next link }
+func (a *linkArray) setTarget(index, target uint32) { a.Set(index, target+1) }
 
 // slotLinks maps each row to its graph slot, and each slot to a doubly linked
 // list of the rows that share it.
 type slotLinks struct {
-	slots     *memory.Array[link]     // by row
-	siblings  *memory.Array[siblings] // by row
-	firstRows *memory.Array[link]     // by slot
+	slots, previousRows, nextRows linkArray // by row
+	firstRows                     linkArray // by slot
 	// slotLimit is the accessible length of firstRows.
-	slotLimit int
+	slotLimit               int
+	maxRowLink, maxSlotLink uint32
 }
 
 func (l *slotLinks) initialize(budget *memory.Budget, maxRows, maxSlots int) error {
-	var errs [3]error
-	l.slots, errs[0] = memory.NewArray[link](budget, maxRows)
-	l.siblings, errs[1] = memory.NewArray[siblings](budget, maxRows)
-	l.firstRows, errs[2] = memory.NewArray[link](budget, maxSlots)
+	// During a load, previousRows holds generations.
+	l.maxRowLink, l.maxSlotLink = uint32(max(maxRows, math.MaxUint8)), uint32(maxSlots)
+	var errs [4]error
+	l.slots.PackedArray, errs[0] = memory.NewPackedArray(budget, maxRows, l.maxSlotLink)
+	l.previousRows.PackedArray, errs[1] = memory.NewPackedArray(budget, maxRows, l.maxRowLink)
+	l.nextRows.PackedArray, errs[2] = memory.NewPackedArray(budget, maxRows, l.maxRowLink)
+	l.firstRows.PackedArray, errs[3] = memory.NewPackedArray(budget, maxSlots, l.maxRowLink)
 	return errors.Join(errs[:]...)
+}
+
+func (l *slotLinks) estimateBytes(rowLimit, slotCount int) int64 {
+	return memory.EstimatePackedBytes(rowLimit, l.maxSlotLink) + 2*memory.EstimatePackedBytes(rowLimit, l.maxRowLink) +
+		memory.EstimatePackedBytes(slotCount, l.maxRowLink)
 }
 
 func (l *slotLinks) close() {
 	l.slots.Close()
-	l.siblings.Close()
+	l.previousRows.Close()
+	l.nextRows.Close()
 	l.firstRows.Close()
 }
 
 func (l *slotLinks) growRows(rowLimit int) error {
-	return errors.Join(l.slots.Grow(rowLimit), l.siblings.Grow(rowLimit))
+	return errors.Join(l.slots.Grow(rowLimit), l.previousRows.Grow(rowLimit), l.nextRows.Grow(rowLimit))
 }
 
 func (l *slotLinks) growSlots(slotLimit int) error {
@@ -58,36 +66,40 @@ func (l *slotLinks) growSlots(slotLimit int) error {
 	return err
 }
 
-func (l *slotLinks) getSlot(row uint32) uint32 { return l.slots.Items[row].getTarget() }
+func (l *slotLinks) getSlot(row uint32) uint32 { return l.slots.getTarget(row) }
 
 func (l *slotLinks) getFirstRow(slot uint32) uint32 {
 	if int(slot) >= l.slotLimit {
 		return noRow
 	}
-	return l.firstRows.Items[slot].getTarget()
+	return l.firstRows.getTarget(slot)
 }
 
-func (l *slotLinks) getNextRow(row uint32) uint32 { return l.siblings.Items[row].next.getTarget() }
+func (l *slotLinks) getNextRow(row uint32) uint32 { return l.nextRows.getTarget(row) }
+
+func (l *slotLinks) getPreviousRow(row uint32) uint32 { return l.previousRows.getTarget(row) }
 
 // setSlot moves row from its slot to another. Either may be noSlot.
 func (l *slotLinks) setSlot(row, slot uint32) {
-	all := l.siblings.Items
-	if oldSlot, own := l.getSlot(row), all[row]; oldSlot != noSlot {
-		if own.previous != 0 {
-			all[own.previous.getTarget()].next = own.next
+	if oldSlot := l.getSlot(row); oldSlot != noSlot {
+		previous, next := l.getPreviousRow(row), l.getNextRow(row)
+		if previous != noRow {
+			l.nextRows.setTarget(previous, next)
 		} else {
-			l.firstRows.Items[oldSlot] = own.next
+			l.firstRows.setTarget(oldSlot, next)
 		}
-		if own.next != 0 {
-			all[own.next.getTarget()].previous = own.previous
+		if next != noRow {
+			l.previousRows.setTarget(next, previous)
 		}
 	}
-	l.slots.Items[row], all[row] = newLink(slot), siblings{}
-	if slot == noSlot {
-		return
+	next := noRow
+	if slot != noSlot {
+		if next = l.firstRows.getTarget(slot); next != noRow {
+			l.previousRows.setTarget(next, row)
+		}
+		l.firstRows.setTarget(slot, row)
 	}
-	if first := l.firstRows.Items[slot]; first != 0 {
-		all[row].next, all[first.getTarget()].previous = first, newLink(row)
-	}
-	l.firstRows.Items[slot] = newLink(row)
+	l.slots.setTarget(row, slot)
+	l.previousRows.setTarget(row, noRow)
+	l.nextRows.setTarget(row, next)
 }

@@ -127,12 +127,12 @@ func (l *loader) readRows() error {
 // the generation that its slot must have.
 func (l *loader) readRow(block *wire.Decoder) error {
 	x := l.index
-	key, version, fields := record.ReadKey(block), block.ReadUvarint(), block.ReadBytes()
-	slotLink, generation := block.ReadUvarint(), uint64(0)
+	key, version, fields := record.ReadKey(block), uint64(block.ReadUint8()), block.ReadBytes()
+	slotLink, generation := block.ReadUvarint(), uint8(0)
 	if slotLink != 0 {
-		generation = block.ReadUvarint()
+		generation = block.ReadUint8()
 	}
-	if block.Err() != nil || slotLink > math.MaxUint32 || generation > math.MaxUint32 {
+	if block.Err() != nil || slotLink > uint64(x.links.maxSlotLink) {
 		return wire.ErrMalformed
 	}
 	if err := x.links.growRows(x.table.GetRowLimit() + 1); err != nil {
@@ -140,7 +140,8 @@ func (l *loader) readRow(block *wire.Decoder) error {
 	}
 	row, err := x.table.InsertUnindexed(key, version, fields)
 	if err == nil {
-		x.links.slots.Items[row], x.links.siblings.Items[row].previous = link(slotLink), link(generation)
+		x.links.slots.Set(row, uint32(slotLink))
+		x.links.previousRows.Set(row, uint32(generation))
 	}
 	return err
 }
@@ -153,11 +154,11 @@ func (l *loader) linkRows() error {
 		return err
 	}
 	for row := range uint32(x.table.GetRowLimit()) {
-		slot, generation := links.getSlot(row), uint32(links.siblings.Items[row].previous)
+		slot, generation := links.getSlot(row), uint8(links.previousRows.Get(row))
 		if !x.table.IsLive(row) || !x.graph.IsLive(slot) || x.graph.GetGeneration(slot) != generation {
 			slot = noSlot
 		}
-		links.slots.Items[row] = newLink(noSlot)
+		links.slots.setTarget(row, noSlot)
 		links.setSlot(row, slot)
 	}
 	x.graph.FinishLoad(func(slot uint32) bool { return links.getFirstRow(slot) != noRow })

@@ -17,7 +17,7 @@ const (
 	Equal Comparison = iota
 	// Missing means that the key has no row.
 	Missing
-	// Different means that the version, an indexed field or the embedding's code differs.
+	// Different means that the version's low byte, an indexed field or the embedding's code differs.
 	Different
 )
 
@@ -34,7 +34,7 @@ func (x *Index) Compare(key record.Key, version uint64, fields record.Fields, em
 			return nil
 		}
 		slot := x.links.getSlot(row)
-		if x.table.GetVersion(row) == version && x.table.HasFields(row, fields) &&
+		if x.table.GetVersionByte(row) == uint8(version) && x.table.HasFields(row, fields) &&
 			(slot == noSlot) == (len(values) == 0) && (slot == noSlot || x.graph.HasEmbedding(slot, values)) {
 			comparison = Equal
 		}
@@ -73,21 +73,21 @@ func (x *Index) isRowOfSlot(row, slot uint32) bool {
 // isRowLinkValid reports whether row has no slot, or agrees with its neighbors
 // in the list of a live slot.
 func (x *Index) isRowLinkValid(row uint32) bool {
-	slot, all := x.links.getSlot(row), x.links.siblings.Items
+	slot := x.links.getSlot(row)
 	if slot == noSlot {
 		return true
 	}
 	if !x.table.IsLive(row) || !x.graph.IsLive(slot) {
 		return false
 	}
-	previous, next := all[row].previous.getTarget(), all[row].next.getTarget()
-	if next != noRow && (next == row || !x.isRowOfSlot(next, slot) || all[next].previous != newLink(row)) {
+	previous, next := x.links.getPreviousRow(row), x.links.getNextRow(row)
+	if next != noRow && (next == row || !x.isRowOfSlot(next, slot) || x.links.getPreviousRow(next) != row) {
 		return false
 	}
 	if previous == noRow {
 		return x.links.getFirstRow(slot) == row
 	}
-	return x.isRowOfSlot(previous, slot) && all[previous].next == newLink(row)
+	return x.isRowOfSlot(previous, slot) && x.links.getNextRow(previous) == row
 }
 
 // isSlotLinkValid reports whether slot has rows if and only if it is live.
@@ -96,5 +96,5 @@ func (x *Index) isSlotLinkValid(slot uint32) bool {
 	if row == noRow {
 		return !x.graph.IsLive(slot)
 	}
-	return x.isRowOfSlot(row, slot) && x.links.siblings.Items[row].previous == 0
+	return x.isRowOfSlot(row, slot) && x.links.getPreviousRow(row) == noRow
 }

@@ -10,6 +10,9 @@ import (
 const (
 	smallGrowthBytes = 64 << 10
 	hugePageBytes    = 2 << 20
+	// An array above largeArrayBytes grows by whole huge pages. A smaller one grows
+	// by small pages, which become a huge page once all of it is charged.
+	largeArrayBytes = 128 << 20
 )
 
 // Array is an off-heap array of pointer-free elements at a fixed address.
@@ -23,6 +26,7 @@ type Array[T any] struct {
 
 	budget       *Budget
 	mapping      []byte
+	aligned      []byte
 	chargedBytes int64
 }
 
@@ -37,9 +41,9 @@ func NewArray[T any](budget *Budget, capacity int) (*Array[T], error) {
 	}
 	address := int64(uintptr(unsafe.Pointer(&mapping[0])))
 	aligned := mapping[roundUp(address, hugePageBytes)-address:][:size]
-	adviseHugePages(aligned)
+	adviseSmallPages(aligned)
 	items := unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(aligned))), capacity)
-	return &Array[T]{Items: items, budget: budget, mapping: mapping}, nil
+	return &Array[T]{Items: items, budget: budget, mapping: mapping, aligned: aligned}, nil
 }
 
 // Grow makes the first length elements accessible, or returns ErrExhausted.
@@ -53,17 +57,23 @@ func (a *Array[T]) Grow(length int) error {
 	if size <= a.chargedBytes {
 		return nil
 	}
-	// Beyond the first 2 MiB, touching one byte makes a huge page resident.
-	if size <= hugePageBytes {
-		size = roundUp(size, smallGrowthBytes)
-	} else {
-		size = roundUp(size, hugePageBytes)
-	}
+	size = EstimateArrayBytes(size)
 	if err := a.budget.TryReserve(size - a.chargedBytes); err != nil {
 		return err
 	}
+	if start, end := a.chargedBytes/hugePageBytes*hugePageBytes, size/hugePageBytes*hugePageBytes; start < end {
+		adviseHugePages(a.aligned[start:end], a.chargedBytes > start)
+	}
 	a.chargedBytes = size
 	return nil
+}
+
+// EstimateArrayBytes returns what an Array charges to hold size bytes.
+func EstimateArrayBytes(size int64) int64 {
+	if size > largeArrayBytes {
+		return roundUp(size, hugePageBytes)
+	}
+	return roundUp(size, smallGrowthBytes)
 }
 
 // ChargedBytes returns the bytes that the array holds in its budget.

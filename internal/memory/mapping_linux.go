@@ -4,11 +4,16 @@ import "golang.org/x/sys/unix"
 
 const mapFlags = unix.MAP_ANON | unix.MAP_PRIVATE | unix.MAP_NORESERVE
 
-// adviseHugePages requests huge pages beyond the first 2 MiB, so that small
-// arrays stay small. The advice fails only on kernels without huge pages.
-func adviseHugePages(region []byte) {
-	_ = unix.Madvise(region[:min(len(region), hugePageBytes)], unix.MADV_NOHUGEPAGE)
-	if len(region) > hugePageBytes {
-		_ = unix.Madvise(region[hugePageBytes:], unix.MADV_HUGEPAGE)
+// adviseSmallPages keeps the kernel from making more memory resident than is
+// charged. The advice fails only on kernels without huge pages.
+func adviseSmallPages(region []byte) { _ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) }
+
+// adviseHugePages requests huge pages for region, and merges the small pages of
+// its first huge page if isInUse. Before Linux 6.1 the merge fails, and the
+// kernel does it in the background.
+func adviseHugePages(region []byte, isInUse bool) {
+	_ = unix.Madvise(region, unix.MADV_HUGEPAGE)
+	if isInUse {
+		_ = unix.Madvise(region[:hugePageBytes], unix.MADV_COLLAPSE)
 	}
 }

@@ -6,4 +6,6 @@ import "golang.org/x/sys/unix"
 
 const mapFlags = unix.MAP_ANON | unix.MAP_PRIVATE
 
-func adviseHugePages([]byte) {}
+func adviseSmallPages([]byte) {}
+
+func adviseHugePages([]byte, bool) {}

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"math"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -36,9 +37,23 @@ func (c *Code) Equal(other *Code) bool {
 	return c.scale == other.scale && bytes.Equal(c.components, other.components)
 }
 
-// ComputeHash returns a hash that is the same for equal codes.
-func (c *Code) ComputeHash(seed maphash.Seed) uint64 {
-	return maphash.Bytes(seed, c.components) ^ maphash.Comparable(seed, math.Float32bits(c.scale))
+// ComputeHash returns a hash that is the same for equal codes, on every node.
+func (t *CodeTable) ComputeHash(code *Code) uint32 {
+	hash := uint32(xxhash.Sum64(code.components))
+	if t.metric != Cosine {
+		hash ^= math.Float32bits(code.scale)
+	}
+	return hash
+}
+
+// ComputeSlotHash returns the hash of the code of slot. It reads only what
+// Prefetch loads.
+func (t *CodeTable) ComputeSlotHash(slot uint32) uint32 {
+	code := Code{components: t.components.Items[int(slot)*t.stride:][:t.stride]}
+	if t.metric != Cosine {
+		code.scale = t.scales.Items[slot]
+	}
+	return t.ComputeHash(&code)
 }
 
 // Encode quantizes embedding into code, reusing the buffer of code, which must

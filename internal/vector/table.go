@@ -23,9 +23,14 @@ type CodeTable struct {
 	squaredNorms *memory.Array[uint32] // empty for Cosine
 }
 
-// GetBytesPerCode returns the bytes that a table charges per slot. A Cosine
-// table charges 4 fewer.
-func GetBytesPerCode(dimensions int) int { return getStride(dimensions) + 8 }
+// EstimateTableBytes returns the bytes that a table charges for slotCount codes.
+func EstimateTableBytes(metric Metric, dimensions, slotCount int) int64 {
+	factorBytes := memory.EstimateArrayBytes(4 * int64(slotCount))
+	if metric != Cosine {
+		factorBytes *= 2
+	}
+	return memory.EstimateArrayBytes(int64(slotCount)*int64(getStride(dimensions))) + factorBytes
+}
 
 func getStride(dimensions int) int {
 	return (dimensions + blockBytes - 1) / blockBytes * blockBytes

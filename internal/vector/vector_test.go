@@ -1,7 +1,6 @@
 package vector
 
 import (
-	"hash/maphash"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -114,7 +113,6 @@ func TestLowerBoundNeverExceedsExactDistance(t *testing.T) {
 }
 
 func TestCodeIdentityAndSerialization(t *testing.T) {
-	seed := maphash.MakeSeed()
 	for _, metric := range allMetrics {
 		table := newFilledTable(t, metric, []float32{1, -2, 3}, []float32{2, -4, 6})
 		original, scaled := table.GetCode(0), table.GetCode(1)
@@ -124,7 +122,7 @@ func TestCodeIdentityAndSerialization(t *testing.T) {
 		data := table.AppendCode(nil, 0)
 		require.NoError(t, table.ParseCode(&parsed, data))
 		require.Equal(t, original, parsed)
-		require.Equal(t, original.ComputeHash(seed), parsed.ComputeHash(seed))
+		require.Equal(t, table.ComputeHash(&original), table.ComputeHash(&parsed))
 		require.ErrorContains(t, table.ParseCode(&parsed, data[1:]), "6 bytes, expected 7")
 		require.ErrorContains(t, table.ParseCode(&parsed, []byte{0, 0, 0x80, 0x7f, 1, 2, 3}), "scale is +Inf")
 		require.ErrorContains(t, table.ParseCode(&parsed, append(data[:6], 0x80)), "component 2 is -128")

@@ -1,0 +1,44 @@
+package memory
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestEstimateArrayBytesAgreesWithArray(t *testing.T) {
+	array, err := NewArray[byte](NewBudget("array", 2*largeArrayBytes), 2*largeArrayBytes)
+	require.NoError(t, err)
+	defer array.Close()
+	sizes := []int{1, 64 << 10, 1 << 20, 2 << 20, 2<<20 + 1, 7 << 20, largeArrayBytes + 1}
+	for i, size := range sizes {
+		require.NoError(t, array.Grow(size))
+		require.Equal(t, array.ChargedBytes(), EstimateArrayBytes(int64(size)))
+		array.Items[size-1] = byte(i + 1)
+	}
+	for i, size := range sizes {
+		require.Equal(t, byte(i+1), array.Items[size-1])
+	}
+}
+
+func TestPackedArrayAgreesWithSlice(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		const length = 20
+		maxValue := uint32(math.MaxUint32) >> rapid.IntRange(0, 31).Draw(r, "shift")
+		array, err := NewPackedArray(NewBudget("array", 1<<20), length, maxValue)
+		require.NoError(r, err)
+		defer array.Close()
+		require.NoError(r, array.Grow(length))
+		var expected [length]uint32
+		for range 2 * length {
+			index, value := rapid.Uint32Range(0, length-1).Draw(r, "index"), rapid.Uint32Range(0, maxValue).Draw(r, "value")
+			array.Set(index, value)
+			expected[index] = value
+		}
+		for index, value := range expected {
+			require.Equal(r, value, array.Get(uint32(index)))
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package memory
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// PackedArray is an Array of unsigned integers that each take only the bits of
+// the largest possible value. A Set must exclude every other access.
+type PackedArray struct {
+	array *Array[byte]
+	width uint
+	mask  uint64
+}
+
+// countPackedBytes includes padding for an eight-byte access to the last element.
+func countPackedBytes(length int, maxValue uint32) int { return length*bits.Len32(maxValue)/8 + 8 }
+
+// EstimatePackedBytes returns what a PackedArray charges for length elements.
+func EstimatePackedBytes(length int, maxValue uint32) int64 {
+	return EstimateArrayBytes(int64(countPackedBytes(length, maxValue)))
+}
+
+// NewPackedArray maps an array of capacity integers from 0 to maxValue.
+func NewPackedArray(budget *Budget, capacity int, maxValue uint32) (PackedArray, error) {
+	array, err := NewArray[byte](budget, countPackedBytes(capacity, maxValue))
+	width := uint(bits.Len32(maxValue))
+	return PackedArray{array: array, width: width, mask: 1<<width - 1}, err
+}
+
+// Grow makes the first length elements accessible, or returns ErrExhausted.
+func (a *PackedArray) Grow(length int) error {
+	return a.array.Grow(countPackedBytes(length, uint32(a.mask)))
+}
+
+// Get returns the element at index.
+func (a *PackedArray) Get(index uint32) uint32 {
+	offset := uint(index) * a.width
+	return uint32(binary.LittleEndian.Uint64(a.array.Items[offset/8:]) >> (offset % 8) & a.mask)
+}
+
+// Set stores value, which is at most the array's maxValue, at index.
+func (a *PackedArray) Set(index, value uint32) {
+	offset := uint(index) * a.width
+	word, shift := a.array.Items[offset/8:], offset%8
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)&^(a.mask<<shift)|uint64(value)<<shift)
+}
+
+// Close releases the array's memory.
+func (a *PackedArray) Close() { a.array.Close() }
