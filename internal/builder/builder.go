@@ -50,10 +50,11 @@ type Builder struct {
 	config Config
 	meter  admission.Meter
 	// run is nil while no index is loaded.
-	run  atomic.Pointer[run]
-	wake chan struct{}
+	run atomic.Pointer[run]
 	// history is guarded by the truncation mutex of the current run.
 	history logHistory
+	// wake signals new work, and urgent a reader that waits for it.
+	wake, urgent chan struct{}
 
 	cancel  context.CancelFunc
 	stopped sync.WaitGroup
@@ -73,7 +74,7 @@ func New(config Config) *Builder {
 		config.MinCheckpointInterval = 10 * time.Second
 	}
 	history := logHistory{retention: config.Retention, dimensions: config.Index.Schema.Dimensions}
-	return &Builder{config: config, history: history, wake: make(chan struct{}, 1), cancel: func() {}}
+	return &Builder{config: config, history: history, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
 }
 
 // Start loads the checkpoint and consumes the change logs, in the background.
@@ -109,9 +110,11 @@ func (b *Builder) supervise(ctx context.Context) {
 	}
 }
 
-func (b *Builder) notify() {
+func (b *Builder) notify() { signalChannel(b.wake) }
+
+func signalChannel(channel chan<- struct{}) {
 	select {
-	case b.wake <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }

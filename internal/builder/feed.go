@@ -44,6 +44,11 @@ type Feed struct {
 	isDetached bool
 	// changed, if not nil, is closed when the watermark or the epoch changes.
 	changed chan struct{}
+	// awaitedSequence is the highest that WaitFor has waited for. Changes up to it are not delayed.
+	awaitedSequence uint64
+	inbox           hintInbox
+	// hintSink is nil unless this node searches on behalf of the shard's other replicas.
+	hintSink func(Hints)
 }
 
 // Progress is the state of a Feed at one moment.
@@ -136,13 +141,14 @@ func (f *Feed) resetLocked() {
 	f.epoch++
 	f.builder.resetCount++
 	f.reconciliation = &reconciliation{keyRange: f.state.Range}
-	f.watermark = f.state.Sequence
+	f.watermark, f.inbox = f.state.Sequence, hintInbox{}
 	f.publishLocked(f.state)
 	f.signalLocked()
 }
 
 func (f *Feed) advanceLocked(watermark uint64) {
 	f.watermark = watermark
+	f.inbox.dropUpTo(watermark)
 	indexedCount := 0
 	for ; indexedCount < len(f.marks) && f.marks[indexedCount].sequence <= watermark; indexedCount++ {
 		f.indexedWeight = f.marks[indexedCount].weight
@@ -166,11 +172,14 @@ func (f *Feed) isReadyLocked() bool {
 func (f *Feed) GetProgress() Progress {
 	f.builder.mutex.Lock()
 	defer f.builder.mutex.Unlock()
-	progress := Progress{Ready: f.isReadyLocked(), Epoch: f.epoch, Watermark: f.watermark, IndexedWeight: f.indexedWeight}
-	if len(f.marks) > 0 {
-		progress.Lag = time.Since(f.marks[0].time)
+	return Progress{Ready: f.isReadyLocked(), Epoch: f.epoch, Watermark: f.watermark, IndexedWeight: f.indexedWeight, Lag: f.getLagLocked()}
+}
+
+func (f *Feed) getLagLocked() time.Duration {
+	if len(f.marks) == 0 {
+		return 0
 	}
-	return progress
+	return time.Since(f.marks[0].time)
 }
 
 // WaitFor returns once the index holds every change up to sequence. It returns
@@ -199,6 +208,8 @@ func (f *Feed) checkWatermark(sequence uint64) (<-chan struct{}, error) {
 	if f.watermark >= sequence {
 		return nil, nil
 	}
+	f.awaitedSequence = max(f.awaitedSequence, sequence)
+	signalChannel(f.builder.urgent)
 	if f.changed == nil {
 		f.changed = make(chan struct{})
 	}
@@ -212,12 +223,20 @@ type position struct {
 	epoch          uint64
 	reconciliation *reconciliation
 	isReady        bool
+	lag            time.Duration
+	// limit is the last sequence to index now.
+	limit    uint64
+	hints    []Hints
+	hintSink func(Hints)
 }
 
 func (f *Feed) getPosition() position {
 	f.builder.mutex.Lock()
 	defer f.builder.mutex.Unlock()
-	return position{f.state, f.watermark, f.epoch, f.reconciliation, f.isReadyLocked()}
+	return position{
+		state: f.state, watermark: f.watermark, epoch: f.epoch, reconciliation: f.reconciliation, isReady: f.isReadyLocked(),
+		lag: f.getLagLocked(), limit: f.getHintedLimitLocked(), hints: f.inbox.queue, hintSink: f.hintSink,
+	}
 }
 
 // update calls change with the mutex held, unless the feed was reset after from.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/store"
@@ -20,9 +21,14 @@ const (
 type batch struct {
 	changes []index.Change
 	arena   []byte
+	// sequences has an element for each change that is from a change log.
+	sequences []uint64
+	hintArena hnsw.Hint
 }
 
-func (b *batch) reset() { b.changes, b.arena = b.changes[:0], b.arena[:0] }
+func (b *batch) reset() {
+	b.changes, b.arena, b.sequences, b.hintArena = b.changes[:0], b.arena[:0], b.sequences[:0], b.hintArena[:0]
+}
 
 func (b *batch) add(change index.Change) {
 	start := len(b.arena)
@@ -30,6 +36,18 @@ func (b *batch) add(change index.Change) {
 	middle := start + len(change.Fields)
 	change.Fields, change.Embedding = b.arena[start:middle], b.arena[middle:]
 	b.changes = append(b.changes, change)
+}
+
+func (b *batch) addLogged(change *store.Change, hints *hintReader) {
+	hintStart := len(b.hintArena)
+	if len(change.Embedding) > 0 {
+		b.hintArena = hints.appendHint(b.hintArena, change.Sequence)
+	}
+	b.sequences = append(b.sequences, change.Sequence)
+	b.add(index.Change{
+		Key: change.Key, Version: change.Version, Deleted: change.Deleted, Fields: change.Fields,
+		EmbeddingChanged: change.EmbeddingChanged, Embedding: change.Embedding, Hint: b.hintArena[hintStart:],
+	})
 }
 
 // hasRoom reports whether the batch is below numerator/denominator of its limits.
@@ -42,6 +60,8 @@ type replayStep struct {
 	feed *Feed
 	from position
 	to   uint64
+	// The step's changes are those of the batch from firstChange up to endChange.
+	firstChange, endChange int
 }
 
 // replayChanges indexes one batch from the logs of the feeds that are ready, or
@@ -55,7 +75,7 @@ func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool
 			steps = append(steps, replayStep{feed: feed, from: from})
 		}
 	}
-	if len(steps) == 0 {
+	if steps = postponeUnhinted(steps); len(steps) == 0 {
 		return 0, false, nil
 	}
 	if weight, err = r.readBatch(steps); err != nil {
@@ -77,7 +97,10 @@ func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool
 	failpoint.Reach("builder/after-apply")
 	for _, step := range steps {
 		step.feed.update(step.from, func() { step.feed.advanceLocked(step.to) })
-		isBacklogged = isBacklogged || step.to < step.from.state.Sequence
+		isBacklogged = isBacklogged || step.to < step.from.limit
+		if step.from.hintSink != nil {
+			r.sendHints(&step)
+		}
 	}
 	return weight, isBacklogged, nil
 }
@@ -88,14 +111,14 @@ func (r *run) readBatch(steps []replayStep) (weight uint64, err error) {
 	err = r.builder.config.Store.WithView(func(view *store.View) (err error) {
 		for i := range steps {
 			step := &steps[i]
+			hints := hintReader{queue: step.from.hints}
+			step.firstChange = len(r.batch.changes)
 			step.to, err = view.ScanChanges(step.from.state, step.from.watermark, func(change *store.Change) bool {
 				weight += admission.ComputeWeight(change.Deleted, len(change.Embedding) > 0, len(change.Fields))
-				r.batch.add(index.Change{
-					Key: change.Key, Version: change.Version, Deleted: change.Deleted, Fields: change.Fields,
-					EmbeddingChanged: change.EmbeddingChanged, Embedding: change.Embedding,
-				})
-				return r.batch.hasRoom(i+1, len(steps))
+				r.batch.addLogged(change, &hints)
+				return change.Sequence < step.from.limit && r.batch.hasRoom(i+1, len(steps))
 			})
+			step.endChange = len(r.batch.changes)
 			if errors.Is(err, store.ErrChangesMissing) {
 				r.builder.config.Logger.Info("reconciling the index with the base store", "reason", err)
 				step.feed.update(step.from, step.feed.resetLocked)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +14,13 @@ import (
 	"github.com/lagbound/lagbound/internal/store"
 )
 
-// idleInterval is how often an idle builder looks for timed work.
-const idleInterval = 500 * time.Millisecond
+const (
+	// idleInterval is how often an idle builder looks for timed work.
+	idleInterval = 500 * time.Millisecond
+	// batchInterval separates the turns that leave no work behind, unless a reader
+	// waits. A turn has a fixed cost, and a larger batch overlaps more cache misses.
+	batchInterval = 10 * time.Millisecond
+)
 
 // run is the life of one index, from its load to the first failure.
 type run struct {
@@ -128,30 +134,43 @@ func (r *run) takeTurn(work func() error) error {
 
 // build takes turns for as long as there is work, and then waits for more.
 func (r *run) build() error {
-	timer := time.NewTicker(idleInterval)
+	timer := time.NewTimer(idleInterval)
 	defer timer.Stop()
 	for {
-		var hasWorked bool
+		start, hasMoreWork := time.Now(), false
 		err := r.takeTurn(func() (err error) {
-			hasWorked, err = r.advance()
+			hasMoreWork, err = r.advance()
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		if !hasWorked {
-			select {
-			case <-r.builder.wake:
-			case <-timer.C:
-			case <-r.ctx.Done():
+		if !hasMoreWork && !r.waitForSignal(timer, batchInterval-time.Since(start), nil) {
+			timeout := idleInterval
+			if slices.ContainsFunc(r.builder.listFeeds(), func(feed *Feed) bool { return feed.GetProgress().Lag > 0 }) {
+				timeout = batchInterval
 			}
+			r.waitForSignal(timer, timeout, r.builder.wake)
 		}
 	}
 }
 
+// waitForSignal waits for timeout or wake, and reports true if a reader ends the wait.
+func (r *run) waitForSignal(timer *time.Timer, timeout time.Duration, wake <-chan struct{}) (isUrgent bool) {
+	timer.Reset(timeout)
+	select {
+	case <-r.builder.urgent:
+		return true
+	case <-wake:
+	case <-timer.C:
+	case <-r.ctx.Done():
+	}
+	return false
+}
+
 // advance is one turn: a batch of changes, a slice of the sweep, and a slice of
 // recovery if recovery has not had more than its share.
-func (r *run) advance() (hasWorked bool, err error) {
+func (r *run) advance() (hasMoreWork bool, err error) {
 	start := time.Now()
 	weight, isBacklogged, err := r.replayChanges(true)
 	if err != nil {
@@ -174,10 +193,10 @@ func (r *run) advance() (hasWorked bool, err error) {
 		}
 		r.background.charge(time.Since(recoveryStart))
 	}
-	if hasWorked = weight > 0 || hasSwept || hasRecovered; hasWorked {
+	if weight > 0 || hasSwept || hasRecovered {
 		r.busyTime += time.Since(start)
 	}
-	return hasWorked, nil
+	return isBacklogged || hasSwept || hasRecovered, nil
 }
 
 // backgroundShare gives recovery all idle time, and a quarter of the time while

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -11,10 +12,10 @@ const (
 	leafCapacity = 128
 	// minLeafCount is the least number of entries per leaf in an index of at
 	// least windowSize leaves. It bounds the index's memory for any workload.
-	minLeafCount = 84
+	minLeafCount = 96
 	pageCapacity = 64
 	// minPageCount is the least number of leaves per page in an index of several pages.
-	minPageCount = 24
+	minPageCount = 28
 )
 
 // sortKey is a row's position in an ordered index: its value, then its key.
@@ -153,38 +154,51 @@ func compareRowKeys(a, b *sortKey) int {
 	return cmp.Compare(a.keyLow, b.keyLow)
 }
 
-// isLess reports whether a sorts before b. The common case, in which the
-// prefixes or the first key halves decide, has no data-dependent branch.
-func (x *orderedIndex) isLess(a, b *sortKey) bool {
-	isTied := convertToInt(a.prefix == b.prefix)
-	if isTied&(convertToInt(a.keywordID != b.keywordID)|convertToInt(a.keyHigh == b.keyHigh)) != 0 {
-		return x.isLessWithEqualPrefix(a, b)
-	}
-	return convertToInt(a.prefix < b.prefix)|isTied&convertToInt(a.keyHigh < b.keyHigh) != 0
+// needsKeywords reports whether a and b have different keywords with one prefix.
+func needsKeywords(a, b *sortKey) bool {
+	return convertToInt(a.prefix == b.prefix)&convertToInt(a.keywordID != b.keywordID) != 0
 }
 
-func (x *orderedIndex) isLessWithEqualPrefix(a, b *sortKey) bool {
-	if a.keywordID != b.keywordID {
+// subtractKeys returns 1 if a sorts before b and otherwise 0, unless needsKeywords.
+// Both functions are inlined and have no branch, so hot loops call them directly.
+func subtractKeys(a, b *sortKey) int {
+	_, borrow := bits.Sub64(a.keyLow, b.keyLow, 0)
+	_, borrow = bits.Sub64(a.keyHigh, b.keyHigh, borrow)
+	_, borrow = bits.Sub64(a.prefix, b.prefix, borrow)
+	return int(borrow)
+}
+
+// isLess reports whether a sorts before b.
+func (x *orderedIndex) isLess(a, b *sortKey) bool {
+	if needsKeywords(a, b) {
 		if order := x.dictionary.compareIDs(a.keywordID, b.keywordID); order != 0 {
 			return order < 0
 		}
 	}
-	return compareRowKeys(a, b) < 0
+	return subtractKeys(a, b) != 0
 }
 
 // locate returns the leaf whose range contains key.
 func (x *orderedIndex) locate(key *sortKey) location {
-	var at location
-	for count := len(x.root); count > 1; count -= count / 2 {
-		half := count / 2
-		at.pageIndex += half & (convertToInt(x.isLess(key, &x.root[at.pageIndex+half].first)) - 1)
+	root, pageIndex, leafIndex := x.root, 0, 0
+	for count := len(root); count > 1; count -= count / 2 {
+		separator := &root[pageIndex+count/2].first
+		isBefore := subtractKeys(key, separator)
+		if needsKeywords(key, separator) {
+			isBefore = convertToInt(x.isLess(key, separator))
+		}
+		pageIndex += count / 2 & (isBefore - 1)
 	}
-	p := x.getPage(at.pageIndex)
-	for count := x.root[at.pageIndex].leafCount; count > 1; count -= count / 2 {
-		half := count / 2
-		at.leafIndex += half & (convertToInt(x.isLess(key, &p.separators[at.leafIndex+half])) - 1)
+	p := x.getPage(pageIndex)
+	for count := root[pageIndex].leafCount; count > 1; count -= count / 2 {
+		separator := &p.separators[leafIndex+count/2]
+		isBefore := subtractKeys(key, separator)
+		if needsKeywords(key, separator) {
+			isBefore = convertToInt(x.isLess(key, separator))
+		}
+		leafIndex += count / 2 & (isBefore - 1)
 	}
-	return at
+	return location{pageIndex, leafIndex}
 }
 
 // reserveInsert guarantees that the next insert has the memory it needs.

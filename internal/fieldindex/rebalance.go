@@ -8,9 +8,10 @@ import (
 const (
 	// windowSize is the number of adjacent leaves that share their entries when
 	// one of them overflows or underflows.
-	windowSize = 4
-	// maxRebalancedCount is the most entries that a rebalance puts in a leaf.
-	maxRebalancedCount = 120
+	windowSize = 6
+	// maxRebalancedCount is the most entries that a rebalance puts in a leaf. After
+	// an underflow, a window must fit in its own leaves at this count.
+	maxRebalancedCount = 123
 	// maxMergedPageCount is the most leaves that a merge puts in a page.
 	maxMergedPageCount = 56
 )
@@ -87,7 +88,11 @@ func (x *orderedIndex) partitionEntries(entries []uint32, rank int) sortKey {
 		for i := low; i < high; i++ {
 			item := order[i]
 			order[i], order[split] = order[split], item
-			split += convertToInt(x.isLess(&keys[item], pivot))
+			if needsKeywords(&keys[item], pivot) {
+				split += convertToInt(x.isLess(&keys[item], pivot))
+			} else {
+				split += subtractKeys(&keys[item], pivot)
+			}
 		}
 		order[split], order[high] = order[high], order[split]
 		if split <= rank {

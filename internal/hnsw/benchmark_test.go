@@ -24,9 +24,10 @@ import (
 var (
 	benchmarkSlots      = flag.Int("graph.slots", 1_000_000, "live slots")
 	benchmarkDimensions = flag.Int("graph.dimensions", 64, "dimensions of the generated embeddings")
-	benchmarkMetric     = flag.String("graph.metric", "cosine", "metric of the generated embeddings")
+	benchmarkMetric     = flag.String("graph.metric", "cosine", "metric of the embeddings")
 	benchmarkWorkers    = flag.Int("graph.workers", 4, "Config.Workers")
 	benchmarkTurnovers  = flag.Int("graph.turnovers", 5, "times that BenchmarkChurn replaces every slot")
+	benchmarkQueryCount = flag.Int("graph.query-count", 2000, "generated queries per measurement of recall")
 	fashionDirectory    = flag.String("graph.fashion", "/usr/share/datasets/fashion-mnist", "directory of Debian's dataset-fashion-mnist")
 )
 
@@ -82,7 +83,7 @@ func timeDeletes(b *testing.B, f *fixture, watch *stopwatch, slots []uint32) {
 
 func logSearches(b *testing.B, f *fixture, label string, queries [][]float32) {
 	limits := f.computeLimits(queries)
-	for _, ef := range []int{24, 40} {
+	for _, ef := range []int{24, 40, 64, 256} {
 		var watch stopwatch
 		watch.measure(b, len(queries), func() {
 			for _, query := range queries {
@@ -102,7 +103,7 @@ func logSearches(b *testing.B, f *fixture, label string, queries [][]float32) {
 // slot several times, oldest first, with a sweep after each 8%.
 func BenchmarkChurn(b *testing.B) {
 	f := newBenchmarkFixture(b)
-	queries, stepSize := f.generateEmbeddings(2000), *benchmarkSlots*8/100
+	queries, stepSize := f.generateEmbeddings(*benchmarkQueryCount), *benchmarkSlots*8/100
 	var lastInserts, purge, inserts, deletes stopwatch
 	f.insertGenerated(*benchmarkSlots - stepSize)
 	timeInserts(b, f, &lastInserts, f.generateEmbeddings(stepSize))
@@ -135,6 +136,23 @@ func BenchmarkChurn(b *testing.B) {
 	require.NoError(b, err)
 	b.Logf("checkpoint: %d bytes, loaded in %v", len(checkpoint), time.Since(start))
 	loaded.Close()
+}
+
+// BenchmarkDeletedRegion deletes the 8% nearest one point, and searches for the
+// deleted embeddings before and after the sweep.
+func BenchmarkDeletedRegion(b *testing.B) {
+	f := newBenchmarkFixture(b)
+	f.insertGenerated(*benchmarkSlots)
+	deleted := f.findNearest(f.embeddings[0], *benchmarkSlots*8/100)
+	var queries [][]float32
+	for i := 0; i < len(deleted); i += len(deleted) / 200 {
+		queries = append(queries, f.embeddings[deleted[i]])
+	}
+	f.deleteSlots(deleted)
+	logSearches(b, f, "tombstones", queries)
+	f.reclaimAll()
+	logSearches(b, f, "reclaimed", queries)
+	logSearches(b, f, "reclaimed, other queries", f.generateEmbeddings(*benchmarkQueryCount))
 }
 
 func readFashionImages(b *testing.B, name string) [][]float32 {

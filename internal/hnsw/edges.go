@@ -20,15 +20,17 @@ const (
 // number, so upper rows need neither pointers nor an allocator.
 type edgeTable struct {
 	layers [layerCount]*memory.Array[atomic.Uint64]
-	// wordCount is the length of every row.
-	wordCount int
-	seed      uint64
+	// wordCounts holds the length of each layer's rows.
+	wordCounts [layerCount]int
+	seed       uint64
 	// locks serialize the workers' writes to a slot's rows. A worker holds at most one.
 	locks [lockCount]sync.Mutex
 }
 
-func countRowWords(maxSlots int) int {
-	if maxSlots <= NarrowSlotLimit {
+// countRowWords keeps the upper layers wide: their edges decide whether a search
+// finds its cluster.
+func countRowWords(layer, maxSlots int) int {
+	if layer == 0 && maxSlots <= NarrowSlotLimit {
 		return narrowWordCount
 	}
 	return wideWordCount
@@ -39,17 +41,18 @@ func getLayerLength(layer, slotCount, wordCount int) int {
 }
 
 func (t *edgeTable) initialize(config Config) error {
-	t.seed, t.wordCount = config.Seed, countRowWords(config.MaxSlots)
+	t.seed = config.Seed
 	var errs [layerCount]error
 	for layer := range t.layers {
-		t.layers[layer], errs[layer] = memory.NewArray[atomic.Uint64](config.Budget, getLayerLength(layer, config.MaxSlots, t.wordCount))
+		t.wordCounts[layer] = countRowWords(layer, config.MaxSlots)
+		t.layers[layer], errs[layer] = memory.NewArray[atomic.Uint64](config.Budget, getLayerLength(layer, config.MaxSlots, t.wordCounts[layer]))
 	}
 	return errors.Join(errs[:]...)
 }
 
 func (t *edgeTable) grow(slotCount int) error {
 	for layer, array := range t.layers {
-		if err := array.Grow(getLayerLength(layer, slotCount, t.wordCount)); err != nil {
+		if err := array.Grow(getLayerLength(layer, slotCount, t.wordCounts[layer])); err != nil {
 			return err
 		}
 	}
@@ -64,17 +67,17 @@ func (t *edgeTable) close() {
 
 // getRow requires that layer is at most the level of slot.
 func (t *edgeTable) getRow(slot uint32, layer int) edgeRow {
-	return t.layers[layer].Items[int(slot>>(layer*layerShift))*t.wordCount:][:t.wordCount]
+	return t.layers[layer].Items[int(slot>>(layer*layerShift))*t.wordCounts[layer]:][:t.wordCounts[layer]]
 }
 
 // prefetch starts loading the rows of slots.
 func (t *edgeTable) prefetch(slots []uint32, layer int) {
 	if layer == 0 {
-		vector.PrefetchRows(t.layers[0].Items, t.wordCount, slots)
+		vector.PrefetchRows(t.layers[0].Items, t.wordCounts[layer], slots)
 		return
 	}
 	for _, slot := range slots {
-		vector.PrefetchRows(t.layers[layer].Items, t.wordCount, []uint32{slot >> (layer * layerShift)})
+		vector.PrefetchRows(t.layers[layer].Items, t.wordCounts[layer], []uint32{slot >> (layer * layerShift)})
 	}
 }
 

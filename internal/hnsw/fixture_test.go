@@ -13,7 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
-const resultCount = 10
+const resultCount, rerankCount = 10, 16
 
 var allMetrics = []vector.Metric{vector.Cosine, vector.L2, vector.Dot}
 
@@ -72,7 +72,7 @@ type fixture struct {
 }
 
 func newConfig(metric vector.Metric, dimensions int) Config {
-	return Config{Dimensions: dimensions, Metric: metric, MaxSlots: NarrowSlotLimit, Budget: memory.NewBudget("graph", 4<<30), Workers: 4, Seed: 7}
+	return Config{Dimensions: dimensions, Metric: metric, MaxSlots: NarrowSlotLimit, Budget: memory.NewBudget("graph", 64<<30), Workers: 4, Seed: 7}
 }
 
 func newFixture(t testing.TB, config Config) *fixture {
@@ -83,8 +83,12 @@ func newFixture(t testing.TB, config Config) *fixture {
 }
 
 func (f *fixture) insertEmbeddings(embeddings [][]float32) []uint32 {
+	return f.insertHinted(embeddings, nil)
+}
+
+func (f *fixture) insertHinted(embeddings [][]float32, hints []Hint) []uint32 {
 	slots := make([]uint32, len(embeddings))
-	require.NoError(f.t, f.InsertBatch(embeddings, nil, slots))
+	require.NoError(f.t, f.InsertBatch(embeddings, hints, slots))
 	f.embeddings = append(f.embeddings, make([][]float32, f.Stats().SlotCount-len(f.embeddings))...)
 	for i, slot := range slots {
 		if f.embeddings[slot] == nil {
@@ -173,7 +177,7 @@ func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) f
 		require.True(f.t, slices.IsSortedFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) }))
 		require.Len(f.t, neighbors, min(ef, len(f.liveSlots)))
 		queryHits := 0
-		for _, neighbor := range neighbors[:min(16, len(neighbors))] {
+		for _, neighbor := range neighbors[:min(rerankCount, len(neighbors))] {
 			require.NotNil(f.t, f.embeddings[neighbor.Slot], "slot %d is deleted", neighbor.Slot)
 			queryHits += convertToInt(f.computeDistance(query, neighbor.Slot) <= limits[i])
 		}

@@ -25,7 +25,7 @@ const (
 	NoSlot = ^uint32(0)
 	// SlotLimit is the largest Config.MaxSlots.
 	SlotLimit = math.MaxInt32
-	// NarrowSlotLimit is the largest Config.MaxSlots with 64-byte edge rows.
+	// NarrowSlotLimit is the largest Config.MaxSlots with 64-byte rows on layer 0.
 	// Larger graphs have 128-byte rows.
 	NarrowSlotLimit = narrowMask
 )
@@ -82,7 +82,7 @@ func (c *Config) EstimateBytes(slotCount int) int64 {
 		memory.EstimatePackedBytes(slotCount, uint32(c.MaxSlots)) +
 		memory.EstimatePackedBytes(countBuckets(slotCount), uint32(c.MaxSlots))
 	for layer := range layerCount {
-		size += memory.EstimateArrayBytes(8 * int64(getLayerLength(layer, slotCount, countRowWords(c.MaxSlots))))
+		size += memory.EstimateArrayBytes(8 * int64(getLayerLength(layer, slotCount, countRowWords(layer, c.MaxSlots))))
 	}
 	return size
 }

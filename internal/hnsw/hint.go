@@ -7,19 +7,20 @@ const (
 	// hintSpeedup is about how many hinted inserts cost as much as one search.
 	hintSpeedup = 3
 	// MaxHintLength is the largest useful length of a Hint.
-	MaxHintLength = maxDegree
+	MaxHintLength = 1 + maxDegree
 )
 
-// Hint names the neighbors that an embedding has in another graph with nearly
+// Hint names an embedding, and then its neighbors in another graph with nearly
 // the same embeddings, by the hashes of their codes. It replaces most of the
 // search of an insert. See journal/neighbor-hints.md.
 type Hint []uint32
 
-// AppendHint appends the neighbors of a live slot to hint.
+// AppendHint appends the hint of a live slot.
 func (g *Graph) AppendHint(hint Hint, slot uint32) Hint {
 	var buffer edgeBuffer
 	targets := g.edges.getRow(slot, 0).loadTargets(&buffer)
 	g.codes.Prefetch(targets)
+	hint = append(hint, g.codes.ComputeSlotHash(slot))
 	for _, target := range targets {
 		if g.slots.live.contains(target) {
 			hint = append(hint, g.codes.ComputeSlotHash(target))
@@ -28,10 +29,29 @@ func (g *Graph) AppendHint(hint Hint, slot uint32) Hint {
 	return hint
 }
 
-// applyHint starts the prepared search from the slots of hint, unless more than
-// a third of them are missing here.
+// recentSlots remembers most of the last few thousand new slots, as slot+1.
+type recentSlots [8192]uint32
+
+func (r *recentSlots) add(slot uint32) { r[hashKey(slot, len(r))] = slot + 1 }
+
+func (r *recentSlots) countMembers(slots []uint32) (count int) {
+	for _, slot := range slots {
+		count += convertToInt(r[hashKey(slot, len(r))] == slot+1)
+	}
+	return count
+}
+
+// applyHint starts the prepared search from the slots of hint. It ignores a hint
+// that is for another embedding, or of which over a third is missing here. If
+// over a third is recent, the region is changing so fast that the other graph
+// has probably not seen all of it.
 func (l *linker) applyHint(hint Hint) {
-	if seeds := l.graph.duplicates.appendFound(l.hintBuffer[:0], hint); 3*len(seeds) >= 2*len(hint) {
+	g, neighbors := l.graph, hint[1:]
+	if hint[0] != g.codes.ComputeSlotHash(l.source) {
+		return
+	}
+	seeds := g.duplicates.appendFound(l.hintBuffer[:0], neighbors)
+	if 3*len(seeds) >= 2*len(neighbors) && 3*g.batch.recent.countMembers(seeds) <= len(seeds) {
 		l.hintSeeds = seeds
 	}
 }

@@ -17,6 +17,7 @@ type insertBatch struct {
 	hints []Hint
 	// searched and hinted are the new slots by how they find their neighbors.
 	searched, hinted []uint32
+	recent           recentSlots
 }
 
 // InsertBatch links each embedding and stores its slot in slots. An embedding
@@ -49,6 +50,7 @@ func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32
 	}
 	for _, slot := range g.batch.newSlots {
 		g.slots.markLive(slot)
+		g.batch.recent.add(slot)
 	}
 	g.linkNewSlots()
 	clear(g.batch.hints)

@@ -5,7 +5,7 @@ import "slices"
 const (
 	// A layer-0 row with fewer than minSpareEdges free positions loses an edge to a
 	// retired slot without a replacement.
-	minSpareEdges = 4
+	minSpareEdges = 6
 	// A live slot left with fewer than minRepairedDegree edges by a repair that
 	// found no replacement is linked again by a search.
 	minRepairedDegree = 4

@@ -51,7 +51,8 @@ type searchPlan struct {
 	// baseSeeds are additional starting points on layer 0.
 	baseSeeds []uint32
 	// With hintSeeds, the search starts from them on layer 0, and expands only the
-	// nearest hintExpansionWidth items of its beam.
+	// nearest hintExpansionWidth items of its beam. A slot that is nearer than all
+	// of them shows that the hint is out of date, and lifts that limit.
 	hintSeeds []uint32
 }
 
@@ -70,6 +71,8 @@ type traversal struct {
 	// filtered holds the slots that were rejected or passed to accept, so that
 	// neither happens twice when visited forgets a slot.
 	filtered slotSet
+	// nearestHinted is the nearest admitted slot of hintSeeds.
+	nearestHinted candidate
 	// isLarge is set while the traversal holds Graph.largeSearch.
 	isLarge bool
 
@@ -163,7 +166,12 @@ func (t *traversal) enterLayer(layer int) {
 		}
 	}
 	if layer == 0 {
-		seeds = append(append(seeds, t.hintSeeds...), t.baseSeeds...)
+		if len(t.hintSeeds) > 0 {
+			t.visited.add(t.source)
+			t.measureSeeds(t.hintSeeds)
+			t.nearestHinted = t.beam.peekUnexpanded()
+		}
+		seeds = append(seeds, t.baseSeeds...)
 	}
 	// Every live slot is reachable from the entries, but not from every seed.
 	root, retiredRoot := t.graph.getEntries()
@@ -172,6 +180,12 @@ func (t *traversal) enterLayer(layer int) {
 			seeds = append(seeds, entry)
 		}
 	}
+	t.measureSeeds(seeds)
+	t.scratch.seeds = seeds
+}
+
+// measureSeeds overwrites seeds.
+func (t *traversal) measureSeeds(seeds []uint32) {
 	for start := 0; start < len(seeds); start += maxBatchSize {
 		t.measuring = seeds[start:min(start+maxBatchSize, len(seeds))]
 		for _, slot := range t.measuring {
@@ -179,7 +193,6 @@ func (t *traversal) enterLayer(layer int) {
 		}
 		t.measurePending()
 	}
-	t.scratch.seeds = seeds
 }
 
 // selectExpansions pops up to count slots for gatherNeighbors.
@@ -198,7 +211,7 @@ func (t *traversal) selectExpansions(count int) {
 // threshold, or noCandidate.
 func (t *traversal) popNearest() candidate {
 	nearest, threshold := t.beam.peekUnexpanded(), t.beam.getThreshold()
-	if len(t.hintSeeds) > 0 && len(t.beam.items) > hintExpansionWidth {
+	if len(t.hintSeeds) > 0 && len(t.beam.items) > hintExpansionWidth && t.beam.items[0] >= t.nearestHinted {
 		if threshold = t.beam.items[hintExpansionWidth]; nearest >= threshold {
 			nearest = noCandidate
 		}

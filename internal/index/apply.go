@@ -190,6 +190,14 @@ func (x *Index) insertEmbeddings(changes []netChange) ([]netChange, error) {
 	return changes[count:], x.writeRows(changes[:count])
 }
 
+// AppendHint appends the hint for the embedding of key, if it has one.
+func (x *Index) AppendHint(hint hnsw.Hint, key record.Key) hnsw.Hint {
+	if row := x.table.FindRow(key); row != noRow && x.links.getSlot(row) != noSlot {
+		return x.graph.AppendHint(hint, x.links.getSlot(row))
+	}
+	return hint
+}
+
 func (x *Index) deleteVacatedSlots() {
 	for _, slot := range x.batch.vacatedSlots {
 		if x.links.getFirstRow(slot) == noRow {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// tombstonePercent is the share of slots beyond one per record.
-	tombstonePercent = 8
+	tombstonePercent = 7
 	// maxKeywordReserveBytes stays free for new keywords at full capacity.
 	maxKeywordReserveBytes = 4 << 20
 	// minRowBytes is below the size of a row that has no field and no embedding.
@@ -20,7 +20,7 @@ const (
 type Stats struct {
 	RowCount int
 	// RecordCapacity is the number of rows, each with a distinct embedding, that
-	// fit in the budget with 8% more slots, the present keywords and a reserve
+	// fit in the budget with 7% more slots, the present keywords and a reserve
 	// for new ones.
 	RecordCapacity int
 	TombstoneCount int

@@ -1,8 +1,8 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
 // vector graph, and the planners that answer searches, queries and counts.
 //
-// Apply, Reclaim, SetFields, CheckStructure and the checkpoint methods are
-// writer methods: one goroutine calls them at a time. All other methods may run
+// Apply, AppendHint, Reclaim, SetFields, CheckStructure and the checkpoint methods
+// are writer methods: one goroutine calls them at a time. All other methods may run
 // on any goroutine, concurrently with the writer.
 //
 // The writer and the readers share one lock, which each holds for a short slice

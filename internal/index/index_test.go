@@ -130,7 +130,7 @@ func TestCapacityHoldsAndExhaustionIsRetryable(t *testing.T) {
 	}
 	stats := x.GetStats()
 	require.Greater(t, stats.RowCount, 5000)
-	require.GreaterOrEqual(t, stats.SpareSlotCount, stats.RowCount*7/100)
+	require.GreaterOrEqual(t, stats.SpareSlotCount, stats.RowCount*(tombstonePercent-1)/100)
 	require.Positive(t, stats.KeywordBytesAvailable)
 	for range 3 {
 		var changes []Change
@@ -168,7 +168,7 @@ func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
 	m.requireSameRows(t, x)
 }
 
-func TestMillionRecordsFitDefaultBudget(t *testing.T) {
+func TestRecordCapacityOfDefaultBudget(t *testing.T) {
 	require.Greater(t, newIndex(t, newConfig(t, 64, 360<<20)).GetStats().RecordCapacity, 1_500_000)
 }
 

@@ -5,10 +5,13 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/hnsw"
+	"github.com/lagbound/lagbound/internal/vector"
 )
 
 const (
 	defaultEf = 64
+	// dotEfFactor widens a search by dot product, which no graph follows as well as a metric.
+	dotEfFactor = 4
 	// A traversal computes about baseVisits + visitsPerEf*ef/selectivity^visitExponent distances.
 	baseVisits    = 300
 	visitsPerEf   = 12
@@ -42,6 +45,9 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 	if s.request.Ef == 0 {
 		// A selective filter widens the explored region by itself.
 		ef = max(int(defaultEf*max(0.5, math.Sqrt(selectivity))), ef+min(ef/2, defaultEf), ef)
+	}
+	if s.request.Ef == 0 && s.index.config.Schema.Metric == vector.Dot {
+		ef += (dotEfFactor - 1) * min(ef, 2*defaultEf)
 	}
 	expectedVisits := baseVisits + visitsPerEf*float64(ef)/math.Pow(selectivity, visitExponent)
 	if expectedVisits > min(scanVisits, maxVisitCount) {

@@ -21,6 +21,7 @@ import (
 	"github.com/lagbound/lagbound/internal/dashboard"
 	"github.com/lagbound/lagbound/internal/dataservice"
 	"github.com/lagbound/lagbound/internal/grpcapi"
+	"github.com/lagbound/lagbound/internal/hints"
 	"github.com/lagbound/lagbound/internal/httpapi"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/memory"
@@ -64,6 +65,7 @@ type node struct {
 	transport  *transport.Transport
 	host       *multiraft.Host
 	service    *dataservice.Service
+	hints      *hints.Exchange
 	cluster    *cluster.Manager
 	grpcServer *grpc.Server
 	httpServer *http.Server
@@ -161,6 +163,7 @@ func (n *node) openStorage() (err error) {
 	backups := dataservice.NewBackupServer(n.service)
 	peerpb.RegisterBackupServer(n.transport, backups)
 	n.closeLater("backup snapshots", backups.Close)
+	n.hints = hints.New(n.transport, n.config.Logger)
 	n.closers = append(n.closers, n.closeData, n.transport.Close)
 	n.host, err = multiraft.Open(multiraft.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
@@ -232,6 +235,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	}
 	data.Builder.Start()
 	n.service.Start(data)
+	n.hints.Start(data.Builder, data.Replicas)
 	n.data.Store(data)
 	return nil
 }
@@ -303,6 +307,7 @@ func runWithTimeout(timeout time.Duration, task func(context.Context)) {
 }
 
 func (n *node) closeData() {
+	n.hints.Close()
 	n.service.Close()
 	if data := n.data.Load(); data != nil {
 		data.Replicas.Close()

@@ -1,0 +1,171 @@
+package builder
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/lagbound/lagbound/internal/hnsw"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+// The replicas of a shard insert the same embeddings into similar graphs, so
+// the leader's node searches for the neighbors and the others use its results.
+// Hints only save CPU time. See journal/neighbor-hints.md.
+const (
+	// A feed waits for hints until its lag exceeds that of the feeds that have work
+	// by maxHintWait, and only if it has received some within hintSourceTimeout.
+	maxHintWait       = 80 * time.Millisecond
+	hintSourceTimeout = time.Second
+	// maxInboxBytes bounds the received hints of all feeds.
+	maxInboxBytes = 3 << 20
+	// hintsOverheadBytes is the size of a Hints value beside its encoding.
+	hintsOverheadBytes = 64
+)
+
+// Hints holds the hints for a shard's changes up to LastSequence.
+type Hints struct {
+	ShardID, LastSequence uint64
+	// Encoded holds, in ascending order of sequence: the sequence (uvarint), a
+	// length (one byte), and that many little-endian uint32 values.
+	Encoded []byte
+}
+
+func (h *Hints) getSize() int { return len(h.Encoded) + hintsOverheadBytes }
+
+// hintInbox holds a feed's received hints. The builder's mutex guards it.
+type hintInbox struct {
+	// queue is in ascending order. Its elements never change, so a turn reads a copy of the slice.
+	queue        []Hints
+	size         int
+	lastSequence uint64
+	receivedAt   time.Time
+}
+
+func (i *hintInbox) dropUpTo(sequence uint64) {
+	for ; len(i.queue) > 0 && i.queue[0].LastSequence <= sequence; i.queue = i.queue[1:] {
+		i.size -= i.queue[0].getSize()
+	}
+	if len(i.queue) == 0 {
+		i.queue = nil
+	}
+}
+
+// SetHintSink makes the feed search for neighbors without waiting and pass the
+// results to sink, which must not block. A nil sink ends that.
+func (f *Feed) SetHintSink(sink func(Hints)) {
+	f.builder.mutex.Lock()
+	defer f.builder.mutex.Unlock()
+	f.hintSink = sink
+}
+
+// ReceiveHints stores hints from a node with the same GetCoverage. It drops
+// those that are late or do not fit.
+func (b *Builder) ReceiveHints(received Hints) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index := slices.IndexFunc(b.feeds, func(feed *Feed) bool { return feed.state.ID == received.ShardID })
+	if index < 0 {
+		return
+	}
+	feed, size := b.feeds[index], received.getSize()
+	for _, other := range b.feeds {
+		size += other.inbox.size
+	}
+	inbox := &feed.inbox
+	if len(received.Encoded) > 0 && received.LastSequence > max(inbox.lastSequence, feed.watermark) && size <= maxInboxBytes {
+		inbox.queue, inbox.size = append(inbox.queue, received), inbox.size+received.getSize()
+	}
+	inbox.lastSequence, inbox.receivedAt = max(inbox.lastSequence, received.LastSequence), time.Now()
+	b.notify()
+}
+
+// GetCoverage returns a hash of the key ranges that the index holds completely.
+// A graph with other ranges has other neighbors, so its hints are of no use.
+func (b *Builder) GetCoverage() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var ranges []record.Range
+	for _, feed := range b.feeds {
+		if feed.reconciliation == nil {
+			ranges = append(ranges, feed.state.Range)
+		}
+	}
+	var encoded []byte
+	for _, gap := range record.Complement(ranges) {
+		encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, gap.First), gap.Last)
+	}
+	return xxhash.Sum64(encoded)
+}
+
+// getHintedLimitLocked returns the last sequence to index without waiting for hints.
+func (f *Feed) getHintedLimitLocked() uint64 {
+	if f.hintSink != nil || !f.isReadyLocked() || time.Since(f.inbox.receivedAt) > hintSourceTimeout {
+		return f.state.Sequence
+	}
+	return min(f.state.Sequence, max(f.inbox.lastSequence, f.awaitedSequence))
+}
+
+// postponeUnhinted removes the steps that should wait for hints, and lifts the
+// limits of those that have waited too long.
+func postponeUnhinted(steps []replayStep) []replayStep {
+	isBlocked := func(step replayStep) bool { return step.from.limit <= step.from.watermark }
+	var busyLag time.Duration
+	for _, step := range steps {
+		if !isBlocked(step) {
+			busyLag = max(busyLag, step.from.lag)
+		}
+	}
+	for i := range steps {
+		if from := &steps[i].from; isBlocked(steps[i]) && from.lag > busyLag+maxHintWait {
+			from.limit = from.state.Sequence
+		}
+	}
+	return slices.DeleteFunc(steps, isBlocked)
+}
+
+// hintReader finds the hints of ascending sequences in a copy of an inbox's queue.
+type hintReader struct {
+	queue []Hints
+	rest  []byte
+}
+
+// appendHint appends the hint for sequence, if there is one. It skips malformed input.
+func (r *hintReader) appendHint(hint hnsw.Hint, sequence uint64) hnsw.Hint {
+	for len(r.rest) > 0 || len(r.queue) > 0 {
+		found, start := binary.Uvarint(r.rest)
+		if start <= 0 || start >= len(r.rest) || start+1+4*int(r.rest[start]) > len(r.rest) {
+			if r.rest = nil; len(r.queue) > 0 {
+				r.rest, r.queue = r.queue[0].Encoded, r.queue[1:]
+			}
+			continue
+		}
+		if found > sequence {
+			break
+		}
+		values := r.rest[start+1:][:4*int(r.rest[start])]
+		r.rest = r.rest[start+1+len(values):]
+		for ; found == sequence && len(values) > 0; values = values[4:] {
+			hint = append(hint, binary.LittleEndian.Uint32(values))
+		}
+	}
+	return hint
+}
+
+// sendHints passes the neighbors of a step's applied embeddings to its sink.
+func (r *run) sendHints(step *replayStep) {
+	hints := Hints{ShardID: step.from.state.ID, LastSequence: step.to}
+	var buffer [hnsw.MaxHintLength]uint32
+	for i := step.firstChange; i < step.endChange; i++ {
+		if change := &r.batch.changes[i]; len(change.Embedding) > 0 {
+			hint := r.index.AppendHint(buffer[:0], change.Key)
+			hints.Encoded = append(binary.AppendUvarint(hints.Encoded, r.batch.sequences[i]), byte(len(hint)))
+			for _, value := range hint {
+				hints.Encoded = binary.LittleEndian.AppendUint32(hints.Encoded, value)
+			}
+		}
+	}
+	step.from.hintSink(hints)
+}
