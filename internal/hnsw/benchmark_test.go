@@ -28,6 +28,7 @@ var (
 	benchmarkWorkers    = flag.Int("graph.workers", 4, "Config.Workers")
 	benchmarkTurnovers  = flag.Int("graph.turnovers", 5, "times that BenchmarkChurn replaces every slot")
 	benchmarkQueryCount = flag.Int("graph.query-count", 2000, "generated queries per measurement of recall")
+	widensSearches      = flag.Bool("graph.widen", true, "repeat the search for a query outside the data with wider beams, as the index does")
 	fashionDirectory    = flag.String("graph.fashion", "/usr/share/datasets/fashion-mnist", "directory of Debian's dataset-fashion-mnist")
 )
 
@@ -83,7 +84,7 @@ func timeDeletes(b *testing.B, f *fixture, watch *stopwatch, slots []uint32) {
 
 func logSearches(b *testing.B, f *fixture, label string, queries [][]float32) {
 	limits := f.computeLimits(queries)
-	for _, ef := range []int{24, 40, 64, 256} {
+	for _, ef := range []int{24, 40, 64} {
 		var watch stopwatch
 		watch.measure(b, len(queries), func() {
 			for _, query := range queries {
@@ -152,6 +153,10 @@ func BenchmarkDeletedRegion(b *testing.B) {
 	logSearches(b, f, "tombstones", queries)
 	f.reclaimAll()
 	logSearches(b, f, "reclaimed", queries)
+	for i := range queries {
+		queries[i] = f.addNoise(make([]float32, f.config.Dimensions), 1)
+	}
+	logSearches(b, f, "reclaimed, random directions", queries)
 	logSearches(b, f, "reclaimed, other queries", f.generateEmbeddings(*benchmarkQueryCount))
 }
 

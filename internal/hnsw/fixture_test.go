@@ -156,6 +156,9 @@ func searchGraph(g *Graph, query []float32, ef int) []Neighbor {
 	searcher := g.AcquireSearcher(query)
 	defer searcher.Release()
 	neighbors, _ := searcher.Search(nil, ef, nil, 0)
+	for *widensSearches && searcher.Widen() {
+		neighbors, _ = searcher.Search(nil, ef, nil, 0)
+	}
 	return neighbors
 }
 

@@ -38,6 +38,7 @@ func readFvecs(b *testing.B, path string) (vectors [][]float32) {
 // BenchmarkFvecs builds a graph on one thread, and searches it at the smallest
 // ef whose recall@10 reaches 0.95. A query includes the float32 distances of its
 // best 16 results, so that its recall compares with that of a float32 index.
+// With -graph.widen=false, every query takes one search.
 //
 //	go test ./internal/hnsw -run '^$' -bench Fvecs -benchtime 1x -v \
 //		-graph.vectors base.fvecs -graph.queries query.fvecs -graph.metric l2
@@ -66,6 +67,9 @@ func BenchmarkFvecs(b *testing.B) {
 			for _, query := range queries {
 				searcher := f.AcquireSearcher(query)
 				neighbors, _ = searcher.Search(neighbors[:0], ef, nil, 0)
+				for *widensSearches && searcher.Widen() {
+					neighbors, _ = searcher.Search(neighbors[:0], ef, nil, 0)
+				}
 				for i := range neighbors[:min(rerankCount, len(neighbors))] {
 					neighbors[i].Distance = f.computeDistance(query, neighbors[i].Slot)
 				}

@@ -26,7 +26,7 @@ type linker struct {
 func (l *linker) prepareLink(slot uint32, admission admission, baseSeeds []uint32) {
 	level := l.graph.edges.getLevel(slot)
 	l.begin(searchPlan{
-		source: slot, targetLayer: level, width: constructionWidth,
+		source: slot, targetLayer: level, upperWidth: upperBeamWidth, width: constructionWidth,
 		admission: admission, remainingVisits: maxLinkVisits * (level + 1), baseSeeds: baseSeeds,
 	})
 }

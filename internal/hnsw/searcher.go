@@ -8,8 +8,13 @@ import (
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
-// scanBatchSize is the number of slots that a scan prefetches ahead.
-const scanBatchSize = 32
+const (
+	// scanBatchSize is the number of slots that a scan prefetches ahead.
+	scanBatchSize = 32
+	// Beyond maxDeletedRegion tombstones around a query, they fill the beams of the
+	// upper layers, and a search misses the live clusters around them.
+	maxDeletedRegion = 2048
+)
 
 // Neighbor is a search result.
 type Neighbor struct {
@@ -24,6 +29,8 @@ type Searcher struct {
 	traversal traversal
 	query     vector.Query
 	epoch     uint32
+	// widthIndex selects one of searchWidths.
+	widthIndex int
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query
@@ -33,7 +40,7 @@ func (g *Graph) AcquireSearcher(query []float32) *Searcher {
 	if err := g.codes.EncodeQuery(&s.query, query); err != nil {
 		panic(fmt.Sprintf("invalid query: %v", err))
 	}
-	s.epoch = g.readers.enter()
+	s.epoch, s.widthIndex = g.readers.enter(), 0
 	return s
 }
 
@@ -61,17 +68,22 @@ func (s *Searcher) Release() {
 //
 // If accept is not nil, it filters a batch of slots in place and returns the
 // remainder. Rejected slots and tombstones are traversed. If maxVisits is not 0,
-// Search stops after about that many distance computations and returns what it
-// has, with complete false. A search that needs more than 400 KiB of scratch
-// memory waits until the previous such Searcher is released.
+// Search stops after about that many distance computations, or in a large deleted
+// region, and returns what it has, with complete false. A search that needs more
+// than 400 KiB of scratch memory waits until the previous such Searcher is released.
 func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32) []uint32, maxVisits int) (neighbors []Neighbor, complete bool) {
-	t := &s.traversal
+	t, width := &s.traversal, searchWidths[s.widthIndex]
+	t.nearestLive = noCandidate
 	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
 		return results, true
 	}
-	t.begin(searchPlan{query: &s.query.Code, width: ef, accept: accept, remainingVisits: maxVisits})
+	plan := searchPlan{query: &s.query.Code, upperWidth: width.upper, width: max(ef, width.base), accept: accept, remainingVisits: maxVisits}
+	if maxVisits != 0 {
+		plan.remainingTombstones = maxDeletedRegion + 4*plan.width
+	}
+	t.begin(plan)
 	t.searchDownTo(0)
-	for _, item := range t.beam.items {
+	for _, item := range t.beam.items[:min(ef, len(t.beam.items))] {
 		results = append(results, Neighbor{Slot: item.getSlot(), Distance: item.getDistance()})
 	}
 	return results, t.isComplete()

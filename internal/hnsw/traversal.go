@@ -40,14 +40,16 @@ type searchPlan struct {
 	// The search is for query, or for the neighbors of source if query is nil.
 	query  *vector.Code
 	source uint32
-	// The layers above targetLayer use upperBeamWidth, layer 0 uses width, and
+	// The layers above targetLayer use upperWidth, layer 0 uses width, and
 	// the layers between them use upperConstructionWidth.
-	targetLayer int
-	width       int
-	admission   admission
-	accept      func(slots []uint32) []uint32
+	targetLayer       int
+	upperWidth, width int
+	admission         admission
+	accept            func(slots []uint32) []uint32
 	// remainingVisits is the number of distances that may still be computed.
 	remainingVisits int
+	// remainingTombstones is the number of tombstones that may still be traversed.
+	remainingTombstones int
 	// baseSeeds are additional starting points on layer 0.
 	baseSeeds []uint32
 	// With hintSeeds, the search starts from them on layer 0, and expands only the
@@ -73,6 +75,8 @@ type traversal struct {
 	filtered slotSet
 	// nearestHinted is the nearest admitted slot of hintSeeds.
 	nearestHinted candidate
+	// nearestLive is the nearest live slot that a query has seen, accepted or not.
+	nearestLive candidate
 	// isLarge is set while the traversal holds Graph.largeSearch.
 	isLarge bool
 
@@ -90,13 +94,16 @@ type traversal struct {
 	}
 }
 
-// begin starts a search. A remainingVisits of 0 means no limit.
+// begin starts a search. A remainingVisits or remainingTombstones of 0 means no limit.
 func (t *traversal) begin(plan searchPlan) {
 	t.searchPlan = plan
 	if plan.remainingVisits <= 0 {
 		t.remainingVisits = math.MaxInt
 	}
-	t.resetBeam(upperBeamWidth)
+	if plan.remainingTombstones <= 0 {
+		t.remainingTombstones = math.MaxInt
+	}
+	t.resetBeam(plan.upperWidth)
 }
 
 func (t *traversal) resetBeam(width int) {
@@ -106,8 +113,8 @@ func (t *traversal) resetBeam(width int) {
 	t.filtered.reset(minSetLength)
 }
 
-// isComplete reports whether the search has stayed within its visit limit.
-func (t *traversal) isComplete() bool { return t.remainingVisits > 0 }
+// isComplete reports whether the search has stayed within its limits.
+func (t *traversal) isComplete() bool { return min(t.remainingVisits, t.remainingTombstones) > 0 }
 
 // searchDownTo runs a traversal alone, from the top to lowestLayer.
 func (t *traversal) searchDownTo(lowestLayer int) {
@@ -279,9 +286,10 @@ func (t *traversal) admitCandidates(candidates []candidate) []candidate {
 	admitted := candidates[:0]
 	for _, item := range candidates {
 		if states.live.contains(item.getSlot()) {
-			admitted = append(admitted, item)
+			admitted, t.nearestLive = append(admitted, item), min(t.nearestLive, item)
 		} else if t.filtered.add(item.getSlot()) {
 			t.rejected.push(item)
+			t.remainingTombstones--
 		}
 	}
 	return admitted
@@ -293,9 +301,10 @@ func (t *traversal) admitAccepted(candidates []candidate) []candidate {
 	slots := t.scratch.offered[:0]
 	for _, item := range candidates {
 		if t.graph.slots.live.contains(item.getSlot()) {
-			slots = append(slots, item.getSlot())
+			slots, t.nearestLive = append(slots, item.getSlot()), min(t.nearestLive, item)
 		}
 	}
+	t.remainingTombstones -= len(candidates) - len(slots)
 	if len(slots) > 0 {
 		slots = t.accept(slots)
 	}

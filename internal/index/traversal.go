@@ -16,7 +16,8 @@ const (
 	baseVisits    = 300
 	visitsPerEf   = 12
 	visitExponent = 0.75
-	// maxVisitCount bounds a traversal's duration and scratch memory (40 bytes per visit).
+	// maxVisitCount bounds a traversal's duration, and the scratch memory of the one
+	// large traversal that the graph allows at a time (up to 40 bytes per visit).
 	maxVisitCount = 128 << 10
 	// maxExcludedSlots is the size of an excluded neighborhood that a traversal tolerates.
 	maxExcludedSlots = 48
@@ -29,6 +30,8 @@ const (
 // traversalPlan holds the parameters of a graph traversal. The zero plan means none.
 type traversalPlan struct {
 	ef, maxVisits int
+	// maxWideVisits replaces maxVisits for a query that lies outside the data.
+	maxWideVisits int
 	selectivity   float64
 	isFiltered    bool
 }
@@ -46,7 +49,7 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 		// A selective filter widens the explored region by itself.
 		ef = max(int(defaultEf*max(0.5, math.Sqrt(selectivity))), ef+min(ef/2, defaultEf), ef)
 	}
-	if s.request.Ef == 0 && s.index.config.Schema.Metric == vector.Dot {
+	if s.index.config.Schema.Metric == vector.Dot {
 		ef += (dotEfFactor - 1) * min(ef, 2*defaultEf)
 	}
 	expectedVisits := baseVisits + visitsPerEf*float64(ef)/math.Pow(selectivity, visitExponent)
@@ -59,7 +62,10 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 	if isFiltered {
 		maxVisits = max(min(scanVisits, 4*expectedVisits), 2*expectedVisits, scanVisits/8)
 	}
-	return traversalPlan{ef: ef, maxVisits: int(min(maxVisits, maxVisitCount)), selectivity: selectivity, isFiltered: isFiltered}
+	return traversalPlan{
+		ef: ef, maxVisits: int(min(maxVisits, maxVisitCount)), maxWideVisits: int(min(scanVisits, maxVisitCount)),
+		selectivity: selectivity, isFiltered: isFiltered,
+	}
 }
 
 // traverseGraph offers the rows of the nearest slots. It reports false if the
@@ -74,21 +80,27 @@ func (s *search) traverseGraph() (complete bool, err error) {
 		return accepted
 	}
 	neighbors := make([]hnsw.Neighbor, 0, s.traversal.ef)
-	for ; ; s.traversal.isFiltered = true {
+	for {
 		// Without a filter, only slots that are gaining or losing their rows can
 		// make the result short, so the first attempt tests none.
 		var accept func([]uint32) []uint32
 		if s.traversal.isFiltered {
 			accept = acceptSlots
 		}
+		s.rejectedSlots = s.rejectedSlots[:0]
 		neighbors, complete = searcher.Search(neighbors[:0], s.traversal.ef, accept, s.traversal.maxVisits)
 		if err != nil || !complete || s.isNeighborhoodExcluded(searcher, neighbors) {
 			return false, err
+		}
+		if searcher.Widen() {
+			s.traversal.maxVisits = max(s.traversal.maxVisits, s.traversal.maxWideVisits)
+			continue
 		}
 		err = s.runSlice(func() { complete = s.offerNeighbors(neighbors) })
 		if err != nil || complete || s.traversal.isFiltered {
 			return complete, err
 		}
+		s.traversal.isFiltered = true
 	}
 }
 
