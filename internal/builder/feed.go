@@ -44,7 +44,7 @@ type Feed struct {
 	isDetached bool
 	// changed, if not nil, is closed when the watermark or the epoch changes.
 	changed chan struct{}
-	// awaitedSequence is the highest that WaitFor has waited for. Changes up to it are not delayed.
+	// awaitedSequence is the highest that WaitFor has waited for.
 	awaitedSequence uint64
 	inbox           hintInbox
 	// hintSink is nil unless this node searches on behalf of the shard's other replicas.
@@ -225,9 +225,9 @@ type position struct {
 	isReady        bool
 	lag            time.Duration
 	// limit is the last sequence to index now.
-	limit    uint64
-	hints    []Hints
-	hintSink func(Hints)
+	limit, awaitedSequence uint64
+	hints                  []Hints
+	hintSink               func(Hints)
 }
 
 func (f *Feed) getPosition() position {
@@ -235,7 +235,8 @@ func (f *Feed) getPosition() position {
 	defer f.builder.mutex.Unlock()
 	return position{
 		state: f.state, watermark: f.watermark, epoch: f.epoch, reconciliation: f.reconciliation, isReady: f.isReadyLocked(),
-		lag: f.getLagLocked(), limit: f.getHintedLimitLocked(), hints: f.inbox.queue, hintSink: f.hintSink,
+		lag: f.getLagLocked(), limit: f.getHintedLimitLocked(), awaitedSequence: min(f.awaitedSequence, f.state.Sequence),
+		hints: f.inbox.queue, hintSink: f.hintSink,
 	}
 }
 

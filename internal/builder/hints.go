@@ -15,8 +15,8 @@ import (
 // the leader's node searches for the neighbors and the others use its results.
 // Hints only save CPU time. See journal/neighbor-hints.md.
 const (
-	// A feed waits for hints until its lag exceeds that of the feeds that have work
-	// by maxHintWait, and only if it has received some within hintSourceTimeout.
+	// A feed that has received hints within hintSourceTimeout waits for more, until
+	// its lag exceeds that of the feeds that have work by a quarter plus maxHintWait.
 	maxHintWait       = 80 * time.Millisecond
 	hintSourceTimeout = time.Second
 	// maxInboxBytes bounds the received hints of all feeds.
@@ -105,11 +105,11 @@ func (f *Feed) getHintedLimitLocked() uint64 {
 	if f.hintSink != nil || !f.isReadyLocked() || time.Since(f.inbox.receivedAt) > hintSourceTimeout {
 		return f.state.Sequence
 	}
-	return min(f.state.Sequence, max(f.inbox.lastSequence, f.awaitedSequence))
+	return min(f.state.Sequence, f.inbox.lastSequence)
 }
 
 // postponeUnhinted removes the steps that should wait for hints, and lifts the
-// limits of those that have waited too long.
+// limits of those that have waited too long or that a reader waits for.
 func postponeUnhinted(steps []replayStep) []replayStep {
 	isBlocked := func(step replayStep) bool { return step.from.limit <= step.from.watermark }
 	var busyLag time.Duration
@@ -119,8 +119,13 @@ func postponeUnhinted(steps []replayStep) []replayStep {
 		}
 	}
 	for i := range steps {
-		if from := &steps[i].from; isBlocked(steps[i]) && from.lag > busyLag+maxHintWait {
+		from, maxLag := &steps[i].from, busyLag+busyLag/4
+		switch {
+		case isBlocked(steps[i]) && from.lag > maxLag+maxHintWait:
 			from.limit = from.state.Sequence
+		case busyLag < maxHintWait:
+			// Under a backlog a reader waits anyway, and searching twice would prolong that.
+			from.limit = max(from.limit, from.awaitedSequence)
 		}
 	}
 	return slices.DeleteFunc(steps, isBlocked)

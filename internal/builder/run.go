@@ -19,7 +19,7 @@ const (
 	idleInterval = 500 * time.Millisecond
 	// batchInterval separates the turns that leave no work behind, unless a reader
 	// waits. A turn has a fixed cost, and a larger batch overlaps more cache misses.
-	batchInterval = 10 * time.Millisecond
+	batchInterval = 4 * time.Millisecond
 )
 
 // run is the life of one index, from its load to the first failure.
@@ -172,6 +172,10 @@ func (r *run) waitForSignal(timer *time.Timer, timeout time.Duration, wake <-cha
 // recovery if recovery has not had more than its share.
 func (r *run) advance() (hasMoreWork bool, err error) {
 	start := time.Now()
+	select {
+	case <-r.builder.urgent:
+	default:
+	}
 	weight, isBacklogged, err := r.replayChanges(true)
 	if err != nil {
 		return false, err

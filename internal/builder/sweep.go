@@ -42,6 +42,7 @@ func (s *sweepSchedule) isDue(now time.Time, stats index.Stats) bool {
 
 // advanceSweep runs one slice of the sweep if one is due. Under a backlog the
 // slice lasts as long as the batch before it did, so both make progress.
+// Otherwise a waiting reader ends it.
 func (r *run) advanceSweep(batchTime time.Duration, isBacklogged bool) (hasWorked bool) {
 	start := time.Now()
 	r.sweep.lastSlice = 0
@@ -52,7 +53,7 @@ func (r *run) advanceSweep(batchTime time.Duration, isBacklogged bool) (hasWorke
 	if isBacklogged {
 		slice = min(max(batchTime, minSweepSlice), maxSweepSlice)
 	}
-	if r.index.Reclaim(slice) {
+	if r.index.ReclaimUntil(slice, func() bool { return !isBacklogged && len(r.builder.urgent) > 0 }) {
 		r.sweep.lastDone = time.Now()
 	}
 	failpoint.Reach("builder/after-repair")

@@ -47,12 +47,18 @@ func (s *sweep) enterPhase(phase uint32) {
 // It reports true when no sweep is in progress, so that the slots of the last
 // one are free. Slots deleted during a sweep belong to the next one.
 func (g *Graph) Reclaim(maxDuration time.Duration) (done bool) {
+	return g.ReclaimUntil(maxDuration, func() bool { return false })
+}
+
+// ReclaimUntil is like Reclaim, and also returns soon after shouldStop, which
+// several goroutines call, reports true.
+func (g *Graph) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) (done bool) {
 	deadline := time.Now().Add(maxDuration)
 	if g.sweep.getPhase() == phaseIdle && !g.startSweep() {
 		return true
 	}
 	if g.sweep.getPhase() == phaseDetach {
-		if !g.runPhase(deadline, (*worker).detachWord) {
+		if !g.runPhase(deadline, shouldStop, (*worker).detachWord) {
 			return false
 		}
 		root, _ := g.getEntries()
@@ -60,7 +66,7 @@ func (g *Graph) Reclaim(maxDuration time.Duration) (done bool) {
 		g.sweep.enterPhase(phaseScan)
 	}
 	if g.sweep.getPhase() == phaseScan {
-		if !g.runPhase(deadline, (*worker).scanWord) {
+		if !g.runPhase(deadline, shouldStop, (*worker).scanWord) {
 			return false
 		}
 		g.readers.advance()
@@ -99,7 +105,7 @@ func (g *Graph) startSweep() bool {
 
 // runPhase processes words from the cursor until the deadline, and reports
 // whether it reached the end.
-func (g *Graph) runPhase(deadline time.Time, processWord func(w *worker, wordIndex int)) bool {
+func (g *Graph) runPhase(deadline time.Time, shouldStop func() bool, processWord func(w *worker, wordIndex int)) bool {
 	s := &g.sweep
 	workerCount := min(s.retiredCount/minRetiredPerWorker, int(time.Until(deadline)/minDurationPerWorker))
 	g.runWorkers(workerCount, func(w *worker) {
@@ -109,7 +115,7 @@ func (g *Graph) runPhase(deadline time.Time, processWord func(w *worker, wordInd
 				return
 			}
 			processWord(w, wordIndex)
-			if time.Until(deadline) <= 0 {
+			if time.Until(deadline) <= 0 || shouldStop() {
 				return
 			}
 		}

@@ -155,6 +155,12 @@ func (x *Index) Reclaim(maxDuration time.Duration) (done bool) {
 	return x.isClosed.Load() || x.graph.Reclaim(maxDuration)
 }
 
+// ReclaimUntil is like Reclaim, and also returns soon after shouldStop, which
+// several goroutines call, reports true.
+func (x *Index) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) (done bool) {
+	return x.isClosed.Load() || x.graph.ReclaimUntil(maxDuration, shouldStop)
+}
+
 // SetFields sets the indexed fields. A new field is absent in every row until
 // Apply supplies its values, and a dropped field frees its memory. On an error
 // nothing changes.
