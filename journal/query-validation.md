@@ -17,9 +17,10 @@ current version. The *frontier* is the best rank that an unread candidate can ha
 |---|---|
 | query | its last position is at or before the frontier |
 | exact search | its last exact distance is at or below the frontier, which is a lower bound |
-| graph search | its last exact distance is within 10% of the frontier, or 8 times the first batch was read |
+| graph search | its last exact distance is within 10% of the frontier and within the second lowest error (exact minus approximate distance) seen so far, or 8 times the first batch was read |
 
-The 10% and the factor of 8 are estimates, not tuned values.
+The 10% and the factor of 8 are estimates, not tuned values. The observed errors make the rerank deeper
+among near-duplicates, where quantization scrambles the order, without a change to the protocol.
 
 ## Simpler rules that give wrong answers
 

@@ -64,7 +64,7 @@ type ranking interface {
 	rankRecord(record.Key, record.Record, *peerpb.StoredRecord) (rank, bool)
 	// isSettled reports whether a full result that ends with last is final, given
 	// that unread candidates rank at or after frontier.
-	isSettled(last, frontier rank, readCount int) bool
+	isSettled(last, frontier rank, readCount int, distanceErrors lowestErrors) bool
 }
 
 // source is the candidates of some ranges, from one node.
@@ -96,6 +96,9 @@ type collector struct {
 	sources []source
 	// seen holds every key that was taken, so a rescan yields no duplicate.
 	seen map[record.Key]struct{}
+	// takenDistances holds the index's distance for each key of the current batch.
+	takenDistances []float32
+	distanceErrors lowestErrors
 	// hits are sorted, and at most resultLimit.
 	hits []hit
 	// matchCount counts all hits, including those displaced by better ones.
@@ -107,6 +110,7 @@ type collector struct {
 // collect fills hits with the best records in ranges.
 func (c *collector) collect(ctx context.Context, ranges []record.Range) error {
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
+	c.distanceErrors = lowestErrors{math.Inf(1), math.Inf(1)}
 	if err := c.openSources(ctx, ranges); err != nil {
 		return err
 	}
@@ -119,7 +123,7 @@ func (c *collector) collect(ctx context.Context, ranges []record.Range) error {
 			return err
 		}
 		best, frontier := c.findFrontier()
-		if best == nil || len(c.hits) == c.resultLimit && c.ranking.isSettled(c.hits[len(c.hits)-1].rank, frontier, len(c.seen)) {
+		if best == nil || len(c.hits) == c.resultLimit && c.ranking.isSettled(c.hits[len(c.hits)-1].rank, frontier, len(c.seen), c.distanceErrors) {
 			return nil
 		}
 		// Batches grow with the wasted reads, so that n stale candidates take about
@@ -222,6 +226,7 @@ func (c *collector) findFrontier() (best *source, frontier rank) {
 // takeCandidates returns the keys of the best count candidates not yet taken.
 func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key, error) {
 	keys := make([]record.Key, 0, count)
+	c.takenDistances = slices.Grow(c.takenDistances[:0], count)
 	for len(keys) < count {
 		best, candidate := c.findFrontier()
 		if best == nil {
@@ -235,7 +240,7 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 		}
 		best.next++
 		c.seen[candidate.Key] = struct{}{}
-		keys = append(keys, candidate.Key)
+		keys, c.takenDistances = append(keys, candidate.Key), append(c.takenDistances, candidate.distance)
 	}
 	return keys, c.memory.charge(len(keys) * seenKeyBytes)
 }
@@ -296,6 +301,7 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 	}
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {
+			c.distanceErrors.add(float64(current.distance) - float64(c.takenDistances[index]))
 			return c.insertHit(hit{current, stored})
 		}
 		return nil

@@ -41,10 +41,12 @@ type fakeCall struct {
 // fakeData is the content of a cluster whose replicas are always identical, with
 // the faults that a test has injected.
 type fakeData struct {
-	mutex   sync.Mutex
-	shards  []*fakeShard
-	rows    map[record.Key]fakeRow
-	version uint64
+	// distanceNoise is the largest error of a graph search's distances.
+	distanceNoise float32
+	mutex         sync.Mutex
+	shards        []*fakeShard
+	rows          map[record.Key]fakeRow
+	version       uint64
 	// results holds the version for each idempotency key, id and ordinal.
 	results map[string]uint64
 	calls   []fakeCall

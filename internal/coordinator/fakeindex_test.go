@@ -82,6 +82,8 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 			candidate := rank{Position: record.Position{Key: key}, distance: computeDistance(message.Embedding, row.embedding)}
 			if message.Exact {
 				candidate.distance -= float32(key[15])
+			} else {
+				candidate.distance += s.data.distanceNoise * (float32(key[15])/128 - 1)
 			}
 			if len(message.AfterKey) == 0 || compareRanks(candidate, rank{record.Position{Key: record.Key(message.AfterKey)}, message.AfterDistance}) > 0 {
 				candidates = append(candidates, candidate)

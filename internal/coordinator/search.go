@@ -83,12 +83,19 @@ func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *p
 	return rank{Position: record.Position{Key: key}, distance: stored.Distance}, matches
 }
 
-func (r *searchRanking) isSettled(last, frontier rank, readCount int) bool {
+// lowestErrors holds the two lowest values of exact minus approximate distance.
+type lowestErrors [2]float64
+
+func (e *lowestErrors) add(value float64) { e[0], e[1] = min(e[0], value), min(e[1], max(e[0], value)) }
+
+// isSettled reads on while the errors seen so far could put an unread candidate
+// before last, as among near-duplicates. The lowest may be a stale embedding's.
+func (r *searchRanking) isSettled(last, frontier rank, readCount int, distanceErrors lowestErrors) bool {
 	if r.Exact {
 		return r.compareRanks(last, frontier) <= 0
 	}
 	excess := float64(last.distance) - float64(frontier.distance)
-	return excess <= distanceTolerance*math.Abs(float64(frontier.distance)) || readCount >= maxRerankFactor*r.rerankCount
+	return excess <= min(distanceErrors[1], distanceTolerance*math.Abs(float64(frontier.distance))) || readCount >= maxRerankFactor*r.rerankCount
 }
 
 // newSearchRanking validates message, and looks up the embedding of like_id.

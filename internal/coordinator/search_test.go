@@ -67,6 +67,17 @@ func TestSearchEvaluatesCurrentVersions(t *testing.T) {
 	require.Equal(t, expected, f.searchOrigin(&lagboundv1.SearchRequest{Filter: newPriceFilter(50)}))
 }
 
+func TestSearchReadsOnWhileQuantizationErrorScramblesTheOrder(t *testing.T) {
+	f := newFixture(t, 1)
+	ids := listIDs(0, 200)
+	for i, id := range ids {
+		f.mustWrite(newPut(id, 0, 100+float32(i)/100, 0, 0, 0))
+	}
+	f.change(func(data *fakeData) { data.distanceNoise = 0.3 })
+	found := f.searchOrigin(&lagboundv1.SearchRequest{})
+	require.Equal(t, ids[:10], found)
+}
+
 func TestSearchWidensNodeThatHoldsAllNeighbors(t *testing.T) {
 	f := newFixture(t, 12)
 	f.loadListings(500)
