@@ -24,6 +24,7 @@ class FaultProxy(ThreadingHTTPServer):
         self.address = f"127.0.0.1:{self.server_port}"
         self.faults = ["forward"]
         self.client_ports: list[int] = []
+        self.has_closed = threading.Event()
 
 
 class FaultHandler(BaseHTTPRequestHandler):
@@ -49,6 +50,9 @@ class FaultHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(data)))
         self.end_headers()
         self.wfile.write(data)
+        if fault == "close_when_idle":
+            self.connection.shutdown(socket.SHUT_WR)
+            self.server.has_closed.set()
 
 
 @pytest.fixture
@@ -97,6 +101,15 @@ def test_reads_are_retried_and_reuse_connection(proxy: FaultProxy) -> None:
         for _ in range(3):
             assert proxied.read(["absent"]) == [None]
     assert len(set(proxy.client_ports)) == 2
+
+
+def test_closed_idle_connection_is_not_unknown_outcome(proxy: FaultProxy) -> None:
+    proxy.faults = ["close_when_idle", "forward"]
+    with Client(proxy.address) as proxied:
+        proxied.count()
+        assert proxy.has_closed.wait(30)
+        with pytest.raises(lagbound.InvalidArgumentError):
+            proxied.create_purge({})
 
 
 def test_unsent_write_is_unavailable(refusing_address: str) -> None:

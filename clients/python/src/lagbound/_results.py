@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any, Literal, Self, TypedDict
 
 import numpy as np
@@ -145,11 +146,11 @@ class Verification(TypedDict):
 
 
 def _decode_embeddings(rows: list[list[float]]) -> NDArray[np.float32]:
-    parsed = np.array(rows, dtype=np.float64)
+    parsed = np.fromiter(chain.from_iterable(rows), np.float64, len(rows) * len(rows[0]))
     matrix = parsed.astype(np.float32)
     matrix[parsed == _MIDPOINT] = _MIDPOINT_SOURCE
     matrix[parsed == -_MIDPOINT] = -_MIDPOINT_SOURCE
-    return matrix
+    return matrix.reshape(len(rows), -1)
 
 
 def decode_records(objects: Sequence[Mapping[str, Any]]) -> list[Record]:

@@ -1,20 +1,18 @@
-"""Connections, failover and the retry schedule."""
+"""Failover and the retry schedule."""
 
 import enum
-import ipaddress
 import itertools
-import math
 import os
 import random
-import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from http.client import HTTPException
 from typing import Any
 
 import orjson
-import urllib3
 
+from lagbound._endpoint import Endpoint
 from lagbound._errors import (
     InvalidArgumentError,
     LagboundError,
@@ -33,7 +31,6 @@ _MAX_BACKOFF = 0.15
 _MIN_ATTEMPT_TIMEOUT = 0.25
 # Other endpoints are preferred for this many seconds after one has failed.
 _DOWN_INTERVAL = 5.0
-_MAX_IDLE_CONNECTIONS = 32
 _PROXY_ERRORS = {401: UnauthenticatedError, 403: PermissionDeniedError}
 
 
@@ -56,43 +53,6 @@ class Timeouts:
     total: float
     attempt: float
     connect: float
-
-
-@dataclass(slots=True)
-class _Endpoint:
-    url: str
-    pool: urllib3.HTTPConnectionPool
-    failed_at: float = -math.inf
-
-
-def _create_endpoint(address: str, ca_file: str | os.PathLike[str] | None) -> _Endpoint:
-    url = address if "://" in address else f"{'https' if ca_file else 'http'}://{address}"
-    parsed = urllib3.util.parse_url(url)
-    if parsed.scheme not in ("http", "https") or not parsed.host or parsed.request_uri != "/":
-        raise ValueError(f"endpoint is {address!r}, expected host:port or http[s]://host:port")
-    if ca_file and parsed.scheme == "http":
-        raise ValueError(f"endpoint is {address!r}, expected https because ca_file is set")
-    options: dict[str, Any] = {"maxsize": _MAX_IDLE_CONNECTIONS}
-    if parsed.scheme == "https":
-        options["ssl_context"] = ssl.create_default_context(cafile=ca_file)
-    return _Endpoint(url, urllib3.connection_from_url(url, **options))
-
-
-def _is_confidential(pool: urllib3.HTTPConnectionPool) -> bool:
-    """Report whether requests are encrypted or stay on this machine."""
-    if pool.scheme == "https" or pool.host == "localhost":
-        return True
-    try:
-        return ipaddress.ip_address(pool.host).is_loopback
-    except ValueError:
-        return False
-
-
-def _is_unsent(error: urllib3.exceptions.HTTPError) -> bool:
-    """Report whether `error` proves that no node received the request."""
-    return isinstance(error, urllib3.exceptions.ConnectTimeoutError) or any(
-        isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args
-    )
 
 
 def _decode_response(url: str, status: int, data: bytes, is_mutation: bool) -> dict[str, Any]:
@@ -126,9 +86,9 @@ class Transport:
             raise ValueError("endpoints is empty, expected at least one host:port")
         if token and not (token.isascii() and token.isprintable()):
             raise ValueError("token has a line break or non-ASCII text, expected printable ASCII")
-        self._endpoints = [_create_endpoint(address.strip(), ca_file) for address in addresses]
+        self._endpoints = [Endpoint(address.strip(), ca_file) for address in addresses]
         for endpoint in self._endpoints:
-            if token and not insecure and not _is_confidential(endpoint.pool):
+            if token and not insecure and not endpoint.is_confidential():
                 raise ValueError(
                     f"endpoint {endpoint.url} would receive the token unencrypted, "
                     "expected https, ca_file or insecure=True"
@@ -143,9 +103,9 @@ class Transport:
     def close(self) -> None:
         """Close every connection."""
         for endpoint in self._endpoints:
-            endpoint.pool.close()
+            endpoint.close()
 
-    def _select_endpoint(self) -> _Endpoint:
+    def _select_endpoint(self) -> Endpoint:
         threshold = time.monotonic() - _DOWN_INTERVAL
         healthy = [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
         if not healthy:
@@ -165,28 +125,20 @@ class Transport:
         endpoint = self._select_endpoint()
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
         read_timeout = None if policy is Policy.LONG_RUNNING else timeout
+        request = (method, path, body, {**self._headers, **headers} if headers else self._headers)
+        connection = None
         try:
-            response = endpoint.pool.urlopen(
-                method,
-                path,
-                body,
-                {**self._headers, **headers} if headers else self._headers,
-                retries=False,
-                redirect=False,
-                assert_same_host=False,
-                timeout=urllib3.Timeout(connect=timeout, read=read_timeout),
-            )
-        except urllib3.exceptions.ClosedPoolError:
-            raise RuntimeError("the client is closed") from None
-        except urllib3.exceptions.HTTPError as error:
+            connection = endpoint.acquire_connection(timeout)
+            status, data = endpoint.send_request(connection, request, read_timeout)
+        except (OSError, HTTPException) as error:
             endpoint.failed_at = time.monotonic()
-            is_unknown = is_mutation and not _is_unsent(error)
+            is_unknown = is_mutation and connection is not None
             error_class = OutcomeUnknownError if is_unknown else UnavailableError
             raise error_class(f"endpoint {endpoint.url}: {error}") from error
         self._has_responded = True
-        if response.status in (502, 503, 504):
+        if status in (502, 503, 504):
             endpoint.failed_at = time.monotonic()
-        return _decode_response(endpoint.url, response.status, response.data, is_mutation)
+        return _decode_response(endpoint.url, status, data, is_mutation)
 
     def send(
         self, method: str, path: str, body: bytes | None = None, policy: Policy = Policy.READ

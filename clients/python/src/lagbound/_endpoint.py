@@ -1,0 +1,104 @@
+"""The connections to one node."""
+
+import contextlib
+import ipaddress
+import math
+import os
+import selectors
+import ssl
+from collections import deque
+from collections.abc import Mapping
+from http.client import HTTPConnection, HTTPSConnection
+from urllib.parse import urlsplit
+
+_MAX_IDLE_CONNECTIONS = 32
+# Unlike select, poll accepts any descriptor, and unlike epoll it needs no system call to set up.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+
+def _is_closed_by_peer(connection: HTTPConnection) -> bool:
+    with _Selector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+class Endpoint:
+    """A node's address and idle connections. It is safe for concurrent use."""
+
+    def __init__(self, address: str, ca_file: str | os.PathLike[str] | None) -> None:
+        self.url = address if "://" in address else f"{'https' if ca_file else 'http'}://{address}"
+        parts = urlsplit(self.url)
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+            raise ValueError(f"endpoint is {address!r}, expected host:port or http[s]://host:port")
+        if ca_file and parts.scheme == "http":
+            raise ValueError(f"endpoint is {address!r}, expected https because ca_file is set")
+        is_https = parts.scheme == "https"
+        self._host, self._port = parts.hostname, parts.port or (443 if is_https else 80)
+        self._tls = ssl.create_default_context(cafile=ca_file) if is_https else None
+        self._idle: deque[HTTPConnection] = deque()
+        self._is_closed = False
+        self._process_id = os.getpid()
+        self.failed_at = -math.inf
+
+    def is_confidential(self) -> bool:
+        """Report whether requests are encrypted or stay on this machine."""
+        if self._tls is not None or self._host == "localhost":
+            return True
+        try:
+            return ipaddress.ip_address(self._host).is_loopback
+        except ValueError:
+            return False
+
+    def acquire_connection(self, timeout: float) -> HTTPConnection:
+        """Return an open connection. After an OSError, no request was sent."""
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        if self._process_id != os.getpid():
+            # A forked child would read the responses to its parent's requests.
+            self._close_idle()
+            self._process_id = os.getpid()
+        with contextlib.suppress(IndexError):
+            while _is_closed_by_peer(connection := self._idle.pop()):
+                connection.close()
+            return connection
+        if self._tls is None:
+            connection = HTTPConnection(self._host, self._port, timeout)
+        else:
+            connection = HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
+        connection.connect()
+        return connection
+
+    def send_request(
+        self,
+        connection: HTTPConnection,
+        request: tuple[str, str, bytes | None, Mapping[str, str]],
+        timeout: float | None,
+    ) -> tuple[int, bytes]:
+        """Send (method, path, body, headers), release `connection`, and return status and body."""
+        is_reusable = False
+        try:
+            connection.sock.settimeout(timeout)
+            is_sent = False
+            # A node may refuse a request and close the connection before it has read the body.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+                connection.request(*request)
+                is_sent = True
+            with connection.getresponse() as response:
+                data = response.read()
+            is_reusable = is_sent and not response.will_close
+            return response.status, data
+        finally:
+            if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:
+                self._idle.append(connection)
+            else:
+                connection.close()
+
+    def _close_idle(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle.pop().close()
+
+    def close(self) -> None:
+        """Close the idle connections, and each other one when its request ends."""
+        self._is_closed = True
+        self._close_idle()
