@@ -188,11 +188,14 @@ func (r *relocation) addFrame(frame *datalog.Frame) error {
 		r.entries, _ = s.directory.AppendRange(r.entries, hash, hash, 1)
 	}
 	s.directoryMutex.RUnlock()
+	failpoint.Reach("store/after-liveness-check")
 	for i, entry := range r.entries {
 		var err error
 		if i < itemCount {
 			err = r.addItem(frame.GetValue(entry.Location), entry.Location)
 		} else if !frame.Contains(entry.Location) {
+			// Even an item in a later frame is read now, because an edit may pass its
+			// blob on before the scan reaches it.
 			if r.buffer, err = s.log.AppendLocation(r.buffer[:0], entry.Location); err == nil {
 				err = r.addItem(r.buffer, entry.Location)
 			}

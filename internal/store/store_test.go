@@ -81,22 +81,20 @@ func TestEditDuringCleaningKeepsItsBlob(t *testing.T) {
 		}
 		require.NoError(t, batch.Commit())
 	}
-	// The cleaner commits between the frame of the blob and that of the item.
+	// The hook edits the key between the cleaning of its blob's frame and its item's.
 	commit(key, embedding)
-	commit(record.NewKey("large"), make([]byte, 1000))
 	commit(key, nil)
-	var relocationCount atomic.Int32
+	var frameCount atomic.Int32
 	defer failpoint.SetHook(func(name string) {
-		if name == "store/before-relocate" {
-			relocationCount.Add(1)
+		if name == "store/after-liveness-check" && frameCount.Add(1) == 1 {
 			commit(key, nil)
 		}
 	})()
-	for range 40 {
-		commit(record.NewKey("filler"), make([]byte, 4000))
-	}
-	require.Eventually(t, func() bool { return opened.log.ListSegments()[0].Number > 1 }, waitTimeout, time.Millisecond)
-	require.Positive(t, relocationCount.Load())
+	commit(record.NewKey("filler"), make([]byte, testSegmentBytes))
+	commit(record.NewKey("filler"), make([]byte, 1))
+	require.NoError(t, opened.cleanSegment(opened.log.ListSegments()[0]))
+	require.NoError(t, errors.Join(opened.Flush(), opened.log.RemoveRetired(opened.isSegmentPinned)))
+	require.EqualValues(t, 2, opened.log.ListSegments()[0].Number)
 	require.NoError(t, opened.WithView(func(view *View) error {
 		actual, err := view.GetEmbedding(key)
 		require.EqualValues(t, embedding, actual)
