@@ -99,6 +99,6 @@ func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
 func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
 	rowLimit, slotCount := max(recordCount, x.table.GetRowLimit()), max(addTombstoneSlack(recordCount), graph.SlotCount)
 	graphConfig := x.getGraphConfig()
-	return x.table.EstimateBytes(recordCount) + x.edits.rows.ChargedBytes() +
+	return x.table.EstimateBytes(recordCount) + x.edits.rows.ChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
 		x.links.estimateBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
 }

@@ -38,6 +38,9 @@ type Config struct {
 	Budget *memory.Budget
 	// Workers is the maximum parallelism of Apply, Reclaim and Load.
 	Workers int
+	// ReservedBytesPerRecord is the part of Budget that each record leaves unused,
+	// for what it takes outside the index.
+	ReservedBytesPerRecord int
 }
 
 // Index holds one row per record of a node.

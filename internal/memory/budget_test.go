@@ -37,8 +37,8 @@ func TestPlanStaysInsideTheLimit(t *testing.T) {
 	for _, limit := range []int64{MinLimit, 512 * mebibyte, 64 << 30} {
 		plan, err := NewPlan(limit)
 		require.NoError(t, err)
-		require.Positive(t, plan.Index)
-		require.Less(t, plan.Index+plan.GoRuntime, limit)
+		require.Positive(t, plan.Records)
+		require.Less(t, plan.Records+plan.GoRuntime, limit)
 		require.Less(t, plan.Raft+plan.Requests+plan.Proposals, plan.GoRuntime)
 	}
 	_, err := NewPlan(MinLimit - 1)

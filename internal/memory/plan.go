@@ -16,12 +16,15 @@ const (
 // Plan divides a node's memory limit. All sizes are in bytes.
 type Plan struct {
 	Limit int64
-	// Index is the off-heap memory of the graph, rows and field indexes.
-	Index int64
+	// Records is the off-heap memory that grows with the records: the index, and
+	// the base store's directory. The index's record capacity allows for both.
+	Records int64
+	// Directory is the most that the directory may take of Records.
+	Directory int64
 	// GoRuntime is the Go runtime's memory limit. It contains the remaining
 	// fields, which leave about a third of it for garbage.
 	GoRuntime int64
-	// Memtable is the size of each of the base store's two write buffers.
+	// Memtable is the size of each of the two write buffers for saved results.
 	Memtable   int64
 	BlockCache int64
 	Raft       int64
@@ -31,23 +34,25 @@ type Plan struct {
 	Proposals int64
 }
 
-// NewPlan divides limit. The index gets all that the fixed parts leave: two
-// thirds of 512 MiB, and nearly 90% of a large limit.
+// NewPlan divides limit. The records get all that the fixed parts leave: three
+// quarters of 512 MiB, and over 90% of a large limit.
 func NewPlan(limit int64) (Plan, error) {
 	if limit < MinLimit {
 		return Plan{}, fmt.Errorf("memory limit is %d MiB, expected at least %d MiB", limit/mebibyte, MinLimit/mebibyte)
 	}
 	const referenceLimit = 512 * mebibyte
-	runtime := 56*mebibyte + (min(limit, referenceLimit)-MinLimit)*5/32 + max(limit-referenceLimit, 0)/10
+	runtime := 44*mebibyte + (min(limit, referenceLimit)-MinLimit)*43/384 + max(limit-referenceLimit, 0)/14
+	records := limit - runtime - executableBytes
 	plan := Plan{
 		Limit:      limit,
-		Index:      limit - runtime - executableBytes,
+		Records:    records,
+		Directory:  records / 6,
 		GoRuntime:  runtime,
-		Memtable:   min(runtime*3/32, 256*mebibyte),
-		BlockCache: runtime * 3 / 32,
-		Raft:       min(runtime/8, 256*mebibyte),
-		Requests:   runtime / 4,
-		Proposals:  min(runtime/16, 64*mebibyte),
+		Memtable:   min(runtime/80, 64*mebibyte),
+		BlockCache: runtime / 40,
+		Raft:       min(runtime/6, 256*mebibyte),
+		Requests:   runtime / 3,
+		Proposals:  min(runtime/12, 64*mebibyte),
 	}
 	if isPebbleOffHeap {
 		// A third memtable is kept for reuse, and covers the allocator's overhead.

@@ -24,6 +24,7 @@ import (
 	"github.com/lagbound/lagbound/internal/hints"
 	"github.com/lagbound/lagbound/internal/httpapi"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/keydir"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/metrics"
 	"github.com/lagbound/lagbound/internal/multiraft"
@@ -148,6 +149,7 @@ func (n *node) start(sockets listeners) error {
 func (n *node) openStorage() (err error) {
 	n.store, err = store.Open(store.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
+		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.directory.isFull,
 		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
 	})
 	if err != nil {
@@ -222,7 +224,8 @@ func (n *node) applyClusterState(state *cluster.State) error {
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
 		Retention: builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.config.ChangeRetentionBytes, IsDiskLow: n.directory.isLow},
 		Index: index.Config{
-			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Index), Workers: getIndexWorkerCount(),
+			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Records), Workers: getIndexWorkerCount(),
+			ReservedBytesPerRecord: keydir.BytesPerEntry,
 		},
 	})
 	var err error
