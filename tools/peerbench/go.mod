@@ -1,0 +1,21 @@
+module github.com/lagbound/lagbound/tools/peerbench
+
+go 1.26.8
+
+require (
+	github.com/lagbound/lagbound v0.0.0
+	github.com/prometheus/procfs v0.22.0
+	golang.org/x/sync v0.24.0
+	google.golang.org/grpc v1.85.0
+	google.golang.org/protobuf v1.36.12
+)
+
+require (
+	github.com/cespare/xxhash/v2 v2.3.0 // indirect
+	golang.org/x/net v0.61.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+	golang.org/x/text v0.43.0 // indirect
+	google.golang.org/genproto/googleapis/rpc v0.0.0-20261104224025-d1e00e9f33ab // indirect
+)
+
+replace github.com/lagbound/lagbound => ../..
