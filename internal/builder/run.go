@@ -147,7 +147,7 @@ func (r *run) build() error {
 		}
 		if !hasMoreWork && !r.waitForSignal(timer, batchInterval-time.Since(start), nil) {
 			timeout := idleInterval
-			if slices.ContainsFunc(r.builder.listFeeds(), func(feed *Feed) bool { return feed.GetProgress().Lag > 0 }) {
+			if r.index.GetStats().SweepInProgress || slices.ContainsFunc(r.builder.listFeeds(), func(feed *Feed) bool { return feed.GetProgress().Lag > 0 }) {
 				timeout = batchInterval
 			}
 			r.waitForSignal(timer, timeout, r.builder.wake)

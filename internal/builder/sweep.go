@@ -18,6 +18,9 @@ const (
 
 	minSweepSlice = 2 * time.Millisecond
 	maxSweepSlice = 50 * time.Millisecond
+	// All replicas reach a sweep at the same moment, so one that is not urgent
+	// rests sweepRestFactor times as long as it works.
+	sweepRestFactor = 2
 )
 
 // sweepSchedule decides when tombstones are reclaimed.
@@ -25,6 +28,7 @@ type sweepSchedule struct {
 	tombstoneCount       int
 	lastGrowth, lastDone time.Time
 	lastSlice            time.Duration
+	restUntil            time.Time
 }
 
 func (s *sweepSchedule) isDue(now time.Time, stats index.Stats) bool {
@@ -46,7 +50,9 @@ func (s *sweepSchedule) isDue(now time.Time, stats index.Stats) bool {
 func (r *run) advanceSweep(batchTime time.Duration, isBacklogged bool) (hasWorked bool) {
 	start := time.Now()
 	r.sweep.lastSlice = 0
-	if !r.sweep.isDue(start, r.index.GetStats()) {
+	stats := r.index.GetStats()
+	isUrgent := isBacklogged || stats.SpareSlotCount < stats.TombstoneCount/2
+	if !r.sweep.isDue(start, stats) || !isUrgent && start.Before(r.sweep.restUntil) {
 		return false
 	}
 	slice := 5 * minSweepSlice
@@ -58,5 +64,6 @@ func (r *run) advanceSweep(batchTime time.Duration, isBacklogged bool) (hasWorke
 	}
 	failpoint.Reach("builder/after-repair")
 	r.sweep.lastSlice = time.Since(start)
+	r.sweep.restUntil = time.Now().Add(sweepRestFactor * r.sweep.lastSlice)
 	return true
 }

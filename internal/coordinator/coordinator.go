@@ -51,6 +51,7 @@ type Config struct {
 // Coordinator implements lagboundv1.LagboundServer. Every error that it returns
 // is an *apierror.Error.
 type Coordinator struct {
+	fanOut *fanOutLimiter
 	lagboundv1.UnimplementedLagboundServer
 	cluster      Cluster
 	budget       *memory.Budget
@@ -68,7 +69,7 @@ type Coordinator struct {
 // the metadata group.
 func New(config Config) *Coordinator {
 	router := routing.NewRouter(config.Cluster.GetState, config.Transport, config.LocalData)
-	return &Coordinator{
+	return &Coordinator{fanOut: newFanOutLimiter(),
 		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
 		purges: purge.NewManager(config.Cluster, router, config.Logger),
 	}

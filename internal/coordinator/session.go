@@ -25,6 +25,7 @@ type session struct {
 	schema       *record.Schema
 	clusterID    uint64
 	memory       reservation
+	fanOut       *fanOutLimiter
 	retryTimeout time.Duration
 	// indexTimeout bounds a call that may wait for a builder.
 	indexTimeout time.Duration
@@ -40,7 +41,7 @@ func (c *Coordinator) startSession() (*session, error) {
 	}
 	return &session{
 		router: c.router, schema: table.State.Schema, clusterID: table.State.ClusterID, memory: reservation{budget: c.budget},
-		retryTimeout: c.retryTimeout, indexTimeout: table.State.LagBound + c.retryTimeout,
+		fanOut: c.fanOut, retryTimeout: c.retryTimeout, indexTimeout: table.State.LagBound + c.retryTimeout,
 	}, nil
 }
 
@@ -67,7 +68,7 @@ func (s *session) runOnAvailableShards(ctx context.Context, allowPartial bool, r
 	var missingShards []uint64
 	for ranges := allRanges; ; {
 		s.failures, s.memory.usedBytes = nil, 0
-		err := run(ranges)
+		err := s.fanOut.run(ctx, len(s.router.Assign(ranges)), func() error { return run(ranges) })
 		if err == nil {
 			slices.Sort(missingShards)
 			return slices.Compact(missingShards), nil

@@ -15,10 +15,12 @@ import (
 const (
 	purgeStepDuration = 700 * time.Millisecond
 	// A foreground write waits behind at most one purge batch.
-	purgeBatchSize = 128
-	purgePageSize  = 16 * purgeBatchSize
-	// purgeRestFactor limits a purge to a share of the shard's apply time.
-	purgeRestFactor = 1
+	purgeBatchSize = 256
+	purgePageSize  = 8 * purgeBatchSize
+	// After each batch, a node's purges rest purgeRestFactor times as long as it
+	// took. They slow down by themselves when the node is busy.
+	purgeRestFactor = 2
+	maxPurgeRest    = 100 * time.Millisecond
 )
 
 // StepPurge implements peerpb.DataServer.
@@ -100,20 +102,27 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.R
 	for {
 		count := min(len(keys), purgeBatchSize)
 		command := &statemachine.Purge{ID: p.request.GetPurgeId(), Filter: p.filter, Keys: keys[:count], Done: isLastPage && count == len(keys)}
-		start := time.Now()
-		refusal := p.service.execute(ctx, p.replica, p.request.GetRange().ToRange(), command, true)
-		rest := purgeRestFactor * time.Since(start)
+		refusal := p.executeAndRest(ctx, command)
 		if refusal == nil {
 			if keys = keys[count:]; len(keys) == 0 {
 				return nil
 			}
 		} else if failure := apierror.FromProto(refusal.GetError()); failure.Code == apierror.Overloaded {
-			rest = failure.RetryAfter
+			time.Sleep(min(failure.RetryAfter, time.Until(p.deadline)))
 		} else {
 			return refusal
 		}
-		if time.Sleep(min(rest, time.Until(p.deadline))); time.Now().After(p.deadline) {
+		if time.Now().After(p.deadline) {
 			return nil
 		}
 	}
+}
+
+func (p *purgeStep) executeAndRest(ctx context.Context, command *statemachine.Purge) *peerpb.Refusal {
+	p.service.purgeMutex.Lock()
+	defer p.service.purgeMutex.Unlock()
+	start := time.Now()
+	refusal := p.service.execute(ctx, p.replica, p.request.GetRange().ToRange(), command, true)
+	time.Sleep(min(purgeRestFactor*time.Since(start), maxPurgeRest))
+	return refusal
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // scanQueueTimeout is how long a query waits for its turn before it is refused.
-const scanQueueTimeout = time.Second
+const scanQueueTimeout = 500 * time.Millisecond
 
 // scopePart is one replica's share of a requested range.
 type scopePart struct {

@@ -48,16 +48,19 @@ type Service struct {
 	peerpb.UnimplementedDataServer
 	config Config
 	data   atomic.Pointer[Data]
-	// scans bounds the concurrent index queries, and so their scratch memory.
-	scans   *semaphore.Weighted
-	sample  atomic.Pointer[nodeSample]
-	cancel  context.CancelFunc
-	stopped sync.WaitGroup
+	// scans bounds the concurrent index queries, and so their scratch memory. It
+	// leaves processors to Raft, whose heartbeats must not queue behind scans.
+	scans  *semaphore.Weighted
+	sample atomic.Pointer[nodeSample]
+	// purgeMutex makes all purges of the node share one duty cycle.
+	purgeMutex sync.Mutex
+	cancel     context.CancelFunc
+	stopped    sync.WaitGroup
 }
 
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
-	return &Service{config: config, scans: semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 32))), cancel: func() {}}
+	return &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), cancel: func() {}}
 }
 
 // Start begins to serve data and to exchange reports.

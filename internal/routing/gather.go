@@ -21,6 +21,8 @@ const (
 	// busyHedgeDelay applies to a node that answers other calls. Hedging those
 	// early would multiply the load of an overloaded cluster.
 	busyHedgeDelay = 500 * time.Millisecond
+	// unbudgetedHedgeDelay is the longest that a hedge waits for the hedgeBudget.
+	unbudgetedHedgeDelay = time.Second
 )
 
 // Part is one node's response, and the ranges that it served.
@@ -127,6 +129,7 @@ func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, exclude
 		return newFailedOutcome[T](assignment.Ranges, cause)
 	}
 	callContext, cancel := context.WithCancel(ctx)
+	g.Router.hedges.recordCall()
 	var hedged atomic.Pointer[outcome[T]]
 	timer := time.AfterFunc(hedgeDelay, func() {
 		if result := g.runHedge(callContext, assignment, excluded); callContext.Err() == nil {
@@ -195,6 +198,9 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []tr
 		if health.lastBarrier.getAge() > silenceInterval || !Sleep(ctx, silenceInterval) {
 			break
 		}
+	}
+	for start := time.Now(); time.Since(start) < unbudgetedHedgeDelay && ctx.Err() == nil && !g.Router.hedges.trySpend(); {
+		Sleep(ctx, silenceInterval)
 	}
 	cause := apierror.New(apierror.Unavailable, "node %s did not answer in time", g.Router.GetTable().GetNodeName(slow.Node))
 	if g.Budget != nil {

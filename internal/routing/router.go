@@ -24,6 +24,7 @@ type Transport interface {
 // Router holds a node's routing table and its view of other nodes' health. It
 // is safe for concurrent use.
 type Router struct {
+	hedges    hedgeBudget
 	getState  func() *cluster.State
 	transport Transport
 	self      transport.NodeID

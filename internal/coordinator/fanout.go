@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+)
+
+const (
+	callsPerProcessor = 64
+	fanOutTimeout     = time.Second
+)
+
+// fanOutLimiter bounds the calls that a coordinator's index queries have in
+// progress. A query that waits here costs little, while one that has started
+// holds a goroutine on this node and on every node that it asks.
+type fanOutLimiter struct {
+	limit     int64
+	available *semaphore.Weighted
+}
+
+func newFanOutLimiter() *fanOutLimiter {
+	limit := int64(callsPerProcessor * min(runtime.GOMAXPROCS(0), 8))
+	return &fanOutLimiter{limit: limit, available: semaphore.NewWeighted(limit)}
+}
+
+// run calls query once there is room for its calls to nodeCount nodes.
+func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, query func() error) error {
+	weight := min(int64(nodeCount), l.limit/4)
+	if !l.available.TryAcquire(weight) {
+		waitContext, cancel := context.WithTimeout(ctx, fanOutTimeout)
+		defer cancel()
+		if l.available.Acquire(waitContext, weight) != nil {
+			return apierror.NewOverloaded(fanOutTimeout/4, "index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
+		}
+	}
+	defer l.available.Release(weight)
+	return query()
+}
