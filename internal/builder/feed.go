@@ -49,6 +49,7 @@ type Feed struct {
 	inbox           hintInbox
 	// hintSink is nil unless this node searches on behalf of the shard's other replicas.
 	hintSink func(Hints)
+	hintRate hintRate
 }
 
 // Progress is the state of a Feed at one moment.

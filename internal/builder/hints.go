@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/lagbound/lagbound/internal/hnsw"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -19,13 +20,18 @@ const (
 	// its lag exceeds that of the feeds that have work by a quarter plus maxHintWait.
 	maxHintWait       = 80 * time.Millisecond
 	hintSourceTimeout = time.Second
+	// A message costs about as much CPU time as 16 hints save. A leader stops below
+	// that mean number of embeddings per batch, and resumes at twice as many.
+	minHintsPerBatch = 16
+	hintRateWindow   = 500 * time.Millisecond
 	// maxInboxBytes bounds the received hints of all feeds.
 	maxInboxBytes = 3 << 20
 	// hintsOverheadBytes is the size of a Hints value beside its encoding.
 	hintsOverheadBytes = 64
 )
 
-// Hints holds the hints for a shard's changes up to LastSequence.
+// Hints holds the hints for a shard's changes up to LastSequence. A LastSequence
+// of 0 says that the sender has stopped.
 type Hints struct {
 	ShardID, LastSequence uint64
 	// Encoded holds, in ascending order of sequence: the sequence (uvarint), a
@@ -66,11 +72,11 @@ func (f *Feed) SetHintSink(sink func(Hints)) {
 func (b *Builder) ReceiveHints(received Hints) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index := slices.IndexFunc(b.feeds, func(feed *Feed) bool { return feed.state.ID == received.ShardID })
-	if index < 0 {
+	feedIndex := slices.IndexFunc(b.feeds, func(feed *Feed) bool { return feed.state.ID == received.ShardID })
+	if feedIndex < 0 {
 		return
 	}
-	feed, size := b.feeds[index], received.getSize()
+	feed, size := b.feeds[feedIndex], received.getSize()
 	for _, other := range b.feeds {
 		size += other.inbox.size
 	}
@@ -79,6 +85,9 @@ func (b *Builder) ReceiveHints(received Hints) {
 		inbox.queue, inbox.size = append(inbox.queue, received), inbox.size+received.getSize()
 	}
 	inbox.lastSequence, inbox.receivedAt = max(inbox.lastSequence, received.LastSequence), time.Now()
+	if received.LastSequence == 0 {
+		inbox.receivedAt = time.Time{}
+	}
 	b.notify()
 }
 
@@ -159,8 +168,36 @@ func (r *hintReader) appendHint(hint hnsw.Hint, sequence uint64) hnsw.Hint {
 	return hint
 }
 
+// hintRate decides whether a feed's batches are worth a message each. Only the
+// index's writer uses it.
+type hintRate struct {
+	windowStart                time.Time
+	batchCount, embeddingCount int
+	isTooLow                   bool
+}
+
+func (h *hintRate) addBatch(changes []index.Change) {
+	for i := range changes {
+		h.embeddingCount += min(1, len(changes[i].Embedding))
+	}
+	if h.batchCount++; h.batchCount == 1 {
+		h.windowStart = time.Now()
+	} else if time.Since(h.windowStart) >= hintRateWindow {
+		mean := h.embeddingCount / h.batchCount
+		*h = hintRate{isTooLow: mean < minHintsPerBatch || h.isTooLow && mean < 2*minHintsPerBatch}
+	}
+}
+
 // sendHints passes the neighbors of a step's applied embeddings to its sink.
 func (r *run) sendHints(step *replayStep) {
+	rate := &step.feed.hintRate
+	wasTooLow := rate.isTooLow
+	if rate.addBatch(r.batch.changes[step.firstChange:step.endChange]); rate.isTooLow {
+		if !wasTooLow {
+			step.from.hintSink(Hints{ShardID: step.from.state.ID})
+		}
+		return
+	}
 	hints := Hints{ShardID: step.from.state.ID, LastSequence: step.to}
 	var buffer [hnsw.MaxHintLength]uint32
 	for i := step.firstChange; i < step.endChange; i++ {

@@ -34,7 +34,6 @@ func TestFollowerIsConsistentWhateverHintsItGets(t *testing.T) {
 		encodedBytes += len(hints.Encoded)
 	}
 	require.Positive(t, encodedBytes)
-	require.Equal(t, leader.state.Sequence, sent[len(sent)-1].LastSequence)
 
 	for name, alter := range map[string]func(hints *builder.Hints){
 		"intact":    func(*builder.Hints) {},

@@ -4,7 +4,7 @@ import "slices"
 
 const (
 	// constructionWidth is the beam of the search for a slot's neighbors.
-	constructionWidth = 48
+	constructionWidth = 40
 	// upperConstructionWidth is that beam on the upper layers, whose edges
 	// between clusters decide whether a search finds its cluster.
 	upperConstructionWidth = 64

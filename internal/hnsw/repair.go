@@ -12,7 +12,7 @@ const (
 	// upperRepairsPerSearch is the mean number of local repairs on layer 1 after
 	// which a search links the slot's upper layers again. Local repair alone slowly
 	// disconnects clusters.
-	upperRepairsPerSearch = 8
+	upperRepairsPerSearch = 32
 )
 
 // repairQueue holds the layer-0 edges of one bitset word that lead to retired

@@ -120,12 +120,11 @@ func (r *SearchRequest) validate(dimensions int) error {
 func (s *search) offerRows(rows []uint32) {
 	x, count := s.index, 0
 	s.slots = slices.Grow(s.slots[:0], len(rows))[:len(rows)]
-	for i, row := range rows {
-		s.slots[i] = x.links.getSlot(row)
-	}
-	for i, slot := range s.slots {
-		if slot != noSlot {
-			rows[count], s.slots[count] = rows[i], slot
+	slots := s.slots
+	x.links.slots.Gather(rows, slots)
+	for i, link := range slots {
+		if slot := link - 1; slot != noSlot {
+			rows[count], slots[count] = rows[i], slot
 			count++
 		}
 	}
@@ -140,11 +139,20 @@ func (s *search) offerRows(rows []uint32) {
 	} else {
 		searcher.ComputeDistances(s.slots[:count], s.distances)
 	}
+	maxDistance := s.getMaxDistance()
 	for i, distance := range s.distances {
-		if last := s.results.getLast(); last == nil || distance <= last.Distance {
+		if distance <= maxDistance {
 			s.offerRow(rows[i], distance)
+			maxDistance = s.getMaxDistance()
 		}
 	}
+}
+
+func (s *search) getMaxDistance() float32 {
+	if last := s.results.getLast(); last != nil {
+		return last.Distance
+	}
+	return math.MaxFloat32
 }
 
 func (s *search) offerRow(row uint32, distance float32) {

@@ -39,6 +39,16 @@ func (a *PackedArray) Get(index uint32) uint32 {
 	return uint32(binary.LittleEndian.Uint64(a.array.Items[offset/8:]) >> (offset % 8) & a.mask)
 }
 
+// Gather stores the element at each of indexes in values.
+func (a *PackedArray) Gather(indexes, values []uint32) {
+	items, width, mask := a.array.Items, a.width, a.mask
+	values = values[:len(indexes)]
+	for i, index := range indexes {
+		offset := uint(index) * width
+		values[i] = uint32(binary.LittleEndian.Uint64(items[offset/8:offset/8+8]) >> (offset % 8) & mask)
+	}
+}
+
 // Set stores value, which is at most the array's maxValue, at index.
 func (a *PackedArray) Set(index, value uint32) {
 	offset := uint(index) * a.width

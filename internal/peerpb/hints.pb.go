@@ -78,7 +78,7 @@ func (x *SendHintsRequest) GetShards() []*ShardHints {
 type ShardHints struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	// The last change that the sender has indexed.
+	// The last change that the sender has indexed, or 0 if it stops sending.
 	LastSequence uint64 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// In the encoding of package builder.
 	Hints         []byte `protobuf:"bytes,3,opt,name=hints,proto3" json:"hints,omitempty"`

@@ -35,5 +35,11 @@ func multiplyCodesAVX2(query, table []byte, slots []uint32, products []int32)
 //go:noescape
 func computeCosinesVNNI(query *[blockBytes]byte, table []byte, slots []uint32, distances []float32)
 
+// finishEuclideanAVX512 turns the int32 products in distances into the results
+// of computeEuclidean, clamped to float32.
+//
+//go:noescape
+func finishEuclideanAVX512(scale float32, squaredNorm uint32, scales []float32, squaredNorms, slots []uint32, distances []float32)
+
 //go:noescape
 func prefetchRows(table unsafe.Pointer, rowBytes int, rows []uint32)

@@ -231,3 +231,72 @@ nextFour:
 
 done:
 	RET
+
+TEXT ·finishEuclideanAVX512(SB), NOSPLIT, $0-104
+	MOVQ  scales_base+8(FP), SI
+	MOVQ  squaredNorms_base+32(FP), DI
+	MOVQ  slots_base+56(FP), R8
+	MOVQ  slots_len+64(FP), CX
+	MOVQ  distances_base+80(FP), R9
+	TESTQ CX, CX
+	JZ    done
+
+	// Z10 is a*a*squaredNorm and Z11 is 2*a, where a is the query's scale.
+	MOVL         scale+0(FP), AX
+	VPBROADCASTD AX, Y11
+	VCVTPS2PD    Y11, Z11
+	MOVL         squaredNorm+4(FP), AX
+	VPBROADCASTD AX, Y0
+	VCVTDQ2PD    Y0, Z0
+	VMULPD       Z11, Z11, Z10
+	VMULPD       Z0, Z10, Z10
+	VADDPD       Z11, Z11, Z11
+
+	// Z12 clears the sign, Z13 is 1/127, and Z14 is the largest float32.
+	MOVQ         $0x7fffffffffffffff, AX
+	VPBROADCASTQ AX, Z12
+	MOVQ         $0x3f80204081020408, AX
+	VPBROADCASTQ AX, Z13
+	MOVQ         $0x47efffffe0000000, AX
+	VPBROADCASTQ AX, Z14
+
+nextEight:
+	// K1 selects the lanes of the remaining slots.
+	MOVL        $8, BX
+	CMPQ        CX, BX
+	CMOVQLT     CX, BX
+	XORL        AX, AX
+	BTSL        BX, AX
+	DECL        AX
+	KMOVW       AX, K1
+	KMOVW       AX, K2
+	KMOVW       AX, K3
+	VMOVDQU32.Z (R8), K1, Y0
+	VMOVDQU32.Z (R9), K1, Y3
+	VPXOR       Y1, Y1, Y1
+	VPXOR       Y2, Y2, Y2
+	VPGATHERDD  (SI)(Y0*4), K2, Y1
+	VPGATHERDD  (DI)(Y0*4), K3, Y2
+	VCVTPS2PD   Y1, Z1
+	VCVTDQ2PD   Y2, Z2
+	VCVTDQ2PD   Y3, Z3
+	VMULPD      Z1, Z1, Z4
+	VMULPD      Z2, Z4, Z4
+	VADDPD      Z10, Z4, Z4
+	VMULPD      Z11, Z1, Z1
+	VMULPD      Z3, Z1, Z1
+	VSUBPD      Z1, Z4, Z4
+	VPANDQ      Z12, Z4, Z4
+	VSQRTPD     Z4, Z4
+	VMULPD      Z13, Z4, Z4
+	VMINPD      Z14, Z4, Z4
+	VCVTPD2PS   Z4, Y4
+	VMOVUPS     Y4, K1, (R9)
+	ADDQ        $32, R8
+	ADDQ        $32, R9
+	SUBQ        $8, CX
+	JG          nextEight
+	VZEROUPPER
+
+done:
+	RET

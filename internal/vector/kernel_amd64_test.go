@@ -2,11 +2,15 @@ package vector
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/lagbound/lagbound/internal/memory"
 )
 
 var kernels = []struct {
@@ -88,4 +92,27 @@ func BenchmarkKernels(b *testing.B) {
 		runBatches("distances", func() { table.ComputeDistances(&query, slots, distances) })
 		runBatches("bounds", func() { table.ComputeLowerBounds(&Query{Code: query}, slots, distances) })
 	}
+}
+
+func TestEuclideanKernelAgreesWithPortable(t *testing.T) {
+	const slotCount = 19
+	table, err := NewCodeTable(memory.NewBudget("codes", 1<<20), L2, 3, slotCount)
+	require.NoError(t, err)
+	defer table.Close()
+	require.NoError(t, table.Grow(slotCount))
+	rapid.Check(t, func(r *rapid.T) {
+		var code Code
+		slots := make([]uint32, rapid.IntRange(1, slotCount).Draw(r, "count"))
+		for i := range slots {
+			slots[i] = uint32(slotCount - 1 - i)
+			require.NoError(r, table.Encode(&code, rapid.SliceOfN(rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32), 3, 3).Draw(r, "embedding")))
+			table.SetCode(slots[i], &code)
+		}
+		distances := make([]float32, len(slots)+1)
+		table.ComputeDistances(&code, slots, distances)
+		for i, product := range table.computeProducts(&code, slots, make([]float32, len(slots))) {
+			require.Equal(r, clampToFloat32(table.computeEuclidean(&code, slots[i], product)), distances[i])
+		}
+		require.Zero(r, distances[len(slots)])
+	})
 }

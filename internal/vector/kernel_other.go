@@ -10,6 +10,10 @@ func computeCosinesVNNI(*[blockBytes]byte, []byte, []uint32, []float32) {
 	panic("AVX-512 is not available on this architecture")
 }
 
+func finishEuclideanAVX512(float32, uint32, []float32, []uint32, []uint32, []float32) {
+	panic("AVX-512 is not available on this architecture")
+}
+
 func multiplyCodes(query, table []byte, slots []uint32, products []int32) {
 	multiplyCodesPortable(query, table, slots, products)
 }

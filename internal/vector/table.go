@@ -134,6 +134,10 @@ func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []flo
 			distances[i] = distance
 		}
 	case L2:
+		if hasVNNI {
+			finishEuclideanAVX512(code.scale, code.squaredNorm, scales, t.squaredNorms.Items, slots, distances)
+			return
+		}
 		for i, slot := range slots {
 			distances[i] = clampToFloat32(t.computeEuclidean(code, slot, products[i]))
 		}
