@@ -45,7 +45,7 @@ func (e *reportExchange) run(ctx context.Context) {
 	ticker := time.NewTicker(activePollInterval)
 	defer ticker.Stop()
 	for {
-		e.updatePolicies(ctx)
+		e.updatePolicies(func(node transport.NodeID, peer *peerReport, isActive bool) { e.pollIfDue(ctx, node, peer, isActive) })
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -54,10 +54,13 @@ func (e *reportExchange) run(ctx context.Context) {
 	}
 }
 
-func (e *reportExchange) updatePolicies(ctx context.Context) {
-	own := &peerReport{report: e.service.newReport(), receivedAt: time.Now()}
+func skipPoll(transport.NodeID, *peerReport, bool) {}
+
+// updatePolicies calls poll for each other member of each shard.
+func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *peerReport, isActive bool)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	own := &peerReport{report: e.service.newReport(), receivedAt: time.Now()}
 	for _, replica := range e.service.data.Load().Replicas.List() {
 		state, status := replica.GetState(), replica.GetRaftStatus()
 		var reports []admission.Report
@@ -76,7 +79,7 @@ func (e *reportExchange) updatePolicies(ctx context.Context) {
 			}
 			if source != own {
 				isActive := status.IsLeader && (!report.Serving || report.IndexedWeight != state.Weight)
-				e.pollIfDue(ctx, member.Node, source, isActive)
+				poll(member.Node, source, isActive)
 			}
 		}
 		replica.SetPolicy(admission.NewPolicy(reports, voterCount))
@@ -107,10 +110,15 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 		defer cancel()
 		report, err := peerpb.NewDataClient(e.service.config.Transport.GetConnection(node)).GetReport(ctx, &peerpb.GetReportRequest{})
 		e.mutex.Lock()
-		defer e.mutex.Unlock()
+		isFirst := err == nil && peer.report == nil
 		// After a failure the previous report stays, and its age makes it count less.
 		if peer.isPolling = false; err == nil {
 			peer.report, peer.receivedAt = report, time.Now()
+		}
+		e.mutex.Unlock()
+		if isFirst {
+			// A restarted node may lead before the next tick.
+			e.updatePolicies(skipPoll)
 		}
 	})
 }

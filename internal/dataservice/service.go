@@ -50,8 +50,9 @@ type Service struct {
 	data   atomic.Pointer[Data]
 	// scans bounds the concurrent index queries, and so their scratch memory. It
 	// leaves processors to Raft, whose heartbeats must not queue behind scans.
-	scans  *semaphore.Weighted
-	sample atomic.Pointer[nodeSample]
+	scans    *semaphore.Weighted
+	sample   atomic.Pointer[nodeSample]
+	exchange *reportExchange
 	// purgeMutex makes all purges of the node share one duty cycle.
 	purgeMutex sync.Mutex
 	cancel     context.CancelFunc
@@ -60,7 +61,9 @@ type Service struct {
 
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
-	return &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), cancel: func() {}}
+	s := &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), cancel: func() {}}
+	s.exchange = newReportExchange(s)
+	return s
 }
 
 // Start begins to serve data and to exchange reports.
@@ -68,7 +71,7 @@ func (s *Service) Start(data *Data) {
 	s.data.Store(data)
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
-	s.stopped.Go(func() { newReportExchange(s).run(ctx) })
+	s.stopped.Go(func() { s.exchange.run(ctx) })
 }
 
 // Close stops the exchange of reports.

@@ -49,6 +49,10 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 }
 
 func (s *Service) propose(replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) (*shard.Proposal, *peerpb.Refusal) {
+	if !replica.HasServingPolicy() && replica.GetIndexStatus().Serving {
+		// The policy is older than the replica's recovery, and would refuse the write.
+		s.exchange.updatePolicies(skipPoll)
+	}
 	proposal, failure := replica.Propose(command, elastic)
 	if failure != nil {
 		return nil, s.refuse(keyRange, failure)

@@ -104,6 +104,8 @@ func (n *node) serveUntilStopped(ctx context.Context, sockets listeners) (hasSta
 func (n *node) handleFailure(err error, hasStarted bool) error {
 	logger := n.config.Logger
 	switch {
+	case err == nil:
+		return nil
 	case errors.Is(err, cluster.ErrDecommissioned):
 		logger.Info("the node was decommissioned, and stops")
 		return nil

@@ -1970,7 +1970,6 @@ type NodeReport struct {
 	DiskFull bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Too little index memory is left for new keyword values.
 	KeywordsFull bool `protobuf:"varint,11,opt,name=keywords_full,json=keywordsFull,proto3" json:"keywords_full,omitempty"`
-	// The remaining fields are absent from the reports that admission control exchanges.
 	// Writes refused as a shard leader since the process started, by reason.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,16,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The Raft groups whose replica on this node is fenced.

@@ -77,6 +77,13 @@ func (r *Replica) SetPolicy(policy admission.Policy) {
 	r.proposer.gate.Policy = policy
 }
 
+// HasServingPolicy reports whether the policy knows of a replica that serves.
+func (r *Replica) HasServingPolicy() bool {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	return r.proposer.gate.Policy.HasServingReplica
+}
+
 // Propose admits command and queues it for the log. After an error the command
 // is certainly not applied.
 func (r *Replica) Propose(command statemachine.Command, elastic bool) (*Proposal, *apierror.Error) {

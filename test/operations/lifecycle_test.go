@@ -79,6 +79,15 @@ func TestDamagedNodeExecutesItselfAndRepairs(t *testing.T) {
 	}
 }
 
+func TestDecommissionRemovesDeadNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 4})
+	c.putRecords("a", 500)
+	c.nodes[0].Kill()
+	requireSuccess(t, "decommission", "--endpoints", c.nodes[1].GRPCAddress, c.nodes[0].Name)
+	c.requireHealthy(500)
+}
+
 func TestDecommissionMovesReplicasAndStopsNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
