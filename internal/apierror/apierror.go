@@ -52,6 +52,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// TooLarge marks an InvalidArgument that exceeds a limit in bytes.
 	TooLarge bool
+	// DependsOnSchema marks an error that a newer schema may not give. It is not sent.
+	DependsOnSchema bool
 }
 
 // New returns an error with a formatted message.

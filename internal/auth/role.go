@@ -26,6 +26,7 @@ var requiredRoles = map[string]Role{
 
 	"Verify": Admin, "Init": Admin, "Decommission": Admin,
 	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin,
+	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin,
 }
 
 // GetRequiredRole returns the lowest role that may call an RPC of the public

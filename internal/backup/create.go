@@ -102,10 +102,16 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 
 func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	now, schema := time.Now().UTC(), status.GetSchema()
-	return &Manifest{
+	manifest := &Manifest{
 		FormatVersion: formatVersion, BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
 		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: schema.GetFields(), LagBoundMs: status.GetLagBoundMs(),
 	}
+	for _, index := range status.GetIndexes() {
+		if index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED {
+			manifest.UnindexedFields = append(manifest.UnindexedFields, index.GetField())
+		}
+	}
+	return manifest
 }
 
 // copyRange copies a range that was one shard, and may have been split since.

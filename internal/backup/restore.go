@@ -60,6 +60,11 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 	if err != nil || begun.GetDone() {
 		return false, err
 	}
+	for _, field := range manifest.UnindexedFields {
+		if _, err := config.Client.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err != nil {
+			return false, err
+		}
+	}
 	// The first attempt to finish succeeds if an earlier run has sent every record.
 	finish := &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: manifest.RecordCount}
 	if _, err = config.Client.FinishRestore(ctx, finish); client.GetCode(err) != client.InvalidArgument {

@@ -49,6 +49,8 @@ type Config struct {
 type Builder struct {
 	config Config
 	meter  admission.Meter
+	// schema names the fields to index.
+	schema atomic.Pointer[record.Schema]
 	// run is nil while no index is loaded.
 	run atomic.Pointer[run]
 	// history is guarded by the truncation mutex of the current run.
@@ -74,7 +76,9 @@ func New(config Config) *Builder {
 		config.MinCheckpointInterval = 10 * time.Second
 	}
 	history := logHistory{retention: config.Retention, dimensions: config.Index.Schema.Dimensions}
-	return &Builder{config: config, history: history, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
+	b := &Builder{config: config, history: history, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
+	b.schema.Store(config.Index.Schema)
+	return b
 }
 
 // Start loads the checkpoint and consumes the change logs, in the background.

@@ -27,10 +27,10 @@ const (
 	checkpointRestFactor = 3
 )
 
-// A checkpoint is a uint32 count of watermarks, the watermarks, and the index.
-// The index is copied while it changes, and replaying from the watermarks makes
-// it exact.
-var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 1}
+// A checkpoint is a uint32 count of watermarks, the watermarks, a
+// backfillPosition, and the index. The index is copied while it changes, and
+// replaying from the watermarks makes it exact.
+var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 2}
 
 var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
 
@@ -40,7 +40,7 @@ type watermark struct {
 	Sequence uint64
 }
 
-func loadCheckpoint(config Config) (loaded *index.Index, watermarks []watermark, err error) {
+func loadCheckpoint(config Config) (loaded *index.Index, watermarks []watermark, position backfillPosition, err error) {
 	start := time.Now()
 	err = safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error {
 		var count uint32
@@ -54,6 +54,9 @@ func loadCheckpoint(config Config) (loaded *index.Index, watermarks []watermark,
 		if err := binary.Read(reader, binary.LittleEndian, watermarks); err != nil {
 			return err
 		}
+		if err := binary.Read(reader, binary.LittleEndian, &position); err != nil {
+			return err
+		}
 		loaded, err = index.Load(config.Index, reader)
 		return err
 	})
@@ -61,10 +64,10 @@ func loadCheckpoint(config Config) (loaded *index.Index, watermarks []watermark,
 		if loaded != nil {
 			loaded.Close()
 		}
-		return nil, nil, err
+		return nil, nil, backfillPosition{}, err
 	}
 	config.Logger.Info("loaded the index checkpoint", "row_count", loaded.GetStats().RowCount, "duration", time.Since(start))
-	return loaded, watermarks, nil
+	return loaded, watermarks, position, nil
 }
 
 // saveCheckpoints writes a checkpoint whenever one is due, until the run ends.
@@ -115,18 +118,19 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	b := r.builder
 	var watermarks []watermark
 	var resetCount uint64
+	var position backfillPosition
 	var savedBusyTime time.Duration
 	var source *index.CheckpointWriter
 	err := r.takeTurn(func() error {
 		watermarks, resetCount = b.listWatermarks()
-		source, savedBusyTime = r.index.NewCheckpointWriter(), r.busyTime
+		source, position, savedBusyTime = r.index.NewCheckpointWriter(), r.backfill.backfillPosition, r.busyTime
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	err = safefile.Write(b.config.FS, b.config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
-		if err := r.writeCheckpoint(ctx, writer, watermarks, source); err != nil {
+		if err := r.writeCheckpoint(ctx, writer, watermarks, position, source); err != nil {
 			return err
 		}
 		if _, current := b.listWatermarks(); current != resetCount {
@@ -149,9 +153,12 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	return r.truncateChangeLogsLocked()
 }
 
-func (r *run) writeCheckpoint(ctx context.Context, writer io.Writer, watermarks []watermark, source *index.CheckpointWriter) error {
+func (r *run) writeCheckpoint(ctx context.Context, writer io.Writer, watermarks []watermark, position backfillPosition, source *index.CheckpointWriter) error {
 	buffer := binary.LittleEndian.AppendUint32(nil, uint32(len(watermarks)))
 	buffer, err := binary.Append(buffer, binary.LittleEndian, watermarks)
+	if err == nil {
+		buffer, err = binary.Append(buffer, binary.LittleEndian, position)
+	}
 	for isDone := false; err == nil && !isDone; buffer = buffer[:0] {
 		err = r.takeTurn(func() error {
 			buffer, isDone = source.AppendSlice(buffer, checkpointSliceBytes)

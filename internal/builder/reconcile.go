@@ -107,7 +107,8 @@ func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err erro
 }
 
 // advanceRecovery does one slice of the most useful recovery work: replaying for
-// feeds that are close to ready, then freeing memory, then reconciling.
+// feeds that are close to ready, then freeing memory, then reconciling, then
+// filling added fields.
 func (r *run) advanceRecovery() (hasWorked bool, err error) {
 	b := r.builder
 	start := time.Now()
@@ -135,7 +136,7 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 			return true, err
 		}
 	}
-	return false, nil
+	return r.advanceBackfill()
 }
 
 func (f *Feed) finishReconciliationLocked() {

@@ -8,9 +8,11 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
 )
 
@@ -29,13 +31,15 @@ type run struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	// users is held for reading by every task that uses the index as a writer.
-	users sync.RWMutex
+	users       sync.RWMutex
+	fieldStatus atomic.Pointer[FieldStatus]
 
 	// turn is held by the index's writer, and guards the fields below.
 	turn       sync.Mutex
 	batch      batch
 	sweep      sweepSchedule
 	background backgroundShare
+	backfill   backfill
 	// busyTime sums the turns that a restart from the checkpoint would repeat.
 	busyTime time.Duration
 
@@ -50,9 +54,10 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	var watermarks []watermark
+	var position backfillPosition
 	if useCheckpoint {
 		err := convertPanic(func() (err error) {
-			r.index, watermarks, err = loadCheckpoint(b.config)
+			r.index, watermarks, position, err = loadCheckpoint(b.config)
 			return err
 		})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -60,10 +65,17 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 		}
 	}
 	if r.index == nil {
+		// startFields adds the fields.
+		config := b.config.Index
+		config.Schema = &record.Schema{Dimensions: config.Schema.Dimensions, Metric: config.Schema.Metric}
 		var err error
-		if r.index, err = index.New(b.config.Index); err != nil {
+		if r.index, err = index.New(config); err != nil {
 			return err
 		}
+	}
+	if err := r.startFields(position); err != nil {
+		r.index.Close()
+		return err
 	}
 	// A crash may have left records that belong to no replica.
 	if err := b.config.Store.DeleteGarbage(func(*store.ShardState) uint64 { return 0 }); err != nil {
@@ -171,6 +183,9 @@ func (r *run) waitForSignal(timer *time.Timer, timeout time.Duration, wake <-cha
 // advance is one turn: a batch of changes, a slice of the sweep, and a slice of
 // recovery if recovery has not had more than its share.
 func (r *run) advance() (hasMoreWork bool, err error) {
+	if err := r.applySchema(); err != nil {
+		return false, err
+	}
 	start := time.Now()
 	select {
 	case <-r.builder.urgent:

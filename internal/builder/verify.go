@@ -22,7 +22,7 @@ type Findings struct {
 func (b *Builder) Verify(ctx context.Context, feeds []*Feed) (findings Findings, err error) {
 	err = b.withRun(ctx, func(ctx context.Context, r *run) error {
 		for _, feed := range feeds {
-			if err := r.verifyFeed(ctx, feed, &findings); err != nil {
+			if err := r.withStableFields(func() error { return r.verifyFeed(ctx, feed, &findings) }); err != nil {
 				return err
 			}
 		}

@@ -33,6 +33,7 @@ func (c *statusCommand) Run(ctx context.Context, streams *streams) error {
 			summary.addRow("Purge "+purge.GetPurgeId(), fmt.Sprintf("running, %d deleted", purge.GetDeletedCount()))
 		}
 	}
+	addSchemaRows(&summary, status)
 	for _, warning := range status.GetWarnings() {
 		summary.addRow("Warning", warning)
 	}

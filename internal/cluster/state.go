@@ -57,6 +57,7 @@ type State struct {
 	NextPurgeID uint64  `json:"next_purge_id"`
 
 	Restore Restore `json:"restore,omitzero"`
+	Expiry  Expiry  `json:"expiry,omitzero"`
 }
 
 // Node is one member of the cluster.

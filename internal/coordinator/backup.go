@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	snapshotOpenTimeout = 20 * time.Second
 	snapshotPageTimeout = 5 * time.Second
 	// snapshotPageMemory holds a page as a peer's response and as public records.
 	snapshotPageMemory = 3*peerpb.SnapshotPageBytes + record.MaxBatchSize*recordOverheadBytes
@@ -50,7 +51,7 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 
 func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, firstHash uint64) (cursor request.BackupCursor, err error) {
 	message := &peerpb.OpenSnapshotRequest{Range: peerpb.NewRange(record.Range{First: firstHash, Last: shard.Range.Last})}
-	failures := c.router.CallAnyReplica(ctx, shard, func(ctx context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
+	failures := c.router.CallAnyReplica(ctx, shard, snapshotOpenTimeout, func(ctx context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
 		response, err := peerpb.NewBackupClient(c.router.GetConnection(node)).OpenSnapshot(ctx, message)
 		cursor = request.BackupCursor{Node: uint64(node), LeaseID: response.GetLeaseId(), LastHash: response.GetRange().GetLast(), MaxVersion: response.GetMaxVersion()}
 		return response.GetRefusal(), err
@@ -87,7 +88,9 @@ func (c *Coordinator) readSnapshotPage(ctx context.Context, cursor *request.Back
 		if err != nil {
 			return nil, false, newMalformedResponseError("records")
 		}
-		records[i] = request.NewRecordMessage(schema, base, stored.Embedding)
+		if records[i], err = request.NewRecordMessage(schema, base, stored.Embedding); err != nil {
+			return nil, false, err
+		}
 	}
 	if len(records) > 0 {
 		cursor.After = record.NewKey(records[len(records)-1].Id)

@@ -17,6 +17,8 @@ import (
 
 const (
 	maxChangeWait = 30 * time.Second
+	// changeScanTimeout outlasts a read barrier that waits for an election.
+	changeScanTimeout = 2 * time.Second
 	// A long poll asks the shards again after a delay that doubles between these.
 	minChangePollDelay = 10 * time.Millisecond
 	maxChangePollDelay = 160 * time.Millisecond
@@ -167,7 +169,7 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 	}
 	var page *peerpb.ScanChangesResponse
 	router := r.coordinator.router
-	failures := router.CallAnyReplica(ctx, table.FindShard(position.Range.First), func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
+	failures := router.CallAnyReplica(ctx, table.FindShard(position.Range.First), changeScanTimeout, func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
 		page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
 		return page.GetRefusal(), err
 	})
@@ -201,7 +203,10 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 			return nil
 		}
 		base := record.Record{ID: logged.Id, Version: logged.Version, Fields: logged.Fields, Payload: logged.Payload}
-		message := request.NewRecordMessage(schema, base, logged.Embedding)
+		message, err := request.NewRecordMessage(schema, base, logged.Embedding)
+		if err != nil {
+			return err
+		}
 		r.changes = append(r.changes, &lagboundv1.Change{
 			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
 		})

@@ -335,7 +335,9 @@ func (c *collector) convertHits() ([]*lagboundv1.Record, error) {
 		if err != nil {
 			return nil, newMalformedResponseError("records")
 		}
-		messages[i] = request.NewRecordMessage(c.schema, base, c.hits[i].stored.Embedding)
+		if messages[i], err = request.NewRecordMessage(c.schema, base, c.hits[i].stored.Embedding); err != nil {
+			return nil, err
+		}
 		c.hits[i] = hit{rank: rank{distance: c.hits[i].distance}}
 	}
 	return messages, nil

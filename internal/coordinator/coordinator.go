@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/purge"
 	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/schemachange"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -53,11 +54,12 @@ type Config struct {
 type Coordinator struct {
 	fanOut *fanOutLimiter
 	lagboundv1.UnimplementedLagboundServer
-	cluster      Cluster
-	budget       *memory.Budget
-	router       *routing.Router
-	purges       *purge.Manager
-	retryTimeout time.Duration
+	cluster       Cluster
+	budget        *memory.Budget
+	router        *routing.Router
+	purges        *purge.Manager
+	schemaChanges *schemachange.Manager
+	retryTimeout  time.Duration
 	// longPollCount is the number of ReadChanges calls that are waiting.
 	longPollCount atomic.Int32
 	// lastRouteRefresh is when GetRoutes last collected reports.
@@ -71,13 +73,15 @@ func New(config Config) *Coordinator {
 	router := routing.NewRouter(config.Cluster.GetState, config.Transport, config.LocalData)
 	return &Coordinator{fanOut: newFanOutLimiter(),
 		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
-		purges: purge.NewManager(config.Cluster, router, config.Logger),
+		purges:        purge.NewManager(config.Cluster, router, config.Logger),
+		schemaChanges: schemachange.NewManager(config.Cluster, router, config.Logger),
 	}
 }
 
 // Close stops the coordinator's background work.
 func (c *Coordinator) Close() {
 	c.purges.Close()
+	c.schemaChanges.Close()
 	c.router.Close()
 }
 

@@ -144,8 +144,9 @@ func (s *session) readMessages(ctx context.Context, keys []record.Key, withEmbed
 		if err := s.memory.charge(measureRecord(stored)); err != nil {
 			return err
 		}
-		messages[index] = request.NewRecordMessage(s.schema, base, stored.Embedding)
-		return nil
+		var err error
+		messages[index], err = request.NewRecordMessage(s.schema, base, stored.Embedding)
+		return err
 	})
 	return messages, err
 }

@@ -62,6 +62,7 @@ func (c *Coordinator) Status(ctx context.Context, _ *lagboundv1.StatusRequest) (
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
 		Warnings: c.cluster.GetWarnings(reports), Purges: describePurges(table.State.Purges),
 	}
+	c.addSchemaStatus(ctx, table.State, response)
 	replicaCounts := map[string]uint32{}
 	for i := range table.Shards {
 		shard := describeShard(table, &table.Shards[i], reports)

@@ -108,7 +108,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		return nil, apierror.NewOverloaded(overloadRetryDelay, "%v", err)
 	}
 	defer c.budget.Release(bufferBytes)
-	operations := encodeOperations(table.State.Schema, messages, size)
+	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)
 	pending := make([]*operation, 0, len(operations))
 	for i := range operations {
 		if operations[i].err == nil {

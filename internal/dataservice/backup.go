@@ -27,6 +27,8 @@ type BackupServer struct {
 	peerpb.UnimplementedBackupServer
 	service *Service
 
+	// opening is held while a snapshot is opened, which takes time, and by Close.
+	opening sync.Mutex
 	// mutex guards leases, which is nil after Close.
 	mutex  sync.Mutex
 	leases map[uint64]*lease
@@ -48,6 +50,8 @@ func NewBackupServer(service *Service) *BackupServer {
 
 // Close ends every lease.
 func (b *BackupServer) Close() error {
+	b.opening.Lock()
+	defer b.opening.Unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var err error
@@ -97,12 +101,15 @@ func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSna
 }
 
 func (b *BackupServer) startLease(shardID uint64, keyRange record.Range) (*peerpb.OpenSnapshotResponse, error) {
+	b.opening.Lock()
+	defer b.opening.Unlock()
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.leases == nil {
+	isClosed, leaseCount := b.leases == nil, len(b.leases)
+	b.mutex.Unlock()
+	if isClosed {
 		return nil, errors.New("the node is shutting down")
 	}
-	if len(b.leases) >= maxLeaseCount {
+	if leaseCount >= maxLeaseCount {
 		return nil, apierror.NewOverloaded(time.Second, "backups hold %d snapshots on this node, which is the limit; an unused one expires after %s", maxLeaseCount, leaseDuration)
 	}
 	snapshot, err := b.service.config.Store.OpenSnapshot(shardID)
@@ -114,6 +121,8 @@ func (b *BackupServer) startLease(shardID uint64, keyRange record.Range) (*peerp
 	}
 	keyRange.Last = min(keyRange.Last, snapshot.State.Range.Last)
 	id := rand.Uint64()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	// An expired lease has no caller to report a failure of Close to.
 	b.leases[id] = &lease{keyRange: keyRange, snapshot: snapshot, expiry: time.AfterFunc(leaseDuration, func() { _ = b.endLease(id) })}
 	return &peerpb.OpenSnapshotResponse{LeaseId: id, Range: peerpb.NewRange(keyRange), MaxVersion: snapshot.State.Version}, nil

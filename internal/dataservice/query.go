@@ -53,11 +53,13 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 	response := &peerpb.QueryResponse{}
 	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), func(current *index.Index, scope index.Scope) error {
 		query.Scope = scope
-		positions, err := current.Query(ctx, query)
-		for _, position := range positions {
-			response.Positions = position.Append(response.Positions)
-		}
-		return err
+		return s.data.Load().Builder.ReadIndex(query.Order.GetFieldSet(), func(*index.Index) error {
+			positions, err := current.Query(ctx, query)
+			for _, position := range positions {
+				response.Positions = position.Append(response.Positions)
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -129,9 +129,5 @@ func (s *Service) runScan(ctx context.Context, scope index.Scope, scan func(*ind
 		}
 	}
 	defer s.scans.Release(1)
-	current, err := s.data.Load().Builder.GetIndex()
-	if err != nil {
-		return err
-	}
-	return scan(current, scope)
+	return s.data.Load().Builder.ReadIndex(scope.Filter.GetFieldSet(), func(current *index.Index) error { return scan(current, scope) })
 }

@@ -146,6 +146,22 @@ func (sampleService) FinishRestore(context.Context, *v1.FinishRestoreRequest) (*
 	return newSample[v1.FinishRestoreResponse](), nil
 }
 
+func (sampleService) AddIndex(context.Context, *v1.AddIndexRequest) (*v1.AddIndexResponse, error) {
+	return newSample[v1.AddIndexResponse](), nil
+}
+
+func (sampleService) DropIndex(context.Context, *v1.DropIndexRequest) (*v1.DropIndexResponse, error) {
+	return newSample[v1.DropIndexResponse](), nil
+}
+
+func (sampleService) SetExpiry(context.Context, *v1.SetExpiryRequest) (*v1.SetExpiryResponse, error) {
+	return newSample[v1.SetExpiryResponse](), nil
+}
+
+func (sampleService) ClearExpiry(context.Context, *v1.ClearExpiryRequest) (*v1.ClearExpiryResponse, error) {
+	return newSample[v1.ClearExpiryResponse](), nil
+}
+
 type mediaTypes map[string]struct {
 	Schema struct {
 		Reference string `json:"$ref"`
@@ -186,7 +202,7 @@ func TestOpenAPIDocumentMatchesHandlers(t *testing.T) {
 
 	var operationIDs []string
 	for path, operations := range document.Paths {
-		target := strings.NewReplacer("{id}", "a", "{purge_id}", "1").Replace(path)
+		target := strings.NewReplacer("{id}", "a", "{purge_id}", "1", "{field}", "a").Replace(path)
 		refusal := sendRequest(t, servers, "OPTIONS", target, "")
 		validateJSON("#/components/schemas/ErrorResponse", refusal.body)
 		require.Len(t, strings.Split(refusal.header.Get("Allow"), ","), len(operations), path)

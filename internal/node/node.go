@@ -162,6 +162,7 @@ func (n *node) openStorage() (err error) {
 	})
 	peerpb.RegisterDataServer(n.transport, n.service)
 	peerpb.RegisterChangeLogServer(n.transport, dataservice.NewChangeLogServer(n.service))
+	peerpb.RegisterBackfillServer(n.transport, dataservice.NewBackfillServer(n.service))
 	backups := dataservice.NewBackupServer(n.service)
 	peerpb.RegisterBackupServer(n.transport, backups)
 	n.closeLater("backup snapshots", backups.Close)
@@ -179,9 +180,9 @@ func (n *node) openStorage() (err error) {
 }
 
 func (n *node) startEdges(sockets listeners) {
-	service := coordinator.New(coordinator.Config{
+	service := coordinator.Service{Coordinator: coordinator.New(coordinator.Config{
 		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
-	})
+	})}
 	n.metrics.ObserveNode(n.getMetricsState)
 	n.grpcServer = grpcapi.NewServer(grpcapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
@@ -215,7 +216,8 @@ func getIndexWorkerCount() int {
 
 // applyClusterState opens the replicas and the index on the first state.
 func (n *node) applyClusterState(state *cluster.State) error {
-	if n.data.Load() != nil {
+	if data := n.data.Load(); data != nil {
+		data.Builder.SetSchema(state.Schema)
 		n.pruneRetiredData(state)
 		return nil
 	}

@@ -52,6 +52,7 @@ func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *
 	ctx, stop := context.WithCancel(context.Background())
 	manager := &Manager{cluster: metadata, router: router, logger: logger, stop: stop}
 	manager.running.Go(func() { manager.superviseJobs(ctx) })
+	manager.running.Go(func() { manager.superviseExpiry(ctx) })
 	return manager
 }
 
@@ -76,19 +77,27 @@ func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var id uint64
-	_, err := m.cluster.Update(ctx, func(state *cluster.State) error {
-		id = max(1, state.NextPurgeID)
-		job := cluster.Purge{ID: id, Filter: encodedFilter, State: cluster.PurgeRunning}
-		if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
-			return err
-		}
-		state.Purges, state.NextPurgeID = append(state.Purges, job), id+1
-		return nil
+	_, err := m.cluster.Update(ctx, func(state *cluster.State) (err error) {
+		id, err = addJob(state, filter)
+		return err
 	})
 	if err != nil {
 		return 0, apierror.From(err, apierror.OutcomeUnknown)
 	}
 	return id, nil
+}
+
+// addJob appends a running job to state, and returns its ID.
+func addJob(state *cluster.State, filter record.Filter) (uint64, error) {
+	job := cluster.Purge{ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: cluster.PurgeRunning}
+	if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
+		return 0, err
+	}
+	if filter.GetFieldSet()&(state.Schema.Building|state.Schema.Dropped) != 0 {
+		return 0, apierror.New(apierror.InvalidArgument, "filter names a field whose index was dropped or is still being built")
+	}
+	state.Purges, state.NextPurgeID = append(state.Purges, job), job.ID+1
+	return job.ID, nil
 }
 
 func checkCapacity(state *cluster.State, added cluster.Purge) error {

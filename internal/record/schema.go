@@ -41,6 +41,12 @@ type Schema struct {
 	Metric     vector.Metric `json:"metric"`
 	// Fields[i].ID is i.
 	Fields []Field `json:"fields"`
+	// Building holds the fields whose index is unfinished, and Dropped those without
+	// one. Both kinds are stored like the others, but cannot be queried.
+	Building FieldSet `json:"building,omitempty"`
+	Dropped  FieldSet `json:"dropped,omitempty"`
+	// Version rises with each change.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // DefaultFieldTypes declares the fields of a cluster without a schema file.

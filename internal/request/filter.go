@@ -13,7 +13,7 @@ import (
 func parseFilter(schema *record.Schema, messages map[string]*lagboundv1.Condition) (record.Filter, error) {
 	filter := make(record.Filter, 0, min(len(messages), len(schema.Fields)))
 	for name, message := range messages {
-		field, err := findField(schema, "filter", name)
+		field, err := findIndexedField(schema, "filter", name)
 		if err != nil {
 			return nil, err
 		}

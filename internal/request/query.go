@@ -76,7 +76,7 @@ func ParseQuery(schema *record.Schema, clusterID uint64, message *lagboundv1.Que
 	}
 	var orderField record.Field
 	if message.OrderBy != nil {
-		if orderField, err = findField(schema, "order_by.field", message.OrderBy.Field); err != nil {
+		if orderField, err = findIndexedField(schema, "order_by.field", message.OrderBy.Field); err != nil {
 			return nil, err
 		}
 		query.Order = record.Order{HasField: true, Field: orderField.ID, Descending: message.OrderBy.Descending}

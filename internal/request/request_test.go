@@ -137,7 +137,8 @@ func TestValuesAtLimitsRoundTrip(t *testing.T) {
 		}
 		operation, err := encodeOperation(&operationMessage{Op: put, Id: long, Fields: expected.Fields, Embedding: expected.Embedding, Payload: payload})
 		require.NoError(t, err)
-		actual := NewRecordMessage(schema, record.Record{ID: operation.ID, Fields: operation.Fields, Payload: operation.Payload}, operation.Embedding)
+		actual, err := NewRecordMessage(schema, record.Record{ID: operation.ID, Fields: operation.Fields, Payload: operation.Payload}, operation.Embedding)
+		require.NoError(t, err)
 		require.True(t, proto.Equal(expected, actual))
 	}
 }

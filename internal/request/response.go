@@ -2,6 +2,7 @@ package request
 
 import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -14,8 +15,9 @@ type fieldMessage struct {
 }
 
 // NewRecordMessage returns a record in its public form, which does not alias
-// the arguments. Fields that schema does not declare are left out.
-func NewRecordMessage(schema *record.Schema, base record.Record, embedding record.Embedding) *lagboundv1.Record {
+// the arguments. It fails with Unavailable if the record has a field that is
+// newer than schema.
+func NewRecordMessage(schema *record.Schema, base record.Record, embedding record.Embedding) (*lagboundv1.Record, error) {
 	message := &lagboundv1.Record{
 		Id: string(base.ID), Version: base.Version, Payload: string(base.Payload), Embedding: embedding.Decode(nil),
 	}
@@ -24,13 +26,13 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 		fieldCount++
 	}
 	if fieldCount == 0 {
-		return message
+		return message, nil
 	}
 	message.Fields = make(map[string]*lagboundv1.Value, fieldCount)
 	fields := make([]fieldMessage, fieldCount)
 	for id, value := range base.Fields.All() {
 		if int(id) >= len(schema.Fields) {
-			break
+			return nil, newSchemaError(apierror.Unavailable, "record %q has field %d, which this node's schema lacks", base.ID, id)
 		}
 		field := &fields[len(message.Fields)]
 		if value.Type == record.Keyword {
@@ -42,5 +44,5 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 		}
 		message.Fields[schema.Fields[id].Name] = &field.value
 	}
-	return message
+	return message, nil
 }

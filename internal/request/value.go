@@ -96,7 +96,7 @@ func findField(schema *record.Schema, parameter, name string) (record.Field, err
 	for i, field := range schema.Fields {
 		names[i] = field.Name
 	}
-	return record.Field{}, newInvalidError("%s names the undeclared field %.64q, expected one of [%s]",
+	return record.Field{}, newSchemaError(apierror.InvalidArgument, "%s names the undeclared field %.64q, expected one of [%s]",
 		parameter, name, strings.Join(names, ", "))
 }
 

@@ -12,9 +12,6 @@ import (
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
-// replicaCallTimeout outlasts a read barrier that waits for an election.
-const replicaCallTimeout = 2 * time.Second
-
 // GetConnection returns a connection to the peer services of node, which may be
 // this node.
 func (r *Router) GetConnection(node transport.NodeID) grpc.ClientConnInterface {
@@ -22,9 +19,9 @@ func (r *Router) GetConnection(node transport.NodeID) grpc.ClientConnInterface {
 }
 
 // CallAnyReplica calls the nodes of shard one at a time, until one serves the
-// call. It starts with this node and ends with the suspects. It returns nil on
-// success, and otherwise the failure of every node.
-func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, call func(context.Context, transport.NodeID) (*peerpb.Refusal, error)) []*apierror.Error {
+// call. It starts with this node and ends with the suspects. Each call has timeout.
+// It returns nil on success, and otherwise the failure of every node.
+func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, timeout time.Duration, call func(context.Context, transport.NodeID) (*peerpb.Refusal, error)) []*apierror.Error {
 	getRank := func(node transport.NodeID) int {
 		switch {
 		case r.isSuspect(node):
@@ -42,7 +39,7 @@ func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, call func(con
 	slices.SortStableFunc(nodes, func(a, b transport.NodeID) int { return getRank(a) - getRank(b) })
 	var failures []*apierror.Error
 	for _, node := range nodes {
-		callContext, cancel := context.WithTimeout(ctx, replicaCallTimeout)
+		callContext, cancel := context.WithTimeout(ctx, timeout)
 		refusal, err := call(callContext, node)
 		cancel()
 		if err == nil && refusal == nil {

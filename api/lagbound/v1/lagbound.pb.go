@@ -358,6 +358,58 @@ func (ReplicaState) EnumDescriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
 }
 
+type IndexState int32
+
+const (
+	IndexState_INDEX_STATE_UNSPECIFIED IndexState = 0
+	IndexState_INDEX_STATE_READY       IndexState = 1
+	IndexState_INDEX_STATE_BUILDING    IndexState = 2
+	IndexState_INDEX_STATE_DROPPED     IndexState = 3
+)
+
+// Enum value maps for IndexState.
+var (
+	IndexState_name = map[int32]string{
+		0: "INDEX_STATE_UNSPECIFIED",
+		1: "INDEX_STATE_READY",
+		2: "INDEX_STATE_BUILDING",
+		3: "INDEX_STATE_DROPPED",
+	}
+	IndexState_value = map[string]int32{
+		"INDEX_STATE_UNSPECIFIED": 0,
+		"INDEX_STATE_READY":       1,
+		"INDEX_STATE_BUILDING":    2,
+		"INDEX_STATE_DROPPED":     3,
+	}
+)
+
+func (x IndexState) Enum() *IndexState {
+	p := new(IndexState)
+	*p = x
+	return p
+}
+
+func (x IndexState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IndexState) Descriptor() protoreflect.EnumDescriptor {
+	return file_lagbound_v1_lagbound_proto_enumTypes[6].Descriptor()
+}
+
+func (IndexState) Type() protoreflect.EnumType {
+	return &file_lagbound_v1_lagbound_proto_enumTypes[6]
+}
+
+func (x IndexState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IndexState.Descriptor instead.
+func (IndexState) EnumDescriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
+}
+
 type Error struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=lagbound.v1.ErrorCode" json:"code,omitempty"`
@@ -2979,6 +3031,10 @@ type StatusResponse struct {
 	LagBoundMs     uint64         `protobuf:"varint,7,opt,name=lag_bound_ms,json=lagBoundMs,proto3" json:"lag_bound_ms,omitempty"`
 	// Conditions that need an operator, such as no room to re-create replicas.
 	Warnings []string `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// One for each field of the schema.
+	Indexes []*IndexStatus `protobuf:"bytes,9,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// Unset if no expiry is scheduled.
+	Expiry *Expiry `protobuf:"bytes,10,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// The running purges and the five newest finished ones, newest first.
 	Purges        []*PurgeStatus `protobuf:"bytes,12,rep,name=purges,proto3" json:"purges,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3067,6 +3123,20 @@ func (x *StatusResponse) GetLagBoundMs() uint64 {
 func (x *StatusResponse) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetIndexes() []*IndexStatus {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -4052,6 +4122,494 @@ func (x *FinishRestoreResponse) GetRecordCount() uint64 {
 	return 0
 }
 
+// Only a field whose index is ready can be in a filter or an order.
+type IndexStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	State IndexState             `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.IndexState" json:"state,omitempty"`
+	// From 0 to 1.
+	Progress      float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexStatus) Reset() {
+	*x = IndexStatus{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexStatus) ProtoMessage() {}
+
+func (x *IndexStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
+func (*IndexStatus) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *IndexStatus) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *IndexStatus) GetState() IndexState {
+	if x != nil {
+		return x.State
+	}
+	return IndexState_INDEX_STATE_UNSPECIFIED
+}
+
+func (x *IndexStatus) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+type AddIndexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	// "keyword" or "int64".
+	Type          string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddIndexRequest) Reset() {
+	*x = AddIndexRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddIndexRequest) ProtoMessage() {}
+
+func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
+func (*AddIndexRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *AddIndexRequest) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *AddIndexRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+type AddIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddIndexResponse) Reset() {
+	*x = AddIndexResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddIndexResponse) ProtoMessage() {}
+
+func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
+func (*AddIndexResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+}
+
+type DropIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropIndexRequest) Reset() {
+	*x = DropIndexRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropIndexRequest) ProtoMessage() {}
+
+func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
+func (*DropIndexRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *DropIndexRequest) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+type DropIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropIndexResponse) Reset() {
+	*x = DropIndexResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropIndexResponse) ProtoMessage() {}
+
+func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
+func (*DropIndexResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+}
+
+// Each purge deletes the records whose field is from 1 to the current Unix time.
+type SetExpiryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	// Exactly one of interval_seconds and daily_at is set.
+	IntervalSeconds uint64 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	// A UTC time such as "03:30".
+	DailyAt       string `protobuf:"bytes,3,opt,name=daily_at,json=dailyAt,proto3" json:"daily_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetExpiryRequest) Reset() {
+	*x = SetExpiryRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetExpiryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetExpiryRequest) ProtoMessage() {}
+
+func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
+func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *SetExpiryRequest) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *SetExpiryRequest) GetIntervalSeconds() uint64 {
+	if x != nil {
+		return x.IntervalSeconds
+	}
+	return 0
+}
+
+func (x *SetExpiryRequest) GetDailyAt() string {
+	if x != nil {
+		return x.DailyAt
+	}
+	return ""
+}
+
+type Expiry struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Field           string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	IntervalSeconds uint64                 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	DailyAt         string                 `protobuf:"bytes,3,opt,name=daily_at,json=dailyAt,proto3" json:"daily_at,omitempty"`
+	// In Unix seconds.
+	NextRunAt uint64 `protobuf:"varint,4,opt,name=next_run_at,json=nextRunAt,proto3" json:"next_run_at,omitempty"`
+	// The newest purge that the schedule has started, or empty.
+	LastPurgeId   string `protobuf:"bytes,5,opt,name=last_purge_id,json=lastPurgeId,proto3" json:"last_purge_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *Expiry) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Expiry) GetIntervalSeconds() uint64 {
+	if x != nil {
+		return x.IntervalSeconds
+	}
+	return 0
+}
+
+func (x *Expiry) GetDailyAt() string {
+	if x != nil {
+		return x.DailyAt
+	}
+	return ""
+}
+
+func (x *Expiry) GetNextRunAt() uint64 {
+	if x != nil {
+		return x.NextRunAt
+	}
+	return 0
+}
+
+func (x *Expiry) GetLastPurgeId() string {
+	if x != nil {
+		return x.LastPurgeId
+	}
+	return ""
+}
+
+type SetExpiryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expiry        *Expiry                `protobuf:"bytes,1,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetExpiryResponse) Reset() {
+	*x = SetExpiryResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetExpiryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetExpiryResponse) ProtoMessage() {}
+
+func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
+func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *SetExpiryResponse) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+type ClearExpiryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearExpiryRequest) Reset() {
+	*x = ClearExpiryRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearExpiryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearExpiryRequest) ProtoMessage() {}
+
+func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
+func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+}
+
+type ClearExpiryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearExpiryResponse) Reset() {
+	*x = ClearExpiryResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearExpiryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearExpiryResponse) ProtoMessage() {}
+
+func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
+func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+}
+
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
 
 const file_lagbound_v1_lagbound_proto_rawDesc = "" +
@@ -4292,7 +4850,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
 	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\"\x0f\n" +
-	"\rStatusRequest\"\x83\x03\n" +
+	"\rStatusRequest\"\xe4\x03\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -4302,7 +4860,10 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06schema\x18\x06 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12 \n" +
 	"\flag_bound_ms\x18\a \x01(\x04R\n" +
 	"lagBoundMs\x12\x1a\n" +
-	"\bwarnings\x18\b \x03(\tR\bwarnings\x120\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\x122\n" +
+	"\aindexes\x18\t \x03(\v2\x18.lagbound.v1.IndexStatusR\aindexes\x12+\n" +
+	"\x06expiry\x18\n" +
+	" \x01(\v2\x13.lagbound.v1.ExpiryR\x06expiry\x120\n" +
 	"\x06purges\x18\f \x03(\v2\x18.lagbound.v1.PurgeStatusR\x06purges\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
@@ -4367,7 +4928,32 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\":\n" +
 	"\x15FinishRestoreResponse\x12!\n" +
-	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount*\xdd\x02\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\"n\n" +
+	"\vIndexStatus\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.IndexStateR\x05state\x12\x1a\n" +
+	"\bprogress\x18\x03 \x01(\x01R\bprogress\";\n" +
+	"\x0fAddIndexRequest\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"\x12\n" +
+	"\x10AddIndexResponse\"(\n" +
+	"\x10DropIndexRequest\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\"\x13\n" +
+	"\x11DropIndexResponse\"n\n" +
+	"\x10SetExpiryRequest\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
+	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12\x19\n" +
+	"\bdaily_at\x18\x03 \x01(\tR\adailyAt\"\xa8\x01\n" +
+	"\x06Expiry\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
+	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12\x19\n" +
+	"\bdaily_at\x18\x03 \x01(\tR\adailyAt\x12\x1e\n" +
+	"\vnext_run_at\x18\x04 \x01(\x04R\tnextRunAt\x12\"\n" +
+	"\rlast_purge_id\x18\x05 \x01(\tR\vlastPurgeId\"@\n" +
+	"\x11SetExpiryResponse\x12+\n" +
+	"\x06expiry\x18\x01 \x01(\v2\x13.lagbound.v1.ExpiryR\x06expiry\"\x14\n" +
+	"\x12ClearExpiryRequest\"\x15\n" +
+	"\x13ClearExpiryResponse*\xdd\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1e\n" +
@@ -4405,7 +4991,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x19REPLICA_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REPLICA_STATE_SERVING\x10\x01\x12\x1c\n" +
 	"\x18REPLICA_STATE_RECOVERING\x10\x02\x12\x16\n" +
-	"\x12REPLICA_STATE_DOWN\x10\x032\xbb\f\n" +
+	"\x12REPLICA_STATE_DOWN\x10\x03*s\n" +
+	"\n" +
+	"IndexState\x12\x1b\n" +
+	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
+	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xee\x0e\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -4429,7 +5021,11 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"ReadBackup\x12\x1e.lagbound.v1.ReadBackupRequest\x1a\x1f.lagbound.v1.ReadBackupResponse\x12S\n" +
 	"\fBeginRestore\x12 .lagbound.v1.BeginRestoreRequest\x1a!.lagbound.v1.BeginRestoreResponse\x12Y\n" +
 	"\x0eRestoreRecords\x12\".lagbound.v1.RestoreRecordsRequest\x1a#.lagbound.v1.RestoreRecordsResponse\x12V\n" +
-	"\rFinishRestore\x12!.lagbound.v1.FinishRestoreRequest\x1a\".lagbound.v1.FinishRestoreResponseB9Z7github.com/lagbound/lagbound/api/lagbound/v1;lagboundv1b\x06proto3"
+	"\rFinishRestore\x12!.lagbound.v1.FinishRestoreRequest\x1a\".lagbound.v1.FinishRestoreResponse\x12G\n" +
+	"\bAddIndex\x12\x1c.lagbound.v1.AddIndexRequest\x1a\x1d.lagbound.v1.AddIndexResponse\x12J\n" +
+	"\tDropIndex\x12\x1d.lagbound.v1.DropIndexRequest\x1a\x1e.lagbound.v1.DropIndexResponse\x12J\n" +
+	"\tSetExpiry\x12\x1d.lagbound.v1.SetExpiryRequest\x1a\x1e.lagbound.v1.SetExpiryResponse\x12P\n" +
+	"\vClearExpiry\x12\x1f.lagbound.v1.ClearExpiryRequest\x1a .lagbound.v1.ClearExpiryResponseB9Z7github.com/lagbound/lagbound/api/lagbound/v1;lagboundv1b\x06proto3"
 
 var (
 	file_lagbound_v1_lagbound_proto_rawDescOnce sync.Once
@@ -4443,8 +5039,8 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 	return file_lagbound_v1_lagbound_proto_rawDescData
 }
 
-var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
 	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
@@ -4452,184 +5048,207 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(PurgeState)(0),                // 3: lagbound.v1.PurgeState
 	(NodeState)(0),                 // 4: lagbound.v1.NodeState
 	(ReplicaState)(0),              // 5: lagbound.v1.ReplicaState
-	(*Error)(nil),                  // 6: lagbound.v1.Error
-	(*Value)(nil),                  // 7: lagbound.v1.Value
-	(*Record)(nil),                 // 8: lagbound.v1.Record
-	(*PutRequest)(nil),             // 9: lagbound.v1.PutRequest
-	(*PutResponse)(nil),            // 10: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),           // 11: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),          // 12: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),          // 13: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 14: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),             // 15: lagbound.v1.GetRequest
-	(*GetResponse)(nil),            // 16: lagbound.v1.GetResponse
-	(*Operation)(nil),              // 17: lagbound.v1.Operation
-	(*WriteRequest)(nil),           // 18: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),        // 19: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),          // 20: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),            // 21: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),             // 22: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),           // 23: lagbound.v1.ReadResponse
-	(*ValueList)(nil),              // 24: lagbound.v1.ValueList
-	(*Condition)(nil),              // 25: lagbound.v1.Condition
-	(*OrderBy)(nil),                // 26: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),           // 27: lagbound.v1.QueryRequest
-	(*QueryResponse)(nil),          // 28: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),           // 29: lagbound.v1.CountRequest
-	(*CountResponse)(nil),          // 30: lagbound.v1.CountResponse
-	(*SearchRequest)(nil),          // 31: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),         // 32: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),     // 33: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),    // 34: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),        // 35: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),       // 36: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),     // 37: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),    // 38: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),          // 39: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 40: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),             // 41: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),          // 42: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),            // 43: lagbound.v1.ShardStatus
-	(*Schema)(nil),                 // 44: lagbound.v1.Schema
-	(*PurgeStatus)(nil),            // 45: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),          // 46: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),         // 47: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),       // 48: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                  // 49: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),      // 50: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),            // 51: lagbound.v1.InitRequest
-	(*InitResponse)(nil),           // 52: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),    // 53: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),   // 54: lagbound.v1.DecommissionResponse
-	(*ReadChangesRequest)(nil),     // 55: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                 // 56: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),    // 57: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),      // 58: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),     // 59: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),    // 60: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),   // 61: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),  // 62: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil), // 63: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),   // 64: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),  // 65: lagbound.v1.FinishRestoreResponse
-	nil,                            // 66: lagbound.v1.Record.FieldsEntry
-	nil,                            // 67: lagbound.v1.PutRequest.FieldsEntry
-	nil,                            // 68: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                            // 69: lagbound.v1.Operation.FieldsEntry
-	nil,                            // 70: lagbound.v1.QueryRequest.FilterEntry
-	nil,                            // 71: lagbound.v1.CountRequest.FilterEntry
-	nil,                            // 72: lagbound.v1.SearchRequest.FilterEntry
-	nil,                            // 73: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 74: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 75: lagbound.v1.Schema.FieldsEntry
+	(IndexState)(0),                // 6: lagbound.v1.IndexState
+	(*Error)(nil),                  // 7: lagbound.v1.Error
+	(*Value)(nil),                  // 8: lagbound.v1.Value
+	(*Record)(nil),                 // 9: lagbound.v1.Record
+	(*PutRequest)(nil),             // 10: lagbound.v1.PutRequest
+	(*PutResponse)(nil),            // 11: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),           // 12: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),          // 13: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),          // 14: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 15: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),             // 16: lagbound.v1.GetRequest
+	(*GetResponse)(nil),            // 17: lagbound.v1.GetResponse
+	(*Operation)(nil),              // 18: lagbound.v1.Operation
+	(*WriteRequest)(nil),           // 19: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),        // 20: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),          // 21: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),            // 22: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),             // 23: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),           // 24: lagbound.v1.ReadResponse
+	(*ValueList)(nil),              // 25: lagbound.v1.ValueList
+	(*Condition)(nil),              // 26: lagbound.v1.Condition
+	(*OrderBy)(nil),                // 27: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),           // 28: lagbound.v1.QueryRequest
+	(*QueryResponse)(nil),          // 29: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),           // 30: lagbound.v1.CountRequest
+	(*CountResponse)(nil),          // 31: lagbound.v1.CountResponse
+	(*SearchRequest)(nil),          // 32: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),         // 33: lagbound.v1.SearchResponse
+	(*CreatePurgeRequest)(nil),     // 34: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),    // 35: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),        // 36: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),       // 37: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),     // 38: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),    // 39: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),          // 40: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 41: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),             // 42: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),          // 43: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),            // 44: lagbound.v1.ShardStatus
+	(*Schema)(nil),                 // 45: lagbound.v1.Schema
+	(*PurgeStatus)(nil),            // 46: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),          // 47: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),         // 48: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),       // 49: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                  // 50: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),      // 51: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),            // 52: lagbound.v1.InitRequest
+	(*InitResponse)(nil),           // 53: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),    // 54: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),   // 55: lagbound.v1.DecommissionResponse
+	(*ReadChangesRequest)(nil),     // 56: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                 // 57: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),    // 58: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),      // 59: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),     // 60: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),    // 61: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),   // 62: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),  // 63: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil), // 64: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),   // 65: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),  // 66: lagbound.v1.FinishRestoreResponse
+	(*IndexStatus)(nil),            // 67: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),        // 68: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),       // 69: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),       // 70: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),      // 71: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),       // 72: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                 // 73: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),      // 74: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),     // 75: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),    // 76: lagbound.v1.ClearExpiryResponse
+	nil,                            // 77: lagbound.v1.Record.FieldsEntry
+	nil,                            // 78: lagbound.v1.PutRequest.FieldsEntry
+	nil,                            // 79: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                            // 80: lagbound.v1.Operation.FieldsEntry
+	nil,                            // 81: lagbound.v1.QueryRequest.FilterEntry
+	nil,                            // 82: lagbound.v1.CountRequest.FilterEntry
+	nil,                            // 83: lagbound.v1.SearchRequest.FilterEntry
+	nil,                            // 84: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                            // 85: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 86: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,  // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
-	66, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	67, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	68, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	8,  // 4: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
+	77, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	78, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	79, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	9,  // 4: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	1,  // 5: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	69, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	17, // 7: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	6,  // 8: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	19, // 9: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	8,  // 10: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	22, // 11: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	7,  // 12: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	7,  // 13: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	24, // 14: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	24, // 15: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	7,  // 16: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	7,  // 17: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	7,  // 18: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	7,  // 19: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	70, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	26, // 21: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	80, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	18, // 7: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	7,  // 8: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	20, // 9: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	9,  // 10: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	23, // 11: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	8,  // 12: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	8,  // 13: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	25, // 14: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	25, // 15: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	8,  // 16: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	8,  // 17: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	8,  // 18: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	8,  // 19: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	81, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	27, // 21: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	2,  // 22: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	8,  // 23: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	71, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	9,  // 23: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	82, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	2,  // 25: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	72, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	83, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	2,  // 27: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	8,  // 28: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	73, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	9,  // 28: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	84, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
 	3,  // 30: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	3,  // 31: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,  // 32: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	74, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	85, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	5,  // 34: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	42, // 35: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	75, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	43, // 35: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	86, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	3,  // 37: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	41, // 38: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	43, // 39: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	44, // 40: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	45, // 41: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	49, // 42: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	44, // 43: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	8,  // 44: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	56, // 45: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	8,  // 46: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	44, // 47: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	8,  // 48: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	7,  // 49: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 50: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 51: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	7,  // 52: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	25, // 53: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 54: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 55: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	25, // 56: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	9,  // 57: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	11, // 58: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	13, // 59: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	15, // 60: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	18, // 61: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	21, // 62: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	27, // 63: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	29, // 64: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	31, // 65: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	33, // 66: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	35, // 67: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	37, // 68: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	39, // 69: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	46, // 70: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	48, // 71: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	51, // 72: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	53, // 73: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	55, // 74: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	58, // 75: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	60, // 76: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	62, // 77: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	64, // 78: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	10, // 79: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	12, // 80: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	14, // 81: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	16, // 82: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	20, // 83: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	23, // 84: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	28, // 85: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	30, // 86: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	32, // 87: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	34, // 88: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	36, // 89: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	38, // 90: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	40, // 91: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	47, // 92: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	50, // 93: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	52, // 94: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	54, // 95: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	57, // 96: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	59, // 97: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	61, // 98: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	63, // 99: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	65, // 100: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	79, // [79:101] is the sub-list for method output_type
-	57, // [57:79] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	42, // 38: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	44, // 39: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	45, // 40: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	67, // 41: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	73, // 42: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	46, // 43: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	50, // 44: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	45, // 45: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	9,  // 46: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	57, // 47: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	9,  // 48: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	45, // 49: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	9,  // 50: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	6,  // 51: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	73, // 52: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	8,  // 53: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 54: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 55: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 56: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	26, // 57: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 58: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 59: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 60: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10, // 61: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	12, // 62: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	14, // 63: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	16, // 64: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	19, // 65: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	22, // 66: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	28, // 67: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	30, // 68: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	32, // 69: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	34, // 70: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	36, // 71: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	38, // 72: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	40, // 73: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	47, // 74: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	49, // 75: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	52, // 76: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	54, // 77: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	56, // 78: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	59, // 79: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	61, // 80: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	63, // 81: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	65, // 82: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	68, // 83: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	70, // 84: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	72, // 85: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	75, // 86: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	11, // 87: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	13, // 88: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	15, // 89: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	17, // 90: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	21, // 91: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	24, // 92: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	29, // 93: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	31, // 94: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	33, // 95: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	35, // 96: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	37, // 97: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	39, // 98: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	41, // 99: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	48, // 100: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	51, // 101: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	53, // 102: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	55, // 103: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	58, // 104: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	60, // 105: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	62, // 106: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	64, // 107: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	66, // 108: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	69, // 109: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	71, // 110: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	74, // 111: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	76, // 112: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	87, // [87:113] is the sub-list for method output_type
+	61, // [61:87] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -4654,8 +5273,8 @@ func file_lagbound_v1_lagbound_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   70,
+			NumEnums:      7,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

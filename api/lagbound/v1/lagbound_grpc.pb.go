@@ -41,6 +41,10 @@ const (
 	Lagbound_BeginRestore_FullMethodName   = "/lagbound.v1.Lagbound/BeginRestore"
 	Lagbound_RestoreRecords_FullMethodName = "/lagbound.v1.Lagbound/RestoreRecords"
 	Lagbound_FinishRestore_FullMethodName  = "/lagbound.v1.Lagbound/FinishRestore"
+	Lagbound_AddIndex_FullMethodName       = "/lagbound.v1.Lagbound/AddIndex"
+	Lagbound_DropIndex_FullMethodName      = "/lagbound.v1.Lagbound/DropIndex"
+	Lagbound_SetExpiry_FullMethodName      = "/lagbound.v1.Lagbound/SetExpiry"
+	Lagbound_ClearExpiry_FullMethodName    = "/lagbound.v1.Lagbound/ClearExpiry"
 )
 
 // LagboundClient is the client API for Lagbound service.
@@ -94,6 +98,14 @@ type LagboundClient interface {
 	RestoreRecords(ctx context.Context, in *RestoreRecordsRequest, opts ...grpc.CallOption) (*RestoreRecordsResponse, error)
 	// FinishRestore opens the cluster for writes.
 	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error)
+	// AddIndex declares a field if it is new, and starts building its index.
+	AddIndex(ctx context.Context, in *AddIndexRequest, opts ...grpc.CallOption) (*AddIndexResponse, error)
+	// DropIndex frees a field's index. The field's values stay stored and writable.
+	DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error)
+	// SetExpiry schedules purges of the records whose int64 field has passed.
+	SetExpiry(ctx context.Context, in *SetExpiryRequest, opts ...grpc.CallOption) (*SetExpiryResponse, error)
+	// ClearExpiry removes the expiry schedule.
+	ClearExpiry(ctx context.Context, in *ClearExpiryRequest, opts ...grpc.CallOption) (*ClearExpiryResponse, error)
 }
 
 type lagboundClient struct {
@@ -324,6 +336,46 @@ func (c *lagboundClient) FinishRestore(ctx context.Context, in *FinishRestoreReq
 	return out, nil
 }
 
+func (c *lagboundClient) AddIndex(ctx context.Context, in *AddIndexRequest, opts ...grpc.CallOption) (*AddIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AddIndexResponse)
+	err := c.cc.Invoke(ctx, Lagbound_AddIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropIndexResponse)
+	err := c.cc.Invoke(ctx, Lagbound_DropIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) SetExpiry(ctx context.Context, in *SetExpiryRequest, opts ...grpc.CallOption) (*SetExpiryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetExpiryResponse)
+	err := c.cc.Invoke(ctx, Lagbound_SetExpiry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) ClearExpiry(ctx context.Context, in *ClearExpiryRequest, opts ...grpc.CallOption) (*ClearExpiryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClearExpiryResponse)
+	err := c.cc.Invoke(ctx, Lagbound_ClearExpiry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LagboundServer is the server API for Lagbound service.
 // All implementations must embed UnimplementedLagboundServer
 // for forward compatibility.
@@ -375,6 +427,14 @@ type LagboundServer interface {
 	RestoreRecords(context.Context, *RestoreRecordsRequest) (*RestoreRecordsResponse, error)
 	// FinishRestore opens the cluster for writes.
 	FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error)
+	// AddIndex declares a field if it is new, and starts building its index.
+	AddIndex(context.Context, *AddIndexRequest) (*AddIndexResponse, error)
+	// DropIndex frees a field's index. The field's values stay stored and writable.
+	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
+	// SetExpiry schedules purges of the records whose int64 field has passed.
+	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
+	// ClearExpiry removes the expiry schedule.
+	ClearExpiry(context.Context, *ClearExpiryRequest) (*ClearExpiryResponse, error)
 	mustEmbedUnimplementedLagboundServer()
 }
 
@@ -450,6 +510,18 @@ func (UnimplementedLagboundServer) RestoreRecords(context.Context, *RestoreRecor
 }
 func (UnimplementedLagboundServer) FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRestore not implemented")
+}
+func (UnimplementedLagboundServer) AddIndex(context.Context, *AddIndexRequest) (*AddIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddIndex not implemented")
+}
+func (UnimplementedLagboundServer) DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropIndex not implemented")
+}
+func (UnimplementedLagboundServer) SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetExpiry not implemented")
+}
+func (UnimplementedLagboundServer) ClearExpiry(context.Context, *ClearExpiryRequest) (*ClearExpiryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClearExpiry not implemented")
 }
 func (UnimplementedLagboundServer) mustEmbedUnimplementedLagboundServer() {}
 func (UnimplementedLagboundServer) testEmbeddedByValue()                  {}
@@ -868,6 +940,78 @@ func _Lagbound_FinishRestore_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_AddIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).AddIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_AddIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).AddIndex(ctx, req.(*AddIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_DropIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).DropIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_DropIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).DropIndex(ctx, req.(*DropIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_SetExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetExpiryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).SetExpiry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_SetExpiry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).SetExpiry(ctx, req.(*SetExpiryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_ClearExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClearExpiryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).ClearExpiry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_ClearExpiry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).ClearExpiry(ctx, req.(*ClearExpiryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lagbound_ServiceDesc is the grpc.ServiceDesc for Lagbound service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -962,6 +1106,22 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishRestore",
 			Handler:    _Lagbound_FinishRestore_Handler,
+		},
+		{
+			MethodName: "AddIndex",
+			Handler:    _Lagbound_AddIndex_Handler,
+		},
+		{
+			MethodName: "DropIndex",
+			Handler:    _Lagbound_DropIndex_Handler,
+		},
+		{
+			MethodName: "SetExpiry",
+			Handler:    _Lagbound_SetExpiry_Handler,
+		},
+		{
+			MethodName: "ClearExpiry",
+			Handler:    _Lagbound_ClearExpiry_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

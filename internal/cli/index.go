@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+)
+
+const indexPollInterval = 200 * time.Millisecond
+
+type indexCommand struct {
+	clientFlags
+	Add  indexAddCommand  `cmd:"" help:"Declare and index a field, or index a dropped one again."`
+	Drop indexDropCommand `cmd:"" help:"Free a field's index. Its values stay stored."`
+}
+
+type indexAddCommand struct {
+	Name string `arg:"" help:"The field's name."`
+	Type string `arg:"" enum:"keyword,int64" help:"keyword or int64."`
+	Wait bool   `default:"true" negatable:"" help:"Return when the index answers queries. With --no-wait, return once it is being built."`
+}
+
+func (c *indexAddCommand) Run(ctx context.Context, streams *streams, parent *indexCommand) error {
+	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).AddIndex, &lagboundv1.AddIndexRequest{Field: c.Name, Type: c.Type})
+	if err != nil {
+		return err
+	}
+	if !c.Wait {
+		return parent.printResponse(streams, response, fmt.Sprintf("Building the index on %s. `lagbound status` shows the progress.\n", c.Name))
+	}
+	if err := c.waitUntilReady(ctx, streams, parent); err != nil {
+		return err
+	}
+	return parent.printResponse(streams, response, fmt.Sprintf("The index on %s is ready.\n", c.Name))
+}
+
+func (c *indexAddCommand) waitUntilReady(ctx context.Context, streams *streams, parent *indexCommand) error {
+	connection, err := parent.connect()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	for reportedAt := time.Now(); ; {
+		status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+		if err != nil {
+			return fmt.Errorf("get the progress of the index on %s: %w", c.Name, err)
+		}
+		for _, index := range status.GetIndexes() {
+			switch {
+			case index.GetField() != c.Name:
+			case index.GetState() == lagboundv1.IndexState_INDEX_STATE_READY:
+				return nil
+			case time.Since(reportedAt) < backupProgressInterval:
+				// Until then, a node may also have yet to learn of the change.
+			case index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED:
+				return fmt.Errorf("the index on %s was dropped before it was ready", c.Name)
+			default:
+				reportedAt = time.Now()
+				fmt.Fprintln(streams.stderr, formatIndex(index))
+				for _, warning := range status.GetWarnings() {
+					fmt.Fprintln(streams.stderr, "Warning:", escapeText(warning))
+				}
+			}
+		}
+		select {
+		case <-time.After(indexPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("interrupted; the cluster continues to build the index on %s", c.Name)
+		}
+	}
+}
+
+func formatIndex(index *lagboundv1.IndexStatus) string {
+	text := escapeText(index.GetField()) + " is " + formatState(index.GetState())
+	if index.GetState() == lagboundv1.IndexState_INDEX_STATE_BUILDING {
+		text += fmt.Sprintf(" (%d%%)", int(100*index.GetProgress()))
+	}
+	return text
+}
+
+// addSchemaRows adds the indexes that are not ready, and the expiry schedule.
+func addSchemaRows(summary *table, status *lagboundv1.StatusResponse) {
+	for _, index := range status.GetIndexes() {
+		if index.GetState() != lagboundv1.IndexState_INDEX_STATE_READY {
+			summary.addRow("Index", formatIndex(index))
+		}
+	}
+	if status.GetExpiry() != nil {
+		summary.addRow("Expiry", formatExpiry(status.GetExpiry()))
+	}
+}
+
+type indexDropCommand struct {
+	Name string `arg:"" help:"The field's name."`
+}
+
+func (c *indexDropCommand) Run(ctx context.Context, streams *streams, parent *indexCommand) error {
+	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).DropIndex, &lagboundv1.DropIndexRequest{Field: c.Name})
+	if err != nil {
+		return err
+	}
+	return parent.printResponse(streams, response, fmt.Sprintf("Dropped the index on %s. Its values stay stored.\n", c.Name))
+}

@@ -1,0 +1,24 @@
+package cluster
+
+import "time"
+
+// Expiry is a schedule of purges that delete the records whose Field, in Unix
+// seconds, has passed. Its zero value is no schedule.
+type Expiry struct {
+	Field string `json:"field"`
+	// Purges are due every IntervalSeconds, at OffsetSeconds past a multiple of it
+	// in Unix time.
+	IntervalSeconds int64 `json:"interval_seconds"`
+	OffsetSeconds   int64 `json:"offset_seconds"`
+	// DailyAt is the UTC time that the user gave instead of an interval, or empty.
+	DailyAt string `json:"daily_at,omitempty"`
+	// NextRunAt is in Unix seconds. It changes in the update that creates a purge,
+	// so each due time starts at most one.
+	NextRunAt   int64  `json:"next_run_at"`
+	LastPurgeID uint64 `json:"last_purge_id,omitempty"`
+}
+
+// ScheduleAfter sets NextRunAt to the first due time after now.
+func (e *Expiry) ScheduleAfter(now time.Time) {
+	e.NextRunAt = ((now.Unix()-e.OffsetSeconds)/e.IntervalSeconds+1)*e.IntervalSeconds + e.OffsetSeconds
+}

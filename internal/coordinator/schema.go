@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"context"
+	"strconv"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/purge"
+)
+
+// AddIndex declares a field if it is new, and starts building its index.
+func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndexRequest) (*lagboundv1.AddIndexResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	if err := c.schemaChanges.AddIndex(ctx, message.Field, message.Type); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.AddIndexResponse{}, nil
+}
+
+// DropIndex frees a field's index.
+func (c *Coordinator) DropIndex(ctx context.Context, message *lagboundv1.DropIndexRequest) (*lagboundv1.DropIndexResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	if err := c.schemaChanges.DropIndex(ctx, message.Field); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.DropIndexResponse{}, nil
+}
+
+// SetExpiry replaces the expiry schedule.
+func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	expiry, err := purge.NewExpiry(message.Field, message.IntervalSeconds, message.DailyAt)
+	if err == nil {
+		expiry, err = c.purges.SetExpiry(ctx, expiry)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.SetExpiryResponse{Expiry: describeExpiry(expiry)}, nil
+}
+
+// ClearExpiry removes the expiry schedule.
+func (c *Coordinator) ClearExpiry(ctx context.Context, _ *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	if _, err := c.purges.SetExpiry(ctx, cluster.Expiry{}); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.ClearExpiryResponse{}, nil
+}
+
+func describeExpiry(expiry cluster.Expiry) *lagboundv1.Expiry {
+	if expiry.Field == "" {
+		return nil
+	}
+	message := &lagboundv1.Expiry{Field: expiry.Field, DailyAt: expiry.DailyAt, NextRunAt: uint64(expiry.NextRunAt)}
+	if expiry.DailyAt == "" {
+		message.IntervalSeconds = uint64(expiry.IntervalSeconds)
+	}
+	if expiry.LastPurgeID != 0 {
+		message.LastPurgeId = strconv.FormatUint(expiry.LastPurgeID, 10)
+	}
+	return message
+}
+
+// addSchemaStatus sets the indexes and the expiry schedule of response.
+func (c *Coordinator) addSchemaStatus(ctx context.Context, state *cluster.State, response *lagboundv1.StatusResponse) {
+	indexes, warnings := c.schemaChanges.DescribeIndexes(ctx, state)
+	response.Indexes, response.Expiry, response.Warnings = indexes, describeExpiry(state.Expiry), append(response.Warnings, warnings...)
+}

@@ -1,0 +1,31 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+// FillFields applies those of changes whose row has the same version byte but
+// other values, as it does for a field that SetFields has added. It never creates
+// or deletes a row, so it may run ahead of the change log: at worst, a row gets
+// the values of a pending change early. It is a writer method, and modifies changes.
+func (x *Index) FillFields(changes []Change) error {
+	if x.isClosed.Load() {
+		return ErrClosed
+	}
+	return x.Apply(slices.DeleteFunc(changes, func(change Change) bool {
+		row := x.table.FindRow(change.Key)
+		return row == noRow || x.table.GetVersionByte(row) != uint8(change.Version) || x.table.HasFields(row, change.Fields)
+	}))
+}
+
+// EstimateFieldBytes returns the memory that another field would take at the
+// present rows, apart from its keywords.
+func (x *Index) EstimateFieldBytes(fieldType record.FieldType) (size int64, err error) {
+	err = x.runShortRead(func() error {
+		size = x.table.EstimateFieldBytes(fieldType)
+		return nil
+	})
+	return size, err
+}

@@ -1,0 +1,106 @@
+package purge
+
+import (
+	"context"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/routing"
+)
+
+const (
+	expiryPollInterval = 250 * time.Millisecond
+	maxExpiryInterval  = 366 * 24 * 60 * 60
+	secondsPerDay      = 24 * 60 * 60
+)
+
+// NewExpiry validates a schedule, which has either intervalSeconds or dailyAt.
+func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Expiry, error) {
+	expiry := cluster.Expiry{Field: field, IntervalSeconds: int64(intervalSeconds), DailyAt: dailyAt}
+	switch {
+	case field == "":
+		return expiry, apierror.New(apierror.InvalidArgument, "field is empty, expected the name of an int64 field")
+	case (intervalSeconds == 0) == (dailyAt == ""):
+		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d and daily_at is %.16q, expected exactly one of them", intervalSeconds, dailyAt)
+	case intervalSeconds > maxExpiryInterval:
+		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d, expected 1 to %d", intervalSeconds, maxExpiryInterval)
+	case dailyAt != "":
+		parsed, err := time.Parse("15:04", dailyAt)
+		if err != nil {
+			return expiry, apierror.New(apierror.InvalidArgument, "daily_at is %.16q, expected a UTC time such as 03:30", dailyAt)
+		}
+		expiry.IntervalSeconds, expiry.OffsetSeconds = secondsPerDay, int64(3600*parsed.Hour()+60*parsed.Minute())
+	}
+	return expiry, nil
+}
+
+// SetExpiry replaces the schedule, and returns it as stored. The zero Expiry
+// removes it. A purge that is running continues.
+func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	state, err := m.cluster.Update(ctx, func(state *cluster.State) error {
+		previous := state.Expiry
+		if state.Expiry = expiry; expiry.Field == "" {
+			return nil
+		}
+		field, _ := state.Schema.FindField(expiry.Field)
+		if field.Type != record.Int64 || state.Schema.Dropped.Contains(field.ID) {
+			return apierror.New(apierror.InvalidArgument, "field is %.64q, expected an int64 field that has an index", expiry.Field)
+		}
+		// Setting the same schedule again must not skip a purge that is due.
+		state.Expiry.LastPurgeID, state.Expiry.NextRunAt = previous.LastPurgeID, previous.NextRunAt
+		if state.Expiry != previous {
+			state.Expiry.ScheduleAfter(time.Now())
+		}
+		return nil
+	})
+	if err != nil {
+		return cluster.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	return state.Expiry, nil
+}
+
+// superviseExpiry starts the scheduled purges while this node leads.
+func (m *Manager) superviseExpiry(ctx context.Context) {
+	for routing.Sleep(ctx, expiryPollInterval) {
+		if state := m.cluster.GetState(); state == nil || !isExpiryDue(state, time.Now()) || !m.cluster.IsLeader() {
+			continue
+		}
+		updateContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		_, err := m.cluster.Update(updateContext, func(state *cluster.State) error { return startExpiry(state, time.Now()) })
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			m.logger.Warn("could not start the scheduled purge", "error", err)
+			routing.Sleep(ctx, progressInterval)
+		}
+	}
+}
+
+// isExpiryDue postpones a purge until the previous one has ended, the field's
+// index is ready and no restore is in progress.
+func isExpiryDue(state *cluster.State, now time.Time) bool {
+	expiry := &state.Expiry
+	if expiry.Field == "" || now.Unix() < expiry.NextRunAt {
+		return false
+	}
+	field, _ := state.Schema.FindField(expiry.Field)
+	previous := state.FindPurge(expiry.LastPurgeID)
+	return (previous == nil || !isActive(previous)) && !state.Schema.Building.Contains(field.ID) && state.CheckWritable() == nil
+}
+
+// startExpiry adds the purge that is due at now, if one is. Several missed due
+// times give one purge. Values below 1 commonly mean "never", so they are kept.
+func startExpiry(state *cluster.State, now time.Time) (err error) {
+	if !isExpiryDue(state, now) {
+		return nil
+	}
+	field, _ := state.Schema.FindField(state.Expiry.Field)
+	state.Expiry.LastPurgeID, err = addJob(state, record.Filter{{
+		Field: field.ID, Lower: record.Bound{Value: record.NewInt64(0)}, Upper: record.Bound{Value: record.NewInt64(now.Unix()), Inclusive: true},
+	}})
+	state.Expiry.ScheduleAfter(now)
+	return err
+}

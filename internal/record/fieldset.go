@@ -1,0 +1,44 @@
+package record
+
+// FieldSet is a set of field IDs, which are below MaxFieldCount.
+type FieldSet uint64
+
+// NewFieldSet returns the set that contains only id.
+func NewFieldSet(id FieldID) FieldSet { return 1 << id }
+
+// Contains reports whether id is in s.
+func (s FieldSet) Contains(id FieldID) bool { return s&NewFieldSet(id) != 0 }
+
+// CollectFieldIDs returns the set of the IDs of fields.
+func CollectFieldIDs(fields []Field) (set FieldSet) {
+	for _, field := range fields {
+		set |= NewFieldSet(field.ID)
+	}
+	return set
+}
+
+// GetFieldSet returns the fields that f restricts.
+func (f Filter) GetFieldSet() (set FieldSet) {
+	for i := range f {
+		set |= NewFieldSet(f[i].Field)
+	}
+	return set
+}
+
+// GetFieldSet returns the field that o sorts by, if it has one.
+func (o Order) GetFieldSet() FieldSet {
+	if !o.HasField {
+		return 0
+	}
+	return NewFieldSet(o.Field)
+}
+
+// ListIndexedFields returns the fields whose index is ready or being built.
+func (s *Schema) ListIndexedFields() (fields []Field) {
+	for _, field := range s.Fields {
+		if !s.Dropped.Contains(field.ID) {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}

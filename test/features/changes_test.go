@@ -1,0 +1,152 @@
+package features_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+// consumer records, for each id, the versions in the order of the feed.
+type consumer struct {
+	cursor   string
+	versions map[string][]uint64
+}
+
+func startConsumer(c *testCluster) *consumer {
+	page, err := c.client.ReadChanges(c.t.Context(), &v1.ReadChangesRequest{})
+	require.NoError(c.t, err)
+	require.Empty(c.t, page.Changes)
+	return &consumer{cursor: page.Cursor, versions: map[string][]uint64{}}
+}
+
+func (r *consumer) readToEnd(c *testCluster, limit uint32) {
+	for {
+		page, err := c.client.ReadChanges(c.t.Context(), &v1.ReadChangesRequest{Cursor: r.cursor, Limit: &limit})
+		require.NoError(c.t, err)
+		require.LessOrEqual(c.t, len(page.Changes), int(limit))
+		if r.cursor = page.Cursor; len(page.Changes) == 0 {
+			return
+		}
+		for _, change := range page.Changes {
+			r.versions[change.Record.Id] = append(r.versions[change.Record.Id], change.Record.Version)
+		}
+	}
+}
+
+func TestFeedDeliversEachChangeOnceAcrossFailoverAndSplits(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3}, 1)
+	c.putListings(50)
+	current, delayed := startConsumer(c), startConsumer(c)
+	expected, exists, random := map[string][]uint64{}, map[string]bool{}, rand.New(rand.NewPCG(3, 4))
+	writeAndConsume := func() {
+		var operations []*v1.Operation
+		for range 100 {
+			operation := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("k", random.IntN(40))}
+			if exists[operation.Id] && random.IntN(3) == 0 {
+				operation.Op = v1.OperationKind_OPERATION_KIND_DELETE
+			}
+			operations, exists[operation.Id] = append(operations, operation), operation.Op == v1.OperationKind_OPERATION_KIND_PUT
+		}
+		for i, version := range c.write(operations) {
+			expected[operations[i].Id] = append(expected[operations[i].Id], version)
+		}
+		current.readToEnd(c, 33)
+		require.Equal(t, expected, current.versions)
+	}
+	writeAndConsume()
+	leader := c.getStatus().Shards[0].Leader
+	for _, node := range c.GetNodes() {
+		if node.Name == leader {
+			node.Kill()
+		}
+	}
+	writeAndConsume()
+
+	// A fourth node makes the shard split, and replicas move to it.
+	_, err := c.AddNode()
+	require.NoError(t, err)
+	require.NoError(t, c.StartNodes())
+	c.waitUntil("the new node has replicas of a split shard", func() bool {
+		writeAndConsume()
+		status := c.getStatus()
+		return len(status.Shards) > 1 && len(status.Nodes) == 4 && status.Nodes[3].RecordCount > 0
+	})
+	writeAndConsume()
+	delayed.readToEnd(c, 1000)
+	require.Equal(t, expected, delayed.versions)
+}
+
+func TestFeedThroughCommandAndHTTP(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	command := "changes --no-follow --cursor-file " + filepath.Join(t.TempDir(), "cursor")
+	require.Empty(t, c.requireSuccess(command))
+	c.write([]*v1.Operation{
+		{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: "a", Embedding: []float32{1, 2, 3, 0.1}, Payload: "1"},
+		{Op: v1.OperationKind_OPERATION_KIND_PATCH, Id: "a", Fields: map[string]*v1.Value{"price": client.Int64(5)}, Payload: "[\n2]"},
+	})
+	lines := strings.Split(strings.TrimSpace(c.requireSuccess(command+" --json --with-embedding --with-payload")), "\n")
+	require.Len(t, lines, 2)
+	require.JSONEq(t, `{"record": {"id": "a", "version": 1, "fields": {}, "embedding": [1, 2, 3, 0.1]}, "deleted": false, "embedding_changed": true, "superseded": true}`, lines[0])
+	require.JSONEq(t, `{"record": {"id": "a", "version": 2, "fields": {"price": 5}, "payload": [2]}, "deleted": false, "embedding_changed": false, "superseded": false}`, lines[1])
+
+	var page struct{ Cursor string }
+	_, response := c.sendHTTP(http.MethodPost, "/v1/changes", "{}")
+	require.NoError(t, json.Unmarshal([]byte(response), &page))
+	purged := make(chan int, 1)
+	go func() {
+		status, _, _ := runCommand(c.addFlags(`purge --filter {"price":5}`))
+		purged <- status
+	}()
+	_, response = c.sendHTTP(http.MethodPost, "/v1/changes", `{"wait_ms": 30000, "cursor": "`+page.Cursor+`"}`)
+	require.Contains(t, response, `"deleted":true`)
+	require.Zero(t, <-purged)
+	require.Equal(t, "delete a version 3\n", c.requireSuccess(command))
+
+	for body, expectedMessage := range map[string]string{
+		`{"cursor": "A` + page.Cursor + `"}`: "expected the unchanged cursor", `{"limit": 0}`: "limit is 0", `{"wait_ms": 30001}`: "wait_ms is 30001",
+	} {
+		status, response := c.sendHTTP(http.MethodPost, "/v1/changes", body)
+		require.Equal(t, http.StatusBadRequest, status)
+		require.Contains(t, response, expectedMessage)
+	}
+	startCluster(t, localcluster.Config{NodeCount: 1}, 1).requireFailure("changes --cursor "+page.Cursor, "another cluster")
+}
+
+func TestCursorExpiresOnlyPastRetention(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	node, old := c.GetNodes()[0], startConsumer(c)
+	// A graceful stop writes a checkpoint, after which only retention keeps the log.
+	restart := func() {
+		require.NoError(t, node.Stop(t.Context()))
+		require.NoError(t, node.Start())
+		require.NoError(t, c.WaitUntilReady(t.Context()))
+	}
+	c.putListings(500)
+	restart()
+	current := &consumer{cursor: old.cursor, versions: map[string][]uint64{}}
+	current.readToEnd(c, 1000)
+	require.Len(t, current.versions, 500)
+
+	node.Arguments = append(node.Arguments, "--change-retention", "200ms")
+	restart()
+	c.waitUntil("the old cursor has expired", func() bool {
+		status, _ := c.sendHTTP(http.MethodPost, "/v1/changes", `{"cursor": "`+old.cursor+`"}`)
+		return status == http.StatusGone
+	})
+	c.requireFailure("changes --cursor "+old.cursor, "CURSOR_EXPIRED")
+	// A cursor at the end of the log needs nothing that was truncated.
+	current.readToEnd(c, 1000)
+}

@@ -1,0 +1,181 @@
+// Package features_test tests backups, the change feed and schema changes on
+// clusters of node processes, through the command line, gRPC and HTTP.
+package features_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/cli"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+const (
+	dimensions   = 4
+	waitTimeout  = time.Minute
+	pollInterval = 50 * time.Millisecond
+)
+
+// TestMain lets the test binary act as the lagbound binary.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+type testCluster struct {
+	*localcluster.Cluster
+	t      *testing.T
+	client *client.Client
+}
+
+// startNodes returns nodes that are in no cluster yet.
+func startNodes(t *testing.T, config localcluster.Config) *testCluster {
+	config.Binary, config.Directory = os.Args[0], t.TempDir()
+	nodes, err := localcluster.Start(config)
+	require.NoError(t, err)
+	t.Cleanup(nodes.Kill)
+	clientConfig := nodes.GetClientConfig()
+	clientConfig.Timeout = waitTimeout
+	connection, err := client.New(clientConfig)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	return &testCluster{Cluster: nodes, t: t, client: connection}
+}
+
+func startCluster(t *testing.T, config localcluster.Config, shardCount uint32) *testCluster {
+	c := startNodes(t, config)
+	_, err := c.Init(t.Context(), &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}, Shards: shardCount, Replicas: uint32(min(config.NodeCount, 3))})
+	require.NoError(t, err)
+	return c
+}
+
+// runCommand returns the standard output and error of a command whose arguments
+// contain no spaces.
+func runCommand(commandLine string) (status int, stdout, stderr string) {
+	var output, errors bytes.Buffer
+	status = cli.Run(strings.Fields(commandLine), nil, &output, &errors)
+	return status, output.String(), errors.String()
+}
+
+func (c *testCluster) addFlags(commandLine string) string {
+	return commandLine + " --timeout 1m --connect-timeout 1m --endpoints " + strings.Join(c.GetEndpoints(), ",")
+}
+
+func (c *testCluster) requireSuccess(commandLine string) string {
+	c.t.Helper()
+	status, stdout, stderr := runCommand(c.addFlags(commandLine))
+	require.Zero(c.t, status, "%s: %s", commandLine, stderr)
+	return stdout
+}
+
+func (c *testCluster) requireFailure(commandLine, expectedMessage string) {
+	c.t.Helper()
+	status, stdout, stderr := runCommand(c.addFlags(commandLine))
+	require.Equal(c.t, 1, status, "%s: %s%s", commandLine, stdout, stderr)
+	require.Contains(c.t, stderr, expectedMessage)
+}
+
+func (c *testCluster) sendHTTP(method, path, body string) (status int, response string) {
+	request, err := http.NewRequestWithContext(c.t.Context(), method, c.GetNodes()[0].GetURL(path), strings.NewReader(body))
+	require.NoError(c.t, err)
+	reply, err := c.GetHTTPClient().Do(request)
+	require.NoError(c.t, err)
+	defer reply.Body.Close()
+	data, err := io.ReadAll(reply.Body)
+	require.NoError(c.t, err)
+	return reply.StatusCode, string(data)
+}
+
+func (c *testCluster) getStatus() *v1.StatusResponse {
+	status, err := c.client.Status(c.t.Context(), &v1.StatusRequest{})
+	require.NoError(c.t, err)
+	return status
+}
+
+// waitUntil polls on the test's goroutine, so that condition may use require.
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
+		require.True(c.t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+func (c *testCluster) requireConsistent() {
+	c.t.Helper()
+	require.NoError(c.t, c.WaitUntilReady(c.t.Context()))
+	require.Regexp(c.t, `Consistent +true`, c.requireSuccess("verify"))
+}
+
+// write returns the version of each operation.
+func (c *testCluster) write(operations []*v1.Operation) (versions []uint64) {
+	response, err := c.client.Write(c.t.Context(), &v1.WriteRequest{Operations: operations})
+	require.NoError(c.t, err)
+	for _, result := range response.Results {
+		require.Nil(c.t, result.Error)
+		versions = append(versions, result.Version)
+	}
+	return versions
+}
+
+// putListings creates m0 and so on, with price i. Some lack an embedding or a
+// payload, and some payloads are large.
+func (c *testCluster) putListings(count int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var operations []*v1.Operation
+	for i := range count {
+		operation := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: map[string]*v1.Value{
+			"price": client.Int64(int64(i)), "seller": client.Keyword(fmt.Sprint("s", i%10)),
+		}}
+		if i%7 != 0 {
+			operation.Embedding = []float32{random.Float32(), -random.Float32(), 1e-40, 3}
+		}
+		if i%3 != 0 {
+			operation.Payload = fmt.Sprintf("{ \"n\":\n%d.10 }", i)
+		} else if i%90 == 0 {
+			operation.Payload = `"` + strings.Repeat("é", 300+random.IntN(30_000)) + `"`
+		}
+		operations = append(operations, operation)
+	}
+	c.write(operations)
+}
+
+// readListings returns m0 and so on, with nil for an absent one.
+func (c *testCluster) readListings(count int) (records []*v1.Record) {
+	var ids []string
+	for i := range count {
+		ids = append(ids, fmt.Sprint("m", i))
+	}
+	for batch := range slices.Chunk(ids, 500) {
+		response, err := c.client.Read(c.t.Context(), &v1.ReadRequest{Ids: batch, WithEmbedding: true})
+		require.NoError(c.t, err)
+		for _, result := range response.Records {
+			records = append(records, result.Record)
+		}
+	}
+	return records
+}
+
+func requireEqualRecords(t *testing.T, expected, actual []*v1.Record) {
+	t.Helper()
+	require.Len(t, actual, len(expected))
+	for i := range expected {
+		if !proto.Equal(expected[i], actual[i]) {
+			require.Failf(t, "records differ", "expected %.300s, got %.300s", expected[i], actual[i])
+		}
+	}
+}

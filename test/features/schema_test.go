@@ -1,0 +1,111 @@
+package features_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+func TestIndexIsDroppedAndBuiltAgainWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3}, 2)
+	c.putListings(3000)
+	c.requireSuccess("index drop price")
+	c.requireFailure("query --order-by price", "whose index was dropped")
+	c.requireFailure(`purge --filter {"price":1}`, "whose index was dropped")
+	c.requireFailure("index add price keyword", "declared as int64")
+	c.requireFailure("index drop color", "names no field")
+	require.Contains(t, c.requireSuccess("status"), "price is dropped")
+	c.requireSuccess("patch m2000 -f price=-1")
+
+	// The node's checkpoint and schema lack both fields.
+	stale := c.GetNodes()[0]
+	require.NoError(t, stale.Stop(t.Context()))
+	c.requireSuccess("index add price int64")
+	c.requireSuccess("index add brand keyword")
+	c.requireSuccess("patch m5 -f brand=acme")
+	require.Equal(t, "101\n", c.requireSuccess(`count --filter {"price":{"lt":100}}`))
+
+	require.NoError(t, stale.Start())
+	direct, err := client.New(client.Config{Endpoints: []string{stale.GRPCAddress}, DisableRouting: true, Timeout: waitTimeout})
+	require.NoError(t, err)
+	defer direct.Close()
+	found, err := direct.Get(t.Context(), &v1.GetRequest{Id: "m5"})
+	require.NoError(t, err)
+	require.Equal(t, "acme", found.Record.Fields["brand"].GetKeyword())
+	counted, err := direct.Count(t.Context(), &v1.CountRequest{Filter: map[string]*v1.Condition{"price": client.LessThan(100)}})
+	require.NoError(t, err)
+	require.EqualValues(t, 101, counted.Count)
+	c.requireConsistent()
+
+	status, _ := c.sendHTTP(http.MethodDelete, "/v1/indexes/brand", "")
+	require.Equal(t, http.StatusOK, status)
+	status, _ = c.sendHTTP(http.MethodPut, "/v1/indexes/brand", `{"type": "keyword"}`)
+	require.Equal(t, http.StatusOK, status)
+	c.waitUntil("the index answers", func() bool {
+		status, response := c.sendHTTP(http.MethodPost, "/v1/count", `{"filter": {"brand": "acme"}}`)
+		if status == http.StatusOK {
+			require.Contains(t, response, `"count":1,`)
+		} else {
+			require.Contains(t, response, "being built")
+		}
+		return status == http.StatusOK
+	})
+}
+
+func TestIndexThatDoesNotFitIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: 128 << 20}, 1)
+	// The stored keywords of a dropped index take more than all index memory.
+	c.requireSuccess("index drop seller")
+	var operations []*v1.Operation
+	for i := range c.getStatus().Nodes[0].RecordCapacity * 2 / 3 {
+		seller := client.Keyword(fmt.Sprint(i, strings.Repeat("x", 245)))
+		operations = append(operations, &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(i), Fields: map[string]*v1.Value{"seller": seller}})
+		if len(operations) == 1000 {
+			c.write(operations)
+			operations = nil
+		}
+	}
+	c.requireSuccess("count")
+	c.requireFailure("index add seller keyword", "CAPACITY_EXCEEDED")
+	require.Contains(t, c.requireSuccess("status"), "seller is dropped")
+}
+
+func TestExpiryRunsOncePerDueTimeAcrossFailovers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3}, 2)
+	c.requireFailure("expiry set seller --every 1s", "expected an int64 field")
+	c.requireFailure("expiry set expires_at --daily-at 25:00", "expected a UTC time")
+	require.Regexp(t, `next at \S+T03:30:00Z`, c.requireSuccess("expiry set expires_at --daily-at 03:30"))
+	c.requireFailure("index drop expires_at", "expiry schedule uses")
+	c.requireSuccess("put unset {}")
+	c.requireSuccess("put never -f expires_at=0")
+	c.requireSuccess(fmt.Sprint("put future -f expires_at=", time.Now().Unix()+3600))
+
+	start := time.Now().Unix()
+	c.requireSuccess("expiry set expires_at --every 1s")
+	// One of these nodes leads the metadata group when it is killed.
+	for _, node := range c.GetNodes() {
+		node.Kill()
+		c.requireSuccess(fmt.Sprint("put expired -f expires_at=", start))
+		c.waitUntil("the expired record is deleted", func() bool { return c.requireSuccess("count") == "3\n" })
+		require.NoError(t, node.Start())
+		require.NoError(t, c.WaitUntilReady(t.Context()))
+	}
+	var purgeCount int64
+	_, err := fmt.Sscan(c.getStatus().Expiry.LastPurgeId, &purgeCount)
+	require.NoError(t, err)
+	require.LessOrEqual(t, purgeCount, time.Now().Unix()-start+1)
+	c.requireSuccess("expiry clear")
+	c.requireSuccess("get never")
+	c.waitUntil("no schedule is reported", func() bool { return c.getStatus().Expiry == nil })
+}
