@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +18,11 @@ const (
 	applyBehindTicks = 4
 )
 
+const (
+	followerBatchBytes    = 64 << 10
+	followerBatchInterval = 20 * time.Millisecond
+)
+
 // applierState is the work of a group's apply goroutine, which makes all calls
 // to the state machine except those for outgoing snapshots.
 type applierState struct {
@@ -27,7 +33,10 @@ type applierState struct {
 	queue           []*raftpb.Message
 	install         *installRequest
 	isTruncationDue bool
-	progress        applyProgress
+	// queuedBytes is the size of queue, and startedAt is when the last batch began.
+	queuedBytes int64
+	startedAt   time.Time
+	progress    applyProgress
 
 	// Buffers of the apply goroutine.
 	entries  []*raftpb.Entry
@@ -46,6 +55,23 @@ func (p *applyProgress) update(tick int64, appliedIndex, commitIndex uint64) {
 	p.isBehind = tick-p.tick > applyBehindTicks && appliedIndex < commitIndex
 	if appliedIndex >= p.index {
 		p.index, p.tick = commitIndex, tick
+	}
+}
+
+// queueApply handles a MsgStorageApply. A batch has a fixed cost, so a follower
+// that no call waits for lets small ones accumulate, at most until the next tick.
+func (g *Group) queueApply(m *raftpb.Message) {
+	a := &g.applier
+	a.queue, a.queuedBytes = append(a.queue, m), a.queuedBytes+sumEntryBytes(m.GetEntries())
+	isAwaited := g.isLeader() || len(g.proposals) > 0 || len(g.barriers.confirmed) > 0
+	if isAwaited || a.queuedBytes >= followerBatchBytes || time.Since(a.startedAt) >= followerBatchInterval {
+		a.wake()
+	}
+}
+
+func (a *applierState) wakeIfQueued() {
+	if len(a.queue) > 0 {
+		a.wake()
 	}
 }
 
@@ -98,6 +124,7 @@ func (g *Group) runApplierWork() error {
 	g.mutex.Lock()
 	queue, install, isTruncationDue := g.applier.queue, g.applier.install, g.applier.isTruncationDue
 	g.applier.queue, g.applier.install, g.applier.isTruncationDue = nil, nil, false
+	g.applier.queuedBytes, g.applier.startedAt = 0, time.Now()
 	g.mutex.Unlock()
 	if install != nil {
 		// The restarted Raft state machine delivers the queued entries again.

@@ -146,6 +146,7 @@ func (g *Group) confirmBarrier(read raft.ReadState) {
 	state.inFlight.index = g.raiseReadIndex(read.Index)
 	state.confirmed, state.inFlight = append(state.confirmed, state.inFlight), nil
 	g.releaseBarriers()
+	g.applier.wakeIfQueued()
 	if state.next != nil {
 		g.host.rounds.addGroup(g)
 	}

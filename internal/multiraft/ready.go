@@ -53,8 +53,7 @@ func (g *Group) handleReady() {
 			case raft.LocalAppendThread:
 				g.queueWrite(m, ready.MustSync)
 			case raft.LocalApplyThread:
-				g.applier.queue = append(g.applier.queue, m)
-				g.applier.wake()
+				g.queueApply(m)
 			default:
 				g.sendMessage(m)
 			}
