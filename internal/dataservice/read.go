@@ -67,8 +67,7 @@ func (r *recordReader) passBarriers(ctx context.Context, replicas []*shard.Repli
 			owners = append(owners, owner)
 		}
 	}
-	start, _ := peerpb.GetStartTime(ctx)
-	barriers := shard.PassBarriers(ctx, owners, start)
+	barriers := shard.PassBarriers(ctx, owners, newBarrierRequest(ctx))
 	for i, owner := range owners {
 		if barriers[i].Err == nil {
 			r.replicas = append(r.replicas, owner)

@@ -99,6 +99,13 @@ func (s *Service) resolveScope(request *peerpb.Scope, refusals []*peerpb.Refusal
 	return parts
 }
 
+// newBarrierRequest lets only the searches and queries of this node's own
+// coordinator be deferred, because their barriers overlap an index scan.
+func newBarrierRequest(ctx context.Context) shard.BarrierRequest {
+	start, isRecorded := peerpb.GetStartTime(ctx)
+	return shard.BarrierRequest{Since: start, IsDeferrable: isRecorded}
+}
+
 // waitForParts waits for the index of each part. A bounded scan for this node's
 // own coordinator starts the barriers that the read of its candidates will need.
 func waitForParts(ctx context.Context, parts []scopePart, strong bool) {
@@ -106,12 +113,12 @@ func waitForParts(ctx context.Context, parts []scopePart, strong bool) {
 	for i := range parts {
 		replicas[i] = parts[i].replica
 	}
-	if start, isLocal := peerpb.GetStartTime(ctx); strong {
-		for i, barrier := range shard.PassBarriers(ctx, replicas, start) {
+	if request := newBarrierRequest(ctx); strong {
+		for i, barrier := range shard.PassBarriers(ctx, replicas, request) {
 			parts[i].minSequence, parts[i].err = max(parts[i].minSequence, barrier.Sequence), barrier.Err
 		}
-	} else if isLocal {
-		shard.StartBarriers(replicas, start)
+	} else if request.IsDeferrable {
+		shard.StartBarriers(replicas, request)
 	}
 	for i := range parts {
 		if part := &parts[i]; part.err == nil {

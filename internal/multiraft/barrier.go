@@ -51,8 +51,9 @@ type Barrier struct {
 // ReadBarrier returns once this replica has applied every entry that was
 // committed before the call. It retries across leader changes until ctx ends.
 func (g *Group) ReadBarrier(ctx context.Context) (index uint64, err error) {
-	joined, _ := g.JoinBarrier(time.Now())
-	g.host.SendBarriers()
+	since := time.Now()
+	joined, _ := g.JoinBarrier(since)
+	g.host.SendBarriers(since, false)
 	return joined.Wait(ctx)
 }
 

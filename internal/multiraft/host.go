@@ -248,7 +248,7 @@ func (h *Host) runTicker() {
 			}
 		}
 		h.tickPeers(tick)
-		h.startRound(0)
+		h.startRound()
 		h.log.FlushStamps()
 	}
 }

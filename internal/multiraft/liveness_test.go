@@ -76,7 +76,7 @@ func TestBarrierIsReusedOnlyIfSentAfterTheRequestBegan(t *testing.T) {
 	c.write("missed")
 	pending, isSent := g.JoinBarrier(time.Now())
 	require.False(t, isSent)
-	g.host.SendBarriers()
+	g.host.SendBarriers(time.Now(), true)
 	require.False(t, pending.IsDone())
 	c.heal()
 	_, err = pending.Wait(t.Context())

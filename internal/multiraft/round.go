@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// After a round that served busyRequestCount requests, the next starts no
-	// sooner than roundInterval later. Fewer concurrent requests never wait.
+	// For busyDuration after a round that served busyRequestCount requests,
+	// deferrable ones wait until roundInterval has passed since the previous round.
+	// Fewer concurrent requests never wait.
+	busyDuration     = 20 * time.Millisecond
 	busyRequestCount = 3
 	roundInterval    = time.Millisecond
 )
@@ -16,11 +18,14 @@ const (
 // one frame each way per peer, however many groups and requests it serves.
 type barrierRounds struct {
 	mutex sync.Mutex
-	// requestCount counts the calls to SendBarriers since the last round.
-	requestCount int
-	nextRoundAt  time.Time
-	timer        *time.Timer
-	isScheduled  bool
+	// requestCount estimates the requests since the last round, and lastSince
+	// identifies the latest. isUrgent means that one is not deferrable.
+	requestCount           int
+	lastSince              time.Time
+	isUrgent               bool
+	busyUntil, nextRoundAt time.Time
+	timer                  *time.Timer
+	isScheduled            bool
 	// groups have a barrier to send and none in flight.
 	groups []*Group
 }
@@ -31,27 +36,36 @@ func (r *barrierRounds) addGroup(g *Group) {
 	r.groups = append(r.groups, g)
 }
 
-// SendBarriers sends the barriers that one request has joined, at once or with
-// the next round.
-func (h *Host) SendBarriers() { h.startRound(1) }
+// SendBarriers sends the barriers that one request has joined with since. On a
+// busy node, a deferrable request waits up to 1 ms to share its round with others.
+func (h *Host) SendBarriers(since time.Time, isDeferrable bool) {
+	r := &h.rounds
+	r.mutex.Lock()
+	if !since.Equal(r.lastSince) {
+		r.requestCount++
+	}
+	r.lastSince, r.isUrgent = since, r.isUrgent || !isDeferrable
+	r.mutex.Unlock()
+	h.startRound()
+}
 
 // startRound sends or schedules a round, if any group is ready for one.
-func (h *Host) startRound(requestCount int) {
-	for _, g := range h.takeRound(requestCount) {
+func (h *Host) startRound() {
+	for _, g := range h.takeRound() {
 		g.step(g.sendNextBarrier)
 	}
 	h.flushPeers()
 }
 
-func (h *Host) takeRound(requestCount int) (groups []*Group) {
+func (h *Host) takeRound() (groups []*Group) {
 	r := &h.rounds
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.requestCount += requestCount; len(r.groups) == 0 || r.isScheduled {
+	if len(r.groups) == 0 || r.isScheduled && !r.isUrgent {
 		return nil
 	}
 	now := time.Now()
-	if delay := r.nextRoundAt.Sub(now); delay > 0 {
+	if delay := r.nextRoundAt.Sub(now); delay > 0 && !r.isUrgent {
 		if r.isScheduled = true; r.timer == nil {
 			r.timer = time.AfterFunc(delay, h.startScheduledRound)
 		} else {
@@ -60,9 +74,12 @@ func (h *Host) takeRound(requestCount int) (groups []*Group) {
 		return nil
 	}
 	if r.requestCount >= busyRequestCount {
+		r.busyUntil = now.Add(busyDuration)
+	}
+	if now.Before(r.busyUntil) {
 		r.nextRoundAt = now.Add(roundInterval)
 	}
-	groups, r.groups, r.requestCount = r.groups, nil, 0
+	groups, r.groups, r.requestCount, r.isUrgent = r.groups, nil, 0, false
 	return groups
 }
 
@@ -70,5 +87,5 @@ func (h *Host) startScheduledRound() {
 	h.rounds.mutex.Lock()
 	h.rounds.isScheduled = false
 	h.rounds.mutex.Unlock()
-	h.startRound(0)
+	h.startRound()
 }

@@ -116,7 +116,7 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 		}
 	}
 	consume := func(frame []byte) error {
-		defer h.startRound(0) // It also sends the replies to the frame.
+		defer h.startRound() // It also sends the replies to the frame.
 		inbound.mutex.Lock()
 		defer inbound.mutex.Unlock()
 		if inbound.generation != generation {

@@ -78,7 +78,7 @@ func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBo
 // ReadBarrier returns once the store holds every write that was acknowledged
 // before the call. It returns a sequence at or above those writes.
 func (r *Replica) ReadBarrier(ctx context.Context) (uint64, error) {
-	result := PassBarriers(ctx, []*Replica{r}, time.Now())[0]
+	result := PassBarriers(ctx, []*Replica{r}, BarrierRequest{Since: time.Now()})[0]
 	return result.Sequence, result.Err
 }
 
@@ -90,28 +90,37 @@ type BarrierResult struct {
 	joined   multiraft.Barrier
 }
 
-// joinBarriers refuses a replica that is not connected, unless isProbe.
-func joinBarriers(replicas []*Replica, since time.Time, isProbe bool) []BarrierResult {
+// BarrierRequest describes the read barriers of one request.
+type BarrierRequest struct {
+	// Since is when the request began.
+	Since time.Time
+	// IsDeferrable lets a busy node delay the barriers briefly, which saves CPU.
+	IsDeferrable bool
+	// isProbe includes replicas that are not connected.
+	isProbe bool
+}
+
+func joinBarriers(replicas []*Replica, request BarrierRequest) []BarrierResult {
 	results, areSent := make([]BarrierResult, len(replicas)), true
 	for i, replica := range replicas {
 		if group := replica.getGroup(); group == nil {
 			results[i].Err = fmt.Errorf("shard %d: %w", replica.id, errNoGroup)
-		} else if !isProbe && !replica.freshness.isConnected.Load() {
+		} else if !request.isProbe && !replica.freshness.isConnected.Load() {
 			results[i].Err = fmt.Errorf("shard %d: %w", replica.id, errBehind)
 		} else {
-			joined, isSent := group.JoinBarrier(since)
+			joined, isSent := group.JoinBarrier(request.Since)
 			results[i].joined, areSent = joined, areSent && isSent
 		}
 	}
 	if !areSent {
-		replicas[0].set.config.Host.SendBarriers()
+		replicas[0].set.config.Host.SendBarriers(request.Since, request.IsDeferrable)
 	}
 	return results
 }
 
-// StartBarriers sends the barriers that PassBarriers with the same since will need.
-func StartBarriers(replicas []*Replica, since time.Time) {
-	for _, result := range joinBarriers(replicas, since, false) {
+// StartBarriers sends the barriers that PassBarriers for the same request will need.
+func StartBarriers(replicas []*Replica, request BarrierRequest) {
+	for _, result := range joinBarriers(replicas, request) {
 		if result.Err == nil {
 			result.joined.Leave()
 		}
@@ -119,13 +128,9 @@ func StartBarriers(replicas []*Replica, since time.Time) {
 }
 
 // PassBarriers returns once the store holds every write to the replicas that was
-// acknowledged before since. Their barriers share one round of messages.
-func PassBarriers(ctx context.Context, replicas []*Replica, since time.Time) []BarrierResult {
-	return passBarriers(ctx, replicas, since, false)
-}
-
-func passBarriers(ctx context.Context, replicas []*Replica, since time.Time, isProbe bool) []BarrierResult {
-	results := joinBarriers(replicas, since, isProbe)
+// acknowledged before request.Since. Their barriers share one round of messages.
+func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierRequest) []BarrierResult {
+	results := joinBarriers(replicas, request)
 	if slices.ContainsFunc(results, func(result BarrierResult) bool { return result.Err == nil && !result.joined.IsDone() }) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, barrierTimeout)
@@ -141,7 +146,7 @@ func passBarriers(ctx context.Context, replicas []*Replica, since time.Time, isP
 			continue
 		}
 		result.Sequence = replica.GetState().Sequence
-		replica.freshness.add(barrier{since, result.Sequence}, replica.getBarrierInterval()/2)
+		replica.freshness.add(barrier{request.Since, result.Sequence}, replica.getBarrierInterval()/2)
 	}
 	return results
 }
@@ -154,7 +159,7 @@ func (r *Replica) runBarriers() {
 		delay := r.getBarrierInterval() - time.Since(latestAt)
 		if delay <= 0 || !r.freshness.isConnected.Load() {
 			delay = barrierRetryDelay
-			err := passBarriers(r.ctx, []*Replica{r}, time.Now(), true)[0].Err
+			err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: time.Now(), IsDeferrable: true, isProbe: true})[0].Err
 			r.freshness.isConnected.Store(err == nil)
 		}
 		select {

@@ -30,7 +30,7 @@ func TestPlantedBugs(t *testing.T) {
 		patches []patch
 	}{
 		{checker.P1, "read-without-barrier", findFault(t, "partition-symmetric"), []patch{
-			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, start)", "make([]shard.BarrierResult, len(owners)); _ = start"},
+			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, newBarrierRequest(ctx))", "make([]shard.BarrierResult, len(owners))"},
 		}},
 		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
 			{"internal/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
@@ -42,8 +42,8 @@ func TestPlantedBugs(t *testing.T) {
 			{"internal/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
 		}},
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-symmetric"), []patch{
-			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, start)",
-				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, start) }"},
+			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, newBarrierRequest(ctx))",
+				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, newBarrierRequest(ctx)) }"},
 		}},
 		{checker.P4, "builder-ignores-memory-budget", findFault(t, "kill-minority"), []patch{
 			{"internal/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
