@@ -110,7 +110,7 @@ func (n *node) start(sockets listeners) error {
 	}
 	nodeID := n.directory.identity.NodeID
 	n.transport = transport.New(transport.Config{
-		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger,
+		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger, Budget: n.requests,
 		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(), Dial: dialPeer,
 	})
 	if err := n.openStorage(); err != nil {
