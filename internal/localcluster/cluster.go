@@ -98,18 +98,19 @@ func (c *Cluster) AddNode() (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.nodes)
-	addresses, err := allocateAddresses(c.config.BasePort, index)
+	addresses, reservation, err := allocateAddresses(c.config.BasePort, index)
 	if err != nil {
 		return nil, err
 	}
 	name := fmt.Sprintf("n%d", index+1)
 	node := &Node{
 		Name: name, HTTPAddress: addresses[0], GRPCAddress: addresses[1], PeerAddress: addresses[2],
-		DataDirectory: filepath.Join(c.config.Directory, name),
-		LogPath:       filepath.Join(c.config.Directory, name+".log"),
-		Arguments:     slices.Clone(c.config.Arguments),
-		Environment:   slices.Clone(c.config.Environment),
-		cluster:       c,
+		DataDirectory:   filepath.Join(c.config.Directory, name),
+		LogPath:         filepath.Join(c.config.Directory, name+".log"),
+		Arguments:       slices.Clone(c.config.Arguments),
+		Environment:     slices.Clone(c.config.Environment),
+		cluster:         c,
+		portReservation: reservation,
 	}
 	if c.config.Secure {
 		arguments, err := c.issueCredentials(name)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -32,8 +33,10 @@ type Node struct {
 	// Arguments and Environment start as copies of those in Config.
 	Arguments, Environment []string
 
-	cluster *Cluster
-	current atomic.Pointer[process]
+	// portReservation is closed when the Node is garbage collected.
+	portReservation net.PacketConn
+	cluster         *Cluster
+	current         atomic.Pointer[process]
 }
 
 // process is one lifetime of a node.

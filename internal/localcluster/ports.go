@@ -20,24 +20,30 @@ const (
 // The cursor starts at random, which separates concurrent processes, and only
 // advances, which separates the clusters of this process.
 var (
-	freePortOrigin = rand.Int64N(freePortCount)
+	freePortOrigin = portsPerNode * rand.Int64N(freePortCount/portsPerNode)
 	freePortCursor atomic.Int64
 )
 
 // allocateAddresses returns the HTTP, gRPC and peer addresses of the node at index.
-func allocateAddresses(basePort, index int) ([portsPerNode]string, error) {
+// Free ports come with a reservation, a UDP socket on the first of them, which keeps
+// other processes' clusters away while the node is not running.
+func allocateAddresses(basePort, index int) (addresses [portsPerNode]string, reservation net.PacketConn, err error) {
 	if basePort != 0 {
-		return checkPorts(basePort + portStride*index)
+		addresses, err = checkPorts(basePort + portStride*index)
+		return addresses, nil, err
 	}
-	var addresses [portsPerNode]string
-	var err error
 	for range 100 {
 		offset := (freePortOrigin + freePortCursor.Add(portsPerNode)) % freePortCount
-		if addresses, err = checkPorts(firstFreePort + int(offset)); err == nil {
-			break
+		firstPort := firstFreePort + int(offset)
+		if reservation, err = net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", firstPort)); err != nil {
+			continue
 		}
+		if addresses, err = checkPorts(firstPort); err == nil {
+			return addresses, reservation, nil
+		}
+		_ = reservation.Close() // Nothing was sent on it.
 	}
-	return addresses, err
+	return addresses, nil, err
 }
 
 // checkPorts returns consecutive loopback addresses from firstPort if all are free.

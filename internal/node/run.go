@@ -83,7 +83,8 @@ func (n *node) serveUntilStopped(ctx context.Context, sockets listeners) (hasSta
 	case err = <-n.failures:
 		// A part that fails while it opens may never return.
 		select {
-		case <-started:
+		case startError := <-started:
+			err = errors.Join(err, startError)
 		case <-time.After(closeTimeout):
 		}
 		return true, err
