@@ -226,7 +226,7 @@ func (d *decoder) readContainer(kind jsontext.Kind, readElement func() error) er
 }
 
 // readArray reads an array of at most limit elements.
-func (d *decoder) readArray(limit int, readElement func() error) error {
+func (d *decoder) readArray(limit int, readElement func() error) error { //nolint:unparam // The callers' limits are independent.
 	count := 0
 	return d.readContainer('[', func() error {
 		if count++; count > limit {

@@ -83,7 +83,7 @@ func (r *Restore) applyTo(t *transaction) (Result, error) {
 			continue
 		}
 		if failure := t.checkCapacity(operation, target); failure != nil {
-			return Result{Errors: []OperationError{{Index: i, Error: failure}}}, nil
+			return Result{Errors: []OperationError{{Index: i, Error: failure}}}, nil //nolint:nilerr // A refusal is a result.
 		}
 		// updateRow stores the shard's version.
 		maxVersion := max(t.state.Version, operation.IfVersion)

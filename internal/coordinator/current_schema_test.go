@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/cluster"
+)
+
+// staleCluster has an old copy of the state until a Refresh succeeds.
+type staleCluster struct {
+	Cluster
+	local         atomic.Pointer[cluster.State]
+	isPartitioned bool
+}
+
+func (c *staleCluster) GetState() *cluster.State { return c.local.Load() }
+
+func (c *staleCluster) Refresh(context.Context) (*cluster.State, error) {
+	if c.isPartitioned {
+		return nil, errors.New("no metadata leader")
+	}
+	c.local.Store(c.Cluster.GetState())
+	return c.local.Load(), nil
+}
+
+func TestStaleSchemaNeverDropsOrMisreportsAField(t *testing.T) {
+	f := newFixture(t, 3)
+	oldState := f.cluster.GetState()
+	_, err := f.cluster.Update(t.Context(), func(state *cluster.State) error {
+		state.Schema.Version++
+		return state.Schema.AddField("size", "int64")
+	})
+	require.NoError(t, err)
+	put := &lagboundv1.PutRequest{Id: "a", Fields: map[string]*lagboundv1.Value{"size": newInt64(42)}}
+	_, err = f.Put(t.Context(), put)
+	require.NoError(t, err)
+
+	stale := &staleCluster{Cluster: f.cluster}
+	service := Service{New(Config{
+		Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget, Logger: slog.New(slog.DiscardHandler),
+	})}
+	defer service.Close()
+	for name, call := range map[string]func() error{
+		"get": func() error {
+			found, err := service.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+			require.True(t, err != nil || found.Record.Fields["size"].GetInt64() == 42)
+			return err
+		},
+		"put": func() error {
+			_, err := service.Put(t.Context(), put)
+			return err
+		},
+		"count": func() error {
+			_, err := service.Count(t.Context(), &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"size": {Eq: newInt64(42)}}})
+			return err
+		},
+	} {
+		stale.local.Store(oldState)
+		stale.isPartitioned = true
+		requireCode(t, apierror.Unavailable, call())
+		stale.isPartitioned = false
+		require.NoError(t, call(), name)
+	}
+}
