@@ -4,15 +4,15 @@ import "encoding/binary"
 
 // A checkpoint is little-endian:
 //
-//	header: version u32, dimensions u32, metric u32, seed u64
+//	header: version u32, dimensions u32, metric u32, seed u64, a lower bound on the slot count u32
 //	blocks: length u32, then that many bytes of whole slots; length 0 ends the checkpoint
 //	slot:   state u8, generation u8; unless free: the code, then for each of
 //	        its layers an edge count u8 and the edges, u32 each
 //
 // It has no checksum: the enclosing file provides one.
 const (
-	checkpointVersion = 2
-	headerBytes       = 20
+	checkpointVersion = 3
+	headerBytes       = 24
 	// A block ends with the slot that reaches targetBlockBytes.
 	targetBlockBytes = 64 << 10
 	maxBlockBytes    = 2 * targetBlockBytes
@@ -49,6 +49,7 @@ func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, d
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.config.Dimensions))
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.config.Metric))
 		buffer = binary.LittleEndian.AppendUint64(buffer, g.edges.seed)
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.slots.getCount()))
 		w.wroteHeader = true
 	}
 	// The reserve covers the largest slot, a block length and the terminator.

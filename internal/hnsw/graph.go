@@ -124,17 +124,19 @@ func (g *Graph) Close() {
 
 // addSlot appends a free slot, or returns memory.ErrExhausted.
 func (g *Graph) addSlot() error {
-	slotCount := g.slots.getCount() + 1
+	err := g.growArrays(g.slots.getCount() + 1)
+	if err == nil {
+		g.slots.count.Add(1)
+	}
+	return err
+}
+
+func (g *Graph) growArrays(slotCount int) error {
 	if err := g.codes.Grow(slotCount); err != nil {
 		return err
 	}
-	err := errors.Join(g.edges.grow(slotCount), g.slots.grow(slotCount),
+	return errors.Join(g.edges.grow(slotCount), g.slots.grow(slotCount),
 		g.duplicates.grow(slotCount), g.reachability.grow(slotCount))
-	if err != nil {
-		return err
-	}
-	g.slots.count.Add(1)
-	return nil
 }
 
 // getEntries returns the slots where searches start, either of which may be

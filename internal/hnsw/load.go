@@ -17,15 +17,19 @@ var errTruncatedSlot = errors.New("slot extends past the end of its block")
 // them. Slots keep their numbers and generations. It drops invalid edges and
 // relinks unreachable slots, so the graph is consistent for any accepted input.
 func Load(config Config, reader io.Reader) (*Graph, error) {
-	var err error
-	if config.Seed, err = readHeader(config, reader); err != nil {
+	minSlotCount, err := readHeader(&config, reader)
+	if err != nil {
 		return nil, fmt.Errorf("read graph checkpoint header: %w", err)
 	}
 	g, err := New(config)
 	if err != nil {
 		return nil, err
 	}
-	if err := g.readBlocks(reader); err != nil {
+	// One large step gets huge pages at once, without copying small ones.
+	if err = g.growArrays(max(1, minSlotCount)); err == nil {
+		err = g.readBlocks(reader)
+	}
+	if err != nil {
 		slotCount := g.slots.getCount()
 		g.Close()
 		return nil, fmt.Errorf("read graph checkpoint after %d slots: %w", slotCount, err)
@@ -45,7 +49,8 @@ func (g *Graph) FinishLoad(isReferenced func(slot uint32) bool) {
 	}
 }
 
-func readHeader(config Config, reader io.Reader) (seed uint64, err error) {
+// readHeader checks the header against config, and sets its Seed.
+func readHeader(config *Config, reader io.Reader) (minSlotCount int, err error) {
 	var header [headerBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return 0, err
@@ -59,7 +64,8 @@ func readHeader(config Config, reader io.Reader) (seed uint64, err error) {
 			return 0, fmt.Errorf("%s is %d, expected %d", field.name, value, field.expected)
 		}
 	}
-	return binary.LittleEndian.Uint64(header[4*len(fields):]), nil
+	config.Seed = binary.LittleEndian.Uint64(header[4*len(fields):])
+	return int(binary.LittleEndian.Uint32(header[headerBytes-4:])), nil
 }
 
 func (g *Graph) readBlocks(reader io.Reader) error {
