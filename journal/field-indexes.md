@@ -49,6 +49,8 @@ alternated, so they are indicative only.
 | `Load` with 6 workers, key index built while parsing | 2.6-2.7 s |
 | `Load` with 6 workers, all ordered indexes built while the graph is read (chosen) | 1.9 s, one run |
 
+The leaves, versions and links have since become denser: see index-density.md.
+
 ## Wrong guess
 
 The data itself is about 86 bytes per row: 24 for key and version, 24 for columns, 12 for links and about

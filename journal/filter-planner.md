@@ -68,3 +68,37 @@ in the matches, so it is the slowest plan on a large node. A much wider beam was
 
 A count takes 0.4 us without a filter, 5-9 us for one condition, 0.5-1.0 ms for a category and a price
 range, and 4.0-5.6 ms for two broad ranges.
+
+## Queries outside the data
+
+A query in a deleted region, or one that resembles no listing, has the same problem as an excluded
+neighborhood, with no filter to show it. Recall@10 at 1,000,000 slots (cosine, 1,000 clusters) after deleting
+and reclaiming the nearest 25%, by the beams above layer 0 and on it:
+
+| queries | 8, 64 | 64, 64 | 64, 256 | 256, 256 | 1024, 256 | 1024, 1024 | spacing ratio: 10th, 50th, 90th percentile |
+|---|---|---|---|---|---|---|---|
+| usual | 0.964 | 0.978 | 0.989 | 0.994 | 0.994 | 0.997 | 0.65, 0.97, 1.5 |
+| deleted embeddings | 0.879 | 0.932 | 0.953 | 0.971 | 0.971 | 0.982 | 0.76, 1.2, 6.5 |
+| a listing plus heavy noise | 0.840 | 0.913 | 0.951 | 0.983 | 0.983 | 0.991 | 3.1, 5.0, 7.9 |
+| random directions | **0.456** | 0.657 | 0.761 | 0.868 | 0.890 | 0.961 | 3.5, 5.3, 8.3 |
+
+The spacing ratio is the squared distance from the query to the nearest slot found, over that from this slot
+to its third nearest neighbor. Above 2, the search is repeated with an upper beam of 48, which corrects a
+usual query that missed its cluster, and if it is still above 2, with beams of 384 and 1,024. After an 8%
+deletion (`BenchmarkDeletedRegion`), deleted embeddings then reach 0.983 in 0.4 ms and random directions 0.965 in 0.8 ms.
+
+The cost is false alarms on data with outliers. At ef 64 on Fashion-MNIST, the mean L2 search went from 61
+to 123 us and the cosine search from 59 to 245 us, for 0.1 and 0.4 points of recall. The dot product has no
+such ratio and is never repeated.
+
+Before the sweep, tombstones fill the upper beams, and even the widest search reached 0.92 in 18 ms. A
+traversal that meets more than 2,048 tombstones, plus four per beam item, therefore ends in a scan.
+
+Wide beams do not replace the scan for an excluded neighborhood, because 0.965 leaves too little margin.
+That scan still takes about 22 ms per million matches on the loaded machine, spread evenly over the filter,
+the slot lookup and the distances. Measuring the codes in slot order and filtering only the nearest was not built.
+
+## Scratch memory
+
+A query's visited cache stops at 128 KiB. A traversal that must remember more than 16,000 slots exactly
+waits for a lock that only one holds, so every other one stays under about 400 KiB in the graph.

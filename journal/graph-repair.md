@@ -100,3 +100,18 @@ beam of 40 saved about 3 µs per insert and lost 0.4 to 0.5 points, so it stays 
 
 No slot was unreachable. A search at ef 40 took 25 to 30 µs. The budget was charged 219.4 bytes per slot,
 of which about 4 are rounding to huge pages. The checkpoint had 153 MB and loaded in 1.0 s.
+
+## Later changes
+
+Rows, generations and hash chains became smaller (index-density.md), and a query that misses its cluster is
+now repeated with a wider beam (filter-planner.md). That made two settings cheaper. 400,000 slots, two
+turnovers, simultaneous runs, ef 40:
+
+| change | µs per insert | µs per delete | recall fresh, churned |
+|---|---|---|---|
+| none | 30.0 | 23.3 | 0.989, 0.980 |
+| a search after 32 repairs on layer 1, not 8 (chosen) | 30.2 | 20.1 | 0.989, 0.980 |
+| construction beam 36, not 48 (40 chosen) | 26.9 | 23.1 | 0.984, 0.980 |
+
+With both, 1,000,000 slots and five turnovers gave a recall of 0.953, 0.977 and 0.990 at ef 24, 40 and 64
+(the default), against 0.950, 0.977 and 0.988 when fresh. No slot was unreachable.

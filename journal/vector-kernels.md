@@ -85,3 +85,15 @@ in 52 µs against 86. Dot recall on data like Fashion-MNIST needs an ef well abo
 
 Fashion-MNIST with the other metrics, at ef 24 and 40: L2 0.981 and 0.991, cosine 0.967 and 0.981, for
 45 to 49 µs per insert (`go test -run '^$' -bench Fashion -benchtime 1x -v ./internal/hnsw`).
+
+At ef 64 and 256, dot recall on Fashion-MNIST is 0.897 and 0.995, so the index searches by dot product with
+up to four times the ef.
+
+## Two more kernels
+
+| kernel | result |
+|---|---|
+| The visited check of a row by AVX-512 gather, scatter and compress | 9.05 s against 9.29 s in the profiles of simultaneous runs. Dropped. |
+| The float64 end of eight L2 distances at once | Together with a batched slot lookup, a scan of 950,000 rows went from 27.9 to 21.8 ms (one pair of runs). Kept. |
+
+Near-duplicates now get a deeper rerank: see query-validation.md.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -251,4 +252,25 @@ func FuzzLoad(f *testing.F) {
 		}
 		require.Zero(t, config.Budget.Used())
 	})
+}
+
+func TestSearchInsideDeletedRegionKeepsRecall(t *testing.T) {
+	const rowCount, deletedCount = 12_000, 4000
+	x, c := newIndex(t, newConfig(t, 32, 64<<20)), newCatalog(rowCount, 32)
+	c.fillIndex(t, x, true)
+	nearest, err := x.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: c.centers[0], Limit: deletedCount, Exact: true})
+	require.NoError(t, err)
+	var deletes []Change
+	for _, candidate := range nearest {
+		deletes = append(deletes, Change{Key: candidate.Key, Deleted: true})
+	}
+	require.NoError(t, x.Apply(deletes))
+	// Every query is now from the deleted cluster.
+	c.centers = c.centers[:1]
+	unfiltered := c.getSearchCases()[0]
+	require.GreaterOrEqual(t, c.measureRecall(t, x, unfiltered, 50), 0.97)
+	for !x.Reclaim(time.Second) {
+		continue
+	}
+	require.GreaterOrEqual(t, c.measureRecall(t, x, unfiltered, 50), 0.97)
 }
