@@ -145,3 +145,20 @@ func TestRestoreRefusesDamageAndAnotherSchema(t *testing.T) {
 	}
 	target.requireSuccess("put a {}")
 }
+
+// A coordinator reaches its own node's replicas through a peer connection too.
+func TestFeaturesWorkWithTLSAndTokens(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Secure: true}, 1)
+	feed := startConsumer(c)
+	c.putListings(10)
+	feed.readToEnd(c, 1000)
+	require.Len(t, feed.versions, 10)
+	_, err := c.client.AddIndex(t.Context(), &v1.AddIndexRequest{Field: "brand", Type: "keyword"})
+	require.NoError(t, err)
+	manifest, err := backup.Create(t.Context(), newBackupConfig(c, t.TempDir()))
+	require.NoError(t, err)
+	require.EqualValues(t, 10, manifest.RecordCount)
+	status, _ := c.sendHTTP(http.MethodPost, "/v1/backup/read", "{}")
+	require.Equal(t, http.StatusUnauthorized, status)
+}

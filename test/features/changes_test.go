@@ -1,10 +1,13 @@
 package features_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -149,4 +152,22 @@ func TestCursorExpiresOnlyPastRetention(t *testing.T) {
 	c.requireFailure("changes --cursor "+old.cursor, "CURSOR_EXPIRED")
 	// A cursor at the end of the log needs nothing that was truncated.
 	current.readToEnd(c, 1000)
+}
+
+func TestFollowingCommandEndsOnInterrupt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	process := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(c.addFlags("changes --cursor "+startConsumer(c).cursor))...)
+	var stderr strings.Builder
+	process.Stderr = &stderr
+	stdout, err := process.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, process.Start())
+	c.requireSuccess("put a -f price=1")
+	line, err := bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, "set    a version 1 price=1\n", line)
+	require.NoError(t, process.Process.Signal(os.Interrupt))
+	require.NoError(t, process.Wait(), stderr.String())
+	require.Contains(t, stderr.String(), "Continue with: --cursor ")
 }
