@@ -31,8 +31,8 @@ We chose our own segments. The decisions inside that choice were made by reasoni
 
 ## The driver
 
-- **No event loop.** The goroutine that has an input steps Raft under the group's mutex. The cost: a read
-  of an uncached entry happens under that mutex, so a cold, slow disk can delay the node's heartbeats.
+- **No event loop.** The goroutine that has an input steps Raft under the group's mutex. Reads of uncached
+  entries happen outside it; see [request-path.md](request-path.md).
 - **Commit notices are deferred and unanswered.** etcd raft sends an empty append after each commit, and the
   follower answers it. Ours leaves with the next frame or tick and gets no answer, so an entry costs two
   frames per follower instead of four. Without a barrier, an idle follower applies up to 50 ms late.

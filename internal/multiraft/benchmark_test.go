@@ -99,7 +99,7 @@ func BenchmarkIdle(b *testing.B) {
 // BenchmarkFailover reports the time from the loss of the leader to the next
 // acknowledged write.
 func BenchmarkFailover(b *testing.B) {
-	for _, fault := range []string{"disconnect", "pause"} {
+	for _, fault := range []string{"disconnect", "pause", "no-inbound"} {
 		b.Run(fault, func(b *testing.B) {
 			c := startDefaultCluster(b)
 			var total, longest time.Duration
@@ -107,10 +107,15 @@ func BenchmarkFailover(b *testing.B) {
 				c.requireAgreement(threeNodes)
 				leader := c.waitForLeader()
 				g, start, undo := c.getGroup(leader), time.Now(), c.heal
-				if fault == "pause" {
+				switch fault {
+				case "pause":
 					g.mutex.Lock()
 					undo = g.mutex.Unlock
-				} else {
+				case "no-inbound":
+					for _, node := range threeNodes {
+						c.block(node, leader)
+					}
+				default:
 					c.isolate(leader)
 				}
 				c.waitUntil("another node leads", func() bool { return c.findLeader() != leader })

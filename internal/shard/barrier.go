@@ -199,7 +199,7 @@ func (r *Replica) GetIndexStatus() IndexStatus {
 // it waited for.
 func (r *Replica) WaitForIndex(ctx context.Context, strong bool, minSequence uint64) (uint64, error) {
 	status := r.GetIndexStatus()
-	if !status.Ready || !status.Serving && status.Progress.Lag > r.set.config.LagBound/2 {
+	if !status.Ready || !status.Serving && status.Lag > r.set.config.LagBound/2 {
 		return 0, fmt.Errorf("shard %d: %w", r.id, builder.ErrNotReady)
 	}
 	if strong || !status.Serving {

@@ -166,7 +166,7 @@ func (t *Transport) getCallClient(address string) (*callClient, error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.ctx.Err() != nil {
+	if t.isClosed() {
 		return nil, newConnectionError(net.ErrClosed)
 	}
 	if current := t.callClients[address]; current != previous && current != nil {

@@ -99,7 +99,7 @@ func (t *Transport) openConnection(address string) (*grpc.ClientConn, error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.ctx.Err() != nil {
+	if t.isClosed() {
 		return nil, net.ErrClosed
 	}
 	if connection := t.connections[address]; connection != nil {

@@ -55,7 +55,7 @@ func (t *Transport) Serve() error {
 			if !t.spawn(func() { t.serveConnection(connection, listener) }) {
 				_ = connection.Close() // Nothing was sent on it.
 			}
-		case t.ctx.Err() != nil:
+		case t.isClosed():
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err

@@ -149,11 +149,13 @@ func (t *Transport) RegisterStream(name string, handler StreamHandler) {
 	t.streamHandlers[name] = handler
 }
 
-// spawn runs function on a goroutine that Close waits for, unless it was called.
+func (t *Transport) isClosed() bool { return t.ctx.Err() != nil }
+
+// spawn runs function on a goroutine that Close waits for, unless the transport is closed.
 func (t *Transport) spawn(function func()) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if t.ctx.Err() != nil {
+	if t.isClosed() {
 		return false
 	}
 	t.goroutines.Go(function)
