@@ -98,6 +98,17 @@ Wide beams do not replace the scan for an excluded neighborhood, because 0.965 l
 That scan still takes about 22 ms per million matches on the loaded machine, spread evenly over the filter,
 the slot lookup and the distances. Measuring the codes in slot order and filtering only the nearest was not built.
 
+## High intrinsic dimension
+
+With 50,000 embeddings in 16 clusters of uniform noise in all 64 dimensions, recall at ef 64 was 0.957 with
+32 edges and a construction beam of 48, and fell to 0.92 with 24 edges, a beam of 40 and hints. A fault test
+caught that. At ef 128 and 192 it was 0.981 and 0.992.
+
+Such data shows in the beam: its last squared distance was 1.11 to 1.23 times that of the item an eighth of the way
+in (1st to 99th percentile), against 1.25 to 4.2 on the usual data. Below 1.2 the search is repeated with three
+times the ef, and below 1.1 with eight times, a factor that is an estimate. The fault test then measured
+0.988 to 0.994. A threshold of 1.25 gave the same, but took an unfiltered `BenchmarkSearch` from 70 to 117 us.
+
 ## Scratch memory
 
 A query's visited cache stops at 128 KiB. A traversal that must remember more than 16,000 slots exactly

@@ -31,6 +31,8 @@ type Searcher struct {
 	epoch     uint32
 	// widthIndex selects one of searchWidths.
 	widthIndex int
+	// minEf is 0 until Widen has examined the contrast of a beam.
+	minEf int
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query
@@ -40,7 +42,7 @@ func (g *Graph) AcquireSearcher(query []float32) *Searcher {
 	if err := g.codes.EncodeQuery(&s.query, query); err != nil {
 		panic(fmt.Sprintf("invalid query: %v", err))
 	}
-	s.epoch, s.widthIndex = g.readers.enter(), 0
+	s.epoch, s.widthIndex, s.minEf = g.readers.enter(), 0, 0
 	return s
 }
 
@@ -77,7 +79,7 @@ func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32
 	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
 		return results, true
 	}
-	plan := searchPlan{query: &s.query.Code, upperWidth: width.upper, width: max(ef, width.base), accept: accept, remainingVisits: maxVisits}
+	plan := searchPlan{query: &s.query.Code, upperWidth: width.upper, width: max(ef, width.base, s.minEf), accept: accept, remainingVisits: maxVisits}
 	if maxVisits != 0 {
 		plan.remainingTombstones = maxDeletedRegion + 4*plan.width
 	}

@@ -16,6 +16,14 @@ const (
 	spacingRank     = 3
 )
 
+// In data of high intrinsic dimension, the distances in a beam are nearly equal,
+// and a search needs a wider one. The contrast is the squared distance of the
+// beam's last item over that of the item an eighth of the way in.
+const (
+	lowContrast, lowContrastFactor         = 1.2, 3
+	veryLowContrast, veryLowContrastFactor = 1.1, 8
+)
+
 // searchWidth holds the minimum beams above layer 0 and on it.
 type searchWidth struct{ upper, base int }
 
@@ -24,18 +32,49 @@ type searchWidth struct{ upper, base int }
 var searchWidths = [...]searchWidth{{upper: upperBeamWidth}, {upper: 48}, {upper: 384, base: 1024}}
 
 // Widen reports whether the last Search should be repeated because it found
-// nothing near the query. If so, the searcher uses wider beams from now on.
+// nothing near the query, or only slots at nearly equal distances. If so, the
+// searcher uses wider beams from now on.
 func (s *Searcher) Widen() bool {
-	if s.widthIndex == len(searchWidths)-1 || !s.isQueryDistant() {
+	if s.widthIndex == len(searchWidths)-1 || s.traversal.graph.config.Metric == vector.Dot {
 		return false
 	}
-	s.widthIndex++
-	return true
+	if s.isQueryDistant() {
+		s.widthIndex++
+		return true
+	}
+	if s.minEf != 0 {
+		return false
+	}
+	s.minEf = min(s.computeEfFactor()*s.traversal.width, searchWidths[len(searchWidths)-1].base)
+	return s.minEf > s.traversal.width
+}
+
+func (s *Searcher) computeEfFactor() int {
+	items := s.traversal.beam.items
+	if s.traversal.nearestLive == noCandidate || len(items) < s.traversal.width {
+		return 1
+	}
+	switch contrast := s.computeSquaredRatio(items[len(items)-1].getDistance(), items[(len(items)-1)/8].getDistance()); {
+	case contrast < veryLowContrast:
+		return veryLowContrastFactor
+	case contrast < lowContrast:
+		return lowContrastFactor
+	default:
+		return 1
+	}
+}
+
+// computeSquaredRatio relies on a cosine distance being a squared chord already.
+func (s *Searcher) computeSquaredRatio(a, b float32) float32 {
+	if s.traversal.graph.config.Metric == vector.L2 {
+		return (a / b) * (a / b)
+	}
+	return a / b
 }
 
 func (s *Searcher) isQueryDistant() bool {
 	g, nearest := s.traversal.graph, s.traversal.nearestLive
-	if nearest == noCandidate || g.config.Metric == vector.Dot {
+	if nearest == noCandidate {
 		return false
 	}
 	var buffer edgeBuffer
@@ -46,9 +85,5 @@ func (s *Searcher) isQueryDistant() bool {
 	distances := s.traversal.scratch.distances[:len(targets)]
 	g.codes.ComputeLinkDistances(nearest.getSlot(), targets, distances)
 	slices.Sort(distances)
-	ratio := nearest.getDistance() / distances[min(spacingRank, len(distances))-1]
-	if g.config.Metric == vector.L2 {
-		ratio *= ratio
-	}
-	return ratio > maxSpacingRatio
+	return s.computeSquaredRatio(nearest.getDistance(), distances[min(spacingRank, len(distances))-1]) > maxSpacingRatio
 }

@@ -31,6 +31,16 @@ func TestOnlyDistantQueriesWiden(t *testing.T) {
 	}
 }
 
+func TestHighIntrinsicDimensionKeepsRecall(t *testing.T) {
+	f := newFixture(t, newConfig(vector.Cosine, 64))
+	embeddings := make([][]float32, 5100)
+	for i := range embeddings {
+		embeddings[i] = f.addNoise(f.clusters[i%2][0], 0.5)
+	}
+	f.insertEmbeddings(embeddings[100:])
+	f.requireRecall(embeddings[:100], 0.95)
+}
+
 func TestLimitedSearchStopsInLargeDeletedRegion(t *testing.T) {
 	f := newFixture(t, newConfig(vector.Cosine, 16))
 	f.insertGenerated(2 * maxDeletedRegion)
