@@ -28,6 +28,9 @@ type simulation struct {
 	replicas []*simulatedReplica
 	// admittedAt[i] is when weight i*testWeight was admitted.
 	admittedAt []time.Time
+	// foregroundRate is offered beside the rate that offer is given.
+	foregroundRate         float64
+	foregroundRefusalCount int
 }
 
 func newSimulation(rates ...float64) *simulation {
@@ -61,6 +64,18 @@ func (s *simulation) exchangeReports() {
 	s.gate.Policy = NewPolicy(reports, len(reports))
 }
 
+func (s *simulation) sendStep(rate float64, elastic bool) (refusalCount int) {
+	for range int(rate * testStep.Seconds() / testWeight) {
+		request := Request{AdmittedWeight: uint64(len(s.admittedAt) * testWeight), Weight: testWeight, Elastic: elastic}
+		if reason, _ := s.gate.Admit(s.now, request); reason == Admitted {
+			s.admittedAt = append(s.admittedAt, s.now)
+		} else {
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
 // offer returns the weight per second that was admitted.
 func (s *simulation) offer(rate float64, duration time.Duration, elastic bool) float64 {
 	startCount := len(s.admittedAt)
@@ -68,12 +83,8 @@ func (s *simulation) offer(rate float64, duration time.Duration, elastic bool) f
 		if step%10 == 0 {
 			s.exchangeReports()
 		}
-		for range int(rate * testStep.Seconds() / testWeight) {
-			request := Request{AdmittedWeight: uint64(len(s.admittedAt) * testWeight), Weight: testWeight, Elastic: elastic}
-			if reason, _ := s.gate.Admit(s.now, request); reason == Admitted {
-				s.admittedAt = append(s.admittedAt, s.now)
-			}
-		}
+		s.foregroundRefusalCount += s.sendStep(s.foregroundRate, false)
+		s.sendStep(rate, elastic)
 		s.now = s.now.Add(testStep)
 		for _, replica := range s.replicas {
 			if !replica.isDown {
@@ -140,8 +151,18 @@ func TestOneServingReplicaAdmitsWrites(t *testing.T) {
 
 func TestElasticWorkLeavesRoom(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 100_000)
+	s.foregroundRate = 30_000
 	require.Greater(t, s.offer(1_000_000, 20*time.Second, true), 90_000.0)
 	require.Less(t, s.replicas[0].maxLag, time.Second/2)
+	require.Zero(t, s.foregroundRefusalCount)
+}
+
+func TestElasticWorkAloneLeavesRoomForTheFirstWrite(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	require.Greater(t, s.offer(1_000_000, 20*time.Second, true), 90_000.0)
+	s.foregroundRate = 90_000
+	s.offer(1_000_000, 5*time.Second, true)
+	require.Zero(t, s.foregroundRefusalCount)
 }
 
 func TestNothingIsAdmittedWithoutAServingReplica(t *testing.T) {

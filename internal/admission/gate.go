@@ -13,6 +13,9 @@ const (
 	// elasticFloorInterval guarantees progress to elastic work under any load.
 	elasticFloorInterval = 100 * time.Millisecond
 
+	// foregroundIdleInterval without other writes gives elastic work most of the window.
+	foregroundIdleInterval = time.Second
+
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = time.Second
 )
@@ -44,6 +47,8 @@ type Gate struct {
 	// paidUntil is when the limited rate will have covered all admitted weight.
 	paidUntil   time.Time
 	lastElastic time.Time
+	// lastForeground is when a write that is not elastic last asked for admission.
+	lastForeground time.Time
 	// A replica was recovering from recoveryStart until recoveryEnd.
 	recoveryStart, recoveryEnd time.Time
 }
@@ -55,9 +60,16 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 	if !policy.HasServingReplica {
 		return NoServingReplica, maxRetryDelay / 5
 	}
+	if !request.Elastic {
+		g.lastForeground = now
+	}
 	limit, reason := policy.Limit, IndexLag
 	if request.Elastic && now.Sub(g.lastElastic) < elasticFloorInterval {
 		limit, reason = policy.ElasticLimit, ElasticYield
+		if now.Sub(g.lastForeground) >= foregroundIdleInterval && policy.Limit > limit {
+			// A fifth of the window does not keep the builder busy between reports.
+			limit += (policy.Limit - limit) * 3 / 4
+		}
 	}
 	if request.AdmittedWeight >= limit {
 		delay := convertToDuration(request.AdmittedWeight+request.Weight-limit, policy.DrainRate)
