@@ -101,7 +101,7 @@ func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err erro
 	if result.isFinal && pass.exhaustion != nil {
 		r.builder.config.Logger.Error("the records of a replica do not fit in the index; raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
 		*pass = reconciliation{keyRange: pass.keyRange, retryAt: time.Now().Add(exhaustedRetryDelay)}
-		return false, nil
+		result.isFinal = false
 	}
 	return result.isFinal, nil
 }

@@ -11,8 +11,10 @@ const (
 	// A sweep visits every slot, so it waits until tombstones are one row in
 	// sweepRowDivisor, or until deletes have paused for quietDelay.
 	sweepRowDivisor = 20
-	minSweepCount   = 256
-	quietDelay      = 3 * time.Second
+	// A burst may defer it until tombstones are one row in maxDebtDivisor.
+	maxDebtDivisor = 6
+	minSweepCount  = 256
+	quietDelay     = 3 * time.Second
 	// quietSweepInterval bounds the cost of sweeps under rare deletes.
 	quietSweepInterval = 10 * time.Second
 
@@ -44,6 +46,14 @@ func (s *sweepSchedule) isDue(now time.Time, stats index.Stats) bool {
 		now.Sub(s.lastGrowth) >= quietDelay && now.Sub(s.lastDone) >= quietSweepInterval
 }
 
+// canWait reports whether a sweep that is due should give way to other work.
+func (s *sweepSchedule) canWait(now time.Time, stats index.Stats, isBacklogged bool) bool {
+	if isBacklogged {
+		return stats.SpareSlotCount > stats.TombstoneCount && stats.TombstoneCount < stats.RowCount/maxDebtDivisor
+	}
+	return stats.SpareSlotCount >= stats.TombstoneCount/2 && now.Before(s.restUntil)
+}
+
 // advanceSweep runs one slice of the sweep if one is due. Under a backlog the
 // slice lasts as long as the batch before it did, so both make progress.
 // Otherwise a waiting reader ends it.
@@ -51,8 +61,7 @@ func (r *run) advanceSweep(batchTime time.Duration, isBacklogged bool) (hasWorke
 	start := time.Now()
 	r.sweep.lastSlice = 0
 	stats := r.index.GetStats()
-	isUrgent := isBacklogged || stats.SpareSlotCount < stats.TombstoneCount/2
-	if !r.sweep.isDue(start, stats) || !isUrgent && start.Before(r.sweep.restUntil) {
+	if !r.sweep.isDue(start, stats) || r.sweep.canWait(start, stats, isBacklogged) {
 		return false
 	}
 	slice := 5 * minSweepSlice

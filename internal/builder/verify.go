@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/record"
@@ -28,8 +29,10 @@ func (b *Builder) Verify(ctx context.Context, feeds []*Feed) (findings Findings,
 		}
 		return r.takeTurn(func() error {
 			duplicateCount, unreachableCount, corruptCount := r.index.CheckStructure(func() {
+				// A waiting writer takes its turn in between.
 				r.turn.Unlock()
-				r.turn.Lock() //nolint:staticcheck // A waiting writer takes its turn in between.
+				runtime.Gosched()
+				r.turn.Lock()
 			})
 			findings.DuplicateCount, findings.UnreachableCount = uint64(duplicateCount), uint64(unreachableCount)
 			findings.StaleCount += uint64(corruptCount)
