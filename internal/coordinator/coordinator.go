@@ -52,7 +52,7 @@ type Config struct {
 // Coordinator implements lagboundv1.LagboundServer. Every error that it returns
 // is an *apierror.Error.
 type Coordinator struct {
-	fanOut *fanOutLimiter
+	fanOut fanOutLimiters
 	lagboundv1.UnimplementedLagboundServer
 	cluster       Cluster
 	budget        *memory.Budget
@@ -71,7 +71,8 @@ type Coordinator struct {
 // the metadata group.
 func New(config Config) *Coordinator {
 	router := routing.NewRouter(config.Cluster.GetState, config.Transport, config.LocalData)
-	return &Coordinator{fanOut: newFanOutLimiter(),
+	return &Coordinator{
+		fanOut:  fanOutLimiters{newFanOutLimiter(), newFanOutLimiter()},
 		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
 		purges:        purge.NewManager(config.Cluster, router, config.Logger),
 		schemaChanges: schemachange.NewManager(config.Cluster, router, config.Logger),

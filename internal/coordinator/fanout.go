@@ -23,6 +23,9 @@ type fanOutLimiter struct {
 	available *semaphore.Weighted
 }
 
+// fanOutLimiters keeps queries that wait for a builder from delaying the others.
+type fanOutLimiters struct{ bounded, strong *fanOutLimiter }
+
 func newFanOutLimiter() *fanOutLimiter {
 	limit := int64(callsPerProcessor * min(runtime.GOMAXPROCS(0), 8))
 	return &fanOutLimiter{limit: limit, available: semaphore.NewWeighted(limit)}

@@ -143,7 +143,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
 	}
 	response := &lagboundv1.SearchResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, ranking.AllowPartial, func(ranges []record.Range) error {
+	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(ranges []record.Range) error {
 		return collector.collect(ctx, ranges)
 	})
 	if err != nil {

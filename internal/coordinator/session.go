@@ -25,7 +25,7 @@ type session struct {
 	schema       *record.Schema
 	clusterID    uint64
 	memory       reservation
-	fanOut       *fanOutLimiter
+	fanOut       fanOutLimiters
 	retryTimeout time.Duration
 	// indexTimeout bounds a call that may wait for a builder.
 	indexTimeout time.Duration
@@ -58,17 +58,21 @@ func (s *session) checkFailures(failures []routing.Failure) error {
 	return routing.NewShardError(s.router.GetTable().FindShard(failure.Range.First).ID, failure.Error)
 }
 
-// runOnAvailableShards calls run for all keys. With allowPartial, it calls it
+// runOnAvailableShards calls run for all keys. With AllowPartial, it calls it
 // again without the shards that were unavailable, and returns their IDs. A shard
 // therefore contributes either all its matches or none.
-func (s *session) runOnAvailableShards(ctx context.Context, allowPartial bool, run func([]record.Range) error) ([]uint64, error) {
+func (s *session) runOnAvailableShards(ctx context.Context, selection *request.Selection, run func([]record.Range) error) ([]uint64, error) {
+	allowPartial, fanOut := selection.AllowPartial, s.fanOut.bounded
+	if selection.Strong {
+		fanOut = s.fanOut.strong
+	}
 	if allowPartial {
 		s.retryTimeout = min(s.retryTimeout, partialRetryTimeout)
 	}
 	var missingShards []uint64
 	for ranges := allRanges; ; {
 		s.failures, s.memory.usedBytes = nil, 0
-		err := s.fanOut.run(ctx, len(s.router.Assign(ranges)), func() error { return run(ranges) })
+		err := fanOut.run(ctx, len(s.router.Assign(ranges)), func() error { return run(ranges) })
 		if err == nil {
 			slices.Sort(missingShards)
 			return slices.Compact(missingShards), nil

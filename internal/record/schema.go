@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/lagbound/lagbound/internal/vector"
 )
@@ -54,7 +55,7 @@ var DefaultFieldTypes = map[string]string{
 	"seller": "keyword", "category": "keyword", "price": "int64", "expires_at": "int64",
 }
 
-var fieldNamePattern = regexp.MustCompile(`^[\pL_][\pL\pN_.-]{0,63}$`)
+var fieldNamePattern = regexp.MustCompile(`^[\pL_][\pL\pN_.-]*$`)
 
 // NewSchema validates its arguments and assigns field IDs in name order.
 // fieldTypes maps each name to "keyword" or "int64".
@@ -82,7 +83,7 @@ func (s *Schema) AddField(name, typeName string) error {
 	default:
 		return fmt.Errorf("field %q has type %q, expected keyword or int64", name, typeName)
 	}
-	if !fieldNamePattern.MatchString(name) {
+	if !fieldNamePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return fmt.Errorf("field name %q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -", name)
 	}
 	if _, exists := s.FindField(name); exists {
