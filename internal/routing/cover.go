@@ -1,15 +1,23 @@
 package routing
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
-// coverTrialCount is how many randomized covers of all keys are compared.
-const coverTrialCount = 16
+const (
+	// coverTrialCount is how many randomized covers of all keys are compared.
+	coverTrialCount = 16
+	// coverLifetime is how often the choice of nodes follows their latencies.
+	coverLifetime = 500 * time.Millisecond
+	// latencyFloor keeps small differences from mattering.
+	latencyFloor = time.Millisecond
+)
 
 // Assignment is the part of a read that one node is asked for. Each range is
 // within one shard. Ranges may be shared and must not be modified.
@@ -23,6 +31,7 @@ type Assignment struct {
 type coverCache struct {
 	table         *Table
 	healthVersion uint64
+	createdAt     time.Time
 	covers        [][]Assignment
 }
 
@@ -34,8 +43,8 @@ func (r *Router) Assign(ranges []record.Range) []Assignment {
 		return r.computeCover(table, ranges, nil)
 	}
 	cache, healthVersion := r.covers.Load(), r.healthVersion.Load()
-	if cache == nil || cache.table != table || cache.healthVersion != healthVersion {
-		cache = &coverCache{table: table, healthVersion: healthVersion}
+	if cache == nil || cache.table != table || cache.healthVersion != healthVersion || time.Since(cache.createdAt) > coverLifetime {
+		cache = &coverCache{table: table, healthVersion: healthVersion, createdAt: time.Now()}
 		for range coverTrialCount {
 			switch cover := r.computeCover(table, ranges, nil); {
 			case cache.covers == nil || len(cover) < len(cache.covers[0]):
@@ -124,6 +133,18 @@ func (r *Router) listEligibleNodes(shard *Shard, excluded []transport.NodeID) []
 			return slices.Contains(excluded, node)
 		})
 	}
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	r.shuffleByLatency(nodes)
 	return nodes
+}
+
+// shuffleByLatency puts a node first with a probability proportional to the
+// inverse square of its latency. A query waits for the slowest of its nodes, so
+// a slow one should get few, but enough to show when it has recovered.
+func (r *Router) shuffleByLatency(nodes []transport.NodeID) {
+	draws := make(map[transport.NodeID]float64, len(nodes))
+	for _, node := range nodes {
+		latency := float64(r.getHealth(node).latency.Load() + int64(latencyFloor))
+		draws[node] = rand.ExpFloat64() * latency * latency
+	}
+	slices.SortFunc(nodes, func(a, b transport.NodeID) int { return cmp.Compare(draws[a], draws[b]) })
 }

@@ -137,7 +137,9 @@ func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, exclude
 			cancel()
 		}
 	})
+	start := time.Now()
 	response, refusals, err := g.Call(callContext, g.Router.GetClient(assignment.Node), assignment.Ranges)
+	g.Router.getHealth(assignment.Node).recordLatency(time.Since(start))
 	timer.Stop()
 	cancel()
 	if err == nil && len(refusals) == 0 {

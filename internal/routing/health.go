@@ -41,6 +41,15 @@ type nodeHealth struct {
 	// lastLeaderReply is the time of the last reply to CallLeader.
 	lastLeaderReply timestamp
 	reportPending   atomic.Bool
+	// latency is a moving average of read calls in nanoseconds. Concurrent updates
+	// may overwrite each other, which only drops a sample.
+	latency atomic.Int64
+}
+
+func (h *nodeHealth) recordLatency(sample time.Duration) {
+	const sampleWeight = 16
+	average := h.latency.Load()
+	h.latency.Store(average + (int64(min(sample, hedgeDelay))-average)/sampleWeight)
 }
 
 func (r *Router) getHealth(node transport.NodeID) *nodeHealth {
