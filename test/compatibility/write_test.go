@@ -1,0 +1,211 @@
+package compatibility
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+)
+
+var shouldSave = flag.Bool("save", false, "save this version's fixture as testdata/VERSION.zip")
+
+const (
+	dimensions = 8
+	shardCount = 4
+	// roundSize is the number of listings that each round of writes creates.
+	roundSize = 200
+)
+
+func TestWriteFixture(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "fixture.zip")
+	if *shouldSave {
+		path = filepath.Join("testdata", strings.Fields(runCommand(t, "version"))[1]+".zip")
+	}
+	writeFixture(t, path)
+	checkFixture(t, path)
+}
+
+// writeFixture leaves a node as a power loss would. Its first round of writes is
+// in the checkpoints, the second in the data log, and the third only in the Raft log.
+func writeFixture(t *testing.T, path string) {
+	directory := t.TempDir()
+	w := &fixtureWriter{testNode: startNode(t, directory), random: rand.New(rand.NewPCG(1, 2)), records: map[string]*v1.Record{}}
+	w.runCommand("init", "--replicas=1", "--shards", strconv.Itoa(shardCount), "--dimensions", strconv.Itoa(dimensions))
+	w.runCommand("index", "add", "brand", "keyword")
+	w.runCommand("index", "drop", "seller")
+	w.writeRound(0)
+	w.writeIdempotently()
+	w.purgeCategory("c0")
+	require.NoError(t, w.Stop(t.Context()))
+
+	w.restartNode()
+	response, err := w.client.ReadChanges(t.Context(), &v1.ReadChangesRequest{})
+	require.NoError(t, err)
+	w.expected.ChangeCursor, w.expected.Changes = response.Cursor, map[string][]uint64{}
+	w.writeRound(1)
+	w.Kill()
+	earlierCopy := t.TempDir()
+	copyStoreAndIndex(t, w.DataDirectory, earlierCopy)
+
+	w.restartNode()
+	w.writeRound(2)
+	w.runCommand("backup", filepath.Join(directory, backupName))
+	w.Kill()
+	copyStoreAndIndex(t, earlierCopy, w.DataDirectory)
+
+	require.NoError(t, os.Remove(w.LogPath))
+	w.expected.ShardCount, w.expected.Records = shardCount, map[string][]byte{}
+	for id, record := range w.records {
+		w.expected.Records[id] = encodeMessage(t, record)
+	}
+	packFixture(t, directory, w.expected, path)
+}
+
+// copyStoreAndIndex replaces these parts of the destination data directory.
+func copyStoreAndIndex(t *testing.T, source, destination string) {
+	const storePath, indexPath = "current/store", "current/checkpoint"
+	require.NoError(t, os.RemoveAll(filepath.Join(destination, storePath)))
+	require.NoError(t, os.CopyFS(filepath.Join(destination, storePath), os.DirFS(filepath.Join(source, storePath))))
+	checkpoint, err := os.ReadFile(filepath.Join(source, indexPath))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(destination, indexPath), checkpoint, 0o600))
+}
+
+// fixtureWriter derives the expected records from its writes, without reading them.
+type fixtureWriter struct {
+	*testNode
+	random   *rand.Rand
+	records  map[string]*v1.Record
+	expected expectations
+}
+
+func (w *fixtureWriter) restartNode() {
+	require.NoError(w.t, w.Start())
+	w.requireReady()
+}
+
+func (w *fixtureWriter) generateEmbedding() []float32 {
+	embedding := make([]float32, dimensions)
+	for i := range embedding {
+		embedding[i] = float32(w.random.NormFloat64())
+	}
+	return embedding
+}
+
+func (w *fixtureWriter) generatePut(number int) *v1.Operation {
+	put := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", number), Fields: map[string]*v1.Value{
+		"price": client.Int64(int64(number - 50)), "expires_at": client.Int64(math.MaxInt64 - int64(number)),
+		"seller": client.Keyword(fmt.Sprint("s", number%13)), "category": client.Keyword(fmt.Sprint("c", number%10)),
+		"brand": client.Keyword(fmt.Sprint("é", number%3)),
+	}}
+	if number%7 != 0 {
+		put.Embedding = w.generateEmbedding()
+	}
+	if number%101 == 1 {
+		put.Payload = strconv.Quote(strings.Repeat(fmt.Sprint("text ", number), 7000))
+	} else if number%3 != 0 {
+		put.Payload = fmt.Sprintf(`{"title":  "Listing %d"}`, number)
+	}
+	return put
+}
+
+// writeRound creates listings, then patches and deletes some of every round so far.
+func (w *fixtureWriter) writeRound(round int) {
+	var operations []*v1.Operation
+	for i := range roundSize {
+		operations = append(operations, w.generatePut(round*roundSize+i))
+	}
+	w.writeBatch(&v1.WriteRequest{Operations: operations})
+	operations = nil
+	for number := range (round + 1) * roundSize {
+		operation := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PATCH, Id: fmt.Sprint("m", number)}
+		switch w.random.IntN(20) {
+		case 0:
+			operation.Op = v1.OperationKind_OPERATION_KIND_DELETE
+		case 1:
+			operation.Fields = map[string]*v1.Value{"price": client.Int64(w.random.Int64N(1000)), "brand": client.Null()}
+		case 2:
+			operation.Embedding, operation.ClearPayload = w.generateEmbedding(), true
+		case 3:
+			operation.Payload, operation.ClearEmbedding = "[1.50]", true
+		default:
+			continue
+		}
+		if w.records[operation.Id] != nil {
+			operations = append(operations, operation)
+		}
+	}
+	w.writeBatch(&v1.WriteRequest{Operations: operations})
+}
+
+func (w *fixtureWriter) writeIdempotently() {
+	operations := []*v1.Operation{w.generatePut(9001), w.generatePut(9002)}
+	request := &v1.WriteRequest{Operations: operations, IdempotencyKey: "fixture"}
+	w.expected.IdempotentRequest = encodeMessage(w.t, request)
+	w.expected.IdempotentResponse = encodeMessage(w.t, w.writeBatch(request))
+	w.writeBatch(&v1.WriteRequest{Operations: []*v1.Operation{w.generatePut(9001), {Op: v1.OperationKind_OPERATION_KIND_DELETE, Id: "m9002"}}})
+}
+
+func (w *fixtureWriter) purgeCategory(category string) {
+	response, err := w.client.CreatePurge(w.t.Context(), &v1.CreatePurgeRequest{Filter: map[string]*v1.Condition{"category": client.Equal(category)}})
+	require.NoError(w.t, err)
+	w.runCommand("purge", "status", response.PurgeId, "--wait")
+	w.expected.PurgeID = response.PurgeId
+	for id, record := range w.records {
+		if record.Fields["category"].GetKeyword() == category {
+			w.removeRecord(id)
+			w.expected.PurgedCount++
+		}
+	}
+}
+
+func (w *fixtureWriter) writeBatch(request *v1.WriteRequest) *v1.WriteResponse {
+	response, err := w.client.Write(w.t.Context(), request)
+	require.NoError(w.t, err)
+	for i, operation := range request.Operations {
+		result := response.Results[i]
+		require.Nil(w.t, result.Error)
+		w.applyOperation(operation, result.Version)
+		if w.expected.Changes != nil {
+			w.expected.Changes[operation.Id] = append(w.expected.Changes[operation.Id], result.Version)
+		}
+	}
+	return response
+}
+
+func (w *fixtureWriter) removeRecord(id string) {
+	delete(w.records, id)
+	w.expected.DeletedIDs = append(w.expected.DeletedIDs, id)
+}
+
+func (w *fixtureWriter) applyOperation(operation *v1.Operation, version uint64) {
+	if operation.Op == v1.OperationKind_OPERATION_KIND_DELETE {
+		w.removeRecord(operation.Id)
+		return
+	}
+	if operation.Op == v1.OperationKind_OPERATION_KIND_PUT {
+		w.records[operation.Id] = &v1.Record{Id: operation.Id, Fields: map[string]*v1.Value{}}
+	}
+	record := w.records[operation.Id]
+	record.Version = version
+	maps.Copy(record.Fields, operation.Fields)
+	maps.DeleteFunc(record.Fields, func(_ string, value *v1.Value) bool { return value.Kind == nil })
+	if operation.Embedding != nil || operation.ClearEmbedding {
+		record.Embedding = operation.Embedding
+	}
+	if operation.Payload != "" || operation.ClearPayload {
+		record.Payload = operation.Payload
+	}
+}
