@@ -30,7 +30,7 @@ const (
 // A checkpoint is a uint32 count of watermarks, the watermarks, a
 // backfillPosition, and the index. The index is copied while it changes, and
 // replaying from the watermarks makes it exact.
-var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 2}
+var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 1}
 
 var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
 

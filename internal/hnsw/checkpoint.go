@@ -11,7 +11,7 @@ import "encoding/binary"
 //
 // It has no checksum: the enclosing file provides one.
 const (
-	checkpointVersion = 3
+	checkpointVersion = 1
 	headerBytes       = 24
 	// A block ends with the slot that reaches targetBlockBytes.
 	targetBlockBytes = 64 << 10

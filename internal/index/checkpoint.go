@@ -21,7 +21,7 @@ import (
 //
 // It has no checksum: the enclosing file provides one.
 const (
-	checkpointVersion = 2
+	checkpointVersion = 1
 	// A block ends with the row that reaches targetBlockBytes.
 	targetBlockBytes = 64 << 10
 	maxBlockBytes    = 2 * targetBlockBytes

@@ -14,7 +14,7 @@ import (
 // A snapshot stream is a stateMessage, the recordMessages in key order, and the
 // resultMessages. A message is a big-endian uint32 size, its kind, and
 // length-prefixed fields.
-var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: 2}
+var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: 1}
 
 const (
 	// endOfStream is the kind that messageReader has after the last message.

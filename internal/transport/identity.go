@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 1
 
 	identityHeader = "lagbound-identity-bin"
 
