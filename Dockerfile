@@ -1,12 +1,10 @@
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 ARG TARGETARCH
-ARG VERSION=devel
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath \
-      -ldflags "-s -w -X github.com/lagbound/lagbound/internal/cli.version=$VERSION" -o /lagbound ./cmd/lagbound \
+RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -ldflags "-s -w" -o /lagbound ./cmd/lagbound \
     && mkdir /empty
 
 FROM scratch

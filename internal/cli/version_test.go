@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVersionMatchesChangelogAndPythonClient(t *testing.T) {
+	for path, pattern := range map[string]string{
+		"../../CHANGELOG.md":                  `(?m)^## (\S+)`,
+		"../../clients/python/pyproject.toml": `(?m)^version = "(.*)"`,
+	} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		match := regexp.MustCompile(pattern).FindSubmatch(content)
+		require.NotNil(t, match, "%s has no version", path)
+		require.Equal(t, version, string(match[1]), path)
+	}
+}
