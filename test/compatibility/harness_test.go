@@ -52,9 +52,9 @@ func runCommand(t *testing.T, arguments ...string) string {
 	return stdout.String()
 }
 
-func (n *testNode) runCommand(arguments ...string) string {
+func (n *testNode) runCommand(arguments ...string) {
 	n.t.Helper()
-	return runCommand(n.t, append(arguments, "--timeout=1m", "--connect-timeout=1m", "--endpoints", n.GRPCAddress)...)
+	runCommand(n.t, append(arguments, "--timeout=1m", "--connect-timeout=1m", "--endpoints", n.GRPCAddress)...)
 }
 
 func (n *testNode) requireReady() {

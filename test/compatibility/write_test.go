@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,6 +48,7 @@ func writeFixture(t *testing.T, path string) {
 	w.runCommand("index", "drop", "seller")
 	w.writeRound(0)
 	w.writeIdempotently()
+	w.forceStoreCheckpoint()
 	w.purgeCategory("c0")
 	require.NoError(t, w.Stop(t.Context()))
 
@@ -156,6 +158,28 @@ func (w *fixtureWriter) writeIdempotently() {
 	w.expected.IdempotentRequest = encodeMessage(w.t, request)
 	w.expected.IdempotentResponse = encodeMessage(w.t, w.writeBatch(request))
 	w.writeBatch(&v1.WriteRequest{Operations: []*v1.Operation{w.generatePut(9001), {Op: v1.OperationKind_OPERATION_KIND_DELETE, Id: "m9002"}}})
+}
+
+// forceStoreCheckpoint writes the 64 MiB of data log after which the store saves
+// its directory. The payloads compress to almost nothing, and are purged as category c0.
+func (w *fixtureWriter) forceStoreCheckpoint() {
+	path := filepath.Join(w.DataDirectory, "current/store/directory.checkpoint")
+	initial, err := os.Stat(path)
+	require.NoError(w.t, err)
+	request := &v1.WriteRequest{}
+	for i := range 50 {
+		request.Operations = append(request.Operations, &v1.Operation{
+			Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", i),
+			Fields: map[string]*v1.Value{"category": client.Keyword("c0")}, Payload: strconv.Quote(strings.Repeat("x", 64<<10-2)),
+		})
+	}
+	for range 21 {
+		w.writeBatch(request)
+	}
+	require.Eventually(w.t, func() bool {
+		current, err := os.Stat(path)
+		return err == nil && current.Size() > initial.Size()
+	}, time.Minute, 50*time.Millisecond, "the store saved no checkpoint")
 }
 
 func (w *fixtureWriter) purgeCategory(category string) {
