@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -86,7 +87,7 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context, target *endp
 		for silence := probeInterval; silence < silenceTimeout; silence += probeInterval {
 			probeStart := readClock()
 			target.startProbe()
-			if !sleepFor(ctx, probeInterval) {
+			if !concurrent.Sleep(ctx, probeInterval) {
 				return
 			}
 			if target.lastResponse.Load() >= probeStart {
@@ -147,7 +148,7 @@ func (r *rpc[Request, Response]) runHedges(ctx context.Context, pool *endpointPo
 			}
 			delay = max(delay, failure.RetryAfter)
 		}
-		if !sleepFor(ctx, addJitter(delay)) {
+		if !concurrent.Sleep(ctx, addJitter(delay)) {
 			return outcome[Response]{failure: newError(Unavailable, "hedging was canceled"), isDuplicated: isDuplicated}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -66,7 +67,7 @@ func TestCallsBypassPausedEndpoint(t *testing.T) {
 
 func TestSlowVerifyOutlivesTimeout(t *testing.T) {
 	node := (&fakeNode{store: newFakeStore(), onVerify: func(ctx context.Context) error {
-		sleepFor(ctx, 2*initialSilenceTimeout)
+		concurrent.Sleep(ctx, 2*initialSilenceTimeout)
 		return ctx.Err()
 	}}).start(t)
 	client := newTestClient(t, Config{Timeout: time.Millisecond, DisableRetries: true}, node.address)

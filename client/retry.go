@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -38,23 +40,11 @@ func (r *retrier) waitForRetry(ctx context.Context, retryAfter time.Duration) bo
 	}
 	backoff := min(minBackoff<<min(r.failureCount, 8), maxBackoff)
 	r.failureCount++
-	return sleepFor(ctx, addJitter(max(backoff, retryAfter)))
+	return concurrent.Sleep(ctx, addJitter(max(backoff, retryAfter)))
 }
 
 // addJitter returns a random duration from delay to 1.5 times delay.
 func addJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/2+1) }
-
-// sleepFor reports whether duration elapsed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // applyDefaultTimeout gives ctx a deadline if it has none.
 func (c *Client) applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -17,6 +17,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -89,9 +91,7 @@ func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, bo
 		if !isRetryable || attempt == s3AttemptCount {
 			return nil, fmt.Errorf("%s %s/%s: %w", method, s.location, name, err)
 		}
-		select {
-		case <-time.After(s3FirstBackoff << (attempt - 1)):
-		case <-ctx.Done():
+		if !concurrent.Sleep(ctx, s3FirstBackoff<<(attempt-1)) {
 			return nil, ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/localcluster"
 )
 
@@ -120,7 +121,7 @@ func (c *LocalCluster) startNodes(nodes []*localcluster.Node) error {
 func (r *runner) runKills(ctx context.Context, start time.Time) error {
 	kills := slices.SortedStableFunc(slices.Values(r.config.Kills), func(a, b Kill) int { return cmp.Compare(a.Time, b.Time) })
 	for index, kill := range kills {
-		if !sleepFor(ctx, time.Until(start.Add(kill.Time))) {
+		if !concurrent.Sleep(ctx, time.Until(start.Add(kill.Time))) {
 			return context.Cause(ctx)
 		}
 		r.recorder.Load().setEvent("kill", true)
@@ -131,7 +132,7 @@ func (r *runner) runKills(ctx context.Context, start time.Time) error {
 			killers.Go(node.Kill)
 		}
 		killers.Wait()
-		if !sleepFor(ctx, kill.Downtime) {
+		if !concurrent.Sleep(ctx, kill.Downtime) {
 			return context.Cause(ctx)
 		}
 		restart := time.Now()

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -98,7 +99,7 @@ func (m *monitor) startSampling(ctx context.Context) (stop func()) {
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
 		start := time.Now()
-		for sleepFor(ctx, sampleInterval-time.Since(start)%sampleInterval) {
+		for concurrent.Sleep(ctx, sampleInterval-time.Since(start)%sampleInterval) {
 			m.appendSample(ctx, time.Since(start).Seconds())
 		}
 	})

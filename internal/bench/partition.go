@@ -8,6 +8,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/workload"
 )
 
@@ -85,7 +86,7 @@ func (r *runner) sumOverPartitions(ctx context.Context, name string, value int64
 	var sum int64
 	for partition := 0; partition < r.config.PartitionCount; {
 		response, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: formatBarrierID(name, partition)})
-		if client.GetCode(err) == client.NotFound && sleepFor(ctx, pollInterval) {
+		if client.GetCode(err) == client.NotFound && concurrent.Sleep(ctx, pollInterval) {
 			continue
 		}
 		if err == nil {

@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/workload"
 )
 
@@ -86,7 +87,7 @@ func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePh
 	phase.LongestWriteOutageMs = float64(longestOutage.Microseconds()) / 1000
 
 	r.beginPhase("settle")
-	for start := time.Now(); ; sleepFor(ctx, pollInterval) {
+	for start := time.Now(); ; concurrent.Sleep(ctx, pollInterval) {
 		sampleStart := time.Now()
 		sample, err := r.monitor.sampleStatus(ctx)
 		if err != nil {
@@ -146,9 +147,9 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	})
 	group.Go(func() error { return r.runKills(groupContext, m.start) })
 	group.Go(func() error {
-		if burst := r.config.Burst; burst.Factor > 0 && sleepFor(groupContext, time.Until(m.start.Add(burst.Start))) {
+		if burst := r.config.Burst; burst.Factor > 0 && concurrent.Sleep(groupContext, time.Until(m.start.Add(burst.Start))) {
 			m.recorder.setEvent("burst", true)
-			sleepFor(groupContext, burst.Length)
+			concurrent.Sleep(groupContext, burst.Length)
 			m.recorder.setEvent("burst", false)
 		}
 		return nil
@@ -176,7 +177,7 @@ func (r *runner) runWrites(ctx context.Context, start time.Time) {
 	if traffic.ClosedLoop {
 		runClosedLoop(ctx, traffic.Concurrency, start.Add(traffic.Duration), func() {
 			if outcome := r.sendChanges(ctx, time.Now()); outcome.err != nil {
-				sleepFor(ctx, max(minRetryDelay, outcome.retryAfter))
+				concurrent.Sleep(ctx, max(minRetryDelay, outcome.retryAfter))
 			}
 		})
 		return

@@ -10,6 +10,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/bench/model"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/workload"
 )
@@ -102,7 +103,7 @@ func (p *probe) pollUntilVisible(ctx context.Context, endpoint *client.Client, r
 				requestType, p.witness.Listing.FormatID(), age.Round(time.Millisecond), p.runner.lagBound))
 			return
 		}
-		sleepFor(ctx, max(minPollInterval, time.Since(p.acknowledged)/4))
+		concurrent.Sleep(ctx, max(minPollInterval, time.Since(p.acknowledged)/4))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 // PurgeResult describes one of this driver's purges.
@@ -21,7 +22,7 @@ type PurgeResult struct {
 func (r *runner) runPurges(ctx context.Context, start time.Time) (int64, error) {
 	var deletedCount int64
 	for _, offset := range r.config.Purge.Starts {
-		if !sleepFor(ctx, time.Until(start.Add(offset))) {
+		if !concurrent.Sleep(ctx, time.Until(start.Add(offset))) {
 			return 0, context.Cause(ctx)
 		}
 		purge, err := r.model.BeginPurge(ctx)
@@ -57,7 +58,7 @@ func (r *runner) runPurges(ctx context.Context, start time.Time) (int64, error) 
 func (r *runner) runPurgeJob(ctx context.Context, filter client.Filter) error {
 	var purgeID string
 	var deletedCount uint64
-	for lastProgress := time.Now(); ; sleepFor(ctx, pollInterval) {
+	for lastProgress := time.Now(); ; concurrent.Sleep(ctx, pollInterval) {
 		var err error
 		if purgeID == "" {
 			var response *lagboundv1.CreatePurgeResponse

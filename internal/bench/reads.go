@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/bench/model"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/workload"
 )
 
@@ -34,7 +35,7 @@ func (r *runner) sendRead(ctx context.Context, requestType string, scheduled tim
 			return
 		}
 		read.End()
-		if code := client.GetCode(err); code != client.Unavailable || !sleepFor(ctx, delay) {
+		if code := client.GetCode(err); code != client.Unavailable || !concurrent.Sleep(ctx, delay) {
 			if code == client.Overloaded {
 				request.finish(Counts{Refused: 1})
 			} else {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 // openLoop sends requests on a fixed schedule, however long earlier ones take.
@@ -30,7 +32,7 @@ func (l openLoop) run(ctx context.Context) {
 	const roundingError = 1e-7 // Accumulated in offset, in seconds.
 	for offset := 0.0; l.rate > 0 && offset+roundingError < l.duration.Seconds(); {
 		scheduled := l.start.Add(time.Duration(offset * float64(time.Second)))
-		if !sleepFor(ctx, time.Until(scheduled)) {
+		if !concurrent.Sleep(ctx, time.Until(scheduled)) {
 			return
 		}
 		if inFlightCount.Load() >= int64(l.maxInFlight) {
@@ -48,20 +50,16 @@ func (l openLoop) run(ctx context.Context) {
 			offset += 1 / l.rate
 		}
 	}
-	sleepFor(ctx, time.Until(l.start.Add(l.duration)))
+	concurrent.Sleep(ctx, time.Until(l.start.Add(l.duration)))
 }
 
 // runClosedLoop calls send from concurrency goroutines, without pause, until end.
 func runClosedLoop(ctx context.Context, concurrency int, end time.Time, send func()) {
-	var workers sync.WaitGroup
-	for range concurrency {
-		workers.Go(func() {
-			for ctx.Err() == nil && time.Now().Before(end) {
-				send()
-			}
-		})
-	}
-	workers.Wait()
+	concurrent.RunParallel(concurrency, func(int) {
+		for ctx.Err() == nil && time.Now().Before(end) {
+			send()
+		}
+	})
 }
 
 // processRanges divides [0, count) into ranges of at most size, and calls process
@@ -76,17 +74,4 @@ func processRanges(ctx context.Context, concurrency, count, size int, process fu
 		return err
 	}
 	return context.Cause(ctx)
-}
-
-// sleepFor reports whether duration elapsed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		timer := time.NewTimer(duration)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/bench/model"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 // The delay before a retry doubles between these bounds.
@@ -44,7 +45,7 @@ func (r *runner) writeBatch(ctx context.Context, batch *model.Batch, policy refu
 	key := rand.Text()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		write.sendAttempt(ctx, r.clients.measured, key)
-		if len(write.remaining) == 0 || !sleepFor(ctx, max(delay, write.outcome.retryAfter)) {
+		if len(write.remaining) == 0 || !concurrent.Sleep(ctx, max(delay, write.outcome.retryAfter)) {
 			break
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
@@ -106,9 +107,7 @@ func (b *Builder) supervise(ctx context.Context) {
 		}
 		useCheckpoint = isFirstRun || time.Since(start) >= stableRunDuration
 		b.config.Logger.Error("the index builder failed, and replaces its index", "error", err, "use_checkpoint", useCheckpoint)
-		select {
-		case <-time.After(restartDelay):
-		case <-ctx.Done():
+		if !concurrent.Sleep(ctx, restartDelay) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/record"
@@ -75,9 +76,7 @@ func (r *run) saveCheckpoints() error {
 	config := r.builder.config
 	previous := time.Now()
 	for delay := config.MinCheckpointInterval; ; {
-		select {
-		case <-time.After(delay):
-		case <-r.ctx.Done():
+		if !concurrent.Sleep(r.ctx, delay) {
 			return nil
 		}
 		delay = config.MinCheckpointInterval / 10

@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const indexPollInterval = 200 * time.Millisecond
@@ -65,9 +66,7 @@ func (c *indexAddCommand) waitUntilReady(ctx context.Context, streams *streams, 
 				}
 			}
 		}
-		select {
-		case <-time.After(indexPollInterval):
-		case <-ctx.Done():
+		if !concurrent.Sleep(ctx, indexPollInterval) {
 			return fmt.Errorf("interrupted; the cluster continues to build the index on %s", c.Name)
 		}
 	}

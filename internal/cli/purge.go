@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/jsonapi"
 )
 
@@ -102,9 +103,7 @@ func (c *purgeCommand) printProgress(ctx context.Context, streams *streams, purg
 			}
 			return err
 		}
-		select {
-		case <-time.After(purgePollInterval):
-		case <-ctx.Done():
+		if !concurrent.Sleep(ctx, purgePollInterval) {
 			return fmt.Errorf("interrupted; purge %s continues in the cluster", purgeID)
 		}
 	}

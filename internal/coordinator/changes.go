@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/placement"
 	"github.com/lagbound/lagbound/internal/record"
@@ -100,7 +101,7 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 				return apierror.NewOverloaded(time.Second, "%d requests are waiting for changes on this node, which is the limit", maxLongPollCount)
 			}
 		}
-		if !routing.Sleep(ctx, min(delay, time.Until(deadline))) {
+		if !concurrent.Sleep(ctx, min(delay, time.Until(deadline))) {
 			return apierror.From(ctx.Err(), apierror.Unavailable)
 		}
 	}
@@ -136,7 +137,7 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 		count := min(changeWaveSize, len(positions)-start)
 		getIndex := func(i int) int { return (first + start + i) % len(positions) }
 		pages, failures := make([]*peerpb.ScanChangesResponse, count), make([]*apierror.Error, count)
-		routing.RunParallel(count, func(i int) { pages[i], failures[i] = r.scanShard(ctx, table, positions[getIndex(i)], count) })
+		concurrent.RunParallel(count, func(i int) { pages[i], failures[i] = r.scanShard(ctx, table, positions[getIndex(i)], count) })
 		for i := 0; i < count && !r.isFull(); i++ {
 			position := &positions[getIndex(i)]
 			shardID := table.FindShard(position.Range.First).ID

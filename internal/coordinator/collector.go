@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/request"
@@ -282,7 +283,7 @@ func (c *collector) widenSources(ctx context.Context, neededCount int) error {
 		return err
 	}
 	parts, failures := make([][]routing.Part[scanReply], len(scans)), make([][]routing.Failure, len(scans))
-	routing.RunParallel(len(scans), func(i int) {
+	concurrent.RunParallel(len(scans), func(i int) {
 		parts[i], failures[i] = c.scanIndexes(ctx, assignments[i:i+1], func([]record.Range) scan { return scans[i] })
 	})
 	if err := c.checkFailures(slices.Concat(failures...)); err != nil {

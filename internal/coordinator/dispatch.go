@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/routing"
 )
@@ -52,7 +53,7 @@ func (d *dispatcher) dispatch(ctx context.Context, operations []*operation, curr
 		}
 		groups[index] = append(groups[index], batch)
 	}
-	routing.RunParallel(len(groups), func(i int) { d.sendBatches(ctx, groups[i], current) })
+	concurrent.RunParallel(len(groups), func(i int) { d.sendBatches(ctx, groups[i], current) })
 }
 
 // groupByShard is a stable counting sort.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -34,12 +35,8 @@ func newFanOutLimiter() *fanOutLimiter {
 // run calls query once there is room for its calls to nodeCount nodes.
 func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, query func() error) error {
 	weight := min(int64(nodeCount), l.limit/4)
-	if !l.available.TryAcquire(weight) {
-		waitContext, cancel := context.WithTimeout(ctx, fanOutTimeout)
-		defer cancel()
-		if l.available.Acquire(waitContext, weight) != nil {
-			return apierror.NewOverloaded(fanOutTimeout/4, "index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
-		}
+	if !concurrent.AcquireWithin(ctx, l.available, weight, fanOutTimeout) {
+		return apierror.NewOverloaded(fanOutTimeout/4, "index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
 	}
 	defer l.available.Release(weight)
 	return query()

@@ -13,9 +13,9 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/routing"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -40,7 +40,7 @@ func (c *Coordinator) Verify(ctx context.Context, _ *lagboundv1.VerifyRequest) (
 		if err == nil {
 			return response, nil
 		}
-		if attemptCount >= minVerifyAttempts && time.Now().After(deadline) || !routing.Sleep(ctx, c.retryTimeout/3) {
+		if attemptCount >= minVerifyAttempts && time.Now().After(deadline) || !concurrent.Sleep(ctx, c.retryTimeout/3) {
 			return nil, apierror.New(apierror.Unavailable, "verify could not check every replica: %s", apierror.From(err, apierror.Unavailable).Message)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
@@ -128,12 +129,8 @@ func waitForParts(ctx context.Context, parts []scopePart, strong bool) {
 }
 
 func (s *Service) runScan(ctx context.Context, scope index.Scope, scan func(*index.Index, index.Scope) error) error {
-	if !s.scans.TryAcquire(1) {
-		queueContext, cancel := context.WithTimeout(ctx, scanQueueTimeout)
-		defer cancel()
-		if err := s.scans.Acquire(queueContext, 1); err != nil {
-			return apierror.NewOverloaded(scanQueueTimeout/10, "index queries have waited more than %s on this node", scanQueueTimeout)
-		}
+	if !concurrent.AcquireWithin(ctx, s.scans, 1, scanQueueTimeout) {
+		return apierror.NewOverloaded(scanQueueTimeout/10, "index queries have waited more than %s on this node", scanQueueTimeout)
 	}
 	defer s.scans.Release(1)
 	return s.data.Load().Builder.ReadIndex(scope.Filter.GetFieldSet(), func(current *index.Index) error { return scan(current, scope) })

@@ -3,7 +3,6 @@
 package dataservice
 
 import (
-	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
@@ -55,13 +55,12 @@ type Service struct {
 	exchange *reportExchange
 	// purgeMutex makes all purges of the node share one duty cycle.
 	purgeMutex sync.Mutex
-	cancel     context.CancelFunc
-	stopped    sync.WaitGroup
+	tasks      *concurrent.Group
 }
 
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
-	s := &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), cancel: func() {}}
+	s := &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), tasks: concurrent.NewGroup()}
 	s.exchange = newReportExchange(s)
 	return s
 }
@@ -69,16 +68,11 @@ func New(config Config) *Service {
 // Start begins to serve data and to exchange reports.
 func (s *Service) Start(data *Data) {
 	s.data.Store(data)
-	var ctx context.Context
-	ctx, s.cancel = context.WithCancel(context.Background())
-	s.stopped.Go(func() { s.exchange.run(ctx) })
+	s.tasks.Start(s.exchange.run)
 }
 
 // Close stops the exchange of reports.
-func (s *Service) Close() {
-	s.cancel()
-	s.stopped.Wait()
-}
+func (s *Service) Close() { s.tasks.Stop() }
 
 func (s *Service) findReplicas(keyRange record.Range) []*shard.Replica {
 	if data := s.data.Load(); data != nil {
@@ -129,18 +123,6 @@ func describeShard(replica *shard.Replica) *peerpb.ShardInfo {
 		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
 	}
 	return info
-}
-
-// runConcurrently calls task for each index below count, and waits for all.
-func runConcurrently(count int, task func(i int)) {
-	var tasks sync.WaitGroup
-	for i := 1; i < count; i++ {
-		tasks.Go(func() { task(i) })
-	}
-	if count > 0 {
-		task(0)
-	}
-	tasks.Wait()
 }
 
 func newMalformedError(name string, err error) error {

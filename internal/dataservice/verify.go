@@ -6,6 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/statemachine"
@@ -45,7 +46,7 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 	}
 	response := &peerpb.VerifyResponse{Checksums: make([]*peerpb.ShardChecksum, len(replicas))}
 	errs := make([]error, len(replicas))
-	runConcurrently(len(replicas), func(i int) {
+	concurrent.RunParallel(len(replicas), func(i int) {
 		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i]}
 		response.Checksums[i] = checksum
 		if _, errs[i] = replicas[i].WaitForIndex(ctx, true, 0); errs[i] == nil {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/transport"
@@ -33,13 +33,12 @@ type Exchange struct {
 	builder atomic.Pointer[builder.Builder]
 	// queuedBytes sums the queues of all senders.
 	queuedBytes atomic.Int64
-	cancel      context.CancelFunc
-	stopped     sync.WaitGroup
+	tasks       *concurrent.Group
 }
 
 // New registers an exchange with peers. It refuses all hints until Start.
 func New(peers *transport.Transport, logger *slog.Logger) *Exchange {
-	e := &Exchange{transport: peers, logger: logger, cancel: func() {}}
+	e := &Exchange{transport: peers, logger: logger, tasks: concurrent.NewGroup()}
 	peerpb.RegisterHintsServer(peers, e)
 	return e
 }
@@ -47,9 +46,7 @@ func New(peers *transport.Transport, logger *slog.Logger) *Exchange {
 // Start begins to send the hints of the replicas that lead, and to receive others.
 func (e *Exchange) Start(indexBuilder *builder.Builder, replicas *shard.Set) {
 	e.builder.Store(indexBuilder)
-	var ctx context.Context
-	ctx, e.cancel = context.WithCancel(context.Background())
-	e.stopped.Go(func() {
+	e.tasks.Start(func(ctx context.Context) {
 		ticker := time.NewTicker(routeInterval)
 		defer ticker.Stop()
 		for senders := map[transport.NodeID]*sender{}; ctx.Err() == nil; {
@@ -63,10 +60,7 @@ func (e *Exchange) Start(indexBuilder *builder.Builder, replicas *shard.Set) {
 }
 
 // Close stops sending.
-func (e *Exchange) Close() {
-	e.cancel()
-	e.stopped.Wait()
-}
+func (e *Exchange) Close() { e.tasks.Stop() }
 
 // updateRoutes connects each leader's feed to the senders for its followers. It
 // returns the senders in use, and stops the others.

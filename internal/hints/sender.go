@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -38,18 +39,16 @@ type sender struct {
 func (e *Exchange) startSender(ctx context.Context, node transport.NodeID) *sender {
 	s := &sender{exchange: e, client: peerpb.NewHintsClient(e.transport.GetConnection(node)), wake: make(chan struct{}, 1)}
 	ctx, s.cancel = context.WithCancel(ctx)
-	e.stopped.Go(func() {
+	e.tasks.Start(func(context.Context) {
 		for {
 			err := s.runStream(ctx)
 			s.isSuspended.Store(true)
 			s.takeQueue()
 			e.logger.Debug("a stream of neighbor hints ended", "node", node, "error", err)
-			select {
-			case <-time.After(retryDelay):
-				s.isSuspended.Store(false)
-			case <-ctx.Done():
+			if !concurrent.Sleep(ctx, retryDelay) {
 				return
 			}
+			s.isSuspended.Store(false)
 		}
 	})
 	return s

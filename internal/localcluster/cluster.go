@@ -17,6 +17,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -191,19 +192,12 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 func (c *Cluster) Stop(ctx context.Context) error {
 	nodes := c.GetNodes()
 	failures := make([]error, len(nodes))
-	var group sync.WaitGroup
-	for i, node := range nodes {
-		group.Go(func() { failures[i] = node.Stop(ctx) })
-	}
-	group.Wait()
+	concurrent.RunParallel(len(nodes), func(i int) { failures[i] = nodes[i].Stop(ctx) })
 	return errors.Join(failures...)
 }
 
 // Kill calls Node.Kill on every node, concurrently.
 func (c *Cluster) Kill() {
-	var group sync.WaitGroup
-	for _, node := range c.GetNodes() {
-		group.Go(node.Kill)
-	}
-	group.Wait()
+	nodes := c.GetNodes()
+	concurrent.RunParallel(len(nodes), func(i int) { nodes[i].Kill() })
 }

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -244,9 +246,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !concurrent.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("node %s is not ready: %w: %w", n.Name, ctx.Err(), err)
 		}
 	}

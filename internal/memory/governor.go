@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -69,9 +71,7 @@ func (p Plan) Govern(ctx context.Context, requests *Budget, getResidentBytes fun
 		if withheld > 0 || current.resident > p.Limit-4*p.getMargin() {
 			interval = nearInterval
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if !concurrent.Sleep(ctx, interval) {
 			return
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/routing"
 )
 
 const (
@@ -65,7 +65,7 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 
 // superviseExpiry starts the scheduled purges while this node leads.
 func (m *Manager) superviseExpiry(ctx context.Context) {
-	for routing.Sleep(ctx, expiryPollInterval) {
+	for concurrent.Sleep(ctx, expiryPollInterval) {
 		if state := m.cluster.GetState(); state == nil || !isExpiryDue(state, time.Now()) || !m.cluster.IsLeader() {
 			continue
 		}
@@ -74,7 +74,7 @@ func (m *Manager) superviseExpiry(ctx context.Context) {
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			m.logger.Warn("could not start the scheduled purge", "error", err)
-			routing.Sleep(ctx, progressInterval)
+			concurrent.Sleep(ctx, progressInterval)
 		}
 	}
 }

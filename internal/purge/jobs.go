@@ -8,11 +8,11 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/routing"
 )
@@ -43,24 +43,19 @@ type Manager struct {
 	cluster Cluster
 	router  *routing.Router
 	logger  *slog.Logger
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	tasks   *concurrent.Group
 }
 
 // NewManager returns a manager that must be closed.
 func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *Manager {
-	ctx, stop := context.WithCancel(context.Background())
-	manager := &Manager{cluster: metadata, router: router, logger: logger, stop: stop}
-	manager.running.Go(func() { manager.superviseJobs(ctx) })
-	manager.running.Go(func() { manager.superviseExpiry(ctx) })
+	manager := &Manager{cluster: metadata, router: router, logger: logger, tasks: concurrent.NewGroup()}
+	manager.tasks.Start(manager.superviseJobs)
+	manager.tasks.Start(manager.superviseExpiry)
 	return manager
 }
 
 // Close stops running jobs. The next metadata leader resumes them.
-func (m *Manager) Close() {
-	m.stop()
-	m.running.Wait()
-}
+func (m *Manager) Close() { m.tasks.Stop() }
 
 func isActive(job *cluster.Purge) bool {
 	return job.State == cluster.PurgeRunning || job.State == cluster.PurgeCanceling

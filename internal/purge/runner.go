@@ -7,9 +7,9 @@ import (
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/routing"
 )
 
 const (
@@ -28,7 +28,7 @@ type jobPhase struct {
 // superviseJobs keeps one goroutine for each active job while this node leads.
 func (m *Manager) superviseJobs(ctx context.Context) {
 	runs := map[jobPhase]context.CancelFunc{}
-	for routing.Sleep(ctx, pollInterval) {
+	for concurrent.Sleep(ctx, pollInterval) {
 		active := map[jobPhase]cluster.Purge{}
 		if state := m.cluster.GetState(); state != nil && m.cluster.IsLeader() {
 			for _, job := range state.Purges {
@@ -53,14 +53,14 @@ func (m *Manager) superviseJobs(ctx context.Context) {
 
 func (m *Manager) startJob(ctx context.Context, job cluster.Purge) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
-	m.running.Go(func() {
+	m.tasks.Start(func(context.Context) {
 		for {
 			_, err := m.runJob(ctx, job)
 			if err == nil || ctx.Err() != nil {
 				return
 			}
 			m.logger.Warn("purge interrupted; resuming", "purge_id", job.ID, "error", err)
-			routing.Sleep(ctx, progressInterval)
+			concurrent.Sleep(ctx, progressInterval)
 		}
 	})
 	return cancel
@@ -122,7 +122,7 @@ func (m *Manager) stepShards(ctx context.Context, job cluster.Purge, counts *pro
 		}
 		counts.setCount(keyRange, response.DeletedCount)
 		if !response.Done {
-			routing.Sleep(ctx, minStepInterval-time.Since(start))
+			concurrent.Sleep(ctx, minStepInterval-time.Since(start))
 		}
 		return response.Done, nil, nil
 	}
@@ -133,7 +133,7 @@ func (m *Manager) stepShards(ctx context.Context, job cluster.Purge, counts *pro
 
 // recordProgress stores the deleted count whenever it has grown, until ctx ends.
 func (m *Manager) recordProgress(ctx context.Context, job cluster.Purge, counts *progress) {
-	for recorded := job.DeletedCount; routing.Sleep(ctx, progressInterval); {
+	for recorded := job.DeletedCount; concurrent.Sleep(ctx, progressInterval); {
 		count := counts.sumCounts()
 		if count <= recorded {
 			continue

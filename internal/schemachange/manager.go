@@ -8,11 +8,11 @@ package schemachange
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/routing"
@@ -36,23 +36,18 @@ type Manager struct {
 	cluster Cluster
 	router  *routing.Router
 	logger  *slog.Logger
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	tasks   *concurrent.Group
 }
 
 // NewManager returns a manager that must be closed.
 func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *Manager {
-	ctx, stop := context.WithCancel(context.Background())
-	manager := &Manager{cluster: metadata, router: router, logger: logger, stop: stop}
-	manager.running.Go(func() { manager.superviseBackfills(ctx) })
+	manager := &Manager{cluster: metadata, router: router, logger: logger, tasks: concurrent.NewGroup()}
+	manager.tasks.Start(manager.superviseBackfills)
 	return manager
 }
 
 // Close stops the manager. Backfills continue.
-func (m *Manager) Close() {
-	m.stop()
-	m.running.Wait()
-}
+func (m *Manager) Close() { m.tasks.Stop() }
 
 // updateSchema raises the schema's version if change modifies the schema.
 func (m *Manager) updateSchema(ctx context.Context, change func(context.Context, *cluster.State) error) error {
@@ -104,7 +99,7 @@ func (m *Manager) checkMemory(ctx context.Context, state *cluster.State, field r
 	ctx, cancel := context.WithTimeout(ctx, estimateTimeout)
 	defer cancel()
 	estimates, errs := make([]*peerpb.EstimateFieldResponse, len(state.Nodes)), make([]error, len(state.Nodes))
-	routing.RunParallel(len(state.Nodes), func(i int) {
+	concurrent.RunParallel(len(state.Nodes), func(i int) {
 		client := peerpb.NewBackfillClient(m.router.GetConnection(state.Nodes[i].ID))
 		estimates[i], errs[i] = client.EstimateField(ctx, &peerpb.EstimateFieldRequest{FieldId: uint32(field.ID), FieldType: uint32(field.Type)})
 	})

@@ -7,9 +7,9 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/routing"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -26,7 +26,7 @@ func (m *Manager) collectReports(ctx context.Context, state *cluster.State) repo
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	responses := make([]*peerpb.GetProgressResponse, len(state.Nodes))
-	routing.RunParallel(len(state.Nodes), func(i int) {
+	concurrent.RunParallel(len(state.Nodes), func(i int) {
 		var err error
 		if responses[i], err = peerpb.NewBackfillClient(m.router.GetConnection(state.Nodes[i].ID)).GetProgress(ctx, &peerpb.GetProgressRequest{}); err != nil {
 			m.logger.Debug("a node did not report its backfill", "node", state.Nodes[i].Name, "error", err)
@@ -65,7 +65,7 @@ func (r reports) findCompleteFields(state *cluster.State) record.FieldSet {
 }
 
 func (m *Manager) superviseBackfills(ctx context.Context) {
-	for routing.Sleep(ctx, pollInterval) {
+	for concurrent.Sleep(ctx, pollInterval) {
 		polled := m.cluster.GetState()
 		if polled == nil || polled.Schema.Building == 0 || !m.cluster.IsLeader() {
 			continue

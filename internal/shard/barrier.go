@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/multiraft"
 )
 
@@ -162,9 +163,7 @@ func (r *Replica) runBarriers() {
 			err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: time.Now(), IsDeferrable: true, isProbe: true})[0].Err
 			r.freshness.isConnected.Store(err == nil)
 		}
-		select {
-		case <-time.After(delay):
-		case <-r.ctx.Done():
+		if !concurrent.Sleep(r.ctx, delay) {
 			return
 		}
 	}

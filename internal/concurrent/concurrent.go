@@ -1,0 +1,52 @@
+// Package concurrent holds the primitives for waiting and for running
+// goroutines that other packages share.
+package concurrent
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Sleep waits for duration, and reports false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		timer := time.NewTimer(duration)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// RunParallel calls task with each index below count, and waits for all calls.
+// One of them runs on the calling goroutine.
+func RunParallel(count int, task func(index int)) {
+	if count <= 1 {
+		if count == 1 {
+			task(0)
+		}
+		return
+	}
+	var running sync.WaitGroup
+	for i := 1; i < count; i++ {
+		running.Go(func() { task(i) })
+	}
+	task(0)
+	running.Wait()
+}
+
+// AcquireWithin acquires weight from available, and reports false if timeout
+// elapses or ctx ends first. It does not allocate unless it has to wait.
+func AcquireWithin(ctx context.Context, available *semaphore.Weighted, weight int64, timeout time.Duration) bool {
+	if available.TryAcquire(weight) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return available.Acquire(ctx, weight) == nil
+}
