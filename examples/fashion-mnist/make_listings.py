@@ -14,6 +14,7 @@ import argparse
 import gzip
 import json
 import random
+import signal
 import sys
 import time
 from collections.abc import Iterator
@@ -57,6 +58,8 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.limit < 0:
         parser.error(f"--limit is {arguments.limit}, expected 0 or more")
+    # End without a traceback if the importer stops reading.
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     listings = generate_listings(arguments.directory, int(time.time()))
     try:
         for listing in islice(listings, arguments.limit):
