@@ -130,6 +130,27 @@ func printError(stderr io.Writer, err error, asJSON bool) {
 		return
 	}
 	fmt.Fprintf(stderr, "lagbound: %s\n", escapeLines(err.Error()))
+	if hint := getConnectionHint(err); hint != "" {
+		fmt.Fprintln(stderr, hint)
+	}
+}
+
+// getConnectionHint explains gRPC's messages for the common mistakes in connection
+// flags, which have no error types. It returns "" for any other error.
+func getConnectionHint(err error) string {
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok || !strings.HasPrefix(failure.Message, "endpoint ") {
+		return ""
+	}
+	switch message := failure.Message; {
+	case strings.Contains(message, "connection refused"):
+		return `No node listens there. Start a cluster with "lagbound dev", or pass --endpoints.`
+	case strings.Contains(message, "HTTP/1.1 header"), strings.Contains(message, "unknown service"):
+		return "--endpoints takes a node's gRPC address (port 7401 by default), not its HTTP or peer address."
+	case strings.Contains(message, "server preface"):
+		return "If the node uses TLS, pass --tls-ca or --tls."
+	}
+	return ""
 }
 
 func newInvalidArgument(format string, arguments ...any) error {

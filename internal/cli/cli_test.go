@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -171,6 +173,15 @@ func TestUnreachableClusterFailsBeforeTimeout(t *testing.T) {
 	require.Equal(t, exitFailure, result.status)
 	require.Contains(t, result.stderr, os.Getenv("LAGBOUND_ENDPOINTS"))
 	require.Contains(t, result.stderr, "connection refused")
+	require.Contains(t, result.stderr, "pass --endpoints")
+}
+
+func TestHTTPAddressAsEndpointIsExplained(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	result := runCommand("", "status", "--endpoints", server.Listener.Addr().String())
+	require.Equal(t, exitFailure, result.status)
+	require.Contains(t, result.stderr, "--endpoints takes a node's gRPC address")
 }
 
 func TestHelpListsEnvironmentVariables(t *testing.T) {

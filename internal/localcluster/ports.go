@@ -56,7 +56,7 @@ func checkPorts(firstPort int) (addresses [portsPerNode]string, err error) {
 		addresses[i] = fmt.Sprintf("127.0.0.1:%d", port)
 		listener, err := net.Listen("tcp", addresses[i])
 		if err != nil {
-			return addresses, fmt.Errorf("port %d is not available, choose another base port: %w", port, err)
+			return addresses, fmt.Errorf("port %d is not available, so stop the process that uses it or choose another --base-port: %w", port, err)
 		}
 		if err := listener.Close(); err != nil {
 			return addresses, err
