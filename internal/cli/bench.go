@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/bench"
-	"github.com/lagbound/lagbound/internal/localcluster"
 	"github.com/lagbound/lagbound/internal/workload"
 )
 
@@ -69,16 +68,6 @@ type benchEventFlags struct {
 	PurgeSelection string          `default:"random" enum:"random,nearest" help:"random, or the listings nearest one point."`
 }
 
-type benchLocalFlags struct {
-	Nodes        int           `placeholder:"N" help:"Start a cluster of N nodes instead of using --endpoints."`
-	DataDir      string        `placeholder:"DIR" help:"Empty directory for the nodes' data and logs (default: a temporary one, kept only after a failure)."`
-	MemoryLimit  byteSize      `placeholder:"SIZE" help:"Limit on each node's resident memory (default 512MiB)."`
-	CPUsPerNode  int           `name:"cpus-per-node" placeholder:"N" help:"Pin each node to N CPUs of its own, and the driver to the rest."`
-	Secure       bool          `help:"Use TLS, mutual TLS and tokens, with generated credentials."`
-	Kill         []string      `placeholder:"NODE@TIME" help:"SIGKILL a node, or all, and restart it: n1@30s, all@2m."`
-	KillDowntime time.Duration `default:"2s" help:"Time from a kill to the restart."`
-}
-
 func (c *benchCommand) Run(ctx context.Context, streams *streams) (err error) {
 	config, err := c.buildConfig(streams)
 	if err != nil {
@@ -113,14 +102,6 @@ func (c *benchCommand) Run(ctx context.Context, streams *streams) (err error) {
 		return run(ctx, config)
 	}
 	return c.runWithLocalCluster(ctx, streams, config, run)
-}
-
-// getOrDefault returns the value of an optional flag.
-func getOrDefault[T any](flag *T, fallback T) T {
-	if flag == nil {
-		return fallback
-	}
-	return *flag
 }
 
 func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
@@ -197,62 +178,4 @@ func (f *benchEventFlags) buildEvents(duration time.Duration, defaultFraction fl
 		purge.Starts = []time.Duration{duration / 2}
 	}
 	return burst, purge, nil
-}
-
-// runWithLocalCluster calls run with a new cluster. A node that exits by itself cancels it.
-func (c *benchCommand) runWithLocalCluster(ctx context.Context, streams *streams, config bench.Config, run func(context.Context, bench.Config) error) error {
-	request, err := (&devCommand{Nodes: c.Local.Nodes, initFlags: c.initFlags}).buildInitRequest(streams)
-	if err != nil {
-		return err
-	}
-	if c.Data.Dataset == fashionDataset {
-		request.Schema.Dimensions = cmp.Or(request.Schema.Dimensions, workload.FashionMNISTDimensions)
-		request.Schema.Metric = cmp.Or(request.Schema.Metric, "l2")
-	}
-	binary, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	directory, err := prepareBenchDirectory(c.Local.DataDir)
-	if err != nil {
-		return err
-	}
-	runContext, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	startContext, cancelStart := context.WithTimeout(runContext, devStartTimeout)
-	defer cancelStart()
-	fmt.Fprintf(streams.stderr, "starting %d nodes in %s\n", c.Local.Nodes, directory)
-	config.Local, err = bench.StartLocalCluster(startContext, localcluster.Config{
-		Binary: binary, Directory: directory, NodeCount: c.Local.Nodes, MemoryLimit: int64(c.Local.MemoryLimit), Secure: c.Local.Secure,
-		OnExit: func(_ *localcluster.Node, exitError error) { cancel(exitError) },
-	}, c.Local.CPUsPerNode, config.Kills, request)
-	if err == nil {
-		local := config.Local.GetClientConfig()
-		config.Client.Endpoints, config.Client.TLS, config.Client.Token = local.Endpoints, local.TLS, local.Token
-		err = run(runContext, config)
-		config.Local.Kill()
-	} else {
-		err = cmp.Or(context.Cause(runContext), err)
-	}
-	if entries, _ := os.ReadDir(directory); err != nil && ctx.Err() == nil && len(entries) > 0 {
-		fmt.Fprintf(streams.stderr, "the nodes' data and logs are in %s\n", directory)
-	} else if c.Local.DataDir == "" {
-		err = errors.Join(err, os.RemoveAll(directory))
-	}
-	return err
-}
-
-// prepareBenchDirectory returns directory if it is empty or absent, or a temporary one for "".
-func prepareBenchDirectory(directory string) (string, error) {
-	if directory == "" {
-		return os.MkdirTemp("", "lagbound-bench-")
-	}
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return "", fmt.Errorf("--data-dir: %w", err)
-	}
-	if len(entries) > 0 {
-		return "", fmt.Errorf("--data-dir %s has %d entries; expected an empty directory", directory, len(entries))
-	}
-	return directory, nil
 }

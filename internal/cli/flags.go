@@ -84,3 +84,11 @@ func overrideWith[T comparable](target *T, value T) {
 		*target = value
 	}
 }
+
+// getOrDefault returns the value of an optional flag.
+func getOrDefault[T any](flag *T, fallback T) T {
+	if flag == nil {
+		return fallback
+	}
+	return *flag
+}

@@ -210,9 +210,9 @@ func sampleAddresses(addresses []string) []string {
 	return addresses[:min(discoveryFanout, len(addresses))]
 }
 
-// crawlNodes returns every node that can be reached through the known addresses,
+// collectReachableNodes returns every node that can be reached through the known addresses,
 // this one included, or stops at the first that is in a cluster.
-func (m *Manager) crawlNodes(ctx context.Context) (nodes []Node, hasFoundCluster bool) {
+func (m *Manager) collectReachableNodes(ctx context.Context) (nodes []Node, hasFoundCluster bool) {
 	nodes = []Node{newNode(newDescriptor(m.config.Self))}
 	visited := map[string]bool{m.config.Self.PeerAddress: true}
 	for pending := slices.Concat(m.config.Join, m.addresses.listAddresses()); len(pending) > 0; {

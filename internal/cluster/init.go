@@ -114,7 +114,7 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if !m.isStarted.Load() {
 		return apierror.New(apierror.Unavailable, "node %s is starting", m.config.Self.Name)
 	}
-	nodes, hasFoundCluster := m.crawlNodes(ctx)
+	nodes, hasFoundCluster := m.collectReachableNodes(ctx)
 	if hasFoundCluster {
 		return apierror.New(apierror.Unavailable, "the cluster exists already, but node %s has not joined it yet", m.config.Self.Name)
 	}

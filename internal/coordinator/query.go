@@ -62,9 +62,9 @@ func (r queryRanking) rankRecord(key record.Key, base record.Record, _ *peerpb.S
 	return rank{Position: position}, isAfterCursor && r.Filter.Matches(base.Fields)
 }
 
-// isSettled keeps a record that moved beyond the frontier from ending a page:
+// isResultFinal keeps a record that moved beyond the frontier from ending a page:
 // its position would become a cursor that skips the unread candidates.
-func (r queryRanking) isSettled(last, frontier rank, _ int, _ lowestErrors) bool {
+func (r queryRanking) isResultFinal(last, frontier rank, _ int, _ lowestErrors) bool {
 	return r.compareRanks(last, frontier) <= 0
 }
 

@@ -83,14 +83,9 @@ func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *p
 	return rank{Position: record.Position{Key: key}, distance: stored.Distance}, matches
 }
 
-// lowestErrors holds the two lowest values of exact minus approximate distance.
-type lowestErrors [2]float64
-
-func (e *lowestErrors) add(value float64) { e[0], e[1] = min(e[0], value), min(e[1], max(e[0], value)) }
-
-// isSettled reads on while the errors seen so far could put an unread candidate
+// isResultFinal reads on while the errors seen so far could put an unread candidate
 // before last, as among near-duplicates. The lowest may be a stale embedding's.
-func (r *searchRanking) isSettled(last, frontier rank, readCount int, distanceErrors lowestErrors) bool {
+func (r *searchRanking) isResultFinal(last, frontier rank, readCount int, distanceErrors lowestErrors) bool {
 	if r.Exact {
 		return r.compareRanks(last, frontier) <= 0
 	}

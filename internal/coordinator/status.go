@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cluster"
@@ -14,9 +13,6 @@ import (
 	"github.com/lagbound/lagbound/internal/routing"
 	"github.com/lagbound/lagbound/internal/transport"
 )
-
-// routeRefreshInterval is the least time between two GetRoutes calls that ask every node.
-const routeRefreshInterval = time.Second
 
 const maxListedFinishedPurges = 5
 
@@ -29,27 +25,6 @@ func (c *Coordinator) collectReports(ctx context.Context) (nodeReports, *routing
 		c.router.ApplyReport(report)
 	}
 	return reports, c.router.GetTable()
-}
-
-// GetRoutes returns the address of each shard's leader.
-func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
-	table, err := c.getTable()
-	if err != nil {
-		return nil, err
-	}
-	last := c.lastRouteRefresh.Load()
-	if (last == nil || time.Since(*last) > routeRefreshInterval) && c.lastRouteRefresh.CompareAndSwap(last, new(time.Now())) {
-		_, table = c.collectReports(ctx)
-	}
-	response := &lagboundv1.GetRoutesResponse{}
-	for _, shard := range table.Shards {
-		route := &lagboundv1.Route{FirstHash: shard.Range.First}
-		if leader := table.State.FindNode(shard.Leader); leader != nil {
-			route.GrpcAddress = leader.GRPCAddress
-		}
-		response.Routes = append(response.Routes, route)
-	}
-	return response, nil
 }
 
 // Status reports the nodes, shards and schema.

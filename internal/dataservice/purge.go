@@ -17,10 +17,10 @@ const (
 	// A foreground write waits behind at most one purge batch.
 	purgeBatchSize = 256
 	purgePageSize  = 8 * purgeBatchSize
-	// After each batch, a node's purges rest purgeRestFactor times as long as it
+	// After each batch, a node's purges pause purgePauseFactor times as long as it
 	// took. They slow down by themselves when the node is busy.
-	purgeRestFactor = 2
-	maxPurgeRest    = 100 * time.Millisecond
+	purgePauseFactor = 2
+	maxPurgePause    = 100 * time.Millisecond
 )
 
 // StepPurge implements peerpb.DataServer.
@@ -102,7 +102,7 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.R
 	for {
 		count := min(len(keys), purgeBatchSize)
 		command := &statemachine.Purge{ID: p.request.GetPurgeId(), Filter: p.filter, Keys: keys[:count], Done: isLastPage && count == len(keys)}
-		refusal := p.executeAndRest(ctx, command)
+		refusal := p.executeThrottled(ctx, command)
 		if refusal == nil {
 			if keys = keys[count:]; len(keys) == 0 {
 				return nil
@@ -118,11 +118,11 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.R
 	}
 }
 
-func (p *purgeStep) executeAndRest(ctx context.Context, command *statemachine.Purge) *peerpb.Refusal {
+func (p *purgeStep) executeThrottled(ctx context.Context, command *statemachine.Purge) *peerpb.Refusal {
 	p.service.purgeMutex.Lock()
 	defer p.service.purgeMutex.Unlock()
 	start := time.Now()
 	refusal := p.service.execute(ctx, p.replica, p.request.GetRange().ToRange(), command, true)
-	time.Sleep(min(purgeRestFactor*time.Since(start), maxPurgeRest))
+	time.Sleep(min(purgePauseFactor*time.Since(start), maxPurgePause))
 	return refusal
 }

@@ -34,7 +34,7 @@ type scanOutcome struct {
 }
 
 // scanIndex calls scan with the requested ranges for which the index is fresh
-// enough, unless there are none. If it returns an error, the scan's result is void.
+// enough, unless there are none. If it returns an error, the scan's result is invalid.
 func (s *Service) scanIndex(ctx context.Context, request *peerpb.Scope, strong bool, scan func(*index.Index, index.Scope) error) (scanOutcome, error) {
 	filter, err := record.DecodeFilter(request.GetFilter())
 	if err != nil {

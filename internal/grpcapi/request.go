@@ -81,12 +81,12 @@ func (c *call) readMessage(stream transportStream, transfer *inflight.Transfer, 
 		switch offset {
 		case 0:
 			size = min(size, inflight.PrefixBytes)
-			err = c.reservation.Expect(int64(size))
+			err = c.reservation.ReserveHeadroom(int64(size))
 		case inflight.PrefixBytes:
 			c.protectConnection()
 			// Beside the decoded message, a chunk is held as frames and as one buffer.
 			if err = c.reservation.Charge(int64(2 * size)); err == nil {
-				err = c.reservation.Expect(int64(length - offset))
+				err = c.reservation.ReserveHeadroom(int64(length - offset))
 			}
 		}
 		if err != nil {

@@ -152,7 +152,7 @@ func (s *server) interceptStream(service any, stream grpc.ServerStream, info *gr
 		return err
 	}
 	defer reservation.Release()
-	if err := reservation.Expect(streamWindowBytes); err != nil {
+	if err := reservation.ReserveHeadroom(streamWindowBytes); err != nil {
 		return err
 	}
 	return handler(service, stream)

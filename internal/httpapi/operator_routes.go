@@ -56,7 +56,7 @@ func (e *exchange) delegate(handler http.Handler, size int64, timeout time.Durat
 	if e.request.ContentLength != 0 {
 		return apierror.New(apierror.InvalidArgument, "the request has a body, and %s %.100q takes none", e.request.Method, e.request.URL.Path)
 	}
-	if err := e.reservation.Expect(size); err != nil {
+	if err := e.reservation.ReserveHeadroom(size); err != nil {
 		return err
 	}
 	e.setDeadline(timeout)

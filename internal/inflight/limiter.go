@@ -119,15 +119,15 @@ func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) 
 		}
 	}
 	reservation := &Reservation{limiter: l, ctx: ctx, class: class, chargedBytes: callBytes}
-	if err := reservation.Expect(initialBytes); err != nil {
+	if err := reservation.ReserveHeadroom(initialBytes); err != nil {
 		return nil, err
 	}
 	return reservation, nil
 }
 
-// Expect reserves room for size more bytes of charges. Reserving a large request
+// ReserveHeadroom reserves room for size more bytes of charges. Reserving a large request
 // in one step keeps several from each getting part of what they need.
-func (r *Reservation) Expect(size int64) error {
+func (r *Reservation) ReserveHeadroom(size int64) error {
 	total := min(r.chargedBytes+size, r.limiter.getShare(maxReservationShare))
 	if total <= r.reservedBytes || r.tryGrow(total) || r.waitToGrow(total) {
 		return nil
@@ -142,7 +142,7 @@ func (r *Reservation) Charge(size int64) error {
 	if r.chargedBytes += size; r.chargedBytes <= r.reservedBytes {
 		return nil
 	}
-	return r.Expect(min(r.chargedBytes/4, largeBytes))
+	return r.ReserveHeadroom(min(r.chargedBytes/4, largeBytes))
 }
 
 // ReleaseUnused returns what was reserved but not charged.
@@ -160,7 +160,7 @@ func (r *Reservation) SwitchToResponse(size int64) error {
 	r.chargedBytes = callBytes + size
 	r.ReleaseUnused()
 	if r.class == Read {
-		return r.Expect(0)
+		return r.ReserveHeadroom(0)
 	}
 	if r.chargedBytes > r.reservedBytes {
 		r.tryGrow(r.chargedBytes)

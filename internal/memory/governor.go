@@ -36,26 +36,26 @@ type reading struct {
 // getMargin is the part of the limit that is kept free for sudden growth.
 func (p Plan) getMargin() int64 { return max(p.Limit/25, 10*mebibyte) }
 
-// decide returns the Go runtime's limit, and the request memory to withhold.
-func (p Plan) decide(current reading) (runtimeLimit, withheld int64) {
+// computeLimits returns the Go runtime's limit, and the request memory to withhold.
+func (p Plan) computeLimits(current reading) (runtimeLimit, withheld int64) {
 	outside := max(current.resident-current.runtime, 0)
 	runtimeLimit = min(max(p.Limit-p.getMargin()-outside, p.GoRuntime*3/4), p.GoRuntime)
 	pressure := (float64(current.live)/float64(runtimeLimit) - minPressureShare) / (1 - minPressureShare)
 	return runtimeLimit, int64(min(max(pressure, 0), 1) * maxWithheldShare * float64(p.Requests))
 }
 
-// Govern keeps the process under the plan's limit where the budgets' estimates
+// RunGovernor keeps the process under the plan's limit where the budgets' estimates
 // fall short, until ctx ends. It lowers the Go runtime's limit when other memory
 // leaves less than planned. When live objects approach that limit, it withholds
 // memory from requests, so that they are refused and the collector keeps up.
-func (p Plan) Govern(ctx context.Context, requests *Budget, getResidentBytes func() int64) {
+func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentBytes func() int64) {
 	debug.SetGCPercent(gcPercent)
 	var appliedLimit, held int64
 	defer func() { requests.Release(held) }()
 	for {
 		current := readRuntime()
 		current.resident = getResidentBytes()
-		runtimeLimit, withheld := p.decide(current)
+		runtimeLimit, withheld := p.computeLimits(current)
 		// Setting the limit stops the world, so small changes are skipped.
 		if max(runtimeLimit-appliedLimit, appliedLimit-runtimeLimit) >= 2*mebibyte {
 			debug.SetMemoryLimit(runtimeLimit)

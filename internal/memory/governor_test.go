@@ -11,16 +11,16 @@ func TestGovernorDecisions(t *testing.T) {
 	require.NoError(t, err)
 	full := plan.GoRuntime
 
-	runtimeLimit, withheld := plan.decide(reading{resident: 200 * mebibyte, runtime: full, live: full / 2})
+	runtimeLimit, withheld := plan.computeLimits(reading{resident: 200 * mebibyte, runtime: full, live: full / 2})
 	require.Equal(t, full, runtimeLimit)
 	require.Zero(t, withheld)
 
 	// Memory outside the runtime has taken half of the margin.
-	runtimeLimit, withheld = plan.decide(reading{resident: plan.Limit - plan.getMargin()/2, runtime: full, live: full / 2})
+	runtimeLimit, withheld = plan.computeLimits(reading{resident: plan.Limit - plan.getMargin()/2, runtime: full, live: full / 2})
 	require.InDelta(t, full-plan.getMargin()/2, runtimeLimit, 1)
 	require.Zero(t, withheld)
 
-	_, withheld = plan.decide(reading{resident: 200 * mebibyte, runtime: full, live: 2 * full})
+	_, withheld = plan.computeLimits(reading{resident: 200 * mebibyte, runtime: full, live: 2 * full})
 	require.Greater(t, withheld, plan.Requests*3/4, "writes may use three quarters of the budget, and must be refused")
 	require.Less(t, withheld, plan.Requests*7/8, "reads and status must still be served")
 }

@@ -2,20 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"runtime"
-	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 
-	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/coordinator"
 	"github.com/lagbound/lagbound/internal/dashboard"
@@ -23,26 +16,13 @@ import (
 	"github.com/lagbound/lagbound/internal/grpcapi"
 	"github.com/lagbound/lagbound/internal/hints"
 	"github.com/lagbound/lagbound/internal/httpapi"
-	"github.com/lagbound/lagbound/internal/index"
-	"github.com/lagbound/lagbound/internal/keydir"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/metrics"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/store"
 	"github.com/lagbound/lagbound/internal/transport"
 )
-
-const (
-	handOverTimeout   = 3 * time.Second
-	requestsTimeout   = 3 * time.Second
-	checkpointTimeout = 10 * time.Second
-	maxIndexWorkers   = 16
-)
-
-var errNotInitialized = errors.New("the node is not in an initialized cluster")
 
 // dialPeer is nil, which selects plain TCP, except in a build with the tag "faults".
 var dialPeer func(ctx context.Context, address string) (net.Conn, error)
@@ -92,14 +72,6 @@ func (n *node) fail(err error) {
 	}
 }
 
-func (n *node) closeLater(name string, closePart func() error) {
-	n.closers = append(n.closers, func() {
-		if err := closePart(); err != nil {
-			n.config.Logger.Warn("could not close a part of the node", "part", name, "error", err)
-		}
-	})
-}
-
 func (n *node) start(sockets listeners) error {
 	self, err := n.config.getAddresses(sockets)
 	if err != nil {
@@ -137,7 +109,7 @@ func (n *node) start(sockets listeners) error {
 	}
 	n.host.Start()
 	n.serve("peer", n.transport.Serve)
-	n.startEdges(sockets)
+	n.startAPIServers(sockets)
 	monitorContext, stopMonitor := context.WithCancel(context.Background())
 	n.closers = append(n.closers, stopMonitor)
 	go n.runMonitor(monitorContext)
@@ -155,7 +127,7 @@ func (n *node) openStorage() (err error) {
 	if err != nil {
 		return err
 	}
-	n.closeLater("store", n.store.Close)
+	n.registerCloser("store", n.store.Close)
 	n.service = dataservice.New(dataservice.Config{
 		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
 		CompleteReport: n.completeReport,
@@ -165,7 +137,7 @@ func (n *node) openStorage() (err error) {
 	peerpb.RegisterBackfillServer(n.transport, dataservice.NewBackfillServer(n.service))
 	backups := dataservice.NewBackupServer(n.service)
 	peerpb.RegisterBackupServer(n.transport, backups)
-	n.closeLater("backup snapshots", backups.Close)
+	n.registerCloser("backup snapshots", backups.Close)
 	n.hints = hints.New(n.transport, n.config.Logger)
 	n.closers = append(n.closers, n.closeData, n.transport.Close)
 	n.host, err = multiraft.Open(multiraft.Config{
@@ -175,11 +147,11 @@ func (n *node) openStorage() (err error) {
 	if err != nil {
 		return err
 	}
-	n.closeLater("Raft host", n.host.Close)
+	n.registerCloser("Raft host", n.host.Close)
 	return nil
 }
 
-func (n *node) startEdges(sockets listeners) {
+func (n *node) startAPIServers(sockets listeners) {
 	service := coordinator.Service{Coordinator: coordinator.New(coordinator.Config{
 		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
 	})}
@@ -193,7 +165,7 @@ func (n *node) startEdges(sockets listeners) {
 		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
-	n.closeLater("HTTP server", n.httpServer.Close)
+	n.registerCloser("HTTP server", n.httpServer.Close)
 	n.serve("gRPC", func() error { return n.grpcServer.Serve(sockets.grpc) })
 	n.serve("HTTP", func() error { return httpapi.Serve(n.httpServer, sockets.http) })
 }
@@ -204,133 +176,4 @@ func (n *node) serve(name string, serve func() error) {
 			n.fail(fmt.Errorf("the %s server stopped: %w", name, err))
 		}
 	}()
-}
-
-// getIndexWorkerCount leaves two processors, or a quarter of them, to queries and
-// replication. The Go scheduler has no priorities, and polls the network promptly
-// only while a processor is idle.
-func getIndexWorkerCount() int {
-	count := runtime.GOMAXPROCS(0)
-	return max(min(count-2, count*3/4, maxIndexWorkers), 1)
-}
-
-// applyClusterState opens the replicas and the index on the first state.
-func (n *node) applyClusterState(state *cluster.State) error {
-	if data := n.data.Load(); data != nil {
-		data.Builder.SetSchema(state.Schema)
-		n.pruneRetiredData(state)
-		return nil
-	}
-	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
-	data.Builder = builder.New(builder.Config{
-		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
-		Retention: builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.config.ChangeRetentionBytes, IsDiskLow: n.directory.isLow},
-		Index: index.Config{
-			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Records), Workers: getIndexWorkerCount(),
-			ReservedBytesPerRecord: keydir.BytesPerEntry,
-		},
-	})
-	var err error
-	data.Replicas, err = shard.Open(shard.Config{
-		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
-		Proposals: n.metrics.NewBudget("proposal", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
-	})
-	if err != nil {
-		return err
-	}
-	data.Builder.Start()
-	n.service.Start(data)
-	n.hints.Start(data.Builder, data.Replicas)
-	n.data.Store(data)
-	return nil
-}
-
-// pruneRetiredData frees the data of earlier identities once every shard has
-// replaced them.
-func (n *node) pruneRetiredData(state *cluster.State) {
-	for _, shard := range state.Shards {
-		if len(shard.Members) < state.ReplicaCount ||
-			slices.ContainsFunc(shard.Members, func(member transport.NodeID) bool { return slices.Contains(state.RetiredNodes, member) }) {
-			return
-		}
-	}
-	if err := n.directory.pruneRetired(); err != nil {
-		n.config.Logger.Warn("could not delete retired data", "error", err)
-	}
-}
-
-func (n *node) bootstrapShard(id uint64, keyRange record.Range, initial multiraft.AppliedState) error {
-	return n.data.Load().Replicas.Bootstrap(id, keyRange, initial)
-}
-
-func (n *node) stageSnapshot(group multiraft.GroupID, applied multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
-	if group == cluster.MetadataGroup {
-		return n.cluster.StageSnapshot(applied, stream)
-	}
-	data := n.data.Load()
-	if data == nil || n.cluster.GetState() == nil {
-		return nil, errNotInitialized
-	}
-	return data.Replicas.StageSnapshot(group, stream)
-}
-
-// drain hands over leadership, finishes the running requests, and saves the index.
-func (n *node) drain() {
-	n.config.Logger.Info("shutting down", "delay", n.config.ShutdownDelay)
-	n.drainRequests()
-	if data := n.data.Load(); data != nil {
-		runWithTimeout(checkpointTimeout, func(ctx context.Context) {
-			if err := data.Builder.SaveCheckpoint(ctx); err != nil {
-				n.config.Logger.Warn("could not write a final checkpoint, so the next start replays more", "error", err)
-			}
-		})
-	}
-}
-
-// drainRequests fails readiness checks, so that load balancers choose other
-// nodes, and closes the client ports once the running requests have finished.
-func (n *node) drainRequests() {
-	n.isDraining.Store(true)
-	delay := time.After(n.config.ShutdownDelay)
-	runWithTimeout(handOverTimeout, n.host.HandOverLeadership)
-	<-delay
-	runWithTimeout(requestsTimeout, func(ctx context.Context) {
-		defer context.AfterFunc(ctx, n.grpcServer.Stop)()
-		var servers sync.WaitGroup
-		defer servers.Wait()
-		servers.Go(n.grpcServer.GracefulStop)
-		if err := n.httpServer.Shutdown(ctx); err != nil {
-			n.config.Logger.Warn("HTTP requests were still running at shutdown", "error", err)
-		}
-	})
-}
-
-func runWithTimeout(timeout time.Duration, task func(context.Context)) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	task(ctx)
-}
-
-func (n *node) closeData() {
-	n.hints.Close()
-	n.service.Close()
-	if data := n.data.Load(); data != nil {
-		data.Replicas.Close()
-		data.Builder.Close()
-	}
-}
-
-func (n *node) close() {
-	closed := make(chan struct{})
-	go func() {
-		defer close(closed)
-		for _, closePart := range slices.Backward(n.closers) {
-			closePart()
-		}
-	}()
-	select {
-	case <-closed:
-	case <-time.After(closeTimeout):
-		n.config.Logger.Warn("the node did not close in time", "timeout", closeTimeout)
-	}
 }

@@ -60,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 	if ownsProcess {
 		governorContext, stopGovernor := context.WithCancel(context.Background())
 		defer stopGovernor()
-		go plan.Govern(governorContext, n.requests, process.GetResidentBytes)
+		go plan.RunGovernor(governorContext, n.requests, process.GetResidentBytes)
 	}
 	hasStarted, err := n.serveUntilStopped(ctx, sockets)
 	// A failed part may hang or panic while it closes, and a restart frees it anyway.

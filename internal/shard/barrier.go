@@ -5,76 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/builder"
-	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/multiraft"
 )
 
-const (
-	// barrierTimeout outlasts an election, after which another replica is asked.
-	barrierTimeout = 1500 * time.Millisecond
-	// barriersPerBound background barriers keep an idle replica provably fresh.
-	barriersPerBound  = 10
-	barrierRetryDelay = 20 * time.Millisecond
-	// clockRateMargin shortens the lag bound to allow for a slow local clock.
-	clockRateMargin = 0.98
-)
+// barrierTimeout outlasts an election, after which another replica is asked.
+const barrierTimeout = 1500 * time.Millisecond
 
 var (
 	errNoGroup = errors.New("the replica is starting or was removed")
 	errBehind  = errors.New("the shard has no leader with a majority, or this replica is behind it")
 )
-
-// barrier says that every write acknowledged before sentAt has a sequence of at
-// most sequence. Only the local monotonic clock is involved.
-type barrier struct {
-	sentAt   time.Time
-	sequence uint64
-}
-
-// freshness tracks the latest barrier that the index has reached.
-type freshness struct {
-	// isConnected means that the last background barrier succeeded. Otherwise
-	// requests are refused at once, so that they go to another replica.
-	isConnected atomic.Bool
-
-	mutex     sync.Mutex
-	coveredAt time.Time
-	pending   []barrier
-	latestAt  time.Time
-}
-
-// add keeps a barrier if it is at least spacing newer than the previous one.
-func (f *freshness) add(completed barrier, spacing time.Duration) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if completed.sentAt.Sub(f.latestAt) >= spacing {
-		const maxPendingCount = 4 * barriersPerBound
-		f.pending = append(f.pending[max(len(f.pending)-maxPendingCount, 0):], completed)
-		f.latestAt = completed.sentAt
-	}
-}
-
-// getTimes returns the send times of the latest barrier at or below watermark,
-// and of the latest of all.
-func (f *freshness) getTimes(watermark uint64) (coveredAt, latestAt time.Time) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.pending = slices.DeleteFunc(f.pending, func(candidate barrier) bool {
-		if candidate.sequence > watermark {
-			return false
-		}
-		f.coveredAt = candidate.sentAt
-		return true
-	})
-	return f.coveredAt, f.latestAt
-}
-
-func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBound / barriersPerBound }
 
 // ReadBarrier returns once the store holds every write that was acknowledged
 // before the call. It returns a sequence at or above those writes.
@@ -150,71 +92,4 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 		replica.freshness.add(barrier{request.Since, result.Sequence}, replica.getBarrierInterval()/2)
 	}
 	return results
-}
-
-// runBarriers takes a barrier whenever requests have not taken one lately.
-func (r *Replica) runBarriers() {
-	for {
-		r.checksums.expire(time.Now())
-		_, latestAt := r.freshness.getTimes(0)
-		delay := r.getBarrierInterval() - time.Since(latestAt)
-		if delay <= 0 || !r.freshness.isConnected.Load() {
-			delay = barrierRetryDelay
-			err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: time.Now(), IsDeferrable: true, isProbe: true})[0].Err
-			r.freshness.isConnected.Store(err == nil)
-		}
-		if !concurrent.Sleep(r.ctx, delay) {
-			return
-		}
-	}
-}
-
-// IndexStatus describes how far a replica's index is behind its shard.
-type IndexStatus struct {
-	builder.Progress
-	// Serving means that the index holds every write that was acknowledged more
-	// than the lag bound ago.
-	Serving bool
-}
-
-// GetIndexStatus returns the current status. Its Lag includes the time for which
-// the replica has not confirmed its position with a leader.
-func (r *Replica) GetIndexStatus() IndexStatus {
-	status := IndexStatus{Progress: r.feed.GetProgress()}
-	if !status.Ready {
-		return status
-	}
-	coveredAt, latestAt := r.freshness.getTimes(status.Watermark)
-	status.Serving = time.Since(coveredAt).Seconds() < clockRateMargin*r.set.config.LagBound.Seconds()
-	if !latestAt.IsZero() {
-		status.Lag = max(status.Lag, time.Since(latestAt)-r.getBarrierInterval()-barrierRetryDelay)
-	}
-	return status
-}
-
-// WaitForIndex returns once the index holds the changes up to minSequence and
-// every write acknowledged more than the lag bound before the call; or, if
-// strong, every write acknowledged before the call. It returns the sequence that
-// it waited for.
-func (r *Replica) WaitForIndex(ctx context.Context, strong bool, minSequence uint64) (uint64, error) {
-	status := r.GetIndexStatus()
-	if !status.Ready || !status.Serving && status.Lag > r.set.config.LagBound/2 {
-		return 0, fmt.Errorf("shard %d: %w", r.id, builder.ErrNotReady)
-	}
-	if strong || !status.Serving {
-		sequence, err := r.ReadBarrier(ctx)
-		if err != nil {
-			return 0, err
-		}
-		minSequence = max(minSequence, sequence)
-	}
-	if status.Watermark >= minSequence {
-		return minSequence, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.set.config.LagBound)
-	defer cancel()
-	if err := r.feed.WaitFor(ctx, minSequence); err != nil {
-		return 0, fmt.Errorf("the index of shard %d did not reach sequence %d: %w", r.id, minSequence, err)
-	}
-	return minSequence, nil
 }

@@ -132,7 +132,7 @@ func (t *Transport) dialStream(ctx context.Context, address string, recipient No
 		return nil, err
 	}
 	base := newSocket(connection)
-	stream := newStream(base, t.secureClient(base, address))
+	stream := newStream(base, t.wrapClientTLS(base, address))
 	stop := context.AfterFunc(ctx, stream.Close)
 	err = t.sendHello(stream, recipient, name)
 	if !stop() {
@@ -145,7 +145,7 @@ func (t *Transport) dialStream(ctx context.Context, address string, recipient No
 	return stream, nil
 }
 
-func (t *Transport) secureClient(base *socket, address string) net.Conn {
+func (t *Transport) wrapClientTLS(base *socket, address string) net.Conn {
 	config := t.config.ClientTLS
 	if config == nil {
 		return base

@@ -36,7 +36,7 @@ func TestPlantedBugs(t *testing.T) {
 			{"internal/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
 		}},
 		{checker.P2, "bounded-query-ignores-lag", pauseAllBuilders, []patch{
-			{"internal/shard/barrier.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
+			{"internal/shard/freshness.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
 		}},
 		{checker.P3, "count-from-stale-index", pauseAllBuilders, []patch{
 			{"internal/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},

@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+// rank is where a record sorts: by distance in a search, by position in a query.
+// A candidate's rank comes from an index, and may be stale or approximate.
+type rank struct {
+	record.Position
+	distance float32
+}
+
+// scan is what one node is asked for.
+type scan struct {
+	limit int
+	// share is the fraction of all candidates that the node is expected to hold.
+	share float64
+	// continued is set once a scan has reached peerpb.MaxCandidateCount. It then
+	// starts after the given rank, or at the beginning if that is nil.
+	continued bool
+	after     *rank
+}
+
+// scanReply is a node's candidates, best first.
+type scanReply struct {
+	scan
+	candidates []rank
+	watermarks []*peerpb.Watermark
+}
+
+// ranking is what differs between a search and a query.
+type ranking interface {
+	fetchCandidates(context.Context, peerpb.DataClient, []record.Range, scan) (scanReply, []*peerpb.Refusal, error)
+	// canResume reports whether another scan can start after the given one's end.
+	canResume(scan) bool
+	compareRanks(a, b rank) int
+	// rankRecord ranks the current version of a record, or rejects it.
+	rankRecord(record.Key, record.Record, *peerpb.StoredRecord) (rank, bool)
+	// isResultFinal reports whether a full result that ends with last is final, given
+	// that unread candidates rank at or after frontier.
+	isResultFinal(last, frontier rank, readCount int, distanceErrors lowestErrors) bool
+}
+
+// lowestErrors holds the two lowest values of exact minus approximate distance.
+type lowestErrors [2]float64
+
+func (e *lowestErrors) add(value float64) { e[0], e[1] = min(e[0], value), min(e[1], max(e[0], value)) }

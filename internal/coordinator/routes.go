@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+// routeRefreshInterval is the least time between two GetRoutes calls that ask every node.
+const routeRefreshInterval = time.Second
+
+// GetRoutes returns the address of each shard's leader.
+func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
+	table, err := c.getTable()
+	if err != nil {
+		return nil, err
+	}
+	last := c.lastRouteRefresh.Load()
+	if (last == nil || time.Since(*last) > routeRefreshInterval) && c.lastRouteRefresh.CompareAndSwap(last, new(time.Now())) {
+		_, table = c.collectReports(ctx)
+	}
+	response := &lagboundv1.GetRoutesResponse{}
+	for _, shard := range table.Shards {
+		route := &lagboundv1.Route{FirstHash: shard.Range.First}
+		if leader := table.State.FindNode(shard.Leader); leader != nil {
+			route.GrpcAddress = leader.GRPCAddress
+		}
+		response.Routes = append(response.Routes, route)
+	}
+	return response, nil
+}

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/routing"
+)
+
+// source is the candidates of some ranges, from one node.
+type source struct {
+	routing.Assignment
+	scanReply
+	// next is the index of the first candidate that was not taken.
+	next int
+}
+
+func (s *source) isExhausted() bool { return s.next == len(s.candidates) }
+
+// isComplete reports whether the index has no match beyond the candidates.
+func (s *source) isComplete() bool { return len(s.candidates) < s.limit }
+
+func sumFractions(ranges []record.Range) (sum float64) {
+	for _, keyRange := range ranges {
+		sum += keyRange.Fraction()
+	}
+	return sum
+}
+
+// computeShareLimit returns how many of the best total candidates a node with
+// the given share may hold. Keys are hashed, so that number is binomial: this is
+// its mean plus three standard deviations.
+func computeShareLimit(total int, share float64) int {
+	mean := float64(total) * share
+	return min(total, int(mean+3*math.Sqrt(mean*(1-share)))+2)
+}
+
+func (c *collector) openSources(ctx context.Context, ranges []record.Range) error {
+	totalFraction, totalLimit := sumFractions(ranges), c.firstScanLimit
+	assignments := c.router.Assign(ranges)
+	if err := c.memory.reserveHeadroom((totalLimit + 8*len(assignments)) * candidateBytes); err != nil {
+		return err
+	}
+	parts, failures := c.scanIndexes(ctx, assignments, func(ranges []record.Range) scan {
+		share := min(1, sumFractions(ranges)/totalFraction)
+		return scan{limit: computeShareLimit(totalLimit, share), share: share}
+	})
+	if err := c.checkFailures(failures); err != nil {
+		return err
+	}
+	c.sources, c.watermarks = make([]source, 0, len(parts)), nil
+	for _, part := range parts {
+		c.watermarks = append(c.watermarks, part.Response.watermarks...)
+	}
+	return c.addSources(parts)
+}
+
+func (c *collector) scanIndexes(ctx context.Context, assignments []routing.Assignment, planScan func([]record.Range) scan) ([]routing.Part[scanReply], []routing.Failure) {
+	ranking, hedgeBytes := c.ranking, int64(0)
+	if len(assignments) > 0 {
+		hedgeBytes = min(int64(planScan(assignments[0].Ranges).limit*candidateBytes), c.memory.budget.Limit()/8)
+	}
+	gather := routing.Gather[scanReply]{
+		Router: c.router, CallTimeout: c.callTimeout, RetryTimeout: c.retryTimeout,
+		Budget: c.memory.budget, HedgeBytes: hedgeBytes,
+		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (scanReply, []*peerpb.Refusal, error) {
+			return ranking.fetchCandidates(ctx, client, ranges, planScan(ranges))
+		},
+	}
+	return gather.Run(ctx, assignments)
+}
+
+func (c *collector) addSources(parts []routing.Part[scanReply]) error {
+	size := 0
+	for _, part := range parts {
+		c.sources = append(c.sources, source{Assignment: part.Assignment, scanReply: part.Response})
+		size += measureCandidates(part.Response.candidates)
+	}
+	return c.memory.charge(size)
+}
+
+func measureCandidates(candidates []rank) int {
+	size := len(candidates) * candidateBytes
+	for i := range candidates {
+		size += len(candidates[i].Value.Keyword)
+	}
+	return size
+}
+
+// planWiderScan returns the scan that follows that of s. It starts again from
+// the beginning, because an edit can move a row behind any position to resume at.
+// Only past the largest limit does it resume.
+func (s *source) planWiderScan(neededCount int, canResume bool) (wider scan, isDue bool) {
+	wider = s.scan
+	if s.limit < peerpb.MaxCandidateCount {
+		wider.limit = min(peerpb.MaxCandidateCount, 2*s.limit+computeShareLimit(neededCount, s.share))
+		return wider, s.next > len(s.candidates)*3/4
+	}
+	wider.continued = true
+	if canResume {
+		wider.after = new(s.candidates[len(s.candidates)-1])
+	}
+	return wider, s.isExhausted()
+}
+
+// widenSources asks again, in parallel, wherever candidates are nearly used up.
+func (c *collector) widenSources(ctx context.Context, neededCount int) error {
+	var assignments []routing.Assignment
+	var scans []scan
+	size := 0
+	c.sources = slices.DeleteFunc(c.sources, func(current source) bool {
+		if current.isComplete() {
+			return false
+		}
+		wider, isDue := current.planWiderScan(neededCount, c.ranking.canResume(current.scan))
+		if isDue {
+			assignments, scans = append(assignments, current.Assignment), append(scans, wider)
+			c.memory.usedBytes -= int64(measureCandidates(current.candidates))
+			size += wider.limit * candidateBytes
+		}
+		return isDue
+	})
+	if err := c.memory.reserveHeadroom(min(size, int(c.memory.budget.Limit()/8))); err != nil {
+		return err
+	}
+	parts, failures := make([][]routing.Part[scanReply], len(scans)), make([][]routing.Failure, len(scans))
+	concurrent.RunParallel(len(scans), func(i int) {
+		parts[i], failures[i] = c.scanIndexes(ctx, assignments[i:i+1], func([]record.Range) scan { return scans[i] })
+	})
+	if err := c.checkFailures(slices.Concat(failures...)); err != nil {
+		return err
+	}
+	return c.addSources(slices.Concat(parts...))
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/dataservice"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/keydir"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const maxIndexWorkers = 16
+
+var errNotInitialized = errors.New("the node is not in an initialized cluster")
+
+// getIndexWorkerCount leaves two processors, or a quarter of them, to queries and
+// replication. The Go scheduler has no priorities, and polls the network promptly
+// only while a processor is idle.
+func getIndexWorkerCount() int {
+	count := runtime.GOMAXPROCS(0)
+	return max(min(count-2, count*3/4, maxIndexWorkers), 1)
+}
+
+// applyClusterState opens the replicas and the index on the first state.
+func (n *node) applyClusterState(state *cluster.State) error {
+	if data := n.data.Load(); data != nil {
+		data.Builder.SetSchema(state.Schema)
+		n.pruneRetiredData(state)
+		return nil
+	}
+	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
+	data.Builder = builder.New(builder.Config{
+		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
+		Retention: builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.config.ChangeRetentionBytes, IsDiskLow: n.directory.isLow},
+		Index: index.Config{
+			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Records), Workers: getIndexWorkerCount(),
+			ReservedBytesPerRecord: keydir.BytesPerEntry,
+		},
+	})
+	var err error
+	data.Replicas, err = shard.Open(shard.Config{
+		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
+		Proposals: n.metrics.NewBudget("proposal", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	data.Builder.Start()
+	n.service.Start(data)
+	n.hints.Start(data.Builder, data.Replicas)
+	n.data.Store(data)
+	return nil
+}
+
+// pruneRetiredData frees the data of earlier identities once every shard has
+// replaced them.
+func (n *node) pruneRetiredData(state *cluster.State) {
+	for _, shard := range state.Shards {
+		if len(shard.Members) < state.ReplicaCount ||
+			slices.ContainsFunc(shard.Members, func(member transport.NodeID) bool { return slices.Contains(state.RetiredNodes, member) }) {
+			return
+		}
+	}
+	if err := n.directory.pruneRetired(); err != nil {
+		n.config.Logger.Warn("could not delete retired data", "error", err)
+	}
+}
+
+func (n *node) bootstrapShard(id uint64, keyRange record.Range, initial multiraft.AppliedState) error {
+	return n.data.Load().Replicas.Bootstrap(id, keyRange, initial)
+}
+
+func (n *node) stageSnapshot(group multiraft.GroupID, applied multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+	if group == cluster.MetadataGroup {
+		return n.cluster.StageSnapshot(applied, stream)
+	}
+	data := n.data.Load()
+	if data == nil || n.cluster.GetState() == nil {
+		return nil, errNotInitialized
+	}
+	return data.Replicas.StageSnapshot(group, stream)
+}
