@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
@@ -129,11 +128,6 @@ func (s *State) FindNodeByName(name string) *Node {
 // FindShard returns the data shard with the given id, or nil.
 func (s *State) FindShard(id uint64) *Shard {
 	return findElement(s.Shards, func(shard *Shard) bool { return shard.ID == id })
-}
-
-// FindShardByHash returns the shard whose range contains hash.
-func (s *State) FindShardByHash(hash uint64) *Shard {
-	return &s.Shards[sort.Search(len(s.Shards), func(i int) bool { return s.Shards[i].Range.Last >= hash })]
 }
 
 // FindPurge returns the purge with the given id, or nil.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"math/rand/v2"
+	"sort"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestStateEncodingAndClone(t *testing.T) {
 
 	for range 100 {
 		hash := rand.Uint64()
-		require.True(t, state.FindShardByHash(hash).Range.Contains(hash))
+		require.True(t, findShardByHash(state, hash).Range.Contains(hash))
 	}
 	_, err = decodeState(encoded.data[:len(encoded.data)-1])
 	require.Error(t, err)
@@ -53,7 +54,7 @@ func FuzzDecodeState(f *testing.F) {
 	f.Add(encoded.data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if state, err := decodeState(data); err == nil {
-			require.True(t, state.FindShardByHash(1<<63).Range.Contains(1<<63))
+			require.True(t, findShardByHash(state.State, 1<<63).Range.Contains(1<<63))
 		}
 	})
 }
@@ -94,4 +95,9 @@ func TestInitialNodesAreClearedWhenTheLastReplicaAppears(t *testing.T) {
 	require.Len(t, shard.InitialNodes, 3)
 	shard.observeConfiguration([]replica{{1, report}, {2, report}, {3, report}})
 	require.Empty(t, shard.InitialNodes)
+}
+
+// findShardByHash returns the shard whose range contains hash.
+func findShardByHash(s *State, hash uint64) *Shard {
+	return &s.Shards[sort.Search(len(s.Shards), func(i int) bool { return s.Shards[i].Range.Last >= hash })]
 }

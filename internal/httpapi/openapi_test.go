@@ -11,14 +11,16 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/httpapi"
 	"github.com/lagbound/lagbound/internal/inflight/edgetest"
 	"github.com/lagbound/lagbound/internal/metrics"
 )
 
 // sampleService answers every RPC with a message whose fields are all set.
-type sampleService struct{ v1.UnimplementedLagboundServer }
+type sampleService struct {
+	lagboundv1.UnimplementedLagboundServer
+}
 
 func newSample[T any]() *T {
 	sample := new(T)
@@ -58,108 +60,108 @@ func fillValue(field protoreflect.FieldDescriptor, value protoreflect.Value) pro
 	return value
 }
 
-func (sampleService) Put(context.Context, *v1.PutRequest) (*v1.PutResponse, error) {
-	return newSample[v1.PutResponse](), nil
+func (sampleService) Put(context.Context, *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
+	return newSample[lagboundv1.PutResponse](), nil
 }
 
-func (sampleService) Patch(context.Context, *v1.PatchRequest) (*v1.PatchResponse, error) {
-	return newSample[v1.PatchResponse](), nil
+func (sampleService) Patch(context.Context, *lagboundv1.PatchRequest) (*lagboundv1.PatchResponse, error) {
+	return newSample[lagboundv1.PatchResponse](), nil
 }
 
-func (sampleService) Delete(context.Context, *v1.DeleteRequest) (*v1.DeleteResponse, error) {
-	return newSample[v1.DeleteResponse](), nil
+func (sampleService) Delete(context.Context, *lagboundv1.DeleteRequest) (*lagboundv1.DeleteResponse, error) {
+	return newSample[lagboundv1.DeleteResponse](), nil
 }
 
-func (sampleService) Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error) {
-	return newSample[v1.GetResponse](), nil
+func (sampleService) Get(context.Context, *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
+	return newSample[lagboundv1.GetResponse](), nil
 }
 
-func (sampleService) Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error) {
-	return newSample[v1.WriteResponse](), nil
+func (sampleService) Write(context.Context, *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	return newSample[lagboundv1.WriteResponse](), nil
 }
 
-func (sampleService) Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error) {
-	return newSample[v1.ReadResponse](), nil
+func (sampleService) Read(context.Context, *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
+	return newSample[lagboundv1.ReadResponse](), nil
 }
 
-func (sampleService) Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error) {
-	return newSample[v1.QueryResponse](), nil
+func (sampleService) Query(context.Context, *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
+	return newSample[lagboundv1.QueryResponse](), nil
 }
 
-func (sampleService) Count(context.Context, *v1.CountRequest) (*v1.CountResponse, error) {
-	return newSample[v1.CountResponse](), nil
+func (sampleService) Count(context.Context, *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
+	return newSample[lagboundv1.CountResponse](), nil
 }
 
-func (sampleService) Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error) {
-	return newSample[v1.SearchResponse](), nil
+func (sampleService) Search(context.Context, *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
+	return newSample[lagboundv1.SearchResponse](), nil
 }
 
-func (sampleService) CreatePurge(context.Context, *v1.CreatePurgeRequest) (*v1.CreatePurgeResponse, error) {
-	return newSample[v1.CreatePurgeResponse](), nil
+func (sampleService) CreatePurge(context.Context, *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+	return newSample[lagboundv1.CreatePurgeResponse](), nil
 }
 
-func (sampleService) GetPurge(context.Context, *v1.GetPurgeRequest) (*v1.GetPurgeResponse, error) {
-	return newSample[v1.GetPurgeResponse](), nil
+func (sampleService) GetPurge(context.Context, *lagboundv1.GetPurgeRequest) (*lagboundv1.GetPurgeResponse, error) {
+	return newSample[lagboundv1.GetPurgeResponse](), nil
 }
 
-func (sampleService) CancelPurge(context.Context, *v1.CancelPurgeRequest) (*v1.CancelPurgeResponse, error) {
-	return newSample[v1.CancelPurgeResponse](), nil
+func (sampleService) CancelPurge(context.Context, *lagboundv1.CancelPurgeRequest) (*lagboundv1.CancelPurgeResponse, error) {
+	return newSample[lagboundv1.CancelPurgeResponse](), nil
 }
 
-func (sampleService) Verify(context.Context, *v1.VerifyRequest) (*v1.VerifyResponse, error) {
-	return newSample[v1.VerifyResponse](), nil
+func (sampleService) Verify(context.Context, *lagboundv1.VerifyRequest) (*lagboundv1.VerifyResponse, error) {
+	return newSample[lagboundv1.VerifyResponse](), nil
 }
 
-func (sampleService) Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error) {
-	return newSample[v1.StatusResponse](), nil
+func (sampleService) Status(context.Context, *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
+	return newSample[lagboundv1.StatusResponse](), nil
 }
 
-func (sampleService) GetRoutes(context.Context, *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
-	return newSample[v1.GetRoutesResponse](), nil
+func (sampleService) GetRoutes(context.Context, *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
+	return newSample[lagboundv1.GetRoutesResponse](), nil
 }
 
-func (sampleService) Init(context.Context, *v1.InitRequest) (*v1.InitResponse, error) {
-	return newSample[v1.InitResponse](), nil
+func (sampleService) Init(context.Context, *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
+	return newSample[lagboundv1.InitResponse](), nil
 }
 
-func (sampleService) Decommission(context.Context, *v1.DecommissionRequest) (*v1.DecommissionResponse, error) {
-	return newSample[v1.DecommissionResponse](), nil
+func (sampleService) Decommission(context.Context, *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
+	return newSample[lagboundv1.DecommissionResponse](), nil
 }
 
-func (sampleService) ReadChanges(context.Context, *v1.ReadChangesRequest) (*v1.ReadChangesResponse, error) {
-	return newSample[v1.ReadChangesResponse](), nil
+func (sampleService) ReadChanges(context.Context, *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
+	return newSample[lagboundv1.ReadChangesResponse](), nil
 }
 
-func (sampleService) ReadBackup(context.Context, *v1.ReadBackupRequest) (*v1.ReadBackupResponse, error) {
-	return newSample[v1.ReadBackupResponse](), nil
+func (sampleService) ReadBackup(context.Context, *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
+	return newSample[lagboundv1.ReadBackupResponse](), nil
 }
 
-func (sampleService) BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error) {
-	return newSample[v1.BeginRestoreResponse](), nil
+func (sampleService) BeginRestore(context.Context, *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
+	return newSample[lagboundv1.BeginRestoreResponse](), nil
 }
 
-func (sampleService) RestoreRecords(context.Context, *v1.RestoreRecordsRequest) (*v1.RestoreRecordsResponse, error) {
-	return newSample[v1.RestoreRecordsResponse](), nil
+func (sampleService) RestoreRecords(context.Context, *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
+	return newSample[lagboundv1.RestoreRecordsResponse](), nil
 }
 
-func (sampleService) FinishRestore(context.Context, *v1.FinishRestoreRequest) (*v1.FinishRestoreResponse, error) {
-	return newSample[v1.FinishRestoreResponse](), nil
+func (sampleService) FinishRestore(context.Context, *lagboundv1.FinishRestoreRequest) (*lagboundv1.FinishRestoreResponse, error) {
+	return newSample[lagboundv1.FinishRestoreResponse](), nil
 }
 
-func (sampleService) AddIndex(context.Context, *v1.AddIndexRequest) (*v1.AddIndexResponse, error) {
-	return newSample[v1.AddIndexResponse](), nil
+func (sampleService) AddIndex(context.Context, *lagboundv1.AddIndexRequest) (*lagboundv1.AddIndexResponse, error) {
+	return newSample[lagboundv1.AddIndexResponse](), nil
 }
 
-func (sampleService) DropIndex(context.Context, *v1.DropIndexRequest) (*v1.DropIndexResponse, error) {
-	return newSample[v1.DropIndexResponse](), nil
+func (sampleService) DropIndex(context.Context, *lagboundv1.DropIndexRequest) (*lagboundv1.DropIndexResponse, error) {
+	return newSample[lagboundv1.DropIndexResponse](), nil
 }
 
-func (sampleService) SetExpiry(context.Context, *v1.SetExpiryRequest) (*v1.SetExpiryResponse, error) {
-	return newSample[v1.SetExpiryResponse](), nil
+func (sampleService) SetExpiry(context.Context, *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
+	return newSample[lagboundv1.SetExpiryResponse](), nil
 }
 
-func (sampleService) ClearExpiry(context.Context, *v1.ClearExpiryRequest) (*v1.ClearExpiryResponse, error) {
-	return newSample[v1.ClearExpiryResponse](), nil
+func (sampleService) ClearExpiry(context.Context, *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
+	return newSample[lagboundv1.ClearExpiryResponse](), nil
 }
 
 type mediaTypes map[string]struct {
@@ -219,7 +221,7 @@ func TestOpenAPIDocumentMatchesHandlers(t *testing.T) {
 			}
 		}
 	}
-	for _, method := range v1.Lagbound_ServiceDesc.Methods {
+	for _, method := range lagboundv1.Lagbound_ServiceDesc.Methods {
 		require.Contains(t, operationIDs, method.MethodName)
 	}
 }

@@ -25,11 +25,7 @@ var (
 	}
 )
 
-// DecodeRecord is the inverse of AppendRecord. Every key is optional.
-func DecodeRecord(data []byte) (*lagboundv1.Record, error) {
-	return decode(NewInput(data), (*decoder).readRecord)
-}
-
+// readRecord is the inverse of AppendRecord. Every key is optional.
 func (d *decoder) readRecord(result *lagboundv1.Record) error {
 	change := change{Operation: &lagboundv1.Operation{Op: putKind}}
 	err := d.readOptions(recordKeys, func(key string) (err error) {

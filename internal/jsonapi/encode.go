@@ -17,17 +17,10 @@ import (
 // flushBytes is how much text WriteResponse collects for one write.
 const flushBytes = 32 << 10
 
-// AppendResponse appends the JSON form of any response message of the service.
-func AppendResponse(buffer []byte, response proto.Message) []byte {
-	encoder := encoder{buffer: buffer}
-	encoder.encodeResponse(response)
-	return encoder.buffer
-}
-
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
-// WriteResponse writes what AppendResponse appends, and a newline. It holds
-// only a few records' text in memory at a time.
+// WriteResponse writes the JSON form of any response message of the service, and
+// a newline. It holds only a few records' text in memory at a time.
 func WriteResponse(writer io.Writer, response proto.Message) error {
 	e := encoderPool.Get().(*encoder)
 	e.writer, e.err = writer, nil

@@ -56,7 +56,7 @@ func TestRecordRoundTrip(t *testing.T) {
 		}
 		text := AppendRecord(nil, expected)
 		require.True(t, json.Valid(text))
-		actual, err := DecodeRecord(text)
+		actual, err := decode(NewInput(text), (*decoder).readRecord)
 		require.NoError(t, err)
 		requireEqualMessages(t, expected, actual)
 	})
@@ -214,18 +214,18 @@ func TestResponses(t *testing.T) {
 			Results: []*lagboundv1.OperationResult{{Version: 1}, {Error: conflict}},
 		},
 	} {
-		require.Equal(t, expected, string(AppendResponse(nil, response)))
+		require.Equal(t, expected, encodeUnstreamed(response))
 	}
 }
 
-func TestWriteResponseMatchesAppendResponse(t *testing.T) {
+func TestWriteResponseMatchesUnstreamedEncoding(t *testing.T) {
 	response := &lagboundv1.SearchResponse{}
 	for i := range 500 {
 		response.Records = append(response.Records, newListing(i))
 	}
 	var output bytes.Buffer
 	require.NoError(t, WriteResponse(&output, response))
-	require.Equal(t, string(AppendResponse(nil, response))+"\n", output.String())
+	require.Equal(t, encodeUnstreamed(response)+"\n", output.String())
 }
 
 func FuzzDecodeWriteRequest(f *testing.F) {
@@ -277,4 +277,11 @@ func BenchmarkAppendRecord(b *testing.B) {
 	for b.Loop() {
 		buffer = AppendRecord(buffer[:0], listing)
 	}
+}
+
+// encodeUnstreamed returns the text of response from an encoder that never flushes.
+func encodeUnstreamed(response proto.Message) string {
+	var unstreamed encoder
+	unstreamed.encodeResponse(response)
+	return string(unstreamed.buffer)
 }

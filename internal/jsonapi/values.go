@@ -184,28 +184,8 @@ func (d *decoder) readPayload() (string, error) {
 	if len(text) > record.MaxPayloadBytes {
 		return "", newTooLargeError("%s is %d bytes, above the limit of %d", formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)
 	}
-	if depth := measureDepth(text); depth > record.MaxJSONDepth {
+	if depth := record.MeasureJSONDepth(text); depth > record.MaxJSONDepth {
 		return "", d.newError(" has nesting depth %d, above the limit of %d", depth, record.MaxJSONDepth)
 	}
 	return string(text), d.charge(len(text))
-}
-
-// measureDepth returns the nesting depth of valid JSON text.
-func measureDepth(text []byte) int {
-	depth, maxDepth, isInString := 0, 0, false
-	for i := 0; i < len(text); i++ {
-		switch character := text[i]; {
-		case character == '"':
-			isInString = !isInString
-		case character == '\\':
-			i++
-		case isInString:
-		case character == '[' || character == '{':
-			depth++
-			maxDepth = max(maxDepth, depth)
-		case character == ']' || character == '}':
-			depth--
-		}
-	}
-	return maxDepth
 }

@@ -145,7 +145,7 @@ func validatePayload(payload []byte) error {
 	if !utf8.Valid(payload) {
 		return newInvalidError("payload is %.64q, expected valid UTF-8", payload)
 	}
-	if depth := measureDepth(payload); depth > record.MaxJSONDepth {
+	if depth := record.MeasureJSONDepth(payload); depth > record.MaxJSONDepth {
 		return newInvalidError("payload has nesting depth %d, above the limit of %d", depth, record.MaxJSONDepth)
 	}
 	if !json.Valid(payload) {
@@ -155,24 +155,3 @@ func validatePayload(payload []byte) error {
 }
 
 func isNull(payload []byte) bool { return string(bytes.TrimSpace(payload)) == "null" }
-
-// measureDepth returns the deepest nesting of arrays and objects in JSON text.
-func measureDepth(text []byte) int {
-	depth, maxDepth, inString := 0, 0, false
-	for i := 0; i < len(text); i++ {
-		switch character := text[i]; {
-		case character == '"':
-			inString = !inString
-		case inString:
-			if character == '\\' {
-				i++
-			}
-		case character == '[' || character == '{':
-			depth++
-			maxDepth = max(maxDepth, depth)
-		case character == ']' || character == '}':
-			depth--
-		}
-	}
-	return maxDepth
-}

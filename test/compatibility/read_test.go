@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 )
 
@@ -32,7 +32,7 @@ func checkFixture(t *testing.T, path string) {
 		log, err := os.ReadFile(node.LogPath)
 		require.NoError(t, err)
 		require.Contains(t, string(log), "loaded the index checkpoint")
-		status, err := node.client.Status(t.Context(), &v1.StatusRequest{})
+		status, err := node.client.Status(t.Context(), &lagboundv1.StatusRequest{})
 		require.NoError(t, err)
 		require.Len(t, status.Shards, expected.ShardCount)
 		node.checkChanges(expected)
@@ -49,7 +49,7 @@ func checkFixture(t *testing.T, path string) {
 func (n *testNode) checkChanges(expected expectations) {
 	changes := map[string][]uint64{}
 	for cursor := expected.ChangeCursor; ; {
-		page, err := n.client.ReadChanges(n.t.Context(), &v1.ReadChangesRequest{Cursor: cursor})
+		page, err := n.client.ReadChanges(n.t.Context(), &lagboundv1.ReadChangesRequest{Cursor: cursor})
 		require.NoError(n.t, err)
 		if len(page.Changes) == 0 {
 			break
@@ -64,12 +64,12 @@ func (n *testNode) checkChanges(expected expectations) {
 
 // checkSavedResults checks the results of the purge and of the idempotency key.
 func (n *testNode) checkSavedResults(expected expectations) {
-	purge, err := n.client.GetPurge(n.t.Context(), &v1.GetPurgeRequest{PurgeId: expected.PurgeID})
+	purge, err := n.client.GetPurge(n.t.Context(), &lagboundv1.GetPurgeRequest{PurgeId: expected.PurgeID})
 	require.NoError(n.t, err)
-	require.Equal(n.t, v1.PurgeState_PURGE_STATE_DONE, purge.State)
+	require.Equal(n.t, lagboundv1.PurgeState_PURGE_STATE_DONE, purge.State)
 	require.Equal(n.t, expected.PurgedCount, purge.DeletedCount)
 
-	request := &v1.WriteRequest{}
+	request := &lagboundv1.WriteRequest{}
 	require.NoError(n.t, proto.Unmarshal(expected.IdempotentRequest, request))
 	response, err := n.client.Write(n.t.Context(), request)
 	require.NoError(n.t, err)
@@ -81,36 +81,36 @@ func (n *testNode) checkContents(expected expectations) {
 	t, ctx := n.t, n.t.Context()
 	var brandCount uint64
 	for id, encoded := range expected.Records {
-		response, err := n.client.Get(ctx, &v1.GetRequest{Id: id})
+		response, err := n.client.Get(ctx, &lagboundv1.GetRequest{Id: id})
 		require.NoError(t, err)
 		requireEqualMessage(t, encoded, response.Record)
 		if response.Record.Fields["brand"].GetKeyword() == "é1" {
 			brandCount++
 		}
 		if embedding := response.Record.Embedding; embedding != nil {
-			nearest, err := n.client.Search(ctx, &v1.SearchRequest{Embedding: embedding, Consistency: v1.Consistency_CONSISTENCY_STRONG})
+			nearest, err := n.client.Search(ctx, &lagboundv1.SearchRequest{Embedding: embedding, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
 			require.NoError(t, err)
 			require.NotEmpty(t, nearest.Records)
 			require.Equal(t, id, nearest.Records[0].Id)
 		}
 	}
-	deleted, err := n.client.Read(ctx, &v1.ReadRequest{Ids: expected.DeletedIDs})
+	deleted, err := n.client.Read(ctx, &lagboundv1.ReadRequest{Ids: expected.DeletedIDs})
 	require.NoError(t, err)
 	for _, result := range deleted.Records {
 		require.Nil(t, result.Record)
 	}
 	require.EqualValues(t, len(expected.Records), n.countRecords(nil))
-	require.Equal(t, brandCount, n.countRecords(map[string]*v1.Condition{"brand": client.Equal("é1")}))
-	_, err = n.client.Count(ctx, &v1.CountRequest{Filter: map[string]*v1.Condition{"seller": client.Equal("s1")}})
+	require.Equal(t, brandCount, n.countRecords(map[string]*lagboundv1.Condition{"brand": client.Equal("é1")}))
+	_, err = n.client.Count(ctx, &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"seller": client.Equal("s1")}})
 	require.ErrorContains(t, err, "was dropped")
 	n.runCommand("verify")
 	n.checkVersionsRise(expected)
 }
 
 func (n *testNode) checkVersionsRise(expected expectations) {
-	request := &v1.WriteRequest{}
+	request := &lagboundv1.WriteRequest{}
 	for id := range expected.Changes {
-		request.Operations = append(request.Operations, &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: id})
+		request.Operations = append(request.Operations, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: id})
 	}
 	response, err := n.client.Write(n.t.Context(), request)
 	require.NoError(n.t, err)
@@ -119,8 +119,8 @@ func (n *testNode) checkVersionsRise(expected expectations) {
 	}
 }
 
-func (n *testNode) countRecords(filter map[string]*v1.Condition) uint64 {
-	response, err := n.client.Count(n.t.Context(), &v1.CountRequest{Filter: filter, Consistency: v1.Consistency_CONSISTENCY_STRONG})
+func (n *testNode) countRecords(filter map[string]*lagboundv1.Condition) uint64 {
+	response, err := n.client.Count(n.t.Context(), &lagboundv1.CountRequest{Filter: filter, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
 	require.NoError(n.t, err)
 	return response.Count
 }

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 )
 
@@ -42,7 +42,7 @@ func TestWriteFixture(t *testing.T) {
 // in the checkpoints, the second in the data log, and the third only in the Raft log.
 func writeFixture(t *testing.T, path string) {
 	directory := t.TempDir()
-	w := &fixtureWriter{testNode: startNode(t, directory), random: rand.New(rand.NewPCG(1, 2)), records: map[string]*v1.Record{}}
+	w := &fixtureWriter{testNode: startNode(t, directory), random: rand.New(rand.NewPCG(1, 2)), records: map[string]*lagboundv1.Record{}}
 	w.runCommand("init", "--replicas=1", "--shards", strconv.Itoa(shardCount), "--dimensions", strconv.Itoa(dimensions))
 	w.runCommand("index", "add", "brand", "keyword")
 	w.runCommand("index", "drop", "seller")
@@ -53,7 +53,7 @@ func writeFixture(t *testing.T, path string) {
 	require.NoError(t, w.Stop(t.Context()))
 
 	w.restartNode()
-	response, err := w.client.ReadChanges(t.Context(), &v1.ReadChangesRequest{})
+	response, err := w.client.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{})
 	require.NoError(t, err)
 	w.expected.ChangeCursor, w.expected.Changes = response.Cursor, map[string][]uint64{}
 	w.writeRound(1)
@@ -89,7 +89,7 @@ func copyStoreAndIndex(t *testing.T, source, destination string) {
 type fixtureWriter struct {
 	*testNode
 	random   *rand.Rand
-	records  map[string]*v1.Record
+	records  map[string]*lagboundv1.Record
 	expected expectations
 }
 
@@ -106,8 +106,8 @@ func (w *fixtureWriter) generateEmbedding() []float32 {
 	return embedding
 }
 
-func (w *fixtureWriter) generatePut(number int) *v1.Operation {
-	put := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", number), Fields: map[string]*v1.Value{
+func (w *fixtureWriter) generatePut(number int) *lagboundv1.Operation {
+	put := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", number), Fields: map[string]*lagboundv1.Value{
 		"price": client.Int64(int64(number - 50)), "expires_at": client.Int64(math.MaxInt64 - int64(number)),
 		"seller": client.Keyword(fmt.Sprint("s", number%13)), "category": client.Keyword(fmt.Sprint("c", number%10)),
 		"brand": client.Keyword(fmt.Sprint("é", number%3)),
@@ -125,19 +125,19 @@ func (w *fixtureWriter) generatePut(number int) *v1.Operation {
 
 // writeRound creates listings, then patches and deletes some of every round so far.
 func (w *fixtureWriter) writeRound(round int) {
-	var operations []*v1.Operation
+	var operations []*lagboundv1.Operation
 	for i := range roundSize {
 		operations = append(operations, w.generatePut(round*roundSize+i))
 	}
-	w.writeBatch(&v1.WriteRequest{Operations: operations})
+	w.writeBatch(&lagboundv1.WriteRequest{Operations: operations})
 	operations = nil
 	for number := range (round + 1) * roundSize {
-		operation := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PATCH, Id: fmt.Sprint("m", number)}
+		operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: fmt.Sprint("m", number)}
 		switch w.random.IntN(20) {
 		case 0:
-			operation.Op = v1.OperationKind_OPERATION_KIND_DELETE
+			operation.Op = lagboundv1.OperationKind_OPERATION_KIND_DELETE
 		case 1:
-			operation.Fields = map[string]*v1.Value{"price": client.Int64(w.random.Int64N(1000)), "brand": client.Null()}
+			operation.Fields = map[string]*lagboundv1.Value{"price": client.Int64(w.random.Int64N(1000)), "brand": client.Null()}
 		case 2:
 			operation.Embedding, operation.ClearPayload = w.generateEmbedding(), true
 		case 3:
@@ -149,15 +149,15 @@ func (w *fixtureWriter) writeRound(round int) {
 			operations = append(operations, operation)
 		}
 	}
-	w.writeBatch(&v1.WriteRequest{Operations: operations})
+	w.writeBatch(&lagboundv1.WriteRequest{Operations: operations})
 }
 
 func (w *fixtureWriter) writeIdempotently() {
-	operations := []*v1.Operation{w.generatePut(9001), w.generatePut(9002)}
-	request := &v1.WriteRequest{Operations: operations, IdempotencyKey: "fixture"}
+	operations := []*lagboundv1.Operation{w.generatePut(9001), w.generatePut(9002)}
+	request := &lagboundv1.WriteRequest{Operations: operations, IdempotencyKey: "fixture"}
 	w.expected.IdempotentRequest = encodeMessage(w.t, request)
 	w.expected.IdempotentResponse = encodeMessage(w.t, w.writeBatch(request))
-	w.writeBatch(&v1.WriteRequest{Operations: []*v1.Operation{w.generatePut(9001), {Op: v1.OperationKind_OPERATION_KIND_DELETE, Id: "m9002"}}})
+	w.writeBatch(&lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{w.generatePut(9001), {Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m9002"}}})
 }
 
 // forceStoreCheckpoint writes the 64 MiB of data log after which the store saves
@@ -166,11 +166,11 @@ func (w *fixtureWriter) forceStoreCheckpoint() {
 	path := filepath.Join(w.DataDirectory, "current/store/directory.checkpoint")
 	initial, err := os.Stat(path)
 	require.NoError(w.t, err)
-	request := &v1.WriteRequest{}
+	request := &lagboundv1.WriteRequest{}
 	for i := range 50 {
-		request.Operations = append(request.Operations, &v1.Operation{
-			Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", i),
-			Fields: map[string]*v1.Value{"category": client.Keyword("c0")}, Payload: strconv.Quote(strings.Repeat("x", 64<<10-2)),
+		request.Operations = append(request.Operations, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", i),
+			Fields: map[string]*lagboundv1.Value{"category": client.Keyword("c0")}, Payload: strconv.Quote(strings.Repeat("x", 64<<10-2)),
 		})
 	}
 	for range 21 {
@@ -183,7 +183,7 @@ func (w *fixtureWriter) forceStoreCheckpoint() {
 }
 
 func (w *fixtureWriter) purgeCategory(category string) {
-	response, err := w.client.CreatePurge(w.t.Context(), &v1.CreatePurgeRequest{Filter: map[string]*v1.Condition{"category": client.Equal(category)}})
+	response, err := w.client.CreatePurge(w.t.Context(), &lagboundv1.CreatePurgeRequest{Filter: map[string]*lagboundv1.Condition{"category": client.Equal(category)}})
 	require.NoError(w.t, err)
 	w.runCommand("purge", "status", response.PurgeId, "--wait")
 	w.expected.PurgeID = response.PurgeId
@@ -195,7 +195,7 @@ func (w *fixtureWriter) purgeCategory(category string) {
 	}
 }
 
-func (w *fixtureWriter) writeBatch(request *v1.WriteRequest) *v1.WriteResponse {
+func (w *fixtureWriter) writeBatch(request *lagboundv1.WriteRequest) *lagboundv1.WriteResponse {
 	response, err := w.client.Write(w.t.Context(), request)
 	require.NoError(w.t, err)
 	for i, operation := range request.Operations {
@@ -214,18 +214,18 @@ func (w *fixtureWriter) removeRecord(id string) {
 	w.expected.DeletedIDs = append(w.expected.DeletedIDs, id)
 }
 
-func (w *fixtureWriter) applyOperation(operation *v1.Operation, version uint64) {
-	if operation.Op == v1.OperationKind_OPERATION_KIND_DELETE {
+func (w *fixtureWriter) applyOperation(operation *lagboundv1.Operation, version uint64) {
+	if operation.Op == lagboundv1.OperationKind_OPERATION_KIND_DELETE {
 		w.removeRecord(operation.Id)
 		return
 	}
-	if operation.Op == v1.OperationKind_OPERATION_KIND_PUT {
-		w.records[operation.Id] = &v1.Record{Id: operation.Id, Fields: map[string]*v1.Value{}}
+	if operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
+		w.records[operation.Id] = &lagboundv1.Record{Id: operation.Id, Fields: map[string]*lagboundv1.Value{}}
 	}
 	record := w.records[operation.Id]
 	record.Version = version
 	maps.Copy(record.Fields, operation.Fields)
-	maps.DeleteFunc(record.Fields, func(_ string, value *v1.Value) bool { return value.Kind == nil })
+	maps.DeleteFunc(record.Fields, func(_ string, value *lagboundv1.Value) bool { return value.Kind == nil })
 	if operation.Embedding != nil || operation.ClearEmbedding {
 		record.Embedding = operation.Embedding
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/backup"
 	"github.com/lagbound/lagbound/internal/localcluster"
@@ -32,7 +32,7 @@ func TestRestoreIntoAnotherTopologyIsExact(t *testing.T) {
 	source.requireSuccess("index add brand keyword")
 	source.requireSuccess("patch m1 -f brand=acme")
 	source.requireSuccess("index drop seller")
-	deletedVersion := source.write([]*v1.Operation{{Op: v1.OperationKind_OPERATION_KIND_DELETE, Id: "m2"}})[0]
+	deletedVersion := source.write([]*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m2"}})[0]
 	expected := source.readListings(count)
 	require.Contains(t, source.requireSuccess("backup "+directory), "Records: 4999.")
 	source.requireFailure("backup "+directory, "holds a backup already")
@@ -48,7 +48,7 @@ func TestRestoreIntoAnotherTopologyIsExact(t *testing.T) {
 	require.Equal(t, "1\n", target.requireSuccess(`count --filter {"brand":"acme"}`))
 	target.requireFailure(`count --filter {"seller":"s1"}`, "was dropped")
 
-	versions := target.write([]*v1.Operation{{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: "m2"}, {Op: v1.OperationKind_OPERATION_KIND_DELETE, Id: "m3"}})
+	versions := target.write([]*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "m2"}, {Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m3"}})
 	require.Greater(t, versions[0], deletedVersion)
 	require.Greater(t, versions[1], expected[3].Version)
 	require.Contains(t, target.requireSuccess("restore "+directory), "nothing was changed")
@@ -56,7 +56,7 @@ func TestRestoreIntoAnotherTopologyIsExact(t *testing.T) {
 	// A delayed batch of the restore must not re-create the deleted record.
 	manifest, err := backup.ReadManifest(t.Context(), newBackupConfig(target, directory).Storage)
 	require.NoError(t, err)
-	_, err = target.client.RestoreRecords(t.Context(), &v1.RestoreRecordsRequest{BackupId: manifest.BackupID, Records: expected[3:4]})
+	_, err = target.client.RestoreRecords(t.Context(), &lagboundv1.RestoreRecordsRequest{BackupId: manifest.BackupID, Records: expected[3:4]})
 	require.ErrorContains(t, err, "the restore has finished")
 	require.Nil(t, target.readListings(4)[3])
 }
@@ -108,7 +108,7 @@ func TestBackupSurvivesNodeFailuresAndHoldsOneMoment(t *testing.T) {
 	status, response := target.sendHTTP(http.MethodPut, "/v1/records/a", "{}")
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, response, "is being restored")
-	_, err = target.client.BeginRestore(t.Context(), &v1.BeginRestoreRequest{BackupId: "other", Schema: manifest.GetSchema()})
+	_, err = target.client.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "other", Schema: manifest.GetSchema()})
 	require.Equal(t, client.InvalidArgument, client.GetCode(err))
 
 	target.requireSuccess("restore " + directory)
@@ -154,7 +154,7 @@ func TestFeaturesWorkWithTLSAndTokens(t *testing.T) {
 	c.putListings(10)
 	feed.readToEnd(c, 1000)
 	require.Len(t, feed.versions, 10)
-	_, err := c.client.AddIndex(t.Context(), &v1.AddIndexRequest{Field: "brand", Type: "keyword"})
+	_, err := c.client.AddIndex(t.Context(), &lagboundv1.AddIndexRequest{Field: "brand", Type: "keyword"})
 	require.NoError(t, err)
 	manifest, err := backup.Create(t.Context(), newBackupConfig(c, t.TempDir()))
 	require.NoError(t, err)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/localcluster"
 )
@@ -26,7 +26,7 @@ type consumer struct {
 }
 
 func startConsumer(c *testCluster) *consumer {
-	page, err := c.client.ReadChanges(c.t.Context(), &v1.ReadChangesRequest{})
+	page, err := c.client.ReadChanges(c.t.Context(), &lagboundv1.ReadChangesRequest{})
 	require.NoError(c.t, err)
 	require.Empty(c.t, page.Changes)
 	return &consumer{cursor: page.Cursor, versions: map[string][]uint64{}}
@@ -34,7 +34,7 @@ func startConsumer(c *testCluster) *consumer {
 
 func (r *consumer) readToEnd(c *testCluster, limit uint32) {
 	for {
-		page, err := c.client.ReadChanges(c.t.Context(), &v1.ReadChangesRequest{Cursor: r.cursor, Limit: &limit})
+		page, err := c.client.ReadChanges(c.t.Context(), &lagboundv1.ReadChangesRequest{Cursor: r.cursor, Limit: &limit})
 		require.NoError(c.t, err)
 		require.LessOrEqual(c.t, len(page.Changes), int(limit))
 		if r.cursor = page.Cursor; len(page.Changes) == 0 {
@@ -53,13 +53,13 @@ func TestFeedDeliversEachChangeOnceAcrossFailoverAndSplits(t *testing.T) {
 	current, delayed := startConsumer(c), startConsumer(c)
 	expected, exists, random := map[string][]uint64{}, map[string]bool{}, rand.New(rand.NewPCG(3, 4))
 	writeAndConsume := func() {
-		var operations []*v1.Operation
+		var operations []*lagboundv1.Operation
 		for range 100 {
-			operation := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("k", random.IntN(40))}
+			operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("k", random.IntN(40))}
 			if exists[operation.Id] && random.IntN(3) == 0 {
-				operation.Op = v1.OperationKind_OPERATION_KIND_DELETE
+				operation.Op = lagboundv1.OperationKind_OPERATION_KIND_DELETE
 			}
-			operations, exists[operation.Id] = append(operations, operation), operation.Op == v1.OperationKind_OPERATION_KIND_PUT
+			operations, exists[operation.Id] = append(operations, operation), operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
 		}
 		for i, version := range c.write(operations) {
 			expected[operations[i].Id] = append(expected[operations[i].Id], version)
@@ -95,9 +95,9 @@ func TestFeedThroughCommandAndHTTP(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
 	command := "changes --no-follow --cursor-file " + filepath.Join(t.TempDir(), "cursor")
 	require.Empty(t, c.requireSuccess(command))
-	c.write([]*v1.Operation{
-		{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: "a", Embedding: []float32{1, 2, 3, 0.1}, Payload: "1"},
-		{Op: v1.OperationKind_OPERATION_KIND_PATCH, Id: "a", Fields: map[string]*v1.Value{"price": client.Int64(5)}, Payload: "[\n2]"},
+	c.write([]*lagboundv1.Operation{
+		{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "a", Embedding: []float32{1, 2, 3, 0.1}, Payload: "1"},
+		{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: "a", Fields: map[string]*lagboundv1.Value{"price": client.Int64(5)}, Payload: "[\n2]"},
 	})
 	lines := strings.Split(strings.TrimSpace(c.requireSuccess(command+" --json --with-embedding --with-payload")), "\n")
 	require.Len(t, lines, 2)

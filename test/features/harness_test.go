@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/localcluster"
@@ -59,7 +59,7 @@ func startNodes(t *testing.T, config localcluster.Config) *testCluster {
 
 func startCluster(t *testing.T, config localcluster.Config, shardCount uint32) *testCluster {
 	c := startNodes(t, config)
-	_, err := c.Init(t.Context(), &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}, Shards: shardCount, Replicas: uint32(min(config.NodeCount, 3))})
+	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: dimensions}, Shards: shardCount, Replicas: uint32(min(config.NodeCount, 3))})
 	require.NoError(t, err)
 	return c
 }
@@ -101,8 +101,8 @@ func (c *testCluster) sendHTTP(method, path, body string) (status int, response 
 	return reply.StatusCode, string(data)
 }
 
-func (c *testCluster) getStatus() *v1.StatusResponse {
-	status, err := c.client.Status(c.t.Context(), &v1.StatusRequest{})
+func (c *testCluster) getStatus() *lagboundv1.StatusResponse {
+	status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})
 	require.NoError(c.t, err)
 	return status
 }
@@ -122,8 +122,8 @@ func (c *testCluster) requireConsistent() {
 }
 
 // write returns the version of each operation.
-func (c *testCluster) write(operations []*v1.Operation) (versions []uint64) {
-	response, err := c.client.Write(c.t.Context(), &v1.WriteRequest{Operations: operations})
+func (c *testCluster) write(operations []*lagboundv1.Operation) (versions []uint64) {
+	response, err := c.client.Write(c.t.Context(), &lagboundv1.WriteRequest{Operations: operations})
 	require.NoError(c.t, err)
 	for _, result := range response.Results {
 		require.Nil(c.t, result.Error)
@@ -136,9 +136,9 @@ func (c *testCluster) write(operations []*v1.Operation) (versions []uint64) {
 // payload, and some payloads are large.
 func (c *testCluster) putListings(count int) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var operations []*v1.Operation
+	var operations []*lagboundv1.Operation
 	for i := range count {
-		operation := &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: map[string]*v1.Value{
+		operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: map[string]*lagboundv1.Value{
 			"price": client.Int64(int64(i)), "seller": client.Keyword(fmt.Sprint("s", i%10)),
 		}}
 		if i%7 != 0 {
@@ -155,13 +155,13 @@ func (c *testCluster) putListings(count int) {
 }
 
 // readListings returns m0 and so on, with nil for an absent one.
-func (c *testCluster) readListings(count int) (records []*v1.Record) {
+func (c *testCluster) readListings(count int) (records []*lagboundv1.Record) {
 	var ids []string
 	for i := range count {
 		ids = append(ids, fmt.Sprint("m", i))
 	}
 	for batch := range slices.Chunk(ids, 500) {
-		response, err := c.client.Read(c.t.Context(), &v1.ReadRequest{Ids: batch, WithEmbedding: true})
+		response, err := c.client.Read(c.t.Context(), &lagboundv1.ReadRequest{Ids: batch, WithEmbedding: true})
 		require.NoError(c.t, err)
 		for _, result := range response.Records {
 			records = append(records, result.Record)
@@ -170,7 +170,7 @@ func (c *testCluster) readListings(count int) (records []*v1.Record) {
 	return records
 }
 
-func requireEqualRecords(t *testing.T, expected, actual []*v1.Record) {
+func requireEqualRecords(t *testing.T, expected, actual []*lagboundv1.Record) {
 	t.Helper()
 	require.Len(t, actual, len(expected))
 	for i := range expected {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/localcluster"
 )
@@ -38,10 +38,10 @@ func TestIndexIsDroppedAndBuiltAgainWhileANodeIsDown(t *testing.T) {
 	direct, err := client.New(client.Config{Endpoints: []string{stale.GRPCAddress}, DisableRouting: true, Timeout: waitTimeout})
 	require.NoError(t, err)
 	defer direct.Close()
-	found, err := direct.Get(t.Context(), &v1.GetRequest{Id: "m5"})
+	found, err := direct.Get(t.Context(), &lagboundv1.GetRequest{Id: "m5"})
 	require.NoError(t, err)
 	require.Equal(t, "acme", found.Record.Fields["brand"].GetKeyword())
-	counted, err := direct.Count(t.Context(), &v1.CountRequest{Filter: map[string]*v1.Condition{"price": client.LessThan(100)}})
+	counted, err := direct.Count(t.Context(), &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"price": client.LessThan(100)}})
 	require.NoError(t, err)
 	require.EqualValues(t, 101, counted.Count)
 	c.requireConsistent()
@@ -66,10 +66,10 @@ func TestIndexThatDoesNotFitIsRefused(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: 128 << 20}, 1)
 	// The stored keywords of a dropped index take more than all index memory.
 	c.requireSuccess("index drop seller")
-	var operations []*v1.Operation
+	var operations []*lagboundv1.Operation
 	for i := range c.getStatus().Nodes[0].RecordCapacity * 2 / 3 {
 		seller := client.Keyword(fmt.Sprint(i, strings.Repeat("x", 245)))
-		operations = append(operations, &v1.Operation{Op: v1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(i), Fields: map[string]*v1.Value{"seller": seller}})
+		operations = append(operations, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(i), Fields: map[string]*lagboundv1.Value{"seller": seller}})
 		if len(operations) == 1000 {
 			c.write(operations)
 			operations = nil
