@@ -8,8 +8,8 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 var (
@@ -19,9 +19,7 @@ var (
 
 // TestMain lets the test binary act as the node processes of the examples' cluster.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
-		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
+	clustertest.RunSubcommand()
 	m.Run()
 	if exampleCluster != nil {
 		exampleCluster.Kill()

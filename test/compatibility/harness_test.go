@@ -1,25 +1,19 @@
 package compatibility
 
 import (
-	"bytes"
 	"context"
 	"os"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
-// TestMain lets the test binary act as the lagbound binary.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
+	clustertest.RunSubcommand()
 	os.Exit(m.Run())
 }
 
@@ -37,19 +31,16 @@ func startNode(t *testing.T, directory string) *testNode {
 	require.NoError(t, err)
 	t.Cleanup(cluster.Kill)
 	config := cluster.GetClientConfig()
-	config.Timeout, config.ConnectTimeout = time.Minute, time.Minute
-	connection, err := client.New(config)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, connection.Close()) })
-	return &testNode{Node: cluster.GetNodes()[0], t: t, client: connection}
+	config.Timeout, config.ConnectTimeout = clustertest.WaitTimeout, clustertest.WaitTimeout
+	return &testNode{Node: cluster.GetNodes()[0], t: t, client: clustertest.NewClient(t, config)}
 }
 
 // runCommand returns the standard output of a command, which must succeed.
 func runCommand(t *testing.T, arguments ...string) string {
 	t.Helper()
-	var stdout, stderr bytes.Buffer
-	require.Zero(t, cli.Run(arguments, nil, &stdout, &stderr), "%s: %s%s", arguments, &stdout, &stderr)
-	return stdout.String()
+	status, stdout, stderr := clustertest.RunCommand(arguments...)
+	require.Zero(t, status, "%s: %s%s", arguments, stdout, stderr)
+	return stdout
 }
 
 func (n *testNode) runCommand(arguments ...string) {
@@ -59,7 +50,7 @@ func (n *testNode) runCommand(arguments ...string) {
 
 func (n *testNode) requireReady() {
 	n.t.Helper()
-	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(n.t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	require.NoError(n.t, n.WaitUntilReady(ctx))
 }

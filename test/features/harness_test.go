@@ -3,11 +3,8 @@
 package features_test
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -19,21 +16,14 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
-const (
-	dimensions   = 4
-	waitTimeout  = time.Minute
-	pollInterval = 50 * time.Millisecond
-)
+const dimensions = 4
 
-// TestMain lets the test binary act as the lagbound binary.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
+	clustertest.RunSubcommand()
 	os.Exit(m.Run())
 }
 
@@ -45,16 +35,11 @@ type testCluster struct {
 
 // startNodes returns nodes that are in no cluster yet.
 func startNodes(t *testing.T, config localcluster.Config) *testCluster {
-	config.Binary, config.Directory = os.Args[0], t.TempDir()
-	nodes, err := localcluster.Start(config)
-	require.NoError(t, err)
-	t.Cleanup(nodes.Kill)
+	nodes := clustertest.NewCluster(t, config)
+	require.NoError(t, nodes.StartNodes())
 	clientConfig := nodes.GetClientConfig()
-	clientConfig.Timeout = waitTimeout
-	connection, err := client.New(clientConfig)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, connection.Close()) })
-	return &testCluster{Cluster: nodes, t: t, client: connection}
+	clientConfig.Timeout = clustertest.WaitTimeout
+	return &testCluster{Cluster: nodes, t: t, client: clustertest.NewClient(t, clientConfig)}
 }
 
 func startCluster(t *testing.T, config localcluster.Config, shardCount uint32) *testCluster {
@@ -67,9 +52,7 @@ func startCluster(t *testing.T, config localcluster.Config, shardCount uint32) *
 // runCommand returns the standard output and error of a command whose arguments
 // contain no spaces.
 func runCommand(commandLine string) (status int, stdout, stderr string) {
-	var output, errors bytes.Buffer
-	status = cli.Run(strings.Fields(commandLine), nil, &output, &errors)
-	return status, output.String(), errors.String()
+	return clustertest.RunCommand(strings.Fields(commandLine)...)
 }
 
 func (c *testCluster) addFlags(commandLine string) string {
@@ -91,14 +74,9 @@ func (c *testCluster) requireFailure(commandLine, expectedMessage string) {
 }
 
 func (c *testCluster) sendHTTP(method, path, body string) (status int, response string) {
-	request, err := http.NewRequestWithContext(c.t.Context(), method, c.GetNodes()[0].GetURL(path), strings.NewReader(body))
+	status, response, err := clustertest.SendHTTP(c.t.Context(), c.Cluster, method, c.GetNodes()[0].GetURL(path), "", body)
 	require.NoError(c.t, err)
-	reply, err := c.GetHTTPClient().Do(request)
-	require.NoError(c.t, err)
-	defer reply.Body.Close()
-	data, err := io.ReadAll(reply.Body)
-	require.NoError(c.t, err)
-	return reply.StatusCode, string(data)
+	return status, response
 }
 
 func (c *testCluster) getStatus() *lagboundv1.StatusResponse {
@@ -110,7 +88,7 @@ func (c *testCluster) getStatus() *lagboundv1.StatusResponse {
 // waitUntil polls on the test's goroutine, so that condition may use require.
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(clustertest.WaitTimeout); !condition(); time.Sleep(clustertest.PollInterval) {
 		require.True(c.t, time.Now().Before(deadline), "timed out waiting until %s", description)
 	}
 }

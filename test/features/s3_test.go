@@ -15,6 +15,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/backup"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 const s3Identities = `{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
@@ -55,11 +56,11 @@ func startSeaweedFS(t *testing.T) string {
 	// PUT on the path of a bucket creates it.
 	root, err := backup.OpenStorage("s3://backups", backup.S3Config{Endpoint: endpoint, Region: "us-east-1", AccessKeyID: "test-key", SecretAccessKey: "test-secret"})
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	for err := root.WriteObject(ctx, "", nil); err != nil; err = root.WriteObject(ctx, "", nil) {
 		require.NoError(t, ctx.Err(), "create the bucket: %v", err)
-		time.Sleep(pollInterval)
+		time.Sleep(clustertest.PollInterval)
 	}
 	return endpoint
 }

@@ -12,6 +12,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 func TestIndexIsDroppedAndBuiltAgainWhileANodeIsDown(t *testing.T) {
@@ -35,7 +36,7 @@ func TestIndexIsDroppedAndBuiltAgainWhileANodeIsDown(t *testing.T) {
 	require.Equal(t, "101\n", c.requireSuccess(`count --filter {"price":{"lt":100}}`))
 
 	require.NoError(t, stale.Start())
-	direct, err := client.New(client.Config{Endpoints: []string{stale.GRPCAddress}, DisableRouting: true, Timeout: waitTimeout})
+	direct, err := client.New(client.Config{Endpoints: []string{stale.GRPCAddress}, DisableRouting: true, Timeout: clustertest.WaitTimeout})
 	require.NoError(t, err)
 	defer direct.Close()
 	found, err := direct.Get(t.Context(), &lagboundv1.GetRequest{Id: "m5"})

@@ -17,6 +17,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 // foreignHost resolves to the loopback address in the browser, and no other name resolves.
@@ -34,7 +35,7 @@ func startBrowser(t *testing.T) browser {
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors,
 		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP "+foreignHost+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, cancel := context.WithTimeout(context.Background(), 3*waitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), 3*clustertest.WaitTimeout)
 	t.Cleanup(cancel)
 	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(stopBrowser)

@@ -4,32 +4,21 @@ package operations
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
-const (
-	waitTimeout  = time.Minute
-	pollInterval = 50 * time.Millisecond
-)
-
-// TestMain lets the test binary act as the lagbound binary.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
+	clustertest.RunSubcommand()
 	os.Exit(m.Run())
 }
 
@@ -40,20 +29,10 @@ type testCluster struct {
 	client *client.Client
 }
 
-// newCluster starts no node. A failed test prints the nodes' logs.
+// newCluster starts no node.
 func newCluster(t *testing.T, config localcluster.Config) *testCluster {
-	config.Binary, config.Directory = os.Args[0], t.TempDir()
-	cluster, err := localcluster.New(config)
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		cluster.Kill()
-		for _, node := range cluster.GetNodes() {
-			if log, err := os.ReadFile(node.LogPath); err == nil && t.Failed() {
-				t.Logf("log of %s:\n%s", node.Name, log)
-			}
-		}
-	})
-	return &testCluster{Cluster: cluster, t: t, nodes: cluster.GetNodes(), client: newClient(t, cluster.GetClientConfig())}
+	cluster := clustertest.NewCluster(t, config)
+	return &testCluster{Cluster: cluster, t: t, nodes: cluster.GetNodes(), client: clustertest.NewClient(t, cluster.GetClientConfig())}
 }
 
 // startCluster returns an initialized cluster with embeddings of 2 dimensions.
@@ -65,22 +44,15 @@ func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 	return c
 }
 
-func newClient(t *testing.T, config client.Config) *client.Client {
-	connection, err := client.New(config)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, connection.Close()) })
-	return connection
-}
-
 func newContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 func waitUntil(t *testing.T, check func(*assert.CollectT)) {
 	t.Helper()
-	require.EventuallyWithT(t, check, waitTimeout, pollInterval)
+	require.EventuallyWithT(t, check, clustertest.WaitTimeout, clustertest.PollInterval)
 }
 
 func readFile(t require.TestingT, path string) string {
@@ -102,9 +74,8 @@ func waitForLog(t *testing.T, node *localcluster.Node, pattern string) {
 
 // runCommand returns the exit status, and standard output and error together.
 func runCommand(arguments ...string) (int, string) {
-	var stdout, stderr strings.Builder
-	status := cli.Run(arguments, strings.NewReader(""), &stdout, &stderr)
-	return status, stdout.String() + stderr.String()
+	status, stdout, stderr := clustertest.RunCommand(arguments...)
+	return status, stdout + stderr
 }
 
 func requireSuccess(t *testing.T, arguments ...string) string {
@@ -128,23 +99,11 @@ func (c *testCluster) getToken(role string) string {
 
 // sendRequest returns the response's status and body, or 0 and the error.
 func (c *testCluster) sendRequest(method, url, token, body string) (int, string) {
-	request, err := http.NewRequestWithContext(c.t.Context(), method, url, strings.NewReader(body))
+	status, response, err := clustertest.SendHTTP(c.t.Context(), c.Cluster, method, url, token, body)
 	if err != nil {
 		return 0, err.Error()
 	}
-	if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := c.GetHTTPClient().Do(request)
-	if err != nil {
-		return 0, err.Error()
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, err.Error()
-	}
-	return response.StatusCode, string(content)
+	return status, response
 }
 
 // putRecords creates the records PREFIX0, PREFIX1 and so on, whose seller is prefix.

@@ -15,6 +15,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 const (
@@ -71,7 +72,7 @@ func (c *testCluster) newHTTPWorkload() workload {
 	for i, node := range c.nodes {
 		isReady[i].Store(true)
 		go func() {
-			for ; c.t.Context().Err() == nil; time.Sleep(pollInterval) {
+			for ; c.t.Context().Err() == nil; time.Sleep(clustertest.PollInterval) {
 				code, _ := c.sendRequest("GET", node.GetURL("/readyz"), "", "")
 				isReady[i].Store(code == http.StatusOK)
 			}

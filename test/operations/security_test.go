@@ -16,6 +16,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 func TestCertsProtectsKeysAndNeverOverwrites(t *testing.T) {
@@ -105,7 +106,7 @@ func TestClientCredentialsCannotActAsPeer(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, Secure: true})
 	config := c.GetClientConfig()
 	config.Endpoints, config.DisableRetries = []string{c.nodes[0].PeerAddress}, true
-	_, err := newClient(t, config).Status(newContext(t), &lagboundv1.StatusRequest{})
+	_, err := clustertest.NewClient(t, config).Status(newContext(t), &lagboundv1.StatusRequest{})
 	require.Equal(t, client.Unavailable, client.GetCode(err))
 
 	config.TLS = config.TLS.Clone()
