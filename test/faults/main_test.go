@@ -71,6 +71,21 @@ func buildPatched(t *testing.T, name string, patches []patch) string {
 // buildBinary builds lagbound with fault injection, and with patches as an overlay.
 func buildBinary(name string, patches []patch) (string, error) {
 	binary := filepath.Join(buildDirectory, name)
+	overlayPath, err := writeOverlay(binary, patches)
+	if err != nil {
+		return "", err
+	}
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "faults", "-overlay", overlayPath, "-o", binary, "./cmd/lagbound")
+	command.Dir = repositoryRoot
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
+	}
+	return binary, nil
+}
+
+// writeOverlay writes the patched sources to paths that start with prefix, and
+// returns the file to pass to go build -overlay.
+func writeOverlay(prefix string, patches []patch) (string, error) {
 	replacements := map[string]string{}
 	for i, change := range patches {
 		path := change.path
@@ -85,7 +100,7 @@ func buildBinary(name string, patches []patch) (string, error) {
 		if patched, isPatched := replacements[path]; isPatched {
 			source = patched
 		}
-		replacements[path] = fmt.Sprintf("%s-%d.go", binary, i)
+		replacements[path] = fmt.Sprintf("%s-%d.go", prefix, i)
 		if err := change.writePatched(source, replacements[path]); err != nil {
 			return "", err
 		}
@@ -94,15 +109,7 @@ func buildBinary(name string, patches []patch) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := os.WriteFile(binary+".json", overlay, 0o600); err != nil {
-		return "", err
-	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "faults", "-overlay", binary+".json", "-o", binary, "./cmd/lagbound")
-	command.Dir = repositoryRoot
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
-	}
-	return binary, nil
+	return prefix + ".json", os.WriteFile(prefix+".json", overlay, 0o600)
 }
 
 func (p patch) writePatched(source, target string) error {

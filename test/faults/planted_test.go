@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -18,17 +19,16 @@ func findFault(t *testing.T, name string) fault {
 
 var pauseAllBuilders = fault{"pause-all-builders", (*testCluster).pauseAllBuilders}
 
-// TestPlantedBugs shows that the harness detects a violation of each promise. The
-// bugs exist only in overlays of the source.
-func TestPlantedBugs(t *testing.T) {
-	requireLong(t)
-	t.Parallel()
-	for _, bug := range []struct {
-		promise checker.Promise
-		name    string
-		fault   fault
-		patches []patch
-	}{
+// plantedBug violates promise when fault is injected.
+type plantedBug struct {
+	promise checker.Promise
+	name    string
+	fault   fault
+	patches []patch
+}
+
+func listPlantedBugs(t *testing.T) []plantedBug {
+	return []plantedBug{
 		{checker.P1, "read-without-barrier", findFault(t, "partition-symmetric"), []patch{
 			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, newBarrierRequest(ctx))", "make([]shard.BarrierResult, len(owners))"},
 		}},
@@ -53,7 +53,23 @@ func TestPlantedBugs(t *testing.T) {
 		{checker.P5, "builder-skips-deletes", findFault(t, "kill-minority"), []patch{
 			{"internal/builder/replay.go", "r.batch.add(index.Change{", "if change.Deleted && change.Version%16 == 0 { return true }\nr.batch.add(index.Change{"},
 		}},
-	} {
+	}
+}
+
+// TestPlantedBugsApply runs without -long, so that an edit of patched source fails at once.
+func TestPlantedBugsApply(t *testing.T) {
+	for _, bug := range listPlantedBugs(t) {
+		_, err := writeOverlay(filepath.Join(t.TempDir(), bug.name), bug.patches)
+		require.NoError(t, err, bug.name)
+	}
+}
+
+// TestPlantedBugs shows that the harness detects a violation of each promise. The
+// bugs exist only in overlays of the source.
+func TestPlantedBugs(t *testing.T) {
+	requireLong(t)
+	t.Parallel()
+	for _, bug := range listPlantedBugs(t) {
 		name := string(bug.promise) + "-" + bug.name
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
