@@ -112,9 +112,18 @@ func (m *Matcher) Refresh() error {
 func (m *Matcher) MatchesAll() bool { return len(m.predicates) == 0 && !m.excludesRows }
 
 // Filter compacts live rows, in order, to those that match.
-func (m *Matcher) Filter(rows []uint32) []uint32 {
+func (m *Matcher) Filter(rows []uint32) []uint32 { return m.filterExcept(rows, nil) }
+
+// FilterLeaf is Filter for rows that walk has returned since the table last changed.
+func (m *Matcher) FilterLeaf(walk *Walk, rows []uint32) []uint32 {
+	return m.filterExcept(rows, walk.satisfied)
+}
+
+func (m *Matcher) filterExcept(rows []uint32, satisfied *predicate) []uint32 {
 	for _, p := range m.predicates {
-		rows = p.filter(rows)
+		if p != satisfied {
+			rows = p.filter(rows)
+		}
 	}
 	if m.excludesRows {
 		rows = m.filterByRanges(rows)

@@ -20,6 +20,8 @@ type predicate struct {
 	// memberCodes holds the nonzero codes of members as of dictionaryEpoch.
 	memberCodes     codeSet
 	dictionaryEpoch uint64
+	// codeRanges caches the result of buildCodeRanges.
+	codeRanges []codeRange
 	// bounds contains the values that the condition's Lower and Upper admit.
 	bounds    interval
 	hasBounds bool
@@ -60,6 +62,7 @@ func newPredicate(c *column, condition *record.Condition) (*predicate, error) {
 func (p *predicate) encodeMembers() {
 	d := p.column.dictionary
 	p.memberCodes.reset(len(p.members))
+	p.codeRanges = nil
 	for _, value := range p.members {
 		if d == nil {
 			p.memberCodes.add(encodeInt64(value.Int64))
@@ -151,19 +154,24 @@ func (p *predicate) testCodes(codes []uint64, matches []bool) {
 	}
 }
 
-func (p *predicate) testInt64Bounds(codes []uint64, matches []bool) {
+// getInt64Bounds returns the width codes from low on that are within the
+// bounds. The result is arbitrary for code 0.
+func (p *predicate) getInt64Bounds() (low, width uint64) {
 	if p.bounds.isEmpty() {
-		clear(matches)
-		return
+		return 0, 0
 	}
-	// The matching codes are the width codes from low on. Width 0 is the whole
-	// range if both bounds are inclusive, and otherwise no code.
 	lower, upper := &p.bounds.lower, &p.bounds.upper
-	low := lower.key.prefix + uint64(convertToInt(lower.isAfter))
-	width := upper.key.prefix + uint64(convertToInt(upper.isAfter)) - low
+	low = lower.key.prefix + uint64(convertToInt(lower.isAfter))
+	width = upper.key.prefix + uint64(convertToInt(upper.isAfter)) - low
+	// Width 0 is the whole range if both bounds are inclusive, and otherwise no code.
 	if width == 0 && !lower.isAfter && upper.isAfter {
-		low, width = 1, math.MaxUint64
+		return 1, math.MaxUint64
 	}
+	return low, width
+}
+
+func (p *predicate) testInt64Bounds(codes []uint64, matches []bool) {
+	low, width := p.getInt64Bounds()
 	for i, code := range codes {
 		matches[i] = code-low < width
 	}

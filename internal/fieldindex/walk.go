@@ -24,6 +24,8 @@ type Walk struct {
 	// Length is the estimated number of rows that the walk reads.
 	Length int
 
+	// satisfied, if not nil, matches every row of the walk.
+	satisfied    *predicate
 	segments     []segment
 	isOrdered    bool
 	isDescending bool
@@ -55,7 +57,7 @@ func (m *Matcher) NewCandidateWalk() *Walk {
 	if best == nil {
 		return nil
 	}
-	w := &Walk{Length: best.getWalkLength()}
+	w := &Walk{Length: best.getWalkLength(), satisfied: best.predicate}
 	w.addSegments(best.index, best.intervals, false, nil)
 	return w
 }
@@ -82,6 +84,7 @@ func (m *Matcher) addFieldSegments(w *Walk, c *column, share float64) {
 		}
 	}
 	w.Length = int(share*float64(source.getWalkLength())) + leafCapacity
+	w.satisfied = source.predicate
 	w.addSegments(&c.index, source.intervals, false, nil)
 	if source.predicate == nil || source.predicate.matchesAbsent {
 		w.addSegments(&m.table.keyIndex, m.getRangeIntervals(), true, c)

@@ -12,29 +12,26 @@ func (t *Table) Insert(key record.Key, version uint64, fields record.Fields) (ui
 	if err := t.keyIndex.reserveInsert(); err != nil {
 		return NoRow, err
 	}
-	row, err := t.allocateRow(key, version, fields)
-	if err == nil {
-		t.keyIndex.insert(row)
-		t.commitValues(row)
-	}
-	return row, err
-}
-
-// allocateRow adds a row that is in no index and has no values, and acquires
-// those of fields.
-func (t *Table) allocateRow(key record.Key, version uint64, fields record.Fields) (uint32, error) {
 	if err := t.reserveRow(); err != nil {
 		return NoRow, err
 	}
 	if err := t.acquireValues(NoRow, fields); err != nil {
 		return NoRow, err
 	}
+	row := t.initializeRow(key, uint8(version))
+	t.keyIndex.insert(row)
+	t.commitValues(row)
+	return row, nil
+}
+
+// initializeRow allocates a reserved row, which is in no index and has no values.
+func (t *Table) initializeRow(key record.Key, versionByte uint8) uint32 {
 	row, halves := t.rows.allocate(), splitKey(key)
 	*t.rows.get(row) = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow}
-	t.versions.Items[row] = uint8(version)
+	t.versions.Items[row] = versionByte
 	t.liveRows.set(row, true)
 	t.insertCount++
-	return row, nil
+	return row
 }
 
 func (t *Table) reserveRow() error {

@@ -1,11 +1,15 @@
 package hnsw
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/vector"
 )
 
 // minWordsPerWorker keeps small graphs on one goroutine while loading.
@@ -68,68 +72,120 @@ func readHeader(config *Config, reader io.Reader) (minSlotCount int, err error) 
 	return int(binary.LittleEndian.Uint32(header[headerBytes-4:])), nil
 }
 
-func (g *Graph) readBlocks(reader io.Reader) error {
-	buffer := make([]byte, maxBlockBytes)
-	for {
-		if _, err := io.ReadFull(reader, buffer[:4]); err != nil {
-			return err
-		}
-		length := binary.LittleEndian.Uint32(buffer)
-		if length == 0 {
-			return nil
-		}
-		if length > maxBlockBytes {
-			return fmt.Errorf("block length is %d, expected at most %d", length, maxBlockBytes)
-		}
-		block := buffer[:length]
-		_, err := io.ReadFull(reader, block)
-		for err == nil && len(block) > 0 {
-			block, err = g.parseSlot(block)
-		}
-		if err != nil {
-			return err
-		}
-	}
+// loadedBlock is a block of a checkpoint whose slots have been allocated.
+type loadedBlock struct {
+	data      []byte
+	firstSlot uint32
 }
 
-// parseSlot appends the slot at the start of data and returns the remaining data.
-func (g *Graph) parseSlot(data []byte) ([]byte, error) {
-	if len(data) < 2 {
+// readBlocks lets the workers take turns at reading a block, and parse theirs in parallel.
+func (g *Graph) readBlocks(reader io.Reader) error {
+	var (
+		mutex    sync.Mutex // guards reader, the slot count and the next two variables
+		isDone   bool
+		firstErr error
+	)
+	readNext := func(buffer []byte, parseErr error) (block loadedBlock) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if firstErr = cmp.Or(firstErr, parseErr); firstErr == nil && !isDone {
+			block, firstErr = g.readBlock(reader, buffer)
+			isDone = len(block.data) == 0
+		}
+		return block
+	}
+	g.runWorkers(len(g.workers), func(*worker) {
+		buffer := make([]byte, maxBlockBytes)
+		for block := readNext(buffer, nil); len(block.data) > 0; {
+			block = readNext(buffer, g.parseBlock(block))
+		}
+	})
+	return firstErr
+}
+
+// readBlock checks a block's framing and allocates its slots. At the end of the
+// checkpoint, and on an error, the block is empty.
+func (g *Graph) readBlock(reader io.Reader, buffer []byte) (loadedBlock, error) {
+	if _, err := io.ReadFull(reader, buffer[:4]); err != nil {
+		return loadedBlock{}, err
+	}
+	length := binary.LittleEndian.Uint32(buffer)
+	if length > maxBlockBytes {
+		return loadedBlock{}, fmt.Errorf("block length is %d, expected at most %d", length, maxBlockBytes)
+	}
+	block := loadedBlock{data: buffer[:length], firstSlot: uint32(g.slots.getCount())}
+	_, err := io.ReadFull(reader, block.data)
+	slot := block.firstSlot
+	for rest := block.data; err == nil && len(rest) > 0; slot++ {
+		rest, err = g.skipSlot(slot, rest)
+	}
+	if err == nil && slot > block.firstSlot {
+		err = g.growArrays(int(slot))
+	}
+	if err != nil {
+		return loadedBlock{}, err
+	}
+	g.slots.count.Store(int64(slot))
+	return block, nil
+}
+
+// skipSlot checks the state and the lengths of the slot at the start of data, and
+// returns the remaining data.
+func (g *Graph) skipSlot(slot uint32, data []byte) ([]byte, error) {
+	if data[0] > stateTombstone {
+		return nil, fmt.Errorf("slot state is %d, expected at most %d", data[0], stateTombstone)
+	}
+	length := 2
+	if data[0] != stateFree {
+		length += g.codes.GetSerializedSize()
+		for layer := range g.edges.getLevel(slot) + 1 {
+			if length >= len(data) {
+				return nil, errTruncatedSlot
+			}
+			if data[length] > maxDegree {
+				return nil, fmt.Errorf("layer %d has %d edges, expected at most %d", layer, data[length], maxDegree)
+			}
+			length += 1 + 4*int(data[length])
+		}
+	}
+	if length > len(data) {
 		return nil, errTruncatedSlot
 	}
-	slot, state := uint32(g.slots.getCount()), data[0]
-	if state > stateTombstone {
-		return nil, fmt.Errorf("slot state is %d, expected at most %d", state, stateTombstone)
-	}
-	if err := g.addSlot(); err != nil {
-		return nil, err
-	}
-	g.slots.generations.Items[slot] = data[1]
-	if data = data[2:]; state == stateFree {
-		return data, nil
-	}
-	codeSize := min(len(data), g.codes.GetSerializedSize())
-	if err := g.codes.ParseCode(&g.batch.code, data[:codeSize]); err != nil {
-		return nil, err
-	}
-	g.codes.SetCode(slot, &g.batch.code)
-	g.slots.occupied.add(slot)
-	g.slots.markLive(slot)
-	if state == stateTombstone {
-		g.slots.markDeleted(slot)
-	}
-	return g.parseRows(slot, data[codeSize:])
+	return data[length:], nil
 }
 
-func (g *Graph) parseRows(slot uint32, data []byte) ([]byte, error) {
+func (g *Graph) parseBlock(block loadedBlock) error {
+	var (
+		code        vector.Code
+		stateCounts int64
+	)
+	for slot, data := block.firstSlot, block.data; len(data) > 0; slot++ {
+		state := data[0]
+		g.slots.generations.Items[slot] = data[1]
+		if data = data[2:]; state == stateFree {
+			continue
+		}
+		codeSize := g.codes.GetSerializedSize()
+		if err := g.codes.ParseCode(&code, data[:codeSize]); err != nil {
+			return err
+		}
+		g.codes.SetCode(slot, &code)
+		g.slots.occupied.add(slot)
+		if state == stateLive {
+			g.slots.live.add(slot)
+			stateCounts += liveUnit
+		} else {
+			stateCounts += tombstoneUnit
+		}
+		data = g.parseRows(slot, data[codeSize:])
+	}
+	g.slots.stateCounts.Add(stateCounts)
+	return nil
+}
+
+func (g *Graph) parseRows(slot uint32, data []byte) []byte {
 	for layer := range g.edges.getLevel(slot) + 1 {
-		if len(data) < 1 || len(data) < 1+4*int(data[0]) {
-			return nil, errTruncatedSlot
-		}
 		edgeCount := int(data[0])
-		if edgeCount > maxDegree {
-			return nil, fmt.Errorf("layer %d has %d edges, expected at most %d", layer, edgeCount, maxDegree)
-		}
 		// A graph with a larger MaxSlots may have had more edges, and to more slots.
 		var buffer edgeBuffer
 		row, edges := g.edges.getRow(slot, layer), buffer[:0]
@@ -141,7 +197,7 @@ func (g *Graph) parseRows(slot uint32, data []byte) ([]byte, error) {
 		row.setEdges(edges)
 		data = data[1+4*edgeCount:]
 	}
-	return data, nil
+	return data
 }
 
 // restoreInvariants rebuilds the duplicate index and the spanning tree. It
@@ -154,10 +210,18 @@ func (g *Graph) restoreInvariants() {
 	g.setEntries(root, NoSlot)
 	hasParent := &g.reachability.reached
 	hasParent.add(root)
-	g.runForEach(wordCount, wordCount/minWordsPerWorker, func(_ *worker, wordIndex int) {
-		for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)) {
-			for layer := range g.edges.getLevel(slot) + 1 {
-				g.validateRow(slot, layer, hasParent)
+	// Task 0 rebuilds the duplicate index, and each other task validates some words.
+	taskCount := 1 + (wordCount+minWordsPerWorker-1)/minWordsPerWorker
+	g.runForEach(taskCount, wordCount/minWordsPerWorker, func(_ *worker, task int) {
+		if task == 0 {
+			g.rebuildDuplicates()
+			return
+		}
+		for wordIndex := (task - 1) * minWordsPerWorker; wordIndex < min(wordCount, task*minWordsPerWorker); wordIndex++ {
+			for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)) {
+				for layer := range g.edges.getLevel(slot) + 1 {
+					g.validateRow(slot, layer, hasParent)
+				}
 			}
 		}
 	})
@@ -166,7 +230,10 @@ func (g *Graph) restoreInvariants() {
 			w.relinkOrphan(slot)
 		}
 	})
-	for wordIndex := range wordCount {
+}
+
+func (g *Graph) rebuildDuplicates() {
+	for wordIndex := range g.slots.getWordCount() {
 		for slot := range iterateSlots(wordIndex, g.slots.live.words[wordIndex].Load()) {
 			g.duplicates.add(slot)
 		}
@@ -179,20 +246,27 @@ func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
 	var buffer, targetBuffer edgeBuffer
 	row := g.edges.getRow(slot, layer)
 	kept, targets, childCount := buffer[:0], targetBuffer[:0], 0
+	// A target can repeat only if its low byte does.
+	var hasLowByte [256]bool
+	isChanged := false
 	for _, edge := range row.loadEdges(&buffer) {
 		target := edge &^ treeFlag
 		if target == slot || int(target) >= g.slots.getCount() || !g.slots.occupied.contains(target) ||
-			layer > 0 && g.edges.getLevel(target) < layer || slices.Contains(targets, target) {
+			layer > 0 && g.edges.getLevel(target) < layer || hasLowByte[uint8(target)] && slices.Contains(targets, target) {
+			isChanged = true
 			continue
 		}
+		hasLowByte[uint8(target)] = true
 		if edge != target && layer == 0 && childCount < row.getMaxChildren() && g.edges.precedes(slot, target) && hasParent.add(target) {
 			childCount++
-		} else {
-			edge = target
+		} else if edge != target {
+			edge, isChanged = target, true
 		}
 		kept, targets = append(kept, edge), append(targets, target)
 	}
-	row.setEdges(kept)
+	if isChanged {
+		row.setEdges(kept)
+	}
 }
 
 // relinkOrphan restores the in-edges of a slot, which are typically missing

@@ -91,6 +91,12 @@ func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32
 	return results, t.isComplete()
 }
 
+// GetBeamWidth returns the width of the running or last Search on layer 0.
+func (s *Searcher) GetBeamWidth() int { return s.traversal.width }
+
+// Stop, when called by the accept function, ends the Search as incomplete.
+func (s *Searcher) Stop() { s.traversal.remainingVisits = 0 }
+
 // ComputeDistances stores the approximate distance to each of slots.
 func (s *Searcher) ComputeDistances(slots []uint32, distances []float32) {
 	s.scanSlots(slots, func(start, end int) {

@@ -14,6 +14,8 @@ const (
 	// slot's to its spacingRank-th neighbor by the factor maxSpacingRatio.
 	maxSpacingRatio = 2
 	spacingRank     = 3
+	// Up to maxAdjacentRatio, a slot counts as part of the query's cluster.
+	maxAdjacentRatio = 3
 )
 
 // In data of high intrinsic dimension, the distances in a beam are nearly equal,
@@ -73,17 +75,28 @@ func (s *Searcher) computeSquaredRatio(a, b float32) float32 {
 }
 
 func (s *Searcher) isQueryDistant() bool {
-	g, nearest := s.traversal.graph, s.traversal.nearestLive
-	if nearest == noCandidate {
-		return false
-	}
+	nearest := s.traversal.nearestLive
+	return nearest != noCandidate &&
+		s.computeSpacingRatio(Neighbor{Slot: nearest.getSlot(), Distance: nearest.getDistance()}) > maxSpacingRatio
+}
+
+// IsAdjacent reports whether the last of neighbors, which Search returned, is in the
+// query's own cluster. A traversal then reaches every nearer slot without crossing a gap.
+func (s *Searcher) IsAdjacent(neighbors []Neighbor) bool {
+	return s.traversal.graph.config.Metric != vector.Dot && s.computeSpacingRatio(neighbors[len(neighbors)-1]) <= maxAdjacentRatio
+}
+
+// computeSpacingRatio returns the squared distance from the query to a slot, over
+// that from the slot to its spacingRank-th neighbor.
+func (s *Searcher) computeSpacingRatio(neighbor Neighbor) float32 {
+	g := s.traversal.graph
 	var buffer edgeBuffer
-	targets := g.edges.getRow(nearest.getSlot(), 0).loadTargets(&buffer)
+	targets := g.edges.getRow(neighbor.Slot, 0).loadTargets(&buffer)
 	if len(targets) == 0 {
-		return false
+		return 0
 	}
 	distances := s.traversal.scratch.distances[:len(targets)]
-	g.codes.ComputeLinkDistances(nearest.getSlot(), targets, distances)
+	g.codes.ComputeLinkDistances(neighbor.Slot, targets, distances)
 	slices.Sort(distances)
-	return s.computeSquaredRatio(nearest.getDistance(), distances[min(spacingRank, len(distances))-1]) > maxSpacingRatio
+	return s.computeSquaredRatio(neighbor.Distance, distances[min(spacingRank, len(distances))-1])
 }

@@ -10,15 +10,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
+// loadBufferBytes bounds a batch of rows.
+const loadBufferBytes = 8 * maxBlockBytes
+
 // loader is the state of one call of Load.
 type loader struct {
 	index  *Index
 	reader io.Reader
+	// rows is the batch that is being read, whose fields alias buffer.
+	rows   []fieldindex.LoadedRow
 	buffer []byte
 }
 
@@ -29,7 +35,7 @@ func Load(config Config, reader io.Reader) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := loader{index: x, reader: reader, buffer: make([]byte, maxBlockBytes)}
+	l := loader{index: x, reader: reader, buffer: make([]byte, 0, loadBufferBytes)}
 	if err = l.readTable(); err == nil {
 		// A key that was deleted and created again may occur twice. The replay
 		// corrects whichever row is kept.
@@ -48,16 +54,19 @@ func Load(config Config, reader io.Reader) (*Index, error) {
 	return x, nil
 }
 
+// readBlock appends a block to the buffer, which has room for it.
 func (l *loader) readBlock() (wire.Decoder, error) {
-	if _, err := io.ReadFull(l.reader, l.buffer[:4]); err != nil {
+	unused := l.buffer[len(l.buffer):cap(l.buffer)]
+	if _, err := io.ReadFull(l.reader, unused[:4]); err != nil {
 		return wire.Decoder{}, err
 	}
-	length := binary.LittleEndian.Uint32(l.buffer)
+	length := int(binary.LittleEndian.Uint32(unused))
 	if length > maxBlockBytes {
 		return wire.Decoder{}, fmt.Errorf("block length is %d, expected at most %d", length, maxBlockBytes)
 	}
-	_, err := io.ReadFull(l.reader, l.buffer[:length])
-	return wire.NewDecoder(l.buffer[:length]), err
+	l.buffer = l.buffer[:len(l.buffer)+length]
+	_, err := io.ReadFull(l.reader, unused[:length])
+	return wire.NewDecoder(unused[:length]), err
 }
 
 // readTable reads everything before the graph.
@@ -109,41 +118,47 @@ func readFieldList(block *wire.Decoder) ([]record.Field, error) {
 	return fields, nil
 }
 
+// readRows adds the rows in batches of several blocks.
 func (l *loader) readRows() error {
-	for {
-		block, err := l.readBlock()
-		if err != nil || !block.HasMore() {
-			return err
-		}
-		for block.HasMore() {
-			if err := l.readRow(&block); err != nil {
+	x := l.index
+	for isLastBatch := false; !isLastBatch; {
+		l.rows, l.buffer = l.rows[:0], l.buffer[:0]
+		for !isLastBatch && len(l.buffer)+maxBlockBytes <= loadBufferBytes {
+			block, err := l.readBlock()
+			isLastBatch = !block.HasMore()
+			for err == nil && block.HasMore() {
+				err = l.readRow(&block)
+			}
+			if err != nil {
 				return err
 			}
 		}
+		if err := x.table.AppendUnindexed(l.rows, x.config.Workers); err != nil {
+			return err
+		}
 	}
+	l.buffer = l.buffer[:0]
+	return nil
 }
 
-// readRow adds one row. Until linkRows, its link to the previous sibling holds
-// the generation that its slot must have.
+// readRow adds one row to the batch. Until linkRows, its link to the previous
+// sibling holds the generation that its slot must have.
 func (l *loader) readRow(block *wire.Decoder) error {
-	x := l.index
-	key, version, fields := record.ReadKey(block), uint64(block.ReadUint8()), block.ReadBytes()
+	links, row := &l.index.links, l.index.table.GetRowLimit()+len(l.rows)
+	l.rows = append(l.rows, fieldindex.LoadedRow{Key: record.ReadKey(block), VersionByte: block.ReadUint8(), Fields: block.ReadBytes()})
 	slotLink, generation := block.ReadUvarint(), uint8(0)
 	if slotLink != 0 {
 		generation = block.ReadUint8()
 	}
-	if block.Err() != nil || slotLink > uint64(x.links.maxSlotLink) {
+	if block.Err() != nil || slotLink > uint64(links.maxSlotLink) {
 		return wire.ErrMalformed
 	}
-	if err := x.links.growRows(x.table.GetRowLimit() + 1); err != nil {
+	if err := links.growRows(row + 1); err != nil {
 		return err
 	}
-	row, err := x.table.InsertUnindexed(key, version, fields)
-	if err == nil {
-		x.links.slots.Set(row, uint32(slotLink))
-		x.links.previousRows.Set(row, uint32(generation))
-	}
-	return err
+	links.slots.Set(uint32(row), uint32(slotLink))
+	links.previousRows.Set(uint32(row), uint32(generation))
+	return nil
 }
 
 // linkRows attaches each row to its slot if the slot still holds the row's

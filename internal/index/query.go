@@ -130,7 +130,7 @@ func (r *reader) countByWalk() (count int, ok bool) {
 	}
 	for !walk.IsDone() {
 		*r.rows, _ = walk.AppendLeaf((*r.rows)[:0])
-		count += len(r.matcher.Filter(*r.rows))
+		count += len(r.matcher.FilterLeaf(walk, *r.rows))
 	}
 	return count, true
 }

@@ -12,12 +12,9 @@ import (
 const (
 	// A slice of a read tests at most this many rows, in about 50 us.
 	walkRowsPerSlice = 4096
-	scanRowsPerSlice = 16384
-	// rowsPerBatch is the number of rows that a scan filters at a time.
-	rowsPerBatch = 512
-	// scanSpeedup is how many rows a scan tests in the time that a walk, whose
-	// rows are scattered in memory, tests one.
-	scanSpeedup = 4
+	scanRowsPerSlice = 32768
+	// walkRowNanoseconds converts the cost of a scan to rows of a walk, which are scattered in memory.
+	walkRowNanoseconds = 6
 	// maxRetainedRows bounds a pooled row buffer.
 	maxRetainedRows = 2 * walkRowsPerSlice
 )
@@ -110,10 +107,8 @@ func (r *reader) scanRows(consume rowConsumer) error {
 	for next := 0; next < r.rowLimit; {
 		err := r.runSlice(func() {
 			rows := (*r.rows)[:0]
-			for end := min(r.rowLimit, next+scanRowsPerSlice); next < end && len(rows) < r.maxMatchesPerSlice; next += rowsPerBatch {
-				first := len(rows)
-				rows = r.index.table.AppendLiveRows(rows, next, next+rowsPerBatch)
-				rows = rows[:first+len(r.matcher.Filter(rows[first:]))]
+			for end := min(r.rowLimit, next+scanRowsPerSlice); next < end && len(rows) < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
+				rows = r.matcher.AppendMatches(rows, next)
 			}
 			*r.rows = rows
 			consume(rows)
@@ -137,7 +132,7 @@ func (r *reader) walkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, 
 			for end := length + walkRowsPerSlice; length < end && len(rows) < matchesPerCall && !walk.IsDone(); {
 				first, readCount := len(rows), 0
 				rows, readCount = walk.AppendLeaf(rows)
-				rows = rows[:first+len(r.matcher.Filter(rows[first:]))]
+				rows = rows[:first+len(r.matcher.FilterLeaf(walk, rows[first:]))]
 				length += readCount
 			}
 			*r.rows = rows
@@ -158,7 +153,7 @@ type collectionPlan struct {
 
 // planCollection runs under the lock, after the matcher's Estimate.
 func (r *reader) planCollection() collectionPlan {
-	scanCost := r.rowLimit / scanSpeedup
+	scanCost := r.matcher.EstimateScanNanoseconds() / walkRowNanoseconds
 	if walk := r.matcher.NewCandidateWalk(); walk != nil && walk.Length < scanCost {
 		return collectionPlan{walk: walk, cost: walk.Length}
 	}

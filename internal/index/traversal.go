@@ -16,6 +16,8 @@ const (
 	baseVisits    = 300
 	visitsPerEf   = 12
 	visitExponent = 0.75
+	// A filtered traversal ends after the filter has accepted about acceptedPerEf*ef slots.
+	acceptedPerEf = 3
 	// maxVisitCount bounds a traversal's duration, and the scratch memory of the one
 	// large traversal that the graph allows at a time (up to 40 bytes per visit).
 	maxVisitCount = 128 << 10
@@ -34,14 +36,17 @@ type traversalPlan struct {
 	maxWideVisits int
 	selectivity   float64
 	isFiltered    bool
+	// scanTests is the number of slots that a filtered traversal tests in the time of a scan.
+	scanTests float64
 }
 
 // planTraversal compares a traversal with a scan of the matches' codes. Costs
-// are in rows of a walk: see journal/filter-planner.md.
+// are in nanoseconds: see journal/filter-planner.md.
 func (s *search) planTraversal(matchCount int) traversalPlan {
 	dimensions := float64(len(s.request.Embedding))
-	codeCost, visitCost := 1.5+dimensions/64, 8+dimensions/48
-	scanVisits := (float64(s.collection.cost) + float64(matchCount)*codeCost) / visitCost
+	codeCost, visitCost, testCost := 10+dimensions/12, 45+dimensions/10, 270+dimensions/8
+	scanCost := float64(s.collection.cost*walkRowNanoseconds) + float64(matchCount)*codeCost
+	scanVisits := scanCost / visitCost
 
 	selectivity := float64(max(1, matchCount)) / float64(max(1, s.index.table.GetRowCount()))
 	ef := max(s.request.Ef, s.request.Limit)
@@ -53,18 +58,14 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 		ef += (dotEfFactor - 1) * min(ef, 2*defaultEf)
 	}
 	expectedVisits := baseVisits + visitsPerEf*float64(ef)/math.Pow(selectivity, visitExponent)
-	if expectedVisits > min(scanVisits, maxVisitCount) {
+	isFiltered, scanTests := !s.matcher.MatchesAll(), scanCost/testCost
+	if expectedVisits > min(scanVisits, maxVisitCount) || isFiltered && acceptedPerEf*float64(ef)/selectivity > scanTests {
 		return traversalPlan{}
 	}
-	// A filtered traversal that runs long has usually met an excluded
-	// neighborhood, which ends in a scan anyway.
-	isFiltered, maxVisits := !s.matcher.MatchesAll(), max(scanVisits, 2*expectedVisits)
-	if isFiltered {
-		maxVisits = max(min(scanVisits, 4*expectedVisits), 2*expectedVisits, scanVisits/8)
-	}
+	maxVisits := max(scanVisits, 2*expectedVisits)
 	return traversalPlan{
 		ef: ef, maxVisits: int(min(maxVisits, maxVisitCount)), maxWideVisits: int(min(scanVisits, maxVisitCount)),
-		selectivity: selectivity, isFiltered: isFiltered,
+		selectivity: selectivity, isFiltered: isFiltered, scanTests: scanTests,
 	}
 }
 
@@ -73,9 +74,13 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 func (s *search) traverseGraph() (complete bool, err error) {
 	searcher := s.index.graph.AcquireSearcher(s.request.Embedding)
 	defer searcher.Release()
+	acceptedCount := 0
 	acceptSlots := func(slots []uint32) (accepted []uint32) {
 		if err == nil {
 			err = s.runSlice(func() { accepted = s.filterSlots(slots) })
+		}
+		if acceptedCount += len(accepted); err != nil || s.isScanCheaper(searcher.GetBeamWidth(), acceptedCount) {
+			searcher.Stop()
 		}
 		return accepted
 	}
@@ -87,7 +92,7 @@ func (s *search) traverseGraph() (complete bool, err error) {
 		if s.traversal.isFiltered {
 			accept = acceptSlots
 		}
-		s.rejectedSlots = s.rejectedSlots[:0]
+		s.rejectedSlots, acceptedCount = s.rejectedSlots[:0], 0
 		neighbors, complete = searcher.Search(neighbors[:0], s.traversal.ef, accept, s.traversal.maxVisits)
 		if err != nil || !complete || s.isNeighborhoodExcluded(searcher, neighbors) {
 			return false, err
@@ -104,9 +109,19 @@ func (s *search) traverseGraph() (complete bool, err error) {
 	}
 }
 
+// isScanCheaper projects the rest of a traversal from the share of the slots that
+// the filter has accepted so far, which a correlated filter makes far lower than
+// its selectivity. Two imaginary accepted slots keep a small sample from ending it.
+func (s *search) isScanCheaper(beamWidth, acceptedCount int) bool {
+	testCount := float64(len(s.rejectedSlots) + acceptedCount)
+	remainingTests := float64(acceptedPerEf*beamWidth-acceptedCount) * testCount / float64(acceptedCount+2)
+	return max(remainingTests, testCount/2) > s.traversal.scanTests
+}
+
 // isNeighborhoodExcluded reports whether far more rejected slots are nearer than
-// the results than the filter's selectivity explains. The nearest matches are
-// then spread over distant clusters, of which a traversal enters only a few.
+// the results than the filter's selectivity explains, and the results are outside
+// the query's cluster. The nearest matches are then spread over distant clusters, of
+// which a traversal enters only a few.
 func (s *search) isNeighborhoodExcluded(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor) bool {
 	resultCount := min(s.request.Limit, len(neighbors))
 	// Under an uncorrelated filter, this is four standard deviations above the mean.
@@ -122,7 +137,7 @@ func (s *search) isNeighborhoodExcluded(searcher *hnsw.Searcher, neighbors []hns
 			nearerCount++
 		}
 	}
-	return nearerCount > maxNearerCount
+	return nearerCount > maxNearerCount && !searcher.IsAdjacent(neighbors[:resultCount])
 }
 
 // filterSlots compacts slots to those that have a matching row. When the lists

@@ -1,0 +1,13 @@
+//go:build !amd64
+
+package fieldindex
+
+const hasAVX512 = false
+
+func markRange32(words []uint64, codes []uint32, first, span uint32) {
+	markRangePortable(words, codes, first, span)
+}
+
+func markRange64(words, codes []uint64, first, span uint64) {
+	markRangePortable(words, codes, first, span)
+}
