@@ -66,6 +66,11 @@ func NewOverloaded(retryAfter time.Duration, format string, arguments ...any) *E
 	return &Error{Code: Overloaded, Message: fmt.Sprintf(format, arguments...), RetryAfter: retryAfter}
 }
 
+// NewTooLarge returns an InvalidArgument error for a limit in bytes that was exceeded.
+func NewTooLarge(format string, arguments ...any) *Error {
+	return &Error{Code: InvalidArgument, Message: fmt.Sprintf(format, arguments...), TooLarge: true}
+}
+
 // GetCodeName returns the public name of code, such as "NOT_FOUND".
 func GetCodeName(code Code) string { return strings.TrimPrefix(code.String(), "ERROR_CODE_") }
 

@@ -30,10 +30,8 @@ type reservation struct {
 func (r *reservation) charge(size int) error {
 	r.usedBytes += int64(size)
 	if limit := r.budget.Limit() / 4 * 3; r.usedBytes > limit {
-		err := apierror.New(apierror.InvalidArgument, "the response needs more than %d bytes, the limit for one request at "+
+		return apierror.NewTooLarge("the response needs more than %d bytes, the limit for one request at "+
 			"this node's --memory-limit: ask for fewer records (ids, limit or k), or omit with_embedding", limit)
-		err.TooLarge = true
-		return err
 	}
 	return r.reserveHeadroom(0)
 }

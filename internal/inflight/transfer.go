@@ -86,7 +86,5 @@ func CheckRequestSize(size int64) error {
 	if size <= record.MaxRequestBytes {
 		return nil
 	}
-	err := apierror.New(apierror.InvalidArgument, "the request has at least %d bytes, above the limit of %d", size, record.MaxRequestBytes)
-	err.TooLarge = true
-	return err
+	return apierror.NewTooLarge("the request has at least %d bytes, above the limit of %d", size, record.MaxRequestBytes)
 }

@@ -94,12 +94,6 @@ func (d *decoder) newError(format string, arguments ...any) *apierror.Error {
 	return apierror.New(apierror.InvalidArgument, "%s%s", formatPath(d.tokens.StackPointer()), fmt.Sprintf(format, arguments...))
 }
 
-func newTooLargeError(format string, arguments ...any) *apierror.Error {
-	err := apierror.New(apierror.InvalidArgument, format, arguments...)
-	err.TooLarge = true
-	return err
-}
-
 // formatPath turns /operations/3/id into operations[3].id.
 func formatPath(pointer jsontext.Pointer) string {
 	var path strings.Builder

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -108,7 +109,7 @@ func (s *source) chargeBuffer() error {
 	growth := bufferedBytes - s.peakBufferedBytes
 	s.peakBufferedBytes = bufferedBytes
 	if bufferedBytes > maxValueBytes {
-		return s.decoder.abort(newTooLargeError("the JSON value after byte offset %d is longer than the limit of %d bytes",
+		return s.decoder.abort(apierror.NewTooLarge("the JSON value after byte offset %d is longer than the limit of %d bytes",
 			s.decoder.tokens.InputOffset(), maxValueBytes))
 	}
 	return s.decoder.charge(bufferGrowthFactor * int(growth))

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -182,7 +183,7 @@ func (d *decoder) readPayload() (string, error) {
 		return "", d.abort(err)
 	}
 	if len(text) > record.MaxPayloadBytes {
-		return "", newTooLargeError("%s is %d bytes, above the limit of %d", formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)
+		return "", apierror.NewTooLarge("%s is %d bytes, above the limit of %d", formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)
 	}
 	if depth := record.MeasureJSONDepth(text); depth > record.MaxJSONDepth {
 		return "", d.newError(" has nesting depth %d, above the limit of %d", depth, record.MaxJSONDepth)

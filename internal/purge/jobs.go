@@ -65,9 +65,7 @@ func isActive(job *cluster.Purge) bool {
 func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, error) {
 	encodedFilter := filter.Encode()
 	if len(encodedFilter) > maxFilterBytes {
-		err := apierror.New(apierror.InvalidArgument, "filter has %d bytes, above the limit of %d for a purge", len(encodedFilter), maxFilterBytes)
-		err.TooLarge = true
-		return 0, err
+		return 0, apierror.NewTooLarge("filter has %d bytes, above the limit of %d for a purge", len(encodedFilter), maxFilterBytes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

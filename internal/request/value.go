@@ -22,9 +22,7 @@ func newInvalidError(format string, arguments ...any) error {
 }
 
 func newTooLargeError(parameter string, size, limit int) error {
-	err := apierror.New(apierror.InvalidArgument, "%s has %d bytes, above the limit of %d", parameter, size, limit)
-	err.TooLarge = true
-	return err
+	return apierror.NewTooLarge("%s has %d bytes, above the limit of %d", parameter, size, limit)
 }
 
 // addParameter prefixes the message of err with the path of a parameter, so that

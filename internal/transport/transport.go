@@ -151,8 +151,8 @@ func (t *Transport) RegisterStream(name string, handler StreamHandler) {
 
 func (t *Transport) isClosed() bool { return t.ctx.Err() != nil }
 
-// spawn runs function on a goroutine that Close waits for, unless the transport is closed.
-func (t *Transport) spawn(function func()) bool {
+// startGoroutine runs function on a goroutine that Close waits for, unless the transport is closed.
+func (t *Transport) startGoroutine(function func()) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	if t.isClosed() {
