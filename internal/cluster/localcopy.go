@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/failpoint"
@@ -50,25 +51,43 @@ func (m *Manager) getPath(format safefile.Format) string {
 	return m.config.FS.PathJoin(m.config.Directory, format.Name)
 }
 
-func (m *Manager) loadLocalCopy() error {
-	local := &m.localCopy
-	local.changed.Store(new(make(chan struct{})))
-	local.file = &peerpb.LocalCopy{}
-	content, err := safefile.ReadBytes(m.config.FS, m.getPath(localCopyFormat), localCopyFormat)
+// readLocalCopy returns a nil state if the node has not joined a cluster.
+func readLocalCopy(fileSystem vfs.FS, directory string) (file *peerpb.LocalCopy, state *encodedState, err error) {
+	file = &peerpb.LocalCopy{}
+	content, err := safefile.ReadBytes(fileSystem, fileSystem.PathJoin(directory, localCopyFormat.Name), localCopyFormat)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return file, nil, nil
 	}
 	if err == nil {
-		err = proto.Unmarshal(content, local.file)
+		err = proto.Unmarshal(content, file)
 	}
-	if err != nil || len(local.file.State) == 0 {
-		return err
+	if err == nil && len(file.State) > 0 {
+		state, err = decodeState(file.State)
 	}
-	if local.loaded, err = decodeState(local.file.State); err != nil {
-		return err
+	return file, state, err
+}
+
+// ReadStoredState returns a state from a Config.Directory without opening a Manager,
+// or nil if the node has not joined a cluster. It fails only if no copy is readable.
+func ReadStoredState(fileSystem vfs.FS, directory string) (*State, error) {
+	_, state, copyErr := readLocalCopy(fileSystem, directory)
+	if state != nil {
+		return state.State, nil
 	}
-	m.updateTransport(nil, local.loaded.State)
-	return nil
+	value, registerErr := readRegister(fileSystem, directory)
+	if value != nil {
+		return value.state.State, nil
+	}
+	return nil, errors.Join(copyErr, registerErr)
+}
+
+func (m *Manager) loadLocalCopy() (err error) {
+	local := &m.localCopy
+	local.changed.Store(new(make(chan struct{})))
+	if local.file, local.loaded, err = readLocalCopy(m.config.FS, m.config.Directory); local.loaded != nil {
+		m.updateTransport(nil, local.loaded.State)
+	}
+	return err
 }
 
 func (m *Manager) writeLocalCopyLocked(file *peerpb.LocalCopy) error {

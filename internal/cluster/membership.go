@@ -88,7 +88,7 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		return nil, err
 	}
 	var deadID transport.NodeID
-	if namesake := state.FindNodeByName(node.Name); namesake != nil && namesake.ID != node.ID && !state.hasDeparted(node.ID) {
+	if namesake := state.FindNodeByName(node.Name); namesake != nil && namesake.ID != node.ID && !state.HasDeparted(node.ID) {
 		// Two live nodes cannot have one address.
 		if namesake.PeerAddress != node.PeerAddress && m.probeNode(ctx, namesake.ID) {
 			return nil, apierror.New(apierror.InvalidArgument,
@@ -113,7 +113,8 @@ func (m *Manager) probeNode(ctx context.Context, id transport.NodeID) bool {
 	return false
 }
 
-func (s *State) hasDeparted(id transport.NodeID) bool {
+// HasDeparted reports whether id was retired or decommissioned.
+func (s *State) HasDeparted(id transport.NodeID) bool {
 	return slices.Contains(s.RetiredNodes, id) || slices.Contains(s.DecommissionedNodes, id)
 }
 
@@ -121,7 +122,7 @@ func (s *State) hasDeparted(id transport.NodeID) bool {
 func (s *State) admitNode(node Node, deadID transport.NodeID) error {
 	namesake := s.FindNodeByName(node.Name)
 	switch {
-	case s.FindNode(node.ID) != nil || s.hasDeparted(node.ID):
+	case s.FindNode(node.ID) != nil || s.HasDeparted(node.ID):
 		return nil
 	case namesake == nil && len(s.Nodes) >= maxNodeCount:
 		return apierror.New(apierror.InvalidArgument, "the cluster has reached the limit of %d nodes", maxNodeCount)

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/wire"
@@ -88,19 +90,28 @@ func (r *register) Destroy() error {
 	return safefile.SyncDirectory(m.config.FS, m.config.Directory)
 }
 
-func (m *Manager) loadRegister() error {
-	content, err := safefile.ReadBytes(m.config.FS, m.getPath(registerFormat), registerFormat)
+// readRegister returns nil if the node has no replica of the metadata group.
+func readRegister(fileSystem vfs.FS, directory string) (*registerValue, error) {
+	content, err := safefile.ReadBytes(fileSystem, fileSystem.PathJoin(directory, registerFormat.Name), registerFormat)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	value, decoder := &registerValue{}, wire.NewDecoder(content)
 	if err := value.applied.UnmarshalBinary(decoder.ReadBytes()); err != nil {
-		return err
+		return nil, err
 	}
 	if value.state, err = decodeState(decoder.Remaining()); err != nil {
+		return nil, err
+	}
+	return value, nil
+}
+
+func (m *Manager) loadRegister() error {
+	value, err := readRegister(m.config.FS, m.config.Directory)
+	if value == nil {
 		return err
 	}
 	stored := &register{manager: m}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -70,17 +71,36 @@ func lockDataDirectory(fileSystem vfs.FS, root string) (*dataDirectory, error) {
 
 func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.root, currentName, name) }
 
+func (d *dataDirectory) readIdentity(path string) (stored identity, err error) {
+	content, err := safefile.ReadBytes(d.fs, path, identityFormat)
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	return stored, err
+}
+
+// readClusterState returns nil if the current data has not joined a cluster.
+func (d *dataDirectory) readClusterState() (*cluster.State, error) {
+	return cluster.ReadStoredState(d.fs, d.getPath(clusterName))
+}
+
 // loadIdentity reads the identity, or chooses a new one if the directory is
 // empty or retired. It returns safefile.ErrCorrupt if part of the data is missing.
 func (d *dataDirectory) loadIdentity(name string) error {
-	content, err := safefile.ReadBytes(d.fs, d.getPath(identityName), identityFormat)
-	if _, retirementErr := d.fs.Stat(d.getPath(retirementName)); retirementErr == nil || errors.Is(err, fs.ErrNotExist) {
+	_, err := d.fs.Stat(d.getPath(retirementName))
+	if err == nil {
 		return d.startIdentity(name)
-	}
-	if err != nil {
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := json.Unmarshal(content, &d.identity); err != nil {
+	if d.identity, err = d.readIdentity(d.getPath(identityName)); errors.Is(err, fs.ErrNotExist) {
+		if state, err := d.readClusterState(); state != nil {
+			return fmt.Errorf("%w: %s is missing", safefile.ErrCorrupt, d.getPath(identityName))
+		} else if err != nil {
+			return err
+		}
+		return d.startIdentity(name)
+	} else if err != nil {
 		return err
 	}
 	if d.identity.Name != name {
@@ -128,11 +148,27 @@ func (d *dataDirectory) retireIdentity(reason error) error {
 	return safefile.WriteBytes(d.fs, d.getPath(retirementName), retirementFormat, []byte(reason.Error()))
 }
 
-// pruneRetired deletes the data of earlier identities, except for the newest
-// one's Raft log, which is the evidence if a restored disk ever voted.
-func (d *dataDirectory) pruneRetired() error {
+// wasReplacedIn reports whether the retired data at path is that of a node which has
+// left the cluster with the given state. Any other data may be the last copy of a shard.
+func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
+	if stored, err := d.readIdentity(d.fs.PathJoin(path, identityName)); err == nil {
+		return state.HasDeparted(stored.NodeID)
+	}
+	stored, err := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName))
+	if err != nil || stored == nil {
+		return false
+	}
+	previous := stored.FindNodeByName(d.identity.Name)
+	return previous != nil && state.HasDeparted(previous.ID)
+}
+
+// pruneRetired deletes the data of the earlier identities that state has replaced,
+// except for the newest one's Raft log, which is the evidence if a restored disk ever voted.
+func (d *dataDirectory) pruneRetired(state *cluster.State) error {
 	names, err := d.fs.List(d.root)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, retiredPrefix) })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, retiredPrefix) || !d.wasReplacedIn(state, d.fs.PathJoin(d.root, name))
+	})
 	slices.Sort(names)
 	for i, name := range names {
 		path := d.fs.PathJoin(d.root, name)

@@ -69,7 +69,7 @@ func (n *node) pruneRetiredData(state *cluster.State) {
 			return
 		}
 	}
-	if err := n.directory.pruneRetired(); err != nil {
+	if err := n.directory.pruneRetired(state); err != nil {
 		n.config.Logger.Warn("could not delete retired data", "error", err)
 	}
 }

@@ -110,7 +110,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 	case errors.Is(err, cluster.ErrDecommissioned):
 		logger.Info("the node was decommissioned, and stops")
 		return nil
-	case errors.Is(err, cluster.ErrJoinRefused):
+	case errors.Is(err, cluster.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):
 		return err
 	case errors.Is(err, multiraft.ErrStaleDisk), errors.Is(err, multiraft.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
 		if n.hasOnlyCopy() {
@@ -122,7 +122,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 			time.Sleep(restartDelay)
 		}
 		return ErrRestart
-	case hasStarted && !errors.Is(err, safefile.ErrUnsupportedVersion), errors.Is(err, syscall.ENOSPC):
+	case hasStarted, errors.Is(err, syscall.ENOSPC):
 		logger.Error("the node failed", "error", err)
 		time.Sleep(restartDelay)
 		return ErrRestart
@@ -131,10 +131,11 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 	}
 }
 
+// hasOnlyCopy reads the disk, because damage is often found before the state is loaded.
 func (n *node) hasOnlyCopy() bool {
-	if n.cluster == nil {
-		return false
+	state, err := n.directory.readClusterState()
+	if err != nil {
+		n.config.Logger.Warn("could not read the cluster's replica count", "error", err)
 	}
-	state := n.cluster.GetState()
 	return state != nil && state.ReplicaCount == 1
 }
