@@ -20,7 +20,11 @@ type electionState struct {
 	term      uint64
 	// leaderTick is when a leader of the current term was last heard.
 	leaderTick int64
-	voteFloor  wal.EntryID
+
+	// voteFloor applies until voteFloorEndTick.
+	voteFloor        wal.EntryID
+	voteFloorEndTick int64
+	hasSkippedTerms  bool
 }
 
 // getVoterRank returns how many voters other than excluded precede this replica.

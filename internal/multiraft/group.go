@@ -263,6 +263,7 @@ func (g *Group) handleTick(tick int64) {
 		g.tickFollower(tick)
 	}
 	g.tickBarriers(tick)
+	g.storeIdleCommit(tick)
 	g.applier.wakeIfQueued()
 	if tick-g.reads.tick > responsiveTicks {
 		g.reads.entries = nil

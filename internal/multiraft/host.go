@@ -80,6 +80,7 @@ func Open(config Config) (*Host, error) {
 		h.releaseQuotas()
 		return nil, err
 	}
+	h.startup.isLogNew, h.startup.confirmed = h.log.GetStamp().Counter == 1, map[transport.NodeID]bool{}
 	h.tick.Store(firstTick)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.closeOnce = sync.OnceValue(h.close)

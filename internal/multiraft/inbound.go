@@ -103,7 +103,12 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 		}
 	case raftpb.MsgHeartbeatResp:
 		return !isForThisLeader || len(m.GetContext()) == 0 || binary.LittleEndian.Uint64(m.GetContext()) <= g.leadership.lastReadSequence
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() {
+			g.skipTerms(m)
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.skipTerms(m)
 		return !g.isBelowVoteFloor(wal.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgTimeoutNow:
 		return !g.host.isDraining.Load()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -104,6 +105,18 @@ func TestReplicaIsFencedByLeaderThatLacksCommittedEntries(t *testing.T) {
 	require.True(t, c.getGroup(1).GetStatus().IsFenced)
 }
 
+// appendToStoppedNode adds an entry to node's log, and returns the entry before it.
+func (c *cluster) appendToStoppedNode(node nodeID, command string) wal.EntryID {
+	log, err := wal.Open(wal.Config{FS: c.disks[node], Directory: "/raft", RetainedBytes: 1 << 20})
+	require.NoError(c.t, err)
+	group := log.GetGroup(uint64(testGroup))
+	_, last := group.GetBounds()
+	entry := wal.NewEntry(wal.EntryID{Index: last.Index + 1, Term: last.Term}, 0, []byte(command))
+	log.Append(wal.Write{Group: group, Entries: []*raftpb.Entry{entry}, Done: func() {}})
+	require.NoError(c.t, log.Close())
+	return last
+}
+
 func TestStartingNodeElectsLongestLogWithoutWitness(t *testing.T) {
 	c := newCluster(t)
 	c.start(1, 2, 3)
@@ -113,13 +126,7 @@ func TestStartingNodeElectsLongestLogWithoutWitness(t *testing.T) {
 	c.crash(1, 2, 3)
 
 	// Node 1 alone has the next entry, and no stamp shows that node 3 had it.
-	log, err := wal.Open(wal.Config{FS: c.disks[1], Directory: "/raft", RetainedBytes: 1 << 20})
-	require.NoError(t, err)
-	group := log.GetGroup(uint64(testGroup))
-	_, last := group.GetBounds()
-	entry := wal.NewEntry(wal.EntryID{Index: last.Index + 1, Term: last.Term}, 0, []byte("majority"))
-	log.Append(wal.Write{Group: group, Entries: []*raftpb.Entry{entry}, Done: func() {}})
-	require.NoError(t, log.Close())
+	c.appendToStoppedNode(1, "majority")
 
 	c.configure = func(_ nodeID, config *Config) { config.TickInterval = 100 * time.Millisecond }
 	c.start(1, 2, 3)
@@ -135,4 +142,76 @@ func TestLostLogIsCorrupt(t *testing.T) {
 	c.start(1)
 	_, err := c.getProcess(1).host.StartGroup(testGroup, c.getProcess(1).addMachine(testGroup, data), data.State)
 	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+// waitUntilCommitIsStored waits until node's log holds its commit index.
+func (c *cluster) waitUntilCommitIsStored(node nodeID) {
+	g := c.getGroup(node)
+	c.waitUntil("the commit index is stored", func() bool { return g.log.GetState().Commit == g.GetStatus().CommitIndex })
+	require.NoError(c.t, g.host.log.Sync())
+}
+
+// requireWitnessIsFenced continues without node 1, and then lets it return.
+func (c *cluster) requireWitnessIsFenced(backup *vfs.MemFS) {
+	c.waitForWitness(1, 3)
+	_, last := c.getGroup(1).log.GetBounds()
+	c.crash(1, 3)
+	c.disks[3] = backup
+	c.start(2, 3)
+	for range 5 {
+		c.write("diverged")
+	}
+	c.start(1)
+	c.requireFailure(3, ErrStaleDisk)
+	c.waitUntil("node 1 is fenced", func() bool { return c.getGroup(1).GetStatus().IsFenced })
+	entries, err := c.getGroup(1).log.Entries(last.Index, last.Index+1, MaxCommandBytes)
+	require.NoError(c.t, err)
+	require.Equal(c.t, last.Term, entries[0].GetTerm())
+	require.NotEqual(c.t, "diverged", string(entries[0].GetData()))
+}
+
+func TestReturningWitnessKeepsItsLastCommittedEntry(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.requireAgreement(threeNodes)
+	c.crash(2)
+	backup := c.copyDisk(3)
+	c.write("majority")
+	c.waitUntilCommitIsStored(1)
+	c.requireWitnessIsFenced(backup)
+}
+
+// The restored disk forgets its vote, so it could give one term two leaders, whose
+// entries Raft cannot tell apart.
+func TestReturningWitnessOfAForgottenVoteIsFenced(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(3)
+	c.requireAgreement(threeNodes)
+	c.crash(2)
+	backup := c.copyDisk(3)
+	c.moveLeader(1)
+	c.write("majority")
+	c.write("stores the commit index")
+	c.requireWitnessIsFenced(backup)
+}
+
+func TestVoteFloorStartsAtTheFirstHandshake(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.requireAgreement(threeNodes)
+	c.crash(1, 2, 3)
+	common := c.appendToStoppedNode(1, "majority")
+
+	c.start(3)
+	g := c.getGroup(3)
+	c.waitUntil("node 3 has run alone for long", func() bool { return g.host.tick.Load() > firstTick+voteFloorTicks })
+	// Node 1 answers the handshake, and does not campaign yet.
+	c.block(1, 3)
+	c.start(1)
+	c.waitUntil("node 3 withholds its vote", func() (isBelow bool) {
+		g.run(func() { isBelow = g.isBelowVoteFloor(common) })
+		return isBelow
+	})
+	c.heal()
+	c.requireAgreement([]nodeID{1, 3}, "majority")
 }

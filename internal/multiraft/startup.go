@@ -2,8 +2,13 @@ package multiraft
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/transport"
 	"github.com/lagbound/lagbound/internal/wal"
@@ -12,9 +17,11 @@ import (
 const (
 	// startupCheckTicks is how long a starting node waits for absent peers.
 	startupCheckTicks = 20
-	// voteFloorTicks is how long after the start a node withholds its vote from
-	// candidates whose log is behind that of another voter.
+	// voteFloorTicks is how long after the first handshake with a voter a node
+	// withholds its vote from candidates whose log is behind that voter's.
 	voteFloorTicks = 60
+	// skipTerms raises the term by a random number from 1 to 2 times skippedTermCount.
+	skippedTermCount = 1 << 20
 )
 
 // startupCheck keeps a starting node out of Raft until every member of its
@@ -23,8 +30,18 @@ const (
 // message from one.
 type startupCheck struct {
 	hasCompleted atomic.Bool
-	mutex        sync.Mutex
-	pending      map[transport.NodeID]bool
+	// isLogNew means that this process created the log, so it cannot be a copy.
+	isLogNew bool
+
+	mutex sync.Mutex
+	// pending are the awaited nodes, and confirmed those whose handshake has passed.
+	pending, confirmed map[transport.NodeID]bool
+}
+
+func (c *startupCheck) isConfirmedBy(node transport.NodeID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmed[node]
 }
 
 func (c *startupCheck) isComplete() bool { return c.hasCompleted.Load() }
@@ -58,7 +75,7 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 		h.fail(err)
 		return err
 	}
-	if h.tick.Load() >= firstTick+voteFloorTicks {
+	if h.startup.isConfirmedBy(node) {
 		return nil
 	}
 	for id, last := range reply.lastEntries {
@@ -67,6 +84,7 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 		}
 	}
 	h.startup.mutex.Lock()
+	h.startup.confirmed[node] = true
 	delete(h.startup.pending, node)
 	isLast := len(h.startup.pending) == 0
 	h.startup.mutex.Unlock()
@@ -77,8 +95,8 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 }
 
 func (g *Group) raiseVoteFloor(node transport.NodeID, last wal.EntryID) {
-	if g.applied.findNode(node).isVoter() && isBehind(g.election.voteFloor, last) {
-		g.election.voteFloor = last
+	if g.applied.findNode(node).isVoter() && !g.isBelowVoteFloor(last) {
+		g.election.voteFloor, g.election.voteFloorEndTick = last, g.host.tick.Load()+voteFloorTicks
 	}
 }
 
@@ -86,7 +104,24 @@ func (g *Group) raiseVoteFloor(node transport.NodeID, last wal.EntryID) {
 // vote yet. Peers store a stamp shortly after they count its append, so after a
 // crash of all nodes this node may lack an entry that no stamp proves it had.
 func (g *Group) isBelowVoteFloor(last wal.EntryID) bool {
-	return g.host.tick.Load() < firstTick+voteFloorTicks && isBehind(last, g.election.voteFloor)
+	return g.host.tick.Load() < g.election.voteFloorEndTick && isBehind(last, g.election.voteFloor)
+}
+
+// skipTerms precedes a replica's first election while a voter has not confirmed its
+// disk. A restored disk may have voted in the next terms already, and a second leader
+// in one of them would write entries that Raft cannot tell from the first one's.
+func (g *Group) skipTerms(m *raftpb.Message) {
+	isUnconfirmed := func(member Member) bool {
+		return member.isVoter() && member.ReplicaID != g.replicaID && !g.host.startup.isConfirmedBy(member.Node)
+	}
+	if g.election.hasSkippedTerms || g.host.startup.isLogNew || g.softState.Lead != raft.None || !slices.ContainsFunc(g.applied.Members, isUnconfirmed) {
+		return
+	}
+	g.election.hasSkippedTerms = true
+	term := max(g.hardState.Term, m.GetTerm()) + skippedTermCount + rand.Uint64N(skippedTermCount)
+	// Raft adopts the term of any response.
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &g.replicaID, To: &g.replicaID, Term: &term})
+	g.election.startTick, g.election.term = g.host.tick.Load()+1, term
 }
 
 func isBehind(a, b wal.EntryID) bool {
