@@ -150,14 +150,21 @@ func TestLiveNodeKeepsItsName(t *testing.T) {
 
 func TestReplacementKeepsEveryMajority(t *testing.T) {
 	state := newTestState(t, 3)
-	require.NoError(t, state.admitNode(Node{ID: 11, Name: "n1"}, 1))
-	requireCode(t, state.Clone().admitNode(Node{ID: 12, Name: "n2"}, 2), apierror.Unavailable, "start n2 on its previous data directory")
-	requireCode(t, state.Clone().admitNode(Node{ID: 21, Name: "n1"}, 1), apierror.Unavailable, "has just joined")
+	require.NoError(t, state.admitNode(Node{ID: 11, Name: "n1"}, 1, nil))
+	requireCode(t, state.Clone().admitNode(Node{ID: 12, Name: "n2"}, 2, nil), apierror.Unavailable, "start n2 on its previous data directory")
+	requireCode(t, state.Clone().admitNode(Node{ID: 21, Name: "n1"}, 1, nil), apierror.Unavailable, "has just joined")
 	for _, shard := range state.listGroups() {
 		require.ElementsMatch(t, []transport.NodeID{11, 2, 3}, shard.Target)
 		shard.Members = shard.Target
 	}
-	require.NoError(t, state.admitNode(Node{ID: 12, Name: "n2"}, 2))
+	require.NoError(t, state.admitNode(Node{ID: 12, Name: "n2"}, 2, nil))
+}
+
+// An empty directory may be a wrong mount, and the node that is down may never return.
+func TestReplacementWaitsForALiveMajority(t *testing.T) {
+	state := newTestState(t, 3)
+	requireCode(t, state.Clone().admitNode(Node{ID: 11, Name: "n1"}, 1, []transport.NodeID{1, 2}), apierror.Unavailable, "1 live replicas of 3")
+	require.NoError(t, state.admitNode(Node{ID: 11, Name: "n1"}, 1, []transport.NodeID{1}))
 }
 
 func (c *testCluster) waitForCopysets(copysetCount int) {

@@ -88,15 +88,17 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		return nil, err
 	}
 	var deadID transport.NodeID
+	var downIDs []transport.NodeID
 	if namesake := state.FindNodeByName(node.Name); namesake != nil && namesake.ID != node.ID && !state.HasDeparted(node.ID) {
 		// Two live nodes cannot have one address.
 		if namesake.PeerAddress != node.PeerAddress && m.probeNode(ctx, namesake.ID) {
 			return nil, apierror.New(apierror.InvalidArgument,
 				"the name %s belongs to the live node at %s; choose another --name", node.Name, namesake.PeerAddress)
 		}
-		deadID = namesake.ID
+		reports := m.CollectReports(ctx)
+		deadID, downIDs = namesake.ID, slices.DeleteFunc(listNodeIDs(state.Nodes), func(id transport.NodeID) bool { return reports[id] != nil })
 	}
-	if _, err := m.Update(ctx, func(state *State) error { return state.admitNode(node, deadID) }); err != nil {
+	if _, err := m.Update(ctx, func(state *State) error { return state.admitNode(node, deadID, downIDs) }); err != nil {
 		return nil, err
 	}
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().data}, nil
@@ -118,8 +120,9 @@ func (s *State) HasDeparted(id transport.NodeID) bool {
 	return slices.Contains(s.RetiredNodes, id) || slices.Contains(s.DecommissionedNodes, id)
 }
 
-// admitNode adds node, or lets it replace deadID, which has the same name.
-func (s *State) admitNode(node Node, deadID transport.NodeID) error {
+// admitNode adds node, or lets it replace deadID, which has the same name. The nodes
+// in downIDs may have lost their disks, so they do not count toward a majority.
+func (s *State) admitNode(node Node, deadID transport.NodeID, downIDs []transport.NodeID) error {
 	namesake := s.FindNodeByName(node.Name)
 	switch {
 	case s.FindNode(node.ID) != nil || s.HasDeparted(node.ID):
@@ -137,10 +140,10 @@ func (s *State) admitNode(node Node, deadID transport.NodeID) error {
 	for _, shard := range s.listGroups() {
 		// Retirement makes the old data directory useless, and it may be the only
 		// way to regain this majority.
-		if slices.Contains(shard.Members, deadID) && 2*s.countListedNodes(shard.Members) <= len(shard.Members) {
+		if liveCount := s.countLiveNodes(shard.Members, downIDs); slices.Contains(shard.Members, deadID) && 2*liveCount <= len(shard.Members) {
 			return apierror.New(apierror.Unavailable,
-				"an empty node cannot replace %s: group %d would keep %d of its %d replicas, which is no majority; start %s on its previous data directory",
-				node.Name, shard.ID, s.countListedNodes(shard.Members), len(shard.Members), node.Name)
+				"an empty node cannot replace %s: group %d would keep %d live replicas of %d, which is no majority; start %s on its previous data directory, or start the nodes that are down",
+				node.Name, shard.ID, liveCount, len(shard.Members), node.Name)
 		}
 		if index := slices.Index(shard.Target, deadID); index >= 0 {
 			shard.Target[index] = node.ID
@@ -152,13 +155,13 @@ func (s *State) admitNode(node Node, deadID transport.NodeID) error {
 	return nil
 }
 
-func (s *State) countListedNodes(ids []transport.NodeID) (listedCount int) {
+func (s *State) countLiveNodes(ids, downIDs []transport.NodeID) (liveCount int) {
 	for _, id := range ids {
-		if s.FindNode(id) != nil {
-			listedCount++
+		if s.FindNode(id) != nil && !slices.Contains(downIDs, id) {
+			liveCount++
 		}
 	}
-	return listedCount
+	return liveCount
 }
 
 // runDescriptorLoop records this node's addresses, name, zone and memory limit
