@@ -48,6 +48,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		Node:        uint64(s.config.Transport.NodeID()),
 		MemoryBytes: sample.usage.ResidentBytes, PeakMemoryBytes: sample.usage.PeakResidentBytes, MemoryLimitBytes: uint64(s.config.MemoryLimit),
 		CpuSeconds: process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
+		UnixSeconds: time.Now().Unix(),
 	}
 	data := s.data.Load()
 	if data == nil {

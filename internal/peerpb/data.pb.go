@@ -1973,7 +1973,9 @@ type NodeReport struct {
 	// Writes refused as a shard leader since the process started, by reason.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,16,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The Raft groups whose replica on this node is fenced.
-	FencedGroups  []uint64 `protobuf:"varint,17,rep,packed,name=fenced_groups,json=fencedGroups,proto3" json:"fenced_groups,omitempty"`
+	FencedGroups []uint64 `protobuf:"varint,17,rep,packed,name=fenced_groups,json=fencedGroups,proto3" json:"fenced_groups,omitempty"`
+	// The node's wall clock.
+	UnixSeconds   int64 `protobuf:"varint,18,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2097,6 +2099,13 @@ func (x *NodeReport) GetFencedGroups() []uint64 {
 		return x.FencedGroups
 	}
 	return nil
+}
+
+func (x *NodeReport) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
 }
 
 var File_lagbound_peer_v1_data_proto protoreflect.FileDescriptor
@@ -2245,7 +2254,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rweight_window\x18\x06 \x01(\x04R\fweightWindow\x12\x1d\n" +
 	"\n" +
 	"drain_rate\x18\a \x01(\x01R\tdrainRate\x12!\n" +
-	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\"\xed\x04\n" +
+	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\"\x90\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2263,7 +2272,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	" \x01(\bR\bdiskFull\x12#\n" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
-	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x1a@\n" +
+	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12!\n" +
+	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x96\x06\n" +

@@ -2,6 +2,7 @@ package purge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
@@ -41,6 +42,10 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Ex
 func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	now, err := m.readMajorityTime(ctx)
+	if err != nil {
+		return cluster.Expiry{}, err
+	}
 	state, err := m.cluster.Update(ctx, func(state *cluster.State) error {
 		previous := state.Expiry
 		if state.Expiry = expiry; expiry.Field == "" {
@@ -53,7 +58,7 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 		// Setting the same schedule again must not skip a purge that is due.
 		state.Expiry.LastPurgeID, state.Expiry.NextRunAt = previous.LastPurgeID, previous.NextRunAt
 		if state.Expiry != previous {
-			state.Expiry.ScheduleAfter(time.Now())
+			state.Expiry.ScheduleAfter(now)
 		}
 		return nil
 	})
@@ -69,14 +74,44 @@ func (m *Manager) superviseExpiry(ctx context.Context) {
 		if state := m.cluster.GetState(); state == nil || !isExpiryDue(state, time.Now()) || !m.cluster.IsLeader() {
 			continue
 		}
-		updateContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := m.cluster.Update(updateContext, func(state *cluster.State) error { return startExpiry(state, time.Now()) })
-		cancel()
-		if err != nil && ctx.Err() == nil {
+		if err := m.startDueExpiry(ctx); err != nil && ctx.Err() == nil {
 			m.logger.Warn("could not start the scheduled purge", "error", err)
 			concurrent.Sleep(ctx, progressInterval)
 		}
 	}
+}
+
+func (m *Manager) startDueExpiry(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	now, err := m.readMajorityTime(ctx)
+	if err != nil || !isExpiryDue(m.cluster.GetState(), now) {
+		return err
+	}
+	_, err = m.cluster.Update(ctx, func(state *cluster.State) error { return startExpiry(state, now) })
+	return err
+}
+
+// readMajorityTime returns the latest time that the clocks of a majority of the
+// metadata voters have reached. A purge cannot be undone, so no one clock decides it.
+func (m *Manager) readMajorityTime(ctx context.Context) (time.Time, error) {
+	state := m.cluster.GetState()
+	if state == nil {
+		return time.Time{}, apierror.New(apierror.Unavailable, "the node is not in an initialized cluster")
+	}
+	voters, reports := state.Metadata.Members, m.cluster.CollectReports(ctx)
+	var times []int64
+	for _, id := range voters {
+		if report := reports[id]; report != nil {
+			times = append(times, report.GetUnixSeconds())
+		}
+	}
+	majorityCount := len(voters)/2 + 1
+	if len(times) < majorityCount {
+		return time.Time{}, apierror.New(apierror.Unavailable, "%d of the %d metadata voters reported their clocks, expected a majority", len(times), len(voters))
+	}
+	slices.Sort(times)
+	return time.Unix(times[len(times)-majorityCount], 0), nil
 }
 
 // isExpiryDue postpones a purge until the previous one has ended, the field's

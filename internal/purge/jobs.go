@@ -13,8 +13,10 @@ import (
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/transport"
 )
 
 const (
@@ -35,6 +37,7 @@ type Cluster interface {
 	Refresh(context.Context) (*cluster.State, error)
 	Update(context.Context, func(*cluster.State) error) (*cluster.State, error)
 	IsLeader() bool
+	CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport
 }
 
 // Manager creates, reports and cancels jobs on any node, and runs them while its
