@@ -146,7 +146,7 @@ func (g *Group) admitAppend(m *raftpb.Message) bool {
 func (g *Group) contradictsCommittedLog(m *raftpb.Message) bool {
 	limit := g.hardState.Commit
 	if g.writes.pendingCount > 0 {
-		limit = g.applied.Index // A pending write may replace stored entries above it.
+		limit = max(g.applied.Index, g.log.GetState().Commit) // A pending write may replace stored entries above it.
 	}
 	// By the log matching property, only the last overlapping entry matters.
 	last := wal.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}

@@ -107,10 +107,10 @@ func (g *Group) queueWrite(m *raftpb.Message, mustSync bool) {
 	g.host.log.Append(write)
 }
 
-// storeIdleCommit stores a leader's commit index when no further entry does. After a
+// storeIdleCommit stores the commit index when no further entry does. After a
 // restart, it is the only proof that the last entries must not be replaced.
 func (g *Group) storeIdleCommit(tick int64) {
-	if g.isLeader() && g.writes.pendingCount == 0 && tick-g.writes.progressTick > 1 && g.log.GetState().Commit < g.hardState.Commit {
+	if g.writes.pendingCount == 0 && tick-g.writes.progressTick > 1 && g.log.GetState().Commit < g.hardState.Commit {
 		g.queueWrite(&raftpb.Message{}, true)
 	}
 }

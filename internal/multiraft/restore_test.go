@@ -215,3 +215,18 @@ func TestVoteFloorStartsAtTheFirstHandshake(t *testing.T) {
 	c.heal()
 	c.requireAgreement([]nodeID{1, 3}, "majority")
 }
+
+// A returning witness is still storing the leader's term when the first append
+// arrives, and may not have applied its committed entries again.
+func TestContradictionIsFoundWhileAWriteIsPending(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.write("majority")
+	c.waitUntilCommitIsStored(1)
+	g := c.getGroup(1)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	restarted := &Group{log: g.log, raftView: g.raftView, writes: writeState{pendingCount: 1}, applied: NewInitialState(threeNodes)}
+	commitIndex := g.log.GetState().Commit
+	require.True(t, restarted.contradictsCommittedLog(&raftpb.Message{Index: &commitIndex, LogTerm: new(g.hardState.Term + 1)}))
+}

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,4 +80,42 @@ func TestRetiredDataIsDeletedOnlyByItsOwnCluster(t *testing.T) {
 		require.Len(t, listRetired(t, node, "raft"), 2)
 		require.Equal(t, firstStores, listRetired(t, node, "store"))
 	})
+}
+
+// A restored disk and its only witness are a failed majority. The witness must keep
+// the acknowledged writes that the others lost, and say so.
+func TestReturningWitnessOfARestoredDiskIsFenced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	witness, lagging, restored, olderCopy := c.nodes[0], c.nodes[1], c.nodes[2], t.TempDir()
+	c.putRecords("before", 100)
+	require.NoError(t, lagging.Stop(newContext(t)))
+	require.NoError(t, restored.Stop(newContext(t)))
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(restored.DataDirectory)))
+	require.NoError(t, restored.Start())
+	require.NoError(t, restored.WaitUntilReady(newContext(t)))
+	c.putRecords("acknowledged", 100)
+	c.putRecords("acknowledged-later", 100)
+	witness.Kill()
+	restored.Kill()
+
+	require.NoError(t, os.RemoveAll(restored.DataDirectory))
+	require.NoError(t, os.CopyFS(restored.DataDirectory, os.DirFS(olderCopy)))
+	require.NoError(t, lagging.Start())
+	require.NoError(t, restored.Start())
+	require.NoError(t, lagging.WaitUntilReady(newContext(t)))
+	c.putRecords("diverged", 100)
+
+	require.NoError(t, witness.Start())
+	waitForLog(t, restored, "(?s)is set aside.*msg=started")
+	waitUntil(t, func(t *assert.CollectT) {
+		_, body := c.sendRequest("GET", lagging.GetURL("/v1/status"), "", "")
+		for shardID := 1; shardID <= 3; shardID++ {
+			require.Contains(t, body, fmt.Sprintf("the replica of shard %d on n1 is fenced", shardID))
+		}
+	})
+	status, _ := c.sendRequest("GET", witness.GetURL("/readyz"), "", "")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Empty(t, listRetired(t, witness, ""))
+	require.Len(t, listRetired(t, restored, "store"), 1)
 }
