@@ -113,3 +113,36 @@ func TestTruncatedRaftLog(t *testing.T) {
 		})
 	}
 }
+
+// TestPagingAndPurgeWaitForALaggingIndex moves one record ahead of the first page,
+// and another into a purge's filter, while no index can learn of it.
+func TestPagingAndPurgeWaitForALaggingIndex(t *testing.T) {
+	const expiry = 1
+	// The long bound keeps the stale indexes in service.
+	c, nodes := startScenario(t, clusterConfig{lagBound: time.Minute})
+	c.write(nodes, newPut("a", checker.Content{Price: 10}), newPut("b", checker.Content{Price: 20}),
+		newPut("repriced", checker.Content{Price: 30}), newPut("expired", checker.Content{Price: 900}))
+	c.waitUntilIndexed()
+	c.pauseBuildersOf(nodes)
+	c.write(nodes,
+		&checker.Write{Kind: checker.Patch, ID: "repriced", Parts: checker.PricePart, Content: checker.Content{Price: 1}},
+		&checker.Write{Kind: checker.Patch, ID: "expired", Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: expiry}})
+
+	var purge *checker.Purge
+	runWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	require.NoError(t, convertCall(purge.Call))
+	request, queries := checker.QueryRequest{Kind: checker.FieldQuery, Filter: checker.Filter{PriceBelow: 50}, OrderByPrice: true, Limit: 1}, make(chan checker.Query, 1)
+	request.Filter.ExcludedSeller = probeQuery.Filter.Seller
+	go runWithTimeout(recoveryTimeout, func(ctx context.Context) { queries <- nodes[1].client.Query(ctx, request) })
+	time.Sleep(500 * time.Millisecond)
+	forEach(nodes, (*testNode).heal)
+
+	query := <-queries
+	if query.GetLastPage().Code != "" {
+		query = c.query(nodes[1], request)
+	}
+	require.Equal(t, []string{"repriced", "a", "b"}, listIDs(query))
+	c.waitForPurge(purge)
+	require.EqualValues(t, 1, purge.DeletedCount)
+	c.converge()
+}
