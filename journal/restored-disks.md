@@ -31,9 +31,11 @@ These were compared by reasoning. `internal/multiraft/restore_test.go` tests the
 - A starting node stays out of Raft until all members of its groups have answered, or for one second. It
   keeps trying the rest, so a late witness still stops it with `ErrStaleDisk`.
 - **The vote floor** covers the tick in which a stamp is not durable yet. The handshake also carries the
-  peer's last entry per group, and for three seconds a starting node neither votes for nor is a candidate
+  peer's last entry per group, and for three seconds from its first handshake with a voter, a node neither votes for nor is a candidate
   that is behind another voter. If the holder of the entry is up, it is elected. If it is down, a
   durable stamp would not have helped either.
+- **Skipped terms.** Before its first election in a group with a voter that has not answered, a replica raises its
+  term by a random number of 2^20 to 2^21. Otherwise a forgotten vote can give one term two leaders ([audit.md](audit.md)).
 
 ## What remains
 

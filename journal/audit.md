@@ -1,0 +1,74 @@
+# Audit of durability and replication
+
+A reviewer who wrote none of the code read it for ways to lose an acknowledged write, return a stale record, diverge
+replicas, get stuck or pass the memory cap.
+
+Read in full: `wal`, `multiraft`, `store`, `datalog`, `keydir`, `resultstore`, `safefile`, `statemachine`, `shard`,
+`dataservice`, `transport`, `node`, the S3 client, and the write path of `coordinator` and `routing`. Read in part:
+`builder` (not hints, backfill or verify), `cluster` (register, local copy, joins, control loop), `purge` (expiry), and
+etcd raft 3.7 (`read_only.go`, and ReadIndex in `raft.go`). Pebble and gRPC were checked against their documented
+contracts, not their source. Not read: `index`, `hnsw`, `fieldindex`, `placement`, `admission`, the protocol edges.
+
+## Faults fixed
+
+Tests 1 to 6 were seen to fail before their fixes. Faults 7 and 8 are plain from the code, and their tests need the
+fixes' new arguments.
+
+| | fault | fix | test |
+|---|---|---|---|
+| 1 | With `--replicas 1`, damage found during the start set the only copy aside: the check used a cluster state that was not loaded yet. A missing identity file skipped the check altogether. | The check reads the state from disk, from either of its two files. | `TestOnlyCopyIsNeverSetAside` |
+| 2 | Any healthy cluster pruned `retired-*`. After fault 1, or damage to every node, a repeated `init` **deleted all data**. | Only a cluster in which that node ID has departed prunes it. | `TestRetiredDataIsDeletedOnlyByItsOwnCluster` |
+| 3 | A restored disk forgot a vote, and gave one term a second leader. Raft cannot tell their entries apart, so the returning witness **diverged for good, with no error**. | Before its first election with an unconfirmed voter, a replica skips a random number of terms. | `TestReturningWitnessOfAForgottenVoteIsFenced` |
+| 4 | The fence compared only applied entries while a log write was pending. A restarted witness always has one (the leader's term), so with real processes it missed the contradiction in 1 of 3 shards and reported that replica as serving. | It compares up to the stored commit index. | `TestContradictionIsFoundWhileAWriteIsPending`, `TestReturningWitnessOfARestoredDiskIsFenced` |
+| 5 | The commit index was stored only with the next entry, so a witness let its last acknowledged write be overwritten, however long ago that was. | An idle replica stores it after two ticks. | `TestReturningWitnessKeepsItsLastCommittedEntry` |
+| 6 | The vote floor ended 3 s after the process started, so it never applied to a voter that came up later. | It runs from the first handshake with each voter. | `TestVoteFloorStartsAtTheFirstHandshake` |
+| 7 | Expiry used the metadata leader's clock, and the docs said that a clock that is ahead deletes records early. | It uses a time that a majority of the metadata voters has reached. | `TestClockOfAMinorityExpiresNoRecordEarly` |
+| 8 | A node on a wrong mount retired its old ID while another replica of its shards was down. If that one never returned, the intact directory could no longer restore the majority. | The replacement needs a live majority in each group. | `TestReplacementWaitsForALiveMajority` |
+
+Two smaller changes have no test: an I/O error on the retirement marker now stops the start, and an unknown format
+version takes precedence over corruption when both are reported.
+
+Three hazards of the design had no direct test, and passed their new ones: paging and purging over a lagging index,
+slot reuse under a stalled checkpoint, and a hot key.
+
+## Stamps are stored lazily
+
+The design asked a peer to store a node's counter with the vote or append that it counts. That is kept for votes: the
+stamp is in the frame of the winner's first entry. For appends it is stored within a tick, which is safe:
+
+- A stamp in memory is lost only if the witness crashes. For the loss to matter, the restore must fall inside that
+  same outage, because the restarted witness otherwise replicates the entry again. That is two failed nodes.
+- If both are then back, the witness's handshake gives the restored node a vote floor, and the longer log is elected.
+- A stored stamp would not remove the timeouts: a node that hears nothing from its witness for 1 s votes either way.
+
+Counting an append only after another sync would put two syncs in series in every commit, for no case that is promised.
+
+For fault 3, comparing entry checksums in the handshake was rejected, since it needs disk reads and only one side
+learns of the difference. Random terms in every election would slow every failover. The chosen rule costs at most an
+election timeout, once per process, and only while a voter has been unreachable since the start.
+
+## Judged safe
+
+| subject | why |
+|---|---|
+| A follower's barrier without heartbeats | The request carries the follower's term from after the read began, and the leader is still in that term. With at most 3 voters, any later leader needed one of the two. The leader has committed in its term. |
+| Shared and reused barriers | `sentAt` precedes the first sending, a resend keeps its ID, and IDs are random per process. |
+| Asynchronous storage writes | Responses wait behind every pending write. Only stable entries are applied. The commit index is raised to the applied one at a restart. |
+| Early campaigns, `ForgetLeader` | They go through PreVote, and no read uses a lease. |
+| Membership | One change at a time, validated alike on all replicas. A voter becomes a learner before it is removed. Tombstones precede deletion. |
+| Snapshots outside Raft | They hold committed state. A log that has the snapshot's entry is kept, and the acknowledgment follows a sync. Overlap checks cover splits and removals. |
+| Truncation | The Raft log stays above the store's flushed index, and change logs above the checkpoint, which is renamed only after a flush. |
+| The data log | The manifest gives a prefix of whole frames. A segment is deleted only after its relocations are durable and no view or snapshot pins it. Staged records pin theirs. |
+| Pebble without a WAL | It receives a result only after the data log has it durably, and is flushed before a checkpoint skips those frames. |
+| "Not applied" | `WasNotSent` covers an incomplete frame or a refusal before the handler, also through a relay. A handler's own errors lose that type. A dropped proposal was never appended, or its index was committed with another term. After one unknown outcome, only success is definite. |
+| gRPC snapshot streams | Only `io.EOF` completes one, the stream has its own end marker, and the sender reads the status after a failed send. |
+| S3 | Payloads are signed by digest, parts are verified by SHA-256, redirects are not followed, and both requests are idempotent. |
+
+## Left
+
+- A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it
+  crashed within two ticks of its only lost commit. Each needs a failed majority. The restored node still stops with an error.
+- Once the witness is fenced and the restored node has stopped, a shard of three has no majority, and no command
+  promotes a surviving replica. Recovery is from a backup.
+- A replica whose records do not fit in its index keeps its change log until they do. Its disk then grows until writes are refused.
+- Responses to peer calls and inbound Raft frames are bounded per connection, but are charged to no budget.
