@@ -5,8 +5,9 @@ replicas, get stuck or pass the memory cap.
 
 Read in full: `wal`, `multiraft`, `store`, `datalog`, `keydir`, `resultstore`, `safefile`, `statemachine`, `shard`,
 `dataservice`, `transport`, `node`, the S3 client, and the write path of `coordinator` and `routing`. Read in part:
-`builder` (not hints, backfill or verify), `cluster` (register, local copy, joins, control loop), `purge` (expiry), and
-etcd raft 3.7 (`read_only.go`, and ReadIndex in `raft.go`). Pebble and gRPC were checked against their documented
+`builder` (not hints, backfill or verify), `cluster` (register, local copy, joins, control loop), `purge` (expiry), the
+query collector, backup creation and restore, the Go client's retries, and etcd raft 3.7 (`Step`, appends, campaigns,
+ReadIndex, and `RawNode`'s asynchronous writes). Pebble and gRPC were checked against their documented
 contracts, not their source. Not read: `index`, `hnsw`, `fieldindex`, `placement`, `admission`, the protocol edges.
 
 ## Faults fixed
