@@ -76,7 +76,7 @@ func New(config Config) *Builder {
 	if config.MinCheckpointInterval == 0 {
 		config.MinCheckpointInterval = 10 * time.Second
 	}
-	history := logHistory{retention: config.Retention, dimensions: config.Index.Schema.Dimensions}
+	history := logHistory{retention: config.Retention}
 	b := &Builder{config: config, history: history, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
 	b.schema.Store(config.Index.Schema)
 	return b

@@ -2,6 +2,7 @@ package builder_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -143,6 +144,33 @@ func TestCheckpointOlderThanAnInstalledSnapshot(t *testing.T) {
 	defer follower.close()
 	follower.apply(entries)
 	follower.requireConsistent()
+}
+
+func TestRetentionEndsBySizeOrLowDiskAfterARestart(t *testing.T) {
+	ample := builder.Retention{Duration: time.Hour, MaxBytes: 1 << 30}
+	for name, retention := range map[string]builder.Retention{
+		"size":     {Duration: time.Hour, MaxBytes: 1000},
+		"low disk": {Duration: time.Hour, MaxBytes: ample.MaxBytes, IsDiskLow: func() bool { return true }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			node := startNodeWithRetention(t, fs, ample)
+			scanFirstChange := func(view *store.View) error {
+				_, err := view.ScanChanges(node.state, 0, func(*store.Change) bool { return false })
+				return err
+			}
+			node.apply(machinetest.GenerateLog(t, 4, 50, 300))
+			node.waitUntilIndexed()
+			require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+			require.NoError(t, node.store.WithView(scanFirstChange))
+			node.close()
+
+			node = startNodeWithRetention(t, fs, retention)
+			defer node.close()
+			require.Eventually(t, func() bool { return errors.Is(node.store.WithView(scanFirstChange), store.ErrChangesMissing) }, waitTimeout, 10*time.Millisecond)
+			node.requireConsistent()
+		})
+	}
 }
 
 func TestPanicInABatchReplacesTheIndex(t *testing.T) {

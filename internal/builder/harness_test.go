@@ -35,11 +35,16 @@ type testNode struct {
 }
 
 func startNode(t *testing.T, fs vfs.FS) *testNode {
+	return startNodeWithRetention(t, fs, builder.Retention{})
+}
+
+func startNodeWithRetention(t *testing.T, fs vfs.FS, retention builder.Retention) *testNode {
 	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
 	n.state = machinetest.LoadState(t, n.store)
 	n.builder = builder.New(builder.Config{
 		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: slog.New(slog.DiscardHandler), MinCheckpointInterval: time.Hour,
-		Index: index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 2},
+		Retention: retention,
+		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 2},
 	})
 	n.feeds = []*builder.Feed{n.builder.Attach(n.state)}
 	n.machine = machinetest.NewMachine(n.store, n.state, func(commit statemachine.Commit) {

@@ -1,27 +1,25 @@
 package builder
 
 import (
+	"slices"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
 )
 
 const (
-	// samplesPerRetention bounds the history, and sets the precision of both limits.
+	// samplesPerRetention bounds the history, and sets the precision of Retention.Duration.
 	samplesPerRetention = 64
 	minRetentionCheck   = 10 * time.Millisecond
-	maxRetentionCheck   = 2 * time.Second
-	// changeHeaderBytes estimates the key, id, version and first fields of a change.
-	changeHeaderBytes = 96
+	maxRetentionCheck   = time.Second
 )
 
 // Retention says how long changes stay in the log for outside consumers after
 // the index has no more need for them. Its zero value keeps none.
 type Retention struct {
 	Duration time.Duration
-	// MaxBytes bounds the estimated size of the node's retained changes.
+	// MaxBytes bounds the total size of the store's segments that hold changes.
 	MaxBytes int64
 	// IsDiskLow, if set, suspends retention while it returns true.
 	IsDiskLow func() bool
@@ -31,15 +29,12 @@ type Retention struct {
 type logSample struct {
 	time   time.Time
 	states []*store.ShardState
-	// totalBytes estimates the bytes logged between the first sample and this one.
-	totalBytes int64
 }
 
-// logHistory converts the limits of a Retention to sequences. It takes the time
+// logHistory converts Retention.Duration to sequences. It takes the time
 // as an argument, and dates the changes from before its first sample to that sample.
 type logHistory struct {
-	retention  Retention
-	dimensions int
+	retention Retention
 	// samples are still retained, oldest first. The changes up to expired are not.
 	samples         []logSample
 	latest, expired logSample
@@ -54,45 +49,26 @@ func (s *logSample) findState(keyRange record.Range) *store.ShardState {
 	return nil
 }
 
-// estimateBytes returns the size of the changes between two states of one shard.
-// Weight beyond that of an empty edit stands for embeddings and long fields.
-func (h *logHistory) estimateBytes(from, to *store.ShardState) int64 {
-	editWeight := int64(admission.ComputeWeight(false, false, 0))
-	embeddingWeight := int64(admission.ComputeWeight(false, true, 0)) - editWeight
-	changeCount := max(int64(to.Sequence)-int64(from.Sequence), 0)
-	extraWeight := max(int64(to.Weight)-int64(from.Weight)-changeCount*editWeight, 0)
-	return changeCount*changeHeaderBytes + extraWeight*max(4*int64(h.dimensions)/embeddingWeight, admission.FieldBytesPerWeight)
-}
-
 // advance records the states at now, and reports whether more changes have expired.
-func (h *logHistory) advance(now time.Time, states []*store.ShardState, isDiskLow bool) bool {
-	current := logSample{time: now, states: states, totalBytes: h.latest.totalBytes}
-	hasChanges := false
-	for _, state := range states {
+func (h *logHistory) advance(now time.Time, states []*store.ShardState) bool {
+	hasChanges := slices.ContainsFunc(states, func(state *store.ShardState) bool {
 		previous := h.latest.findState(state.Range)
-		if previous != nil {
-			current.totalBytes += h.estimateBytes(previous, state)
-		}
-		hasChanges = hasChanges || previous == nil || previous.Sequence != state.Sequence
-	}
-	h.latest = current
-	if count := len(h.samples); hasChanges && count > 1 && h.isNear(h.samples[count-2], current) {
-		h.samples[count-1] = current
+		return previous == nil || previous.Sequence != state.Sequence
+	})
+	h.latest = logSample{time: now, states: states}
+	if count := len(h.samples); hasChanges && count > 1 && now.Sub(h.samples[count-2].time) < h.retention.Duration/samplesPerRetention {
+		h.samples[count-1] = h.latest
 	} else if hasChanges {
-		h.samples = append(h.samples, current)
+		h.samples = append(h.samples, h.latest)
 	}
 	hasExpired := false
-	for len(h.samples) > 0 && (isDiskLow || now.Sub(h.samples[0].time) >= h.retention.Duration || current.totalBytes-h.expired.totalBytes > h.retention.MaxBytes) {
+	for len(h.samples) > 0 && now.Sub(h.samples[0].time) >= h.retention.Duration {
 		h.expired, h.samples, hasExpired = h.samples[0], h.samples[1:], true
 	}
 	return hasExpired
 }
 
-func (h *logHistory) isNear(earlier, later logSample) bool {
-	return later.time.Sub(earlier.time) < h.retention.Duration/samplesPerRetention && later.totalBytes-earlier.totalBytes < h.retention.MaxBytes/samplesPerRetention
-}
-
-// getExpiredSequence returns the last change of a shard that is past retention.
+// getExpiredSequence returns the last change of a shard that is past Retention.Duration.
 func (h *logHistory) getExpiredSequence(state *store.ShardState) uint64 {
 	if h.retention.Duration == 0 {
 		return state.Sequence
@@ -119,28 +95,46 @@ func (r *run) expireChanges() error {
 		case <-r.ctx.Done():
 			return nil
 		}
-		var states []*store.ShardState
-		for _, feed := range b.listFeeds() {
-			states = append(states, feed.getPosition().state)
-		}
-		isDiskLow := retention.IsDiskLow != nil && retention.IsDiskLow()
-		var err error
-		r.truncation.Lock()
-		if b.history.advance(time.Now(), states, isDiskLow) {
-			err = r.truncateChangeLogsLocked()
-		}
-		r.truncation.Unlock()
-		if err != nil {
+		if err := r.checkRetention(); err != nil {
 			b.config.Logger.Warn("could not truncate the change logs", "error", err)
 		}
 	}
+}
+
+func (r *run) checkRetention() error {
+	b := r.builder
+	var states []*store.ShardState
+	for _, feed := range b.listFeeds() {
+		states = append(states, feed.getPosition().state)
+	}
+	r.truncation.Lock()
+	defer r.truncation.Unlock()
+	if !b.history.advance(time.Now(), states) {
+		if excess, err := b.listExcessChanges(); len(excess) == 0 || err != nil {
+			return err
+		}
+	}
+	return r.truncateChangeLogsLocked()
+}
+
+// listExcessChanges returns, by shard ID, the last change that exceeds the limit on size.
+func (b *Builder) listExcessChanges() (map[uint64]uint64, error) {
+	retention := b.config.Retention
+	if retention.IsDiskLow != nil && retention.IsDiskLow() {
+		retention.MaxBytes = 0
+	}
+	return b.config.Store.ListExcessChanges(uint64(retention.MaxBytes))
 }
 
 // truncateChangeLogsLocked deletes the changes that are past retention and that
 // neither the durable checkpoint nor a feed needs. It requires r.truncation.
 func (r *run) truncateChangeLogsLocked() error {
 	b := r.builder
+	excess, err := b.listExcessChanges()
+	if err != nil {
+		return err
+	}
 	return b.config.Store.DeleteGarbage(func(state *store.ShardState) uint64 {
-		return min(b.getTruncationPoint(state, r.savedWatermarks), b.history.getExpiredSequence(state))
+		return min(b.getTruncationPoint(state, r.savedWatermarks), max(b.history.getExpiredSequence(state), excess[state.ID]))
 	})
 }

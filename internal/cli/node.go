@@ -27,7 +27,7 @@ type nodeCommand struct {
 	ReplaceAfter        time.Duration `default:"60s" help:"How long a node stays down before its replicas are re-created elsewhere."`
 	ShutdownDelay       time.Duration `default:"0s" help:"How long to keep serving after a signal while /readyz fails, so that load balancers notice."`
 	ChangeRetention     time.Duration `default:"10m" help:"How long the change feed keeps changes for consumers."`
-	ChangeRetentionSize byteSize      `default:"2GiB" help:"Approximate limit on the disk space of retained changes."`
+	ChangeRetentionSize byteSize      `default:"2GiB" help:"Limit on the disk space that retained changes keep in use. At most a quarter of the disk applies."`
 	TLSCA               string        `group:"Security" name:"tls-ca" placeholder:"FILE" help:"The cluster's CA certificates, which other nodes' certificates must chain to."`
 	TLSCert             string        `group:"Security" name:"tls-cert" placeholder:"FILE" help:"This node's certificate, for all three addresses."`
 	TLSKey              string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`

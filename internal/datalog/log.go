@@ -160,6 +160,13 @@ func (l *Log) appendRead(buffer []byte, slot Slot, offset uint32, size int) ([]b
 	return buffer, nil
 }
 
+// Prefetch starts to read size bytes into the page cache, without waiting for them.
+func (l *Log) Prefetch(slot Slot, offset uint32, size int) {
+	if file := (*l.files.Load())[slot]; file != nil {
+		_ = file.Prefetch(int64(offset), int64(size)) // The read that follows reports any error.
+	}
+}
+
 // AppendLocation appends the bytes at location, which the caller must verify.
 func (l *Log) AppendLocation(buffer []byte, location Location) ([]byte, error) {
 	return l.appendRead(buffer, location.GetSlot(), location.GetOffset(), location.GetSize())

@@ -78,14 +78,18 @@ func (r *recordReader) passBarriers(ctx context.Context, replicas []*shard.Repli
 }
 
 func (r *recordReader) readRecords(view *store.View) error {
-	stored := make([]peerpb.StoredRecord, len(r.request.GetKeys())/record.KeySize)
+	keys := make([]record.Key, len(r.request.GetKeys())/record.KeySize)
+	for i := range keys {
+		keys[i] = record.Key(r.request.GetKeys()[i*record.KeySize:])
+	}
+	view.Prefetch(keys, store.Parts{Embedding: r.request.GetWithEmbedding() || len(r.query) > 0, Payload: true})
+	stored := make([]peerpb.StoredRecord, len(keys))
 	maxBytes := int64(maxResponseBytes)
 	if requested := int64(r.request.GetMaxBytes()); requested > 0 {
 		maxBytes = min(maxBytes, requested)
 	}
 	size := int64(0)
-	for i := range stored {
-		key := record.Key(r.request.GetKeys()[i*record.KeySize:])
+	for i, key := range keys {
 		if findOwner(r.replicas, key.Hash()) == nil {
 			r.refuseKey(key.Hash())
 		} else if err := r.readRecord(view, key, &stored[i]); err != nil {

@@ -186,6 +186,16 @@ func (d *dataDirectory) isFull() bool { return d.isBelowReserve(1) }
 // isLow reports that the change feed must give up its retention, before writes fail.
 func (d *dataDirectory) isLow() bool { return d.isBelowReserve(2) }
 
+// limitRetention lowers maxBytes to a share of the disk that leaves room for
+// records, checkpoints and the Raft log.
+func (d *dataDirectory) limitRetention(maxBytes int64) int64 {
+	const retentionDivisor = 4
+	if usage, err := d.fs.GetDiskUsage(d.root); err == nil {
+		return min(maxBytes, int64(usage.TotalBytes/retentionDivisor))
+	}
+	return maxBytes
+}
+
 // isBelowReserve returns false on a file system that does not report its usage.
 func (d *dataDirectory) isBelowReserve(factor uint64) bool {
 	usage, err := d.fs.GetDiskUsage(d.root)

@@ -39,7 +39,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
 	data.Builder = builder.New(builder.Config{
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
-		Retention: builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.config.ChangeRetentionBytes, IsDiskLow: n.directory.isLow},
+		Retention: builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.directory.limitRetention(n.config.ChangeRetentionBytes), IsDiskLow: n.directory.isLow},
 		Index: index.Config{
 			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Records), Workers: getIndexWorkerCount(),
 			ReservedBytesPerRecord: keydir.BytesPerEntry,

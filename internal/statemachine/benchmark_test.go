@@ -34,6 +34,8 @@ type churnShard struct {
 	ids        []int
 	nextID     int
 	entryCount uint64
+
+	retainedBytes, peakDiskBytes uint64
 }
 
 func (c *churnShard) generateOperation(isCreate bool) record.Operation {
@@ -65,32 +67,55 @@ func getProcessTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// generateEntries returns the entries for count changes, with the timer stopped.
+func (c *churnShard) generateEntries(b *testing.B, count int, isCreate bool) []statemachine.Entry {
+	b.StopTimer()
+	defer b.StartTimer()
+	operations := make([]record.Operation, benchmarkBatchSize)
+	entries := make([]statemachine.Entry, (count+benchmarkBatchSize-1)/benchmarkBatchSize)
+	for i := range entries {
+		for j := range operations {
+			operations[j] = c.generateOperation(isCreate)
+		}
+		c.entryCount++
+		write := machinetest.NewWrite(b, fmt.Sprint("request-", c.entryCount), operations...)
+		entries[i] = statemachine.Entry{Index: c.entryCount, Data: statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{write})}
+	}
+	return entries
+}
+
+func (c *churnShard) applyEntries(b *testing.B, entries []statemachine.Entry) {
+	for i := range entries {
+		_, err := c.machine.Apply(entries[i:i+1], nil)
+		require.NoError(b, err)
+	}
+}
+
 // applyChanges returns the CPU time of the process, background work included,
 // without that of generating the entries.
 func (c *churnShard) applyChanges(b *testing.B, count int, isCreate bool) time.Duration {
 	start, generationTime := getProcessTime(b), time.Duration(0)
-	operations := make([]record.Operation, benchmarkBatchSize)
 	for ; count > 0; count -= benchmarkRoundSize {
-		b.StopTimer()
 		generationStart := time.Now()
-		entries := make([]statemachine.Entry, (min(count, benchmarkRoundSize)+benchmarkBatchSize-1)/benchmarkBatchSize)
-		for i := range entries {
-			for j := range operations {
-				operations[j] = c.generateOperation(isCreate)
-			}
-			c.entryCount++
-			write := machinetest.NewWrite(b, fmt.Sprint("request-", c.entryCount), operations...)
-			entries[i] = statemachine.Entry{Index: c.entryCount, Data: statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{write})}
-		}
+		entries := c.generateEntries(b, min(count, benchmarkRoundSize), isCreate)
 		generationTime += time.Since(generationStart)
-		b.StartTimer()
-		for i := range entries {
-			_, err := c.machine.Apply(entries[i:i+1], nil)
-			require.NoError(b, err)
-		}
-		require.NoError(b, c.store.DeleteGarbage(func(state *store.ShardState) uint64 { return state.Sequence }))
+		c.applyEntries(b, entries)
+		excess, err := c.store.ListExcessChanges(c.retainedBytes)
+		require.NoError(b, err)
+		require.NoError(b, c.store.DeleteGarbage(func(state *store.ShardState) uint64 { return excess[state.ID] }))
+		c.peakDiskBytes = max(c.peakDiskBytes, c.store.GetLoad().DiskBytes)
 	}
 	return getProcessTime(b) - start - generationTime
+}
+
+func newChurnShard(b *testing.B, dimensions int) *churnShard {
+	shard := &churnShard{random: rand.New(rand.NewPCG(1, 2)), embedding: make([]byte, 4*dimensions)}
+	shard.config = store.Config{
+		FS: vfs.Default, Directory: b.TempDir(), MemtableBytes: 1 << 20, CacheBytes: 2 << 20,
+		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { b.Error(err) },
+	}
+	shard.open(b)
+	return shard
 }
 
 func (c *churnShard) open(b *testing.B) {
@@ -120,16 +145,27 @@ func (c *churnShard) readRecords(b *testing.B, withEmbedding bool) {
 	}))
 }
 
+// BenchmarkRetention reports the peak disk use of successive periods of churn with
+// 2 GiB of retention. It needs -benchtime 5000000x or more to reach the limit.
+func BenchmarkRetention(b *testing.B) {
+	shard := newChurnShard(b, 64)
+	shard.retainedBytes = 2 << 30
+	shard.applyChanges(b, 1_000_000, true)
+	for period := range 6 {
+		b.Run(fmt.Sprint("period=", period), func(b *testing.B) {
+			shard.peakDiskBytes = 0
+			b.ReportMetric(float64(shard.applyChanges(b, b.N, false))/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(shard.peakDiskBytes>>20), "peak-disk-MiB")
+		})
+	}
+	require.NoError(b, shard.store.Close())
+}
+
 // BenchmarkStore needs -benchtime 3000000x or more to reach the steady state.
 func BenchmarkStore(b *testing.B) {
 	for _, size := range []struct{ dimensions, recordCount int }{{64, 1_000_000}, {768, 250_000}} {
 		b.Run(fmt.Sprint("dimensions=", size.dimensions), func(b *testing.B) {
-			shard := &churnShard{random: rand.New(rand.NewPCG(1, 2)), embedding: make([]byte, 4*size.dimensions)}
-			shard.config = store.Config{
-				FS: vfs.Default, Directory: b.TempDir(), MemtableBytes: 1 << 20, CacheBytes: 2 << 20,
-				Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { b.Error(err) },
-			}
-			shard.open(b)
+			shard := newChurnShard(b, size.dimensions)
 			b.Logf("create: %v of CPU per change", shard.applyChanges(b, size.recordCount, true)/time.Duration(size.recordCount))
 			b.Run("churn", func(b *testing.B) {
 				b.ReportMetric(float64(shard.applyChanges(b, b.N, false))/float64(b.N), "cpu-ns/op")

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/statemachine/machinetest"
 	"github.com/lagbound/lagbound/internal/store"
@@ -26,8 +27,8 @@ func applyLog(t *testing.T, destination *store.Store, entries []statemachine.Ent
 	}
 }
 
-func encodeSnapshot(t *testing.T, source *store.Store) []byte {
-	snapshot, err := source.OpenSnapshot(1)
+func encodeSnapshot(t *testing.T, source *store.Store, shardID uint64) []byte {
+	snapshot, err := source.OpenSnapshot(shardID)
 	require.NoError(t, err)
 	defer snapshot.Close()
 	var stream bytes.Buffer
@@ -58,7 +59,7 @@ func TestCrashAtEveryFailpointOfApplyAndInstall(t *testing.T) {
 	entries := machinetest.GenerateLog(t, 1, 120, 150)
 	leader := newEmptyStore(t)
 	applyLog(t, leader, entries[:80], 10)
-	stream := encodeSnapshot(t, leader)
+	stream := encodeSnapshot(t, leader, 1)
 	applyLog(t, leader, entries[80:], 10)
 	expected := machinetest.ComputeChecksum(t, leader, 1)
 
@@ -100,7 +101,7 @@ func TestCrashAtEveryFailpointOfApplyAndInstall(t *testing.T) {
 func TestDamagedSnapshotIsRefused(t *testing.T) {
 	source := newEmptyStore(t)
 	applyLog(t, source, machinetest.GenerateLog(t, 1, 20, 50), 5)
-	stream := encodeSnapshot(t, source)
+	stream := encodeSnapshot(t, source, 1)
 	flipped := slices.Clone(stream)
 	flipped[len(flipped)/2] ^= 1
 	for _, damaged := range [][]byte{flipped, stream[:len(stream)-1], stream[:len(stream)/2]} {
@@ -127,6 +128,54 @@ func TestChangeLogIsGapFreeAboveItsTruncationPoint(t *testing.T) {
 		require.Equal(t, state.Sequence, previous)
 		return err
 	}))
+}
+
+func listChanges(t *testing.T, source *store.Store, state *store.ShardState) (changes []string) {
+	require.NoError(t, source.WithView(func(view *store.View) error {
+		_, err := view.ScanChanges(state, 0, func(change *store.Change) bool {
+			changes = append(changes, fmt.Sprint(*change))
+			return true
+		})
+		return err
+	}))
+	return changes
+}
+
+func TestSnapshotsCarryChangesAcrossSplits(t *testing.T) {
+	writeRecords := func(shard *testShard) {
+		for i := range 100 {
+			shard.write("", newPriced(record.Put, fmt.Sprint("m", i), 1))
+		}
+	}
+	split := func(parent *testShard, childID uint64) *testShard {
+		writeRecords(parent)
+		parent.apply(&statemachine.Split{Range: parent.state.Range, NewShardID: childID})
+		child := openTestShard(t, parent.store, parent.child)
+		writeRecords(parent)
+		writeRecords(child)
+		return child
+	}
+	move := func(shard *testShard, destination *store.Store) *testShard {
+		staged, err := destination.StageSnapshot(bytes.NewReader(encodeSnapshot(t, shard.store, shard.state.ID)), acceptAll)
+		require.NoError(t, err)
+		require.NoError(t, staged.Install())
+		require.Equal(t, listChanges(t, shard.store, shard.state), listChanges(t, destination, shard.state))
+		return openTestShard(t, destination, shard.state)
+	}
+	first := newTestShard(t)
+	original := split(first, 2)
+	second := move(original, newEmptyStore(t))
+	third, expected := split(second, 3), split(original, 3)
+	require.Equal(t, listChanges(t, expected.store, expected.state), listChanges(t, third.store, third.state))
+	move(third, newEmptyStore(t))
+
+	// An install replaces a log that another replica of the node reads.
+	move(first, third.store)
+	move(original, third.store)
+	require.Equal(t, listChanges(t, expected.store, expected.state), listChanges(t, third.store, third.state))
+
+	require.NoError(t, third.store.DeleteGarbage(func(state *store.ShardState) uint64 { return state.Sequence }))
+	require.Equal(t, machinetest.ComputeChecksum(t, expected.store, 3), machinetest.ComputeChecksum(t, third.store, 3))
 }
 
 func FuzzApply(f *testing.F) {

@@ -89,7 +89,7 @@ func (t *transaction) loadRows(commands []Command) error {
 	if err != nil {
 		return err
 	}
-	view.Prefetch(keys)
+	view.Prefetch(keys, store.Parts{})
 	for _, key := range keys {
 		if _, isLoaded := t.rowIndexes[key]; !isLoaded {
 			if err := t.loadRow(view, key); err != nil {

@@ -147,35 +147,44 @@ func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) 
 	defer chunkBufferPool.Put(buffer)
 	var chunks [][]byte
 	var change Change
-	for _, log := range state.listLogs() {
-		for after < log.LastSequence {
-			run, exists := v.pin.logs[log.ShardID].findRun(after + 1)
-			if !exists {
-				return after, fmt.Errorf("%w: shard %d lacks sequence %d", ErrChangesMissing, state.ID, after+1)
-			}
-			*buffer = (*buffer)[:0]
-			if chunks, err = v.store.readChunks(buffer, chunks[:0], run, after+1); err != nil {
-				return after, err
-			}
-			for _, chunk := range slices.Backward(chunks) {
-				decoder := wire.NewDecoder(chunk)
-				for sequence := decoder.ReadUvarint(); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
-					if change = readChange(&decoder, sequence); decoder.Err() != nil || sequence > after+1 {
-						break
-					} else if sequence <= after {
-						continue
-					}
-					if after = sequence; state.Range.Contains(change.Key.Hash()) && !visit(&change) {
-						return after, nil
-					}
+	for logs := state.listLogs(); after < state.Sequence; {
+		run, log, exists := v.pin.findRun(logs, after+1)
+		if !exists {
+			return after, fmt.Errorf("%w: shard %d lacks sequence %d", ErrChangesMissing, state.ID, after+1)
+		}
+		*buffer = (*buffer)[:0]
+		if chunks, err = v.store.readChunks(buffer, chunks[:0], run, after+1); err != nil {
+			return after, err
+		}
+		for _, chunk := range slices.Backward(chunks) {
+			decoder := wire.NewDecoder(chunk)
+			for sequence := decoder.ReadUvarint(); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
+				if change = readChange(&decoder, sequence); decoder.Err() != nil || sequence > after+1 {
+					break
+				} else if sequence <= after {
+					continue
+				}
+				if after = sequence; state.Range.Contains(change.Key.Hash()) && !visit(&change) {
+					return after, nil
 				}
 			}
-			if after < min(run.lastSequence, log.LastSequence) {
-				return after, v.store.fail(fmt.Errorf("%w: change %d of shard %d is malformed", ErrCorrupt, after+1, log.ShardID))
-			}
+		}
+		if after < min(run.lastSequence, log.LastSequence) {
+			return after, v.store.fail(fmt.Errorf("%w: change %d of shard %d is malformed", ErrCorrupt, after+1, log.ShardID))
 		}
 	}
 	return after, nil
+}
+
+// findRun looks for sequence in all of a shard's logs that reach it, because a log
+// that came from a snapshot also holds the changes of its ancestors.
+func (v *version) findRun(logs []Ancestor, sequence uint64) (chunkRun, Ancestor, bool) {
+	for _, log := range logs {
+		if run, exists := v.logs[log.ShardID].findRun(sequence); exists && sequence <= log.LastSequence {
+			return run, log, true
+		}
+	}
+	return chunkRun{}, Ancestor{}, false
 }
 
 var chunkBufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -100,12 +100,7 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists bool) {
 	}
 	s.writer.mutex.Unlock()
 
-	hasChanges := map[datalog.Slot]bool{}
-	for _, log := range logs {
-		for _, run := range log.runs {
-			hasChanges[run.last.Slot] = true
-		}
-	}
+	hasChanges := listChangeSlots(logs)
 	live, garbage, lowestRatio := 0.0, 0.0, 1.0
 	for i, segment := range segments {
 		live += liveBytes[i]

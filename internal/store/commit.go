@@ -77,7 +77,11 @@ func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
 	if err := s.log.StartFrame(frame); err != nil {
 		return err
 	}
-	b.encodeChunks(frame, s.current.logs)
+	logs := s.current.logs
+	if b.staged != nil {
+		logs = b.staged.logs
+	}
+	b.encodeChunks(frame, logs)
 	b.edit.isStaged, b.edit.updates = b.staged != nil, make([]update, 0, len(b.writes))
 	for i := range b.writes {
 		if w := &b.writes[i]; w.isChanged() || b.isRelocation {
@@ -169,7 +173,7 @@ func (s *Store) publishEdit(e *edit, end datalog.Position, replaced *replacement
 			delete(next.states, change.id)
 		}
 	}
-	if len(e.chunks)+len(e.truncations) > 0 {
+	if len(e.chunks)+len(e.truncations) > 0 && !e.isStaged {
 		next.logs = editChangeLogs(next.logs, e)
 	}
 	if e.install.tableID != 0 {

@@ -84,8 +84,10 @@ func (r *crashRun) runOperation() {
 		r.addState(shard, 0)
 		r.histories[shard].deleteShard(r.t, r.store)
 		truncateChanges(r.t, r.store)
-	case choice < 15:
+	case choice < 10:
 		truncateChanges(r.t, r.store)
+	case choice < 15:
+		truncateExcessChanges(r.t, r.store, r.random.Uint64N(4*testSegmentBytes))
 	case choice < 20:
 		require.NoError(r.t, r.store.Flush())
 		r.markDurable()

@@ -13,8 +13,8 @@ import (
 // edit is the metadata of a frame: everything that recovery and the cleaner need
 // to know about it.
 type edit struct {
-	// updates is in order of hash. With isStaged, they belong to a snapshot, and
-	// reach the directory only through its install.
+	// updates is in order of hash. With isStaged, they and the chunks belong to a
+	// snapshot, and take effect only through its install.
 	updates  []update
 	isStaged bool
 	// blobHashes holds the hashes of the keys that have a blob in the frame.

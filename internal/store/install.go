@@ -21,8 +21,8 @@ const stagedBatchBytes = 256 << 10
 // A staged snapshot's results file is a sequence of resultMessages.
 var resultsFormat = safefile.Format{Name: "staged-results", Version: 1}
 
-// StagedSnapshot is a received snapshot. Its records are in the log, but only its
-// own table refers to them.
+// StagedSnapshot is a received snapshot. Its records and changes are in the log,
+// but only its own table and logs refer to them.
 type StagedSnapshot struct {
 	State   *ShardState
 	store   *Store
@@ -30,6 +30,7 @@ type StagedSnapshot struct {
 	// table is nil after Install or Discard.
 	table     *keydir.Table
 	blobBytes map[datalog.Slot]int64
+	logs      map[uint64]changeLog
 }
 
 // StageSnapshot reads a stream written by Snapshot.Encode. It calls accept with
@@ -54,6 +55,9 @@ func (s *Store) StageSnapshot(source io.Reader, accept func(*ShardState) error) 
 			return err
 		}
 		if err := staged.stageRecords(stream); err != nil {
+			return err
+		}
+		if err := staged.stageChanges(stream); err != nil {
 			return err
 		}
 		return staged.stageResults(stream)
@@ -118,6 +122,7 @@ func (s *StagedSnapshot) stageRecords(stream *messageReader) (err error) {
 }
 
 func (s *StagedSnapshot) addEdit(e *edit) error {
+	s.logs = editChangeLogs(s.logs, e)
 	for slot, size := range e.blobBytes {
 		s.blobBytes[slot] += size
 	}
@@ -162,9 +167,9 @@ func (r *messageReader) visitResults(visit func(resultstore.Key, []byte) error) 
 	return nil
 }
 
-// Install replaces the shard's state and the records in its range, atomically
-// and durably. No other replica of the node may overlap that range. If the range
-// has shrunk, the records outside it are deleted.
+// Install replaces the shard's state and the records in its range, and adds its
+// changes, atomically and durably. No other replica of the node may overlap that
+// range. If the range has shrunk, the records outside it are deleted.
 func (s *StagedSnapshot) Install() error {
 	store := s.store
 	store.ownershipMutex.Lock()
@@ -172,7 +177,7 @@ func (s *StagedSnapshot) Install() error {
 	installed := install{s.State.ID, s.tableID, uint64(s.table.GetCount())}
 	replaced := &replacement{ranges: []record.Range{s.State.Range}, table: s.table, blobBytes: s.blobBytes, onFinish: s.releaseSegments}
 	batch := store.NewBatch()
-	batch.edit = edit{replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes)}
+	batch.edit = edit{replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes), chunks: s.listChunks()}
 	batch.SetState(s.State)
 	failpoint.Reach("snapshot/before-ingest")
 	err := store.replaceRanges(replaced, func() error {

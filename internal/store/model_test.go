@@ -20,6 +20,8 @@ const (
 	testSegmentBytes = 16 << 10
 	testKeyCount     = 60
 	testResultCount  = 8
+	// retainedChangeCount changes survive truncateChanges.
+	retainedChangeCount = 10
 )
 
 func newTestConfig(t testing.TB, fs vfs.FS) Config {
@@ -43,6 +45,8 @@ type modelShard struct {
 	state   *ShardState
 	records map[record.Key]modelRecord
 	results map[record.Key][]byte
+	// changes holds the last retainedChangeCount changes.
+	changes []Change
 }
 
 // getKey gives every three consecutive indexes the same hash.
@@ -60,7 +64,7 @@ type shardHistory struct {
 }
 
 func newShardHistory(seed, id uint64, keyRange record.Range) *shardHistory {
-	empty := &modelShard{NewShardState(id, keyRange), map[record.Key]modelRecord{}, map[record.Key][]byte{}}
+	empty := &modelShard{NewShardState(id, keyRange), map[record.Key]modelRecord{}, map[record.Key][]byte{}, nil}
 	return &shardHistory{seed: seed, shards: []*modelShard{empty}}
 }
 
@@ -76,7 +80,7 @@ func generateValue(random *rand.Rand) []byte {
 // first, as the state machine does.
 func (h *shardHistory) fillBatch(t testing.TB, index uint64, batch *Batch, view *View) {
 	previous := h.shards[index]
-	next := &modelShard{previous.state.Clone(), maps.Clone(previous.records), maps.Clone(previous.results)}
+	next := &modelShard{previous.state.Clone(), maps.Clone(previous.records), maps.Clone(previous.results), slices.Clone(previous.changes)}
 	random := rand.New(rand.NewPCG(h.seed, index<<8|next.state.ID))
 	var changes ChangeWriter
 	for range 1 + random.IntN(6) {
@@ -87,7 +91,9 @@ func (h *shardHistory) fillBatch(t testing.TB, index uint64, batch *Batch, view 
 			require.Equal(t, previous.records[key].encoded, encoded)
 		}
 		next.state.Sequence++
-		changes.Append(next.writeRecord(random, batch, key))
+		change := next.writeRecord(random, batch, key)
+		changes.Append(change)
+		next.changes = append(next.changes[max(len(next.changes)+1-retainedChangeCount, 0):], *change)
 	}
 	key, results := next.getKey(random.IntN(testResultCount)), fmt.Append(nil, "results-", index)
 	next.results[key], next.state.AppliedIndex, next.state.RecordCount = results, index+1, uint64(len(next.records))
@@ -154,6 +160,7 @@ func (h *shardHistory) checkView(t testing.TB, view *View, withResults bool) uin
 		expected = h.shards[state.AppliedIndex]
 		require.Equal(t, expected.state.encode(), state.encode())
 		checkChanges(t, view, state)
+		expected.checkRetainedChanges(t, view)
 	}
 	expected.checkRecords(t, view)
 	for index := 0; withResults && state != nil && index < testResultCount; index++ {
@@ -197,6 +204,19 @@ func checkChanges(t testing.TB, view *View, state *ShardState) {
 	}
 }
 
+// checkRetainedChanges requires the last changes, even directly after an install.
+func (m *modelShard) checkRetainedChanges(t testing.TB, view *View) {
+	remaining := m.changes
+	_, err := view.ScanChanges(m.state, m.state.Sequence-uint64(len(remaining)), func(change *Change) bool {
+		require.Equal(t, remaining[0].Key, change.Key)
+		require.True(t, bytes.Equal(remaining[0].Embedding, change.Embedding), "change %d", change.Sequence)
+		remaining = remaining[1:]
+		return true
+	})
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+}
+
 func (h *shardHistory) checkStore(t testing.TB, source *Store) (index uint64) {
 	require.NoError(t, source.WithView(func(view *View) error {
 		index = h.checkView(t, view, true)
@@ -205,14 +225,17 @@ func (h *shardHistory) checkStore(t testing.TB, source *Store) (index uint64) {
 	return index
 }
 
-// encodeSnapshot returns the snapshot at index, from another store.
+// encodeSnapshot returns the snapshot at index, from another store. For an odd
+// index, that store has truncated its changes.
 func (h *shardHistory) encodeSnapshot(t testing.TB, index uint64) []byte {
 	config := newTestConfig(t, vfs.NewMem())
 	config.SegmentBytes = 0
 	source, err := Open(config)
 	require.NoError(t, err)
 	defer source.Close()
-	h.commitSteps(t, source, 0, index)
+	if h.commitSteps(t, source, 0, index); index%2 == 1 {
+		truncateChanges(t, source)
+	}
 	snapshot, err := source.OpenSnapshot(h.shards[0].state.ID)
 	require.NoError(t, err)
 	defer snapshot.Close()
@@ -234,6 +257,10 @@ func (h *shardHistory) deleteShard(t testing.TB, destination *Store) {
 	require.NoError(t, batch.Commit())
 }
 
+func getTruncationPoint(state *ShardState) uint64 {
+	return state.Sequence - min(state.Sequence, retainedChangeCount)
+}
+
 func truncateChanges(t testing.TB, destination *Store) {
-	require.NoError(t, destination.DeleteGarbage(func(state *ShardState) uint64 { return state.Sequence - min(state.Sequence, 10) }))
+	require.NoError(t, destination.DeleteGarbage(getTruncationPoint))
 }

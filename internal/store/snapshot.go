@@ -82,18 +82,19 @@ func (s *Snapshot) Close() error {
 }
 
 // Encode writes the stream that StageSnapshot reads.
-func (s *Snapshot) Encode(destination io.Writer) error { return s.encode(destination, s.State) }
+func (s *Snapshot) Encode(destination io.Writer) error { return s.encode(destination, s.State, true) }
 
 // ComputeChecksum returns a digest that is equal on replicas with equal content.
+// It omits the changes, because each node truncates them at its own time.
 func (s *Snapshot) ComputeChecksum() ([]byte, error) {
 	state := s.State.Clone()
 	state.Raft = nil
 	digest := sha256.New()
-	err := s.encode(digest, state)
+	err := s.encode(digest, state, false)
 	return digest.Sum(nil), err
 }
 
-func (s *Snapshot) encode(destination io.Writer, state *ShardState) error {
+func (s *Snapshot) encode(destination io.Writer, state *ShardState, withChanges bool) error {
 	return safefile.Encode(destination, snapshotFormat, func(writer io.Writer) error {
 		stream := &messageWriter{writer: writer}
 		if err := stream.write(stateMessage, state.encode()); err != nil {
@@ -101,6 +102,11 @@ func (s *Snapshot) encode(destination io.Writer, state *ShardState) error {
 		}
 		if err := s.WithView(func(view *View) error { return s.encodeRecords(view, stream) }); err != nil {
 			return err
+		}
+		if withChanges {
+			if err := s.WithView(func(view *View) error { return s.encodeChanges(view, stream) }); err != nil {
+				return err
+			}
 		}
 		for _, group := range listResultGroups(state) {
 			if err := s.results.Scan(group, func(key resultstore.Key, value []byte) error { return stream.write(resultMessage, key[:], value) }); err != nil {
@@ -113,11 +119,11 @@ func (s *Snapshot) encode(destination io.Writer, state *ShardState) error {
 
 func (s *Snapshot) encodeRecords(view *View, stream *messageWriter) error {
 	var buffer []byte
-	return view.scanItems(s.State.Range, func(stored *item) (_ bool, err error) {
+	return view.scanItems(s.State.Range, Parts{Embedding: true, Payload: true}, func(stored *item) (_ bool, err error) {
 		buffer = buffer[:0]
 		var values [partCount][]byte
 		for index := range values {
-			if values[index], err = s.store.readPart(&buffer, &stored.parts[index]); err != nil {
+			if values[index], err = view.readPart(&buffer, stored, index); err != nil {
 				return false, err
 			}
 		}

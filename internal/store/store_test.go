@@ -144,7 +144,7 @@ func TestFullDiskFailsCommitsWithoutLosingAny(t *testing.T) {
 				index++
 			}
 			if step%20 == 0 {
-				err = errors.Join(err, opened.DeleteGarbage(func(state *ShardState) uint64 { return state.Sequence }))
+				err = errors.Join(err, opened.DeleteGarbage(getTruncationPoint))
 			}
 			require.True(t, err == nil && percent < 100 || percent > 0 && errors.Is(err, syscall.ENOSPC), "error %v", err)
 		}

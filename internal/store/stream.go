@@ -11,9 +11,9 @@ import (
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
-// A snapshot stream is a stateMessage, the recordMessages in key order, and the
-// resultMessages. A message is a big-endian uint32 size, its kind, and
-// length-prefixed fields.
+// A snapshot stream is a stateMessage, the recordMessages in key order, the
+// changesMessages in sequence order, and the resultMessages. A message is a
+// big-endian uint32 size, its kind, and length-prefixed fields.
 var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: 1}
 
 const (
@@ -25,11 +25,13 @@ const (
 	recordMessage
 	// resultMessage holds a resultstore.Key and its value.
 	resultMessage
+	// changesMessage holds a chunk of the change log, without its pointer.
+	changesMessage
 
 	maxMessageBytes = 16 << 20
 )
 
-var fieldCounts = map[uint8]int{stateMessage: 1, recordMessage: 4, resultMessage: 2}
+var fieldCounts = map[uint8]int{stateMessage: 1, recordMessage: 4, resultMessage: 2, changesMessage: 1}
 
 type messageWriter struct {
 	writer io.Writer

@@ -30,6 +30,7 @@ type View struct {
 	last                   item
 	itemBuffer, partBuffer []byte
 	entries                []keydir.Entry
+	pending                pendingReads
 }
 
 // NewView returns a view of all commits so far. The caller must close it.
@@ -74,7 +75,15 @@ func (v *View) findItem(buffer *[]byte, key record.Key, result *item) (err error
 		*result = item{}
 		return err
 	}
-	return v.store.findItem(buffer, key, v.entries, result)
+	if len(v.entries) == 0 {
+		*result = item{key: key}
+		return nil
+	}
+	start := v.startRead()
+	if err := v.store.findItem(buffer, key, v.entries, result); err != nil {
+		return err
+	}
+	return v.finishRead(start, key)
 }
 
 // loadItem sets v.last.
@@ -91,7 +100,7 @@ func (v *View) getPart(key record.Key, index int) ([]byte, error) {
 		return nil, err
 	}
 	v.partBuffer = v.partBuffer[:0]
-	return v.store.readPart(&v.partBuffer, &v.last.parts[index])
+	return v.readPart(&v.partBuffer, &v.last, index)
 }
 
 // GetRecord returns an encoded record.Record, or nil if it is absent. Its
@@ -99,13 +108,6 @@ func (v *View) getPart(key record.Key, index int) ([]byte, error) {
 func (v *View) GetRecord(key record.Key) ([]byte, error) {
 	err := v.loadItem(key)
 	return v.last.record, err
-}
-
-// Prefetch makes the next lookups of keys faster.
-func (v *View) Prefetch(keys []record.Key) {
-	v.store.directoryMutex.RLock()
-	defer v.store.directoryMutex.RUnlock()
-	v.store.directory.Prefetch(len(keys), func(i int) uint64 { return keys[i].Hash() })
 }
 
 // GetRecordForUpdate is GetRecord for a key that batch may then write, and saves
@@ -188,16 +190,25 @@ func (v *View) scanEntries(keyRange record.Range, visit func([]keydir.Entry) (bo
 	return nil
 }
 
-// scanItems visits the items in keyRange in key order.
-func (v *View) scanItems(keyRange record.Range, visit func(*item) (bool, error)) error {
+// scanItems visits the items in keyRange in key order. The visit function may
+// read their parts.
+func (v *View) scanItems(keyRange record.Range, parts Parts, visit func(*item) (bool, error)) error {
 	var buffer []byte
 	var items []item
+	defer func() { v.pending = pendingReads{} }()
 	return v.scanEntries(keyRange, func(entries []keydir.Entry) (bool, error) {
-		for len(entries) > 0 {
+		for v.pending = (pendingReads{entries: entries, parts: parts}); len(entries) > 0; {
 			buffer, items = buffer[:0], items[:0]
 			for hash := entries[0].Hash; len(entries) > 0 && entries[0].Hash == hash; entries = entries[1:] {
 				items = append(items, item{})
-				if err := v.store.readItem(&buffer, entries[0].Location, &items[len(items)-1]); err != nil {
+				if len(v.pending.entries) >= len(entries) {
+					v.pending.entries = entries[1:]
+				}
+				start, stored := v.startRead(), &items[len(items)-1]
+				if err := v.store.readItem(&buffer, entries[0].Location, stored); err != nil {
+					return false, err
+				}
+				if err := v.finishRead(start, stored.key); err != nil {
 					return false, err
 				}
 			}
@@ -228,7 +239,7 @@ func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit func(r
 	var buffer []byte
 	var decoded record.Record
 	keyRange.First = max(keyRange.First, after.Hash())
-	return v.scanItems(keyRange, func(stored *item) (more bool, err error) {
+	return v.scanItems(keyRange, Parts{Embedding: true}, func(stored *item) (more bool, err error) {
 		if stored.key.Compare(after) <= 0 {
 			return true, nil
 		}
@@ -237,7 +248,7 @@ func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit func(r
 		}
 		var embedding []byte
 		if buffer = buffer[:0]; decoded.HasEmbedding {
-			if embedding, err = v.store.readPart(&buffer, &stored.parts[embeddingPart]); err != nil {
+			if embedding, err = v.readPart(&buffer, stored, embeddingPart); err != nil {
 				return false, err
 			} else if embedding == nil {
 				return false, fmt.Errorf("the embedding of record %q is missing", decoded.ID)
