@@ -90,6 +90,24 @@ func TestFeedDeliversEachChangeOnceAcrossFailoverAndSplits(t *testing.T) {
 	require.Equal(t, expected, delayed.versions)
 }
 
+func TestCursorSurvivesTheReplacementOfEveryReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3}, 2)
+	expected, delayed := startConsumer(c), startConsumer(c)
+	c.putListings(500)
+	expected.readToEnd(c, 1000)
+	require.Len(t, expected.versions, 500)
+	for _, node := range c.GetNodes() {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, node.Start())
+		require.NoError(t, c.WaitUntilReady(t.Context()))
+	}
+	delayed.readToEnd(c, 1000)
+	require.Equal(t, expected.versions, delayed.versions)
+	c.requireConsistent()
+}
+
 func TestFeedThroughCommandAndHTTP(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
