@@ -56,7 +56,7 @@ func (s *simulation) exchangeReports() {
 			replica.maxLag = max(replica.maxLag, lag)
 			replica.report = Report{
 				Serving: lag < testLagBound, IndexedWeight: uint64(replica.indexed), DrainRate: replica.reportedRate,
-				Window: ComputeWindow(Load{LagBound: testLagBound, Lag: lag, DrainRate: replica.reportedRate, KeywordBytes: 1 << 30}),
+				Window: ComputeWindow(Load{LagBound: testLagBound, Lag: lag, DrainRate: replica.reportedRate}),
 			}
 		}
 		reports = append(reports, replica.report)
@@ -198,4 +198,19 @@ func TestShedderPassesWhatLeadersAcceptAndRecovers(t *testing.T) {
 	offer(700, 1)
 	passedRate, _ = offer(700, 5)
 	require.Equal(t, 700, passedRate)
+}
+
+func TestWriteCannotOvershootTheKeywordWindow(t *testing.T) {
+	gate := Gate{Policy: NewPolicy([]Report{
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000},
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 5000},
+	}, 3)}
+	for request, expected := range map[Request]Reason{
+		{AdmittedWeight: 600, Weight: 500}: Admitted, {AdmittedWeight: 601, Weight: 500}: IndexLag, {AdmittedWeight: 601, Weight: 1001}: Admitted,
+	} {
+		reason, _ := gate.Admit(time.Now(), request)
+		require.Equal(t, expected, reason, "%+v", request)
+	}
+	require.True(t, gate.Policy.AllowsKeywords(1000))
+	require.False(t, gate.Policy.AllowsKeywords(1001))
 }

@@ -55,6 +55,7 @@ type Gate struct {
 
 // Admit returns Admitted, or the reason for a refusal and a retry delay. A write
 // may overshoot a limit by its own weight, so that large ones are not starved.
+// KeywordLimit is exact instead: an index without memory for its records cannot serve.
 func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 	policy := &g.Policy
 	if !policy.HasServingReplica {
@@ -74,6 +75,9 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 	if request.AdmittedWeight >= limit {
 		delay := convertToDuration(request.AdmittedWeight+request.Weight-limit, policy.DrainRate)
 		return reason, min(max(delay, minRetryDelay), maxRetryDelay)
+	}
+	if policy.AllowsKeywords(request.Weight) && request.AdmittedWeight+request.Weight > policy.KeywordLimit {
+		return IndexLag, minRetryDelay
 	}
 	rate, isLimited := g.getLimitedRate(now, request.AdmittedWeight)
 	debt := g.paidUntil.Sub(now)

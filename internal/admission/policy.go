@@ -31,9 +31,9 @@ type Report struct {
 	Window        uint64
 	DrainRate     float64
 	// RecordLimit is 0 while the replica's index is not loaded.
-	RecordLimit  uint64
-	DiskFull     bool
-	KeywordsFull bool
+	RecordLimit   uint64
+	DiskFull      bool
+	KeywordWindow uint64
 }
 
 func (r Report) getLimit() uint64 { return r.IndexedWeight + r.Window }
@@ -53,10 +53,15 @@ type Policy struct {
 	// catch up, or 0 if there is none.
 	CatchUpRate float64
 	// RecordLimit is the number of records that every voter has memory for.
-	RecordLimit  uint64
-	DiskFull     bool
-	KeywordsFull bool
+	RecordLimit uint64
+	DiskFull    bool
+	// KeywordWindow is the weight whose keywords every serving voter has memory for,
+	// and KeywordLimit is the cumulative weight at which that window ends.
+	KeywordWindow, KeywordLimit uint64
 }
+
+// AllowsKeywords reports whether a write of weight may set new keyword values.
+func (p *Policy) AllowsKeywords(weight uint64) bool { return weight <= p.KeywordWindow }
 
 // NewPolicy combines the reports of a shard with voterCount voters. It follows
 // the slowest member of the fastest majority of serving voters, or the slowest
@@ -77,7 +82,6 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 		}
 		if report.Serving && report.Age < ReportLifetime {
 			serving = append(serving, report)
-			policy.KeywordsFull = policy.KeywordsFull || report.KeywordsFull
 		}
 	}
 	if len(serving) == 0 {
@@ -89,13 +93,15 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 	policy.HasServingReplica = true
 	policy.Limit = slowest.getLimit()
 	policy.ElasticLimit, policy.MinorityLimit = slowest.getElasticLimit(), policy.Limit
+	policy.KeywordWindow = slowest.KeywordWindow
 	for _, report := range serving {
+		policy.KeywordWindow = min(policy.KeywordWindow, report.KeywordWindow)
 		if report.Age < minorityReportLifetime {
 			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
 			policy.MinorityLimit = min(policy.MinorityLimit, report.getLimit())
 		}
 	}
-	policy.DrainRate = slowest.DrainRate
+	policy.KeywordLimit, policy.DrainRate = slowest.IndexedWeight+policy.KeywordWindow, slowest.DrainRate
 	policy.CatchUpRate = computeCatchUpRate(reports, slowest)
 	policy.DiskFull = voterCount-fullDiskCount < majority
 	return policy

@@ -18,8 +18,7 @@ const (
 	embeddingWeight = 8
 	deleteWeight    = 4
 
-	// FieldBytesPerWeight ties the window to index memory: operations of weight w
-	// add about w*FieldBytesPerWeight bytes to the keyword dictionaries at most.
+	// FieldBytesPerWeight bytes of encoded fields add 1 to an operation's weight.
 	FieldBytesPerWeight = 32
 )
 

@@ -8,6 +8,9 @@ const (
 	targetLagFraction = 0.3
 	// minWindow keeps writes moving when the rate estimate is very low.
 	minWindow = 500
+	// indexBytesPerWeight is the index memory allowed for each unit of weight. A create
+	// with an embedding and a new 256-byte keyword takes about 40 bytes per unit.
+	indexBytesPerWeight = 4 * FieldBytesPerWeight
 )
 
 // Load is what limits one replica's intake.
@@ -20,8 +23,6 @@ type Load struct {
 	DrainRate float64
 	// CompactionDebt rises from 0 to 1 as the base store approaches a stall.
 	CompactionDebt float64
-	// KeywordBytes is the replica's share of the memory left for new keywords.
-	KeywordBytes int64
 }
 
 // ComputeWindow returns the weight that may be admitted beyond what the replica
@@ -38,5 +39,11 @@ func ComputeWindow(load Load) uint64 {
 	// shrinks to the weight admitted between two reports.
 	headroom := 1 - load.CompactionDebt
 	window := load.DrainRate * target * lagFactor * headroom * headroom * headroom
-	return max(min(uint64(window), uint64(max(load.KeywordBytes, 0))/FieldBytesPerWeight), minWindow)
+	return max(uint64(window), minWindow)
+}
+
+// ComputeKeywordWindow returns the weight that fits in freeBytes of index memory,
+// even if all its keywords are new.
+func ComputeKeywordWindow(freeBytes int64) uint64 {
+	return uint64(max(freeBytes, 0)) / indexBytesPerWeight
 }

@@ -129,7 +129,7 @@ func (p *peerReport) convert(shardID uint64, member multiraft.Member) (admission
 			return admission.Report{
 				Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(),
 				IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
-				RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(), KeywordsFull: p.report.GetKeywordsFull(),
+				RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(), KeywordWindow: replica.GetKeywordWindow(),
 			}, true
 		}
 	}

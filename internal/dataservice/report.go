@@ -7,13 +7,16 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/process"
+	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/store"
 )
 
 const (
 	sampleLifetime = 200 * time.Millisecond
-	// minKeywordBytes is the free index memory below which new keywords are refused.
-	minKeywordBytes = 512 << 10
+	// keywordMarginBytes of free index memory are not offered for keywords, since arrays
+	// grow in steps. Below minKeywordBytes, only small writes can add keywords.
+	keywordMarginBytes = 256 << 10
+	minKeywordBytes    = 512 << 10
 )
 
 // nodeSample holds the measurements that are too costly to take for each report.
@@ -54,27 +57,33 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	if data == nil {
 		return report
 	}
+	// The statuses come first, so that the free memory reflects at least their weights.
+	replicas := data.Replicas.List()
+	statuses := make([]shard.IndexStatus, len(replicas))
+	for i, replica := range replicas {
+		statuses[i] = replica.GetIndexStatus()
+	}
 	stats := data.Builder.GetIndexStats()
 	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 
 	// Keys are hashed, so a shard's share of records and of work follows its range.
-	replicas, totalFraction := data.Replicas.List(), 0.0
+	totalFraction := 0.0
 	for _, replica := range replicas {
 		totalFraction += replica.GetState().Range.Fraction()
 	}
-	for _, replica := range replicas {
-		state, status := replica.GetState(), replica.GetIndexStatus()
+	for i, replica := range replicas {
+		state, status := replica.GetState(), statuses[i]
 		share := state.Range.Fraction() / totalFraction
 		load := admission.Load{
 			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt,
-			DrainRate:    min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()),
-			KeywordBytes: int64(share * float64(stats.KeywordBytesAvailable)),
+			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()),
 		}
 		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
 			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
 			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
-			RecordLimit: uint64(share * float64(stats.RecordCapacity)),
+			RecordLimit:   uint64(share * float64(stats.RecordCapacity)),
+			KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(stats.KeywordBytesAvailable-keywordMarginBytes))),
 		})
 	}
 	return report

@@ -25,15 +25,13 @@ func (t *Table) EstimateBytes(rowCount int) int64 {
 }
 
 // GetKeywordBytes returns the bytes that the keyword dictionaries charge, and
-// how many of those every dictionary has free for new keywords.
+// how many of those are free for new keywords.
 func (t *Table) GetKeywordBytes() (chargedBytes, freeBytes int64) {
-	isFirst := true
+	chargedBytes = t.cells.array.ChargedBytes()
+	freeBytes = chargedBytes - int64(t.cells.getUsedCount())*cellBytes
 	for _, c := range t.columns {
-		if d := c.dictionary; d != nil {
-			chargedBytes += d.cells.array.ChargedBytes() + d.buckets.ChargedBytes()
-			if free := d.cells.array.ChargedBytes() - int64(d.cells.getUsedCount())*cellBytes; isFirst || free < freeBytes {
-				freeBytes, isFirst = free, false
-			}
+		if c.dictionary != nil {
+			chargedBytes += c.dictionary.buckets.ChargedBytes()
 		}
 	}
 	return chargedBytes, freeBytes

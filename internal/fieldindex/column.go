@@ -45,7 +45,7 @@ func newColumn(table *Table, field record.Field) (*column, error) {
 	case record.Keyword:
 		c.dictionary = &dictionary{}
 		c.keywordIDs, err = memory.NewArray[uint32](table.budget, table.maxRows)
-		err = errors.Join(err, c.dictionary.initialize(table.budget))
+		err = errors.Join(err, c.dictionary.initialize(table.budget, &table.cells))
 	default:
 		err = fmt.Errorf("type is %d, expected int64 or keyword", field.Type)
 	}

@@ -37,7 +37,8 @@ type keywordBuffer [maxKeywordCell * cellDataBytes]byte
 // references. Its hash table grows one bucket at a time (linear hashing), so it
 // never pauses to rehash.
 type dictionary struct {
-	cells        pool[cell]
+	// cells is shared by the dictionaries of a table, so that any can use what one has freed.
+	cells        *pool[cell]
 	buckets      *memory.Array[uint32]
 	bucketCount  int
 	keywordCount int
@@ -52,23 +53,45 @@ func GetKeywordCost(length int) int { return countCells(length)*cellBytes + buck
 
 func countCells(length int) int { return max(1, (length+cellDataBytes-1)/cellDataBytes) }
 
-func (d *dictionary) initialize(budget *memory.Budget) (err error) {
-	capacity := int(min(budget.Limit()/cellBytes+1, math.MaxInt32))
-	d.seed, d.bucketCount = maphash.MakeSeed(), 1
-	d.buckets, err = memory.NewArray[uint32](budget, capacity)
-	if err = errors.Join(err, d.cells.initialize(budget, capacity)); err != nil {
-		return err
-	}
-	if err = errors.Join(d.buckets.Grow(1), d.cells.reserve(1)); err == nil {
-		d.cells.allocate() // noKeyword
-	}
-	return err
+func getMaxCells(budget *memory.Budget) int {
+	return int(min(budget.Limit()/cellBytes+1, math.MaxInt32))
 }
 
-func (d *dictionary) close() {
-	d.cells.array.Close()
-	d.buckets.Close()
+func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err error) {
+	d.cells, d.seed = cells, maphash.MakeSeed()
+	if d.buckets, err = memory.NewArray[uint32](budget, getMaxCells(budget)); err != nil {
+		return err
+	}
+	if err := errors.Join(d.buckets.Grow(1), cells.reserve(1)); err != nil {
+		return err
+	}
+	if d.bucketCount = 1; cells.blockCount == 0 {
+		cells.allocate() // noKeyword
+	}
+	return nil
 }
+
+// releaseAll returns the cells of every keyword to the pool. Only close may follow.
+func (d *dictionary) releaseAll() {
+	for _, id := range d.buckets.Items[:d.bucketCount] {
+		for id != noKeyword {
+			next := d.cells.get(id).nextInBucket
+			d.releaseCells(id)
+			id = next
+		}
+	}
+}
+
+func (d *dictionary) releaseCells(id uint32) {
+	d.cells.get(id).referenceCount = 0
+	for id != noKeyword {
+		next := d.cells.get(id).continuation
+		d.cells.release(id)
+		id = next
+	}
+}
+
+func (d *dictionary) close() { d.buckets.Close() }
 
 // getBytes returns the keyword with id. The result aliases buffer or the dictionary.
 func (d *dictionary) getBytes(id uint32, buffer *keywordBuffer) []byte {
@@ -198,11 +221,7 @@ func (d *dictionary) release(id uint32) {
 		link = &d.cells.get(*link).nextInBucket
 	}
 	*link = head.nextInBucket
-	for id != noKeyword {
-		next := d.cells.get(id).continuation
-		d.cells.release(id)
-		id = next
-	}
+	d.releaseCells(id)
 	d.keywordCount--
 	d.epoch++
 }

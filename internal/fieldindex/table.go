@@ -44,6 +44,8 @@ type Table struct {
 	versions *memory.Array[uint8]
 	keyIndex orderedIndex
 	columns  []*column // by field ID
+	// cells holds the keywords of all columns.
+	cells pool[cell]
 	// insertCount is the number of rows ever inserted.
 	insertCount uint64
 
@@ -67,7 +69,8 @@ func NewTable(budget *memory.Budget, maxRows int) (*Table, error) {
 	t := &Table{budget: budget, maxRows: maxRows, rowMask: 1<<bits.Len(uint(maxRows)) - 1}
 	var err error
 	t.versions, err = memory.NewArray[uint8](budget, maxRows)
-	err = errors.Join(err, t.rows.initialize(budget, maxRows), t.liveRows.initialize(budget, maxRows), t.keyIndex.initialize(t, nil))
+	err = errors.Join(err, t.rows.initialize(budget, maxRows), t.liveRows.initialize(budget, maxRows), t.keyIndex.initialize(t, nil),
+		t.cells.initialize(budget, getMaxCells(budget)))
 	if err != nil {
 		t.Close()
 		return nil, err
@@ -81,6 +84,7 @@ func (t *Table) Close() {
 		c.close()
 	}
 	t.keyIndex.close()
+	t.cells.array.Close()
 	t.liveRows.array.Close()
 	t.rows.array.Close()
 	t.versions.Close()
@@ -114,9 +118,13 @@ func (t *Table) SetFields(fields []record.Field) error {
 
 func closeColumnsExcept(columns, kept []*column) {
 	for _, c := range columns {
-		if !slices.Contains(kept, c) {
-			c.close()
+		if slices.Contains(kept, c) {
+			continue
 		}
+		if c.dictionary != nil {
+			c.dictionary.releaseAll()
+		}
+		c.close()
 	}
 }
 

@@ -117,3 +117,19 @@ func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 		require.Equal(t, [2]bool{name == "repeated key", name != "repeated key"}, [2]bool{duplicateCount > 0, corruptCount > 0}, name)
 	}
 }
+
+func TestDroppedColumnLeavesItsKeywordMemoryToOthers(t *testing.T) {
+	table := newTestTable(t, 20_000)
+	for number := range 10_000 {
+		insertRow(t, table, number)
+	}
+	cellCount := table.cells.blockCount
+	require.NoError(t, table.SetFields(testFields[:1]))
+	require.Equal(t, 1, table.cells.getUsedCount())
+	require.NoError(t, table.SetFields(testFields))
+	for number := range 5000 {
+		insertRow(t, table, 10_000+number)
+	}
+	require.Equal(t, cellCount, table.cells.blockCount)
+	requireValidStructure(t, table)
+}

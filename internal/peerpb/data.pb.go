@@ -1864,7 +1864,9 @@ type ReplicaReport struct {
 	// The weight per second that the node can drain for this shard.
 	DrainRate float64 `protobuf:"fixed64,7,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"`
 	// The shard's share of the node's record capacity.
-	RecordLimit   uint64 `protobuf:"varint,8,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
+	RecordLimit uint64 `protobuf:"varint,8,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
+	// The weight beyond indexed_weight whose keywords fit in the index's free memory.
+	KeywordWindow uint64 `protobuf:"varint,9,opt,name=keyword_window,json=keywordWindow,proto3" json:"keyword_window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1951,6 +1953,13 @@ func (x *ReplicaReport) GetDrainRate() float64 {
 func (x *ReplicaReport) GetRecordLimit() uint64 {
 	if x != nil {
 		return x.RecordLimit
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetKeywordWindow() uint64 {
+	if x != nil {
+		return x.KeywordWindow
 	}
 	return 0
 }
@@ -2243,7 +2252,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"newShardId\"D\n" +
 	"\rSplitResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetReportRequest\"\xaf\x02\n" +
+	"\x10GetReportRequest\"\xd6\x02\n" +
 	"\rReplicaReport\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12 \n" +
@@ -2254,7 +2263,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rweight_window\x18\x06 \x01(\x04R\fweightWindow\x12\x1d\n" +
 	"\n" +
 	"drain_rate\x18\a \x01(\x01R\tdrainRate\x12!\n" +
-	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\"\x90\x05\n" +
+	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\x12%\n" +
+	"\x0ekeyword_window\x18\t \x01(\x04R\rkeywordWindow\"\x90\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +

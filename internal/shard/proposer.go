@@ -33,9 +33,11 @@ const (
 // Proposal is a command that was admitted.
 type Proposal struct {
 	command statemachine.Command
-	done    chan struct{}
-	result  statemachine.Result
-	err     *apierror.Error
+	// allowsKeywords is set if the admission reserved memory for new keyword values.
+	allowsKeywords bool
+	done           chan struct{}
+	result         statemachine.Result
+	err            *apierror.Error
 }
 
 // Wait returns the command's result once it is applied on this replica.
@@ -119,6 +121,7 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 			return apierror.NewOverloaded(delay, "shard %d is refusing writes to hold its lag bound of %s (%s)", r.id, config.LagBound, reason)
 		}
 	}
+	proposal.allowsKeywords = p.gate.Policy.AllowsKeywords(weight)
 	p.queue = append(p.queue, proposal)
 	p.pendingWeight += weight
 	p.queuedBytes += proposal.command.GetSize()
@@ -189,7 +192,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	count, size := 1, p.queue[0].command.GetSize()
 	for ; count < len(p.queue) && !statemachine.IsExclusive(p.queue[0].command); count++ {
 		next := p.queue[count].command
-		if size += next.GetSize(); size > maxEntryBytes || statemachine.IsExclusive(next) {
+		if size += next.GetSize(); size > maxEntryBytes || statemachine.IsExclusive(next) || p.queue[count].allowsKeywords != p.queue[0].allowsKeywords {
 			break
 		}
 	}
@@ -210,7 +213,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	elapsed := time.Since(p.lastTime).Truncate(time.Millisecond)
 	p.lastTime, header.ElapsedMillis = p.lastTime.Add(elapsed), uint64(elapsed.Milliseconds())
 	policy := &p.gate.Policy
-	header.RecordLimit, header.KeywordsFull, header.DiskFull = policy.RecordLimit, policy.KeywordsFull, policy.DiskFull
+	header.RecordLimit, header.KeywordsFull, header.DiskFull = policy.RecordLimit, !proposals[0].allowsKeywords, policy.DiskFull
 	return header, proposals
 }
 

@@ -54,7 +54,7 @@ func (t *transaction) checkCapacity(operation *record.Operation, target *row) *a
 		return apierror.New(apierror.CapacityExceeded, "shard %d holds %d records, and --memory-limit leaves room for %d; delete records or add nodes",
 			t.state.ID, t.state.RecordCount, t.header.RecordLimit)
 	case t.header.KeywordsFull && changesKeyword(operation.Fields, target.record.Fields):
-		return apierror.New(apierror.CapacityExceeded, "keyword values fill the memory of shard %d; delete records, raise --memory-limit or add nodes", t.state.ID)
+		return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory for the keyword values of this request; send fewer operations, delete records, raise --memory-limit or add nodes", t.state.ID)
 	default:
 		return nil
 	}
