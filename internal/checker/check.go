@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Promise names one of the promises in docs/guarantees.md.
@@ -16,6 +17,9 @@ const (
 	P3 Promise = "P3" // Index queries return only current records, in order.
 	P4 Promise = "P4" // Memory is bounded, and refusals have the documented codes.
 	P5 Promise = "P5" // Indexes converge to the base data.
+
+	ChangeFeed Promise = "change feed" // Each change arrives once, in order for its id.
+	Backup     Promise = "backup"      // A backup holds each shard's state at one moment.
 )
 
 // maxViolationsPerPromise bounds the report, since one bug often causes thousands.
@@ -47,8 +51,17 @@ func Check(history *History) []Violation {
 		a.checkRetries(write)
 	}
 	for _, key := range a.sortedKeys {
-		a.checkKey(key)
 		key.buildTimeline()
+	}
+	for i := range history.Snapshots {
+		a.checkSnapshot(&history.Snapshots[i])
+	}
+	for _, key := range a.sortedKeys {
+		a.checkBatchOrder(key)
+		a.checkKey(key)
+	}
+	for _, feed := range history.Feeds {
+		a.checkFeed(feed)
 	}
 	for i := range history.Queries {
 		a.checkQuery(&history.Queries[i])
@@ -91,7 +104,7 @@ func (a *analysis) checkRetries(write *Write) {
 
 func (a *analysis) checkCodes() {
 	for _, write := range a.history.Writes {
-		var allowed []Code
+		allowed := []Code{Skipped}
 		if write.Kind == Patch {
 			allowed = append(allowed, NotFound)
 		}
@@ -109,11 +122,19 @@ func (a *analysis) checkCodes() {
 		a.checkCode("read", read.Call)
 	}
 	for _, query := range a.history.Queries {
-		a.checkCode(string(query.Kind), query.GetLastPage().Call)
+		if call := query.GetLastPage().Call; !a.isIndexRefusal(call) {
+			a.checkCode(string(query.Kind), call)
+		}
 	}
 	for _, purge := range a.history.Purges {
 		a.checkCode("purge", purge.Call)
 	}
+}
+
+// isIndexRefusal reports whether call was refused for an index that was dropped during the history.
+func (a *analysis) isIndexRefusal(call Call) bool {
+	return call.Code == InvalidArgument && (strings.Contains(call.Message, "dropped") || strings.Contains(call.Message, "being built")) &&
+		slices.ContainsFunc(a.history.RebuiltIndexes, func(field string) bool { return strings.Contains(call.Message, field) })
 }
 
 // checkCode accepts the codes that any valid request can get, and those in allowed.

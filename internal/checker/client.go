@@ -61,8 +61,8 @@ func invoke[Request, Response any](
 	return response, call
 }
 
-// Write sends writes, which have distinct ids, and appends an Attempt to each. A
-// write may be sent again, by any Client, under the same non-empty idempotencyKey.
+// Write sends writes, and appends an Attempt to each. A write may be sent again, by any
+// Client, under the same non-empty idempotencyKey and with all other writes on its id.
 func (c *Client) Write(ctx context.Context, idempotencyKey string, writes []*Write) {
 	request := &lagboundv1.WriteRequest{IdempotencyKey: idempotencyKey}
 	for _, write := range writes {
@@ -71,14 +71,20 @@ func (c *Client) Write(ctx context.Context, idempotencyKey string, writes []*Wri
 	response, call := invoke(ctx, c, c.Service.Write, request)
 	call.checkLength(len(response.GetResults()), len(writes))
 	c.recorder.update(func(h *History) {
+		previousCodes := map[string]Code{}
 		for i, write := range writes {
 			attempt := Attempt{Call: call}
+			previousCode, hasPredecessor := previousCodes[write.ID]
 			if call.Code == "" {
 				result := response.Results[i]
 				if attempt.Version, attempt.Found = result.Version, result.Found; result.Error != nil {
 					attempt.setAPIError(result.Error)
 				}
 			}
+			if previousCode.isEvaluatedRefusal() && attempt.Code != "" && !attempt.Code.IsUnknown() {
+				attempt.Code = Skipped
+			}
+			previousCodes[write.ID], write.HasPredecessor = attempt.Code, hasPredecessor
 			if write.Attempts = append(write.Attempts, attempt); len(write.Attempts) == 1 {
 				h.Writes = append(h.Writes, write)
 			}
@@ -115,23 +121,25 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 	filter, consistency, limit := request.Filter.encode(), request.encodeConsistency(), uint32(request.Limit)
 	switch request.Kind {
 	case Count:
-		response, call := invoke(ctx, c, c.Service.Count, &lagboundv1.CountRequest{Filter: filter, Consistency: consistency})
-		query.Pages = []Page{{Call: call, Count: int(response.GetCount())}}
+		response, call := invoke(ctx, c, c.Service.Count, &lagboundv1.CountRequest{Filter: filter, Consistency: consistency, AllowPartial: request.AllowsPartial})
+		query.Pages = []Page{{Call: call, Count: int(response.GetCount()), MissingShards: response.GetMissingShards()}}
 	case Search:
 		response, call := invoke(ctx, c, c.Service.Search, &lagboundv1.SearchRequest{
 			Embedding: request.Embedding.GenerateVector(), K: &limit, Exact: request.IsExact,
-			Filter: filter, Consistency: consistency, WithEmbedding: true,
+			Filter: filter, Consistency: consistency, WithEmbedding: true, AllowPartial: request.AllowsPartial,
 		})
-		query.Pages = []Page{{Call: call, Records: decodeRecords(response.GetRecords())}}
+		query.Pages = []Page{{Call: call, Records: decodeRecords(response.GetRecords()), MissingShards: response.GetMissingShards()}}
 	default:
-		message := &lagboundv1.QueryRequest{Filter: filter, Limit: &limit, Consistency: consistency, WithEmbedding: true}
+		message := &lagboundv1.QueryRequest{Filter: filter, Limit: &limit, Consistency: consistency, WithEmbedding: true, AllowPartial: request.AllowsPartial}
 		if request.OrderByPrice {
 			message.OrderBy = &lagboundv1.OrderBy{Field: "price", Descending: request.IsDescending}
 		}
 		for len(query.Pages) == 0 || message.Cursor != "" && len(query.Pages) != request.MaxPages {
 			response, call := invoke(ctx, c, c.Service.Query, message)
 			message.Cursor = response.GetNextCursor()
-			query.Pages = append(query.Pages, Page{Call: call, Records: decodeRecords(response.GetRecords()), HasCursor: message.Cursor != ""})
+			query.Pages = append(query.Pages, Page{
+				Call: call, Records: decodeRecords(response.GetRecords()), HasCursor: message.Cursor != "", MissingShards: response.GetMissingShards(),
+			})
 		}
 	}
 	c.recorder.update(func(h *History) { h.Queries = append(h.Queries, query) })

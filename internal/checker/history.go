@@ -19,11 +19,18 @@ type History struct {
 	LagBound    time.Duration
 	MemoryLimit int64
 
-	Writes   []*Write
-	Reads    []Read
-	Queries  []Query
-	Purges   []*Purge
-	Statuses []Status
+	Writes    []*Write
+	Reads     []Read
+	Queries   []Query
+	Purges    []*Purge
+	Statuses  []Status
+	Feeds     []*Feed
+	Snapshots []Snapshot
+	// InitialHashes are the first hashes of the shards before any split. They are
+	// required if a query allows partial results.
+	InitialHashes []uint64
+	// RebuiltIndexes are the fields whose indexes were dropped and added again.
+	RebuiltIndexes []string
 	// PeakMemory maps a node's name to its highest resident set size in bytes.
 	PeakMemory map[string]int64
 	// Convergence is nil if the run ended before its faults were healed.
@@ -43,6 +50,10 @@ const (
 	Unavailable      Code = "UNAVAILABLE"
 	OutcomeUnknown   Code = "OUTCOME_UNKNOWN"
 	CapacityExceeded Code = "CAPACITY_EXCEEDED"
+	InvalidArgument  Code = "INVALID_ARGUMENT"
+	CursorExpired    Code = "CURSOR_EXPIRED"
+	// Skipped is any refusal after the batch's previous operation on the id was evaluated and refused.
+	Skipped Code = "SKIPPED"
 	// NotSent means that no connection was available.
 	NotSent Code = "NOT_SENT"
 	// NoResponse is a timeout or a lost connection after the request was sent.
@@ -82,7 +93,9 @@ type Write struct {
 	// Parts are those that a patch names.
 	Parts     Parts   `json:",omitempty"`
 	IfVersion *uint64 `json:",omitempty"`
-	Attempts  []Attempt
+	// HasPredecessor is set if the batch has an earlier operation on the id.
+	HasPredecessor bool `json:",omitempty"`
+	Attempts       []Attempt
 }
 
 // Attempt is one result of a Write.
@@ -144,9 +157,10 @@ const (
 
 // QueryRequest describes an index query.
 type QueryRequest struct {
-	Kind     QueryKind
-	Filter   Filter `json:",omitzero"`
-	IsStrong bool   `json:",omitempty"`
+	Kind          QueryKind
+	Filter        Filter `json:",omitzero"`
+	IsStrong      bool   `json:",omitempty"`
+	AllowsPartial bool   `json:",omitempty"`
 	// Limit is a page's limit or a search's k.
 	Limit int `json:",omitempty"`
 	// MaxPages limits how many cursors a field query follows. 0 follows all.
@@ -167,9 +181,10 @@ type Query struct {
 // Page is one response to an index query.
 type Page struct {
 	Call
-	Records   []Record `json:",omitempty"`
-	HasCursor bool     `json:",omitempty"`
-	Count     int      `json:",omitempty"`
+	Records       []Record `json:",omitempty"`
+	HasCursor     bool     `json:",omitempty"`
+	Count         int      `json:",omitempty"`
+	MissingShards []uint64 `json:",omitempty"`
 }
 
 // GetLastPage returns the page whose Code says whether the query succeeded.

@@ -29,7 +29,7 @@ type keyHistory struct {
 	// purges are those that may have deleted the record.
 	purges []*Purge
 	// keyReads come from Read, and indexReads from queries and searches.
-	keyReads, indexReads []*step
+	keyReads, indexReads, snapshotReads []*step
 	timeline
 }
 
@@ -117,9 +117,16 @@ func (a *analysis) checkKey(key *keyHistory) {
 	steps := slices.Concat(key.listMutations(), key.keyReads)
 	if failure := findLinearizationFailure(steps); failure != "" {
 		a.report(P1, "the writes and key reads of id %q %s", key.id, failure)
-	} else if len(key.indexReads) > 0 {
+		return
+	}
+	if len(key.indexReads) > 0 {
 		if failure := findLinearizationFailure(append(steps, key.indexReads...)); failure != "" {
 			a.report(P3, "the index results for id %q %s", key.id, failure)
+		}
+	}
+	if len(key.snapshotReads) > 0 {
+		if failure := findLinearizationFailure(append(steps, key.snapshotReads...)); failure != "" {
+			a.report(Backup, "the snapshots of id %q %s", key.id, failure)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package checker
 import (
 	"fmt"
 	"math"
+	"slices"
+	"sort"
 	"time"
 )
 
@@ -19,6 +21,8 @@ type queryCheck struct {
 	coveredUntil, start, end time.Duration
 	// coverage is the promise that an omitted record breaks.
 	coverage Promise
+	// missingCount is the number of shards that the pages list as missing.
+	missingCount int
 }
 
 func (a *analysis) checkQuery(query *Query) {
@@ -35,6 +39,14 @@ func (a *analysis) checkQuery(query *Query) {
 	}
 	if state := a.history.Convergence; state != nil && c.start >= state.Start {
 		c.coverage = P5
+	}
+	var missingShards []uint64
+	for _, page := range pages {
+		missingShards = append(missingShards, page.MissingShards...)
+	}
+	slices.Sort(missingShards)
+	if c.missingCount = len(slices.Compact(missingShards)); c.missingCount > 0 && !query.AllowsPartial {
+		c.reportQuery(P2, "missing_shards is not empty without allow_partial")
 	}
 	if query.Kind == Count {
 		c.checkCount()
@@ -68,15 +80,30 @@ func (c *queryCheck) computeRank(content *Content) float64 {
 	}
 }
 
+// getRangeIndex returns the initial shard of id. The API does not give a shard's
+// range, but a missing shard lies within one initial shard.
+func (c *queryCheck) getRangeIndex(id string) int {
+	if c.missingCount == 0 {
+		return 0
+	}
+	hash := HashID(id)
+	return sort.Search(len(c.history.InitialHashes), func(i int) bool { return c.history.InitialHashes[i] > hash })
+}
+
 func (c *queryCheck) checkCount() {
 	var minimum, maximum int
+	rangeMinimums := make([]int, len(c.history.InitialHashes)+1)
 	for _, key := range c.sortedKeys {
 		if key.mayHold(c.start, c.end, c.matches) {
 			maximum++
 			if key.alwaysHolds(c.coveredUntil, c.end, c.matches) {
-				minimum++
+				rangeMinimums[c.getRangeIndex(key.id)]++
 			}
 		}
+	}
+	slices.Sort(rangeMinimums)
+	for _, rangeMinimum := range rangeMinimums[:max(0, len(rangeMinimums)-c.missingCount)] {
+		minimum += rangeMinimum
 	}
 	if count := c.pages[0].Count; count < minimum {
 		c.reportQuery(c.coverage, "the count is %d, but %d records matched throughout", count, minimum)
@@ -126,12 +153,16 @@ func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 	isRequired := func(content *Content) bool {
 		return c.matches(content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance)
 	}
+	incompleteRanges := map[int]bool{}
 	for _, key := range c.sortedKeys {
 		if !key.alwaysHolds(c.coveredUntil, c.end, isRequired) {
 			continue
 		}
 		// A record that changes between pages may move behind the cursor.
 		if _, isReturned := returned[key.id]; !isReturned && (len(c.pages) == 1 || key.isUnchanged(c.start, c.end)) {
+			if incompleteRanges[c.getRangeIndex(key.id)] = true; len(incompleteRanges) <= c.missingCount {
+				continue
+			}
 			var states []Content
 			key.visitStates(c.coveredUntil, c.end, func(state *possibleState) bool {
 				states = append(states, state.content)

@@ -27,7 +27,7 @@ func isRetryable(write *checker.Write) bool {
 		return true
 	}
 	code := write.Attempts[len(write.Attempts)-1].Code
-	return code != "" && code != checker.NotFound && code != checker.VersionConflict
+	return code != "" && code != checker.NotFound && code != checker.VersionConflict && code != checker.Skipped
 }
 
 // batch is the writes of one idempotency key.
@@ -38,7 +38,12 @@ type batch struct {
 
 // sendUnsettled sends the writes that have no final result, and returns the error of one that still has none.
 func (b batch) sendUnsettled(ctx context.Context, node *testNode) error {
-	writes := slices.DeleteFunc(slices.Clone(b.writes), func(write *checker.Write) bool { return !isRetryable(write) })
+	// A retry identifies an operation by its position among those on its id, so it has them all.
+	unsettledIDs := map[string]bool{}
+	for _, write := range b.writes {
+		unsettledIDs[write.ID] = unsettledIDs[write.ID] || isRetryable(write)
+	}
+	writes := slices.DeleteFunc(slices.Clone(b.writes), func(write *checker.Write) bool { return !unsettledIDs[write.ID] })
 	if len(writes) > 0 {
 		node.client.Write(ctx, b.key, writes)
 	}
@@ -173,13 +178,16 @@ func (c *testCluster) converge() {
 	c.logEvent("finish")
 }
 
-func (c *testCluster) readAllKeys() {
-	var ids []string
+func (c *testCluster) listWrittenIDs() (ids []string) {
 	for _, write := range c.recorder.GetHistory().Writes {
 		ids = append(ids, write.ID)
 	}
 	slices.Sort(ids)
-	for chunk := range slices.Chunk(slices.Compact(ids), maxBatchSize) {
+	return slices.Compact(ids)
+}
+
+func (c *testCluster) readAllKeys() {
+	for chunk := range slices.Chunk(c.listWrittenIDs(), maxBatchSize) {
 		c.waitUntil("key reads succeed", func(ctx context.Context) error {
 			return convertCall(c.getNodes()[0].client.Read(ctx, chunk).Call)
 		})

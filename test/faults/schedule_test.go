@@ -61,6 +61,11 @@ var faultCatalog = []fault{
 func (c *testCluster) runSchedule(faults []fault) {
 	c.logEvent("seed %d: %d nodes, %d replicas, lag bound %s", c.seed, c.nodeCount, c.replicaCount, c.lagBound)
 	c.startWorkload()
+	c.injectFaults(faults)
+	c.converge()
+}
+
+func (c *testCluster) injectFaults(faults []fault) {
 	for _, next := range faults {
 		c.sleepBetween(200*time.Millisecond, time.Second)
 		c.logEvent("FAULT %s", next.name)
@@ -69,7 +74,6 @@ func (c *testCluster) runSchedule(faults []fault) {
 		c.logEvent("repaired")
 	}
 	c.sleepBetween(300*time.Millisecond, 600*time.Millisecond)
-	c.converge()
 }
 
 func (c *testCluster) sleepBetween(minimum, maximum time.Duration) {

@@ -117,10 +117,13 @@ func (w *workload) chooseNode(random generator, excluded ...*testNode) *testNode
 	return nodes[random.IntN(len(nodes))]
 }
 
-// sendWrites leaves some refused writes and some unknown outcomes without a retry,
-// and repeats some writes that succeeded.
 func (w *workload) sendWrites(ctx context.Context, random generator, node *testNode) {
-	writes := w.generateBatch(random)
+	w.sendBatch(ctx, random, node, w.generateBatch(random))
+}
+
+// sendBatch leaves some refused writes and some unknown outcomes without a retry,
+// and repeats some writes that succeeded.
+func (w *workload) sendBatch(ctx context.Context, random generator, node *testNode, writes batch) {
 	if writes.key != "" && random.isChosen(2) {
 		// A short timeout produces unknown outcomes on a healthy cluster too.
 		var cancel context.CancelFunc

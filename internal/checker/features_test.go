@@ -1,0 +1,74 @@
+package checker
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// addFeed adds a feed that was opened before the history, and that ends with an empty page.
+func (s *script) addFeed(changes ...Change) {
+	s.Feeds = append(s.Feeds, &Feed{Pages: []FeedPage{{}, {Call: s.newCall(""), Changes: changes}, {Call: s.newCall("")}}})
+}
+
+// addSnapshot adds a snapshot of all ids that may be of any moment so far.
+func (s *script) addSnapshot(records ...Record) {
+	s.Snapshots = append(s.Snapshots, Snapshot{End: s.newCall("").End, LastHash: math.MaxUint64, Records: records})
+}
+
+// addPartial adds a strong query of "a" and "b", which are in different shards.
+func (s *script) addPartial(kind QueryKind, missingShards ...uint64) {
+	s.addCreate("b", expensive)
+	s.InitialHashes = []uint64{0, max(HashID("a"), HashID("b"))}
+	s.addPages(QueryRequest{Kind: kind, Limit: 10, IsStrong: true, AllowsPartial: true}, Page{Call: s.newCall(""), MissingShards: missingShards})
+}
+
+// addPair adds a batch with two patches of "a".
+func (s *script) addPair(firstCode Code, firstVersion, secondVersion uint64) {
+	first, second := s.addReprice(20, firstCode, firstVersion), s.addReprice(30, "", secondVersion)
+	second.HasPredecessor, second.Attempts[0].Start, first.Attempts[0].End = true, first.Attempts[0].Start, second.Attempts[0].End
+}
+
+func TestFeatureHistories(t *testing.T) {
+	const valid Promise = ""
+	created := Change{Record: recordA, IsEmbeddingChanged: true}
+	repriced := Change{Record: Record{ID: "a", Version: 2, Content: Content{Price: 20}}}
+	deleted := Change{Record: Record{ID: "a", Version: 5}, IsDeleted: true}
+	for name, test := range map[string]struct {
+		expected Promise
+		build    func(*script)
+	}{
+		"complete feed":              {valid, func(s *script) { s.addReprice(20, "", 2); s.addDelete(); s.addFeed(created, repriced, deleted) }},
+		"feed has an unknown write":  {valid, func(s *script) { s.addReprice(20, OutcomeUnknown, 0); s.addFeed(created, repriced) }},
+		"feed has a gap":             {ChangeFeed, func(s *script) { s.addReprice(20, "", 2); s.addDelete(); s.addFeed(created, deleted) }},
+		"feed ends early":            {ChangeFeed, func(s *script) { s.addDelete(); s.addFeed(created) }},
+		"feed repeats a change":      {ChangeFeed, func(s *script) { s.addFeed(created, created) }},
+		"feed is out of order":       {ChangeFeed, func(s *script) { s.addReprice(20, "", 2); s.addFeed(repriced, created) }},
+		"feed has a refused write":   {ChangeFeed, func(s *script) { s.addReprice(20, Unavailable, 0); s.addFeed(created, repriced) }},
+		"feed has the wrong content": {ChangeFeed, func(s *script) { s.addReprice(21, "", 2); s.addFeed(created, repriced) }},
+
+		"snapshot of a past moment":      {valid, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA) }},
+		"snapshot of two moments":        {Backup, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA, recordB) }},
+		"snapshot omits a record":        {Backup, func(s *script) { s.addCreate("b", expensive); s.addSnapshot(recordB) }},
+		"snapshot has the wrong version": {Backup, func(s *script) { s.addSnapshot(Record{ID: "a", Version: 9, Content: cheap}) }},
+
+		"partial results omit missing shards": {valid, func(s *script) { s.addPartial(FieldQuery, 1, 2) }},
+		"partial query omits another shard":   {P2, func(s *script) { s.addPartial(FieldQuery, 1) }},
+		"partial count omits another shard":   {P2, func(s *script) { s.addPartial(Count, 1) }},
+
+		"batch applies in order":          {valid, func(s *script) { s.addPair("", 2, 3) }},
+		"batch applies out of order":      {P1, func(s *script) { s.addPair("", 3, 2) }},
+		"batch continues after a refusal": {P1, func(s *script) { s.addPair(Unavailable, 0, 2) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			violations := checkScript(test.build)
+			if test.expected == valid {
+				require.Empty(t, violations)
+				return
+			}
+			require.NotEmpty(t, violations)
+			require.Equal(t, test.expected, violations[0].Promise, violations[0].Message)
+		})
+	}
+}

@@ -1,0 +1,101 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+// restoredBackupCount is how many backups of a run are restored.
+const restoredBackupCount = 2
+
+// backupRun is a successful run of the backup command.
+type backupRun struct {
+	directory  string
+	start, end time.Duration
+}
+
+// readSnapshot pauses before each page, so that writes and faults fall inside the snapshot.
+func (f *featureWorkload) readSnapshot(_ context.Context, random generator, node *testNode) {
+	runWithTimeout(partialTimeout, func(ctx context.Context) {
+		node.client.ReadSnapshot(ctx, random.Uint64(), func() *checker.Client {
+			time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
+			return f.workload.chooseNode(random).client
+		})
+	})
+}
+
+func (c *testCluster) runCommand(arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+	defer cancel()
+	return exec.CommandContext(ctx, c.binary, arguments...).CombinedOutput()
+}
+
+// runBackup allows a failure, since a shard may have no majority.
+func (f *featureWorkload) runBackup(context.Context, generator, *testNode) {
+	run := backupRun{directory: filepath.Join(f.directory, "backup-"+generateToken()), start: f.recorder.ReadClock()}
+	if output, err := f.runCommand("backup", run.directory, "--endpoints", strings.Join(f.processes.GetEndpoints(), ",")); err != nil {
+		f.logEvent("a backup failed: %v: %.300s", err, output)
+		return
+	}
+	run.end = f.recorder.ReadClock()
+	f.backups = append(f.backups, run)
+}
+
+// restoreSlowestBackups restores the backups that faults delayed most. Shards never
+// merge, so each final shard's range was copied from one snapshot.
+func (f *featureWorkload) restoreSlowestBackups() {
+	require.NotEmpty(f.t, f.backups)
+	slices.SortFunc(f.backups, func(a, b backupRun) int { return cmp.Compare(b.end-b.start, a.end-a.start) })
+	hashes := f.listFirstHashes()
+	for _, run := range f.backups[:min(len(f.backups), restoredBackupCount)] {
+		f.logEvent("restore the backup of [%s, %s]", run.start, run.end)
+		records := f.readRestoredRecords(run.directory)
+		for i, firstHash := range hashes {
+			snapshot := checker.Snapshot{Start: run.start, End: run.end, FirstHash: firstHash, LastHash: math.MaxUint64}
+			if i+1 < len(hashes) {
+				snapshot.LastHash = hashes[i+1] - 1
+			}
+			snapshot.Records = slices.DeleteFunc(slices.Clone(records), func(record checker.Record) bool { return !snapshot.Contains(record.ID) })
+			f.recorder.RecordSnapshot(snapshot)
+		}
+	}
+}
+
+// readRestoredRecords restores a backup into a new node, and returns all its records.
+func (c *testCluster) readRestoredRecords(directory string) (records []checker.Record) {
+	target, err := localcluster.Start(localcluster.Config{Binary: c.binary, Directory: directory + "-restored", NodeCount: 1, MemoryLimit: c.memoryLimit})
+	require.NoError(c.t, err)
+	defer target.Kill()
+	endpoint := target.GetEndpoints()[0]
+	output, err := c.runCommand("restore", directory, "--endpoints", endpoint, "--replicas", "1", "--shards", "2", "--connect-timeout", recoveryTimeout.String())
+	require.NoError(c.t, err, "%s", output)
+	reader, err := checker.NewRecorder(c.seed, c.lagBound, c.memoryLimit).Connect("restored", endpoint)
+	require.NoError(c.t, err)
+	defer reader.Close()
+	for chunk := range slices.Chunk(c.listWrittenIDs(), maxBatchSize) {
+		c.waitUntil("restored records are read", func(ctx context.Context) error {
+			read := reader.Read(ctx, chunk)
+			records = append(records, slices.DeleteFunc(read.Records, func(record checker.Record) bool { return record.Version == 0 })...)
+			return convertCall(read.Call)
+		})
+	}
+	c.waitUntil("restored records are counted", func(ctx context.Context) error {
+		query := reader.Query(ctx, checker.QueryRequest{Kind: checker.Count, IsStrong: true})
+		if query.Pages[0].Code == "" {
+			require.Equal(c.t, len(records), query.Pages[0].Count, "count of the restored records")
+		}
+		return convertCall(query.Pages[0].Call)
+	})
+	return records
+}

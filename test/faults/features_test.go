@@ -1,0 +1,197 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/checker"
+)
+
+const (
+	// coldCount records are never changed. They lengthen backfills and snapshots.
+	coldCount = 4000
+	// partialTimeout is long enough for a node to give up on an unavailable shard.
+	partialTimeout = 8 * time.Second
+)
+
+// rebuiltIndexes maps a field to its type. The probes and purges need the other two fields.
+var rebuiltIndexes = map[string]string{"category": "keyword", "price": "int64"}
+
+// featureWorkload adds to the workload: batches with repeated ids, partial queries,
+// change feed consumers, backups, and indexes that are dropped and built again.
+type featureWorkload struct {
+	*testCluster
+	// Each of these belongs to one client until the workload stops.
+	currentFeed, delayedFeed *checker.Feed
+	lateFeeds                []*checker.Feed
+	backups                  []backupRun
+	rebuildCount             int
+}
+
+// TestSeededFeatureSchedules runs the feature workload through two seeded faults, a
+// change of membership, and the loss of some shard's majority.
+func TestSeededFeatureSchedules(t *testing.T) {
+	t.Parallel()
+	first, last := parseSeedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2<<32))
+			config := []clusterConfig{{shardCount: 1}, {}, {nodeCount: 5}}[seed%3]
+			config.seed, config.lagBound = seed, 2*time.Second
+			faults := []fault{
+				faultCatalog[random.IntN(len(faultCatalog))], faultCatalog[random.IntN(len(faultCatalog))],
+				[]fault{{"join-node", (*testCluster).joinNode}, {"decommission-node", (*testCluster).decommissionNode}}[random.IntN(2)],
+				{"kill-two-nodes", (*testCluster).killTwoNodes},
+			}
+			random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+			f := &featureWorkload{testCluster: startCluster(t, config)}
+			f.startFeatures()
+			f.injectFaults(faults)
+			f.finishFeatures()
+		})
+	}
+}
+
+// killTwoNodes leaves the shards that both nodes hold without a majority, with their disks intact.
+func (c *testCluster) killTwoNodes() {
+	first := c.chooseVictim()
+	victims := []*testNode{first, chooseOne(c, c.getNodes(first)...)}
+	forEach(victims, (*testNode).kill)
+	time.Sleep(partialTimeout / 2)
+	forEach(victims, (*testNode).start)
+}
+
+func (c *testCluster) listFirstHashes() (hashes []uint64) {
+	c.waitUntil("routes are returned", func(ctx context.Context) error {
+		response, err := c.getNodes()[0].client.Service.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
+		for _, route := range response.GetRoutes() {
+			hashes = append(hashes, route.FirstHash)
+		}
+		return err
+	})
+	return hashes
+}
+
+func (f *featureWorkload) startFeatures() {
+	history := f.recorder.GetHistory()
+	history.InitialHashes, history.RebuiltIndexes = f.listFirstHashes(), slices.Sorted(maps.Keys(rebuiltIndexes))
+	f.currentFeed, f.delayedFeed = &checker.Feed{}, &checker.Feed{MayExpire: true}
+	f.drainFeed(f.currentFeed)
+	f.drainFeed(f.delayedFeed)
+	cold := make([]*checker.Write, coldCount)
+	for i := range cold {
+		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: generator{f.random}.generateContent()}
+	}
+	f.write(f.getNodes(), cold...)
+	f.startWorkload()
+	f.drainFeed(f.currentFeed)
+
+	w := f.workload
+	w.startClient(nil, 20*time.Millisecond, func(ctx context.Context, random generator, node *testNode) {
+		node.client.ReadChanges(ctx, f.currentFeed, []uint32{3, 50, 1000, 1000}[random.IntN(4)])
+	})
+	w.startClient(nil, 100*time.Millisecond, f.readLateFeed)
+	w.startClient(nil, 150*time.Millisecond, f.changeIndex)
+	w.startClient(nil, 400*time.Millisecond, f.readSnapshot)
+	w.startClient(nil, 300*time.Millisecond, f.runBackup)
+	for range 3 {
+		w.startClient(nil, 40*time.Millisecond, f.sendRepeatedIDs)
+		w.startClient(nil, 100*time.Millisecond, f.sendPartialQuery)
+	}
+}
+
+func (f *featureWorkload) finishFeatures() {
+	f.stopWorkload()
+	for field, fieldType := range rebuiltIndexes {
+		f.waitUntil("the index of "+field+" is added", func(ctx context.Context) error {
+			_, err := f.getNodes()[0].client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: fieldType})
+			return err
+		})
+	}
+	for _, node := range f.getNodes() {
+		f.query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: checker.Filter{Categories: []string{"c1"}, MinPrice: 1}})
+	}
+	f.converge()
+	for _, feed := range append(f.lateFeeds, f.currentFeed, f.delayedFeed) {
+		f.drainFeed(feed)
+	}
+	f.restoreSlowestBackups()
+	f.summarizeFeatures()
+}
+
+// drainFeed reads up to an empty page, or up to the cursor's expiry, which the checker judges.
+func (f *featureWorkload) drainFeed(feed *checker.Feed) {
+	nodes := f.getNodes()
+	f.waitUntil("the change feed has an empty page", func(ctx context.Context) error {
+		page := nodes[len(feed.Pages)%len(nodes)].client.ReadChanges(ctx, feed, maxBatchSize)
+		if page.Code == checker.CursorExpired {
+			f.logEvent("a cursor has expired: %s", page.Message)
+			return nil
+		} else if len(page.Changes) > 0 {
+			return errors.New("the page has changes")
+		}
+		return convertCall(page.Call)
+	})
+}
+
+// readLateFeed opens feeds during the faults, and abandons each until the end.
+func (f *featureWorkload) readLateFeed(ctx context.Context, random generator, node *testNode) {
+	if len(f.lateFeeds) == 0 || random.isChosen(3) {
+		f.lateFeeds = append(f.lateFeeds, &checker.Feed{MayExpire: true})
+	}
+	node.client.ReadChanges(ctx, f.lateFeeds[len(f.lateFeeds)-1], 200)
+}
+
+// changeIndex ignores refusals: the queries show whether an index that answers is complete.
+func (f *featureWorkload) changeIndex(ctx context.Context, random generator, node *testNode) {
+	field := []string{"category", "price"}[random.IntN(2)]
+	if random.isChosen(80) {
+		_, _ = node.client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: rebuiltIndexes[field]})
+	} else if _, err := node.client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err == nil {
+		f.rebuildCount++
+	}
+}
+
+func (f *featureWorkload) sendRepeatedIDs(ctx context.Context, random generator, node *testNode) {
+	writes, firstID := batch{key: generateToken()}, random.IntN(400)
+	for range 2 + random.IntN(5) {
+		// The condition 0 makes some puts fail, and an absent record some patches.
+		writes.writes = append(writes.writes, random.generateWrite(fmt.Sprint("repeated-", firstID+random.IntN(2)), 0))
+	}
+	f.workload.sendBatch(ctx, random, node, writes)
+}
+
+func (f *featureWorkload) sendPartialQuery(_ context.Context, random generator, node *testNode) {
+	request := random.generateQuery([]checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search}[random.IntN(3)], random.isChosen(50))
+	request.AllowsPartial = true
+	runWithTimeout(partialTimeout, func(ctx context.Context) { node.client.Query(ctx, request) })
+}
+
+// summarizeFeatures fails if a feature was not exercised.
+func (f *featureWorkload) summarizeFeatures() {
+	history, partialCount, refusedCount, changeCount := f.recorder.GetHistory(), 0, 0, 0
+	for _, query := range history.Queries {
+		if page := query.GetLastPage(); len(page.MissingShards) > 0 {
+			partialCount++
+		} else if page.Code == checker.InvalidArgument {
+			refusedCount++
+		}
+	}
+	for _, page := range f.currentFeed.Pages {
+		changeCount += len(page.Changes)
+	}
+	f.t.Logf("%d changes, %d feeds, %d snapshots, %d backups, %d index drops, %d queries refused for an index, %d partial results",
+		changeCount, len(history.Feeds), len(history.Snapshots), len(f.backups), f.rebuildCount, refusedCount, partialCount)
+	require.Greater(f.t, changeCount, coldCount)
+	require.NotEmpty(f.t, history.Snapshots)
+}
