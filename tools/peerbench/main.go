@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -93,12 +94,17 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	if err := r.checkRecordCount(ctx); err != nil {
 		return err
 	}
+	// A wrong count fails the benchmark, but the remaining phases are still measured.
+	var failures []error
 	for phase := range strings.SplitSeq(o.phases, ",") {
 		if err := r.runPhase(ctx, phase); err != nil {
-			return fmt.Errorf("%s: %w", phase, err)
+			failures = append(failures, fmt.Errorf("%s: %w", phase, err))
+			if !errors.Is(err, errRecordCount) {
+				break
+			}
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 func main() {

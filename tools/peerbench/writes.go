@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// a replica outside the quorum can receive a change after its acknowledgement.
 	confirmationCount = 3
 )
+
+var errRecordCount = errors.New("wrong record count")
 
 type runner struct {
 	options
@@ -117,10 +120,11 @@ func (r *runner) measureWrites(ctx context.Context, phase string, sendWrites fun
 	return r.checkRecordCount(ctx)
 }
 
+// checkRecordCount returns errRecordCount if the cluster's count is not the model's.
 func (r *runner) checkRecordCount(ctx context.Context) error {
 	recordCount, err := r.system.countRecords(ctx)
 	if expected := r.model.GetLiveCount(); err == nil && recordCount != expected {
-		return fmt.Errorf("the cluster has %d records; expected %d", recordCount, expected)
+		return fmt.Errorf("%w: the cluster has %d records; expected %d", errRecordCount, recordCount, expected)
 	}
 	return err
 }
