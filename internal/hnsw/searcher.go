@@ -33,6 +33,8 @@ type Searcher struct {
 	widthIndex int
 	// minEf is 0 until Widen has examined the contrast of a beam.
 	minEf int
+	// previousMarker is the item at settledRank of the last beam that isOutlierSettled examined.
+	previousMarker candidate
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query
@@ -42,7 +44,7 @@ func (g *Graph) AcquireSearcher(query []float32) *Searcher {
 	if err := g.codes.EncodeQuery(&s.query, query); err != nil {
 		panic(fmt.Sprintf("invalid query: %v", err))
 	}
-	s.epoch, s.widthIndex, s.minEf = g.readers.enter(), 0, 0
+	s.epoch, s.widthIndex, s.minEf, s.previousMarker = g.readers.enter(), 0, 0, noCandidate
 	return s
 }
 
@@ -94,7 +96,7 @@ func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32
 // GetBeamWidth returns the width of the running or last Search on layer 0.
 func (s *Searcher) GetBeamWidth() int { return s.traversal.width }
 
-// Stop, when called by the accept function, ends the Search as incomplete.
+// Stop ends the running Search as incomplete. Only its accept function may call it.
 func (s *Searcher) Stop() { s.traversal.remainingVisits = 0 }
 
 // ComputeDistances stores the approximate distance to each of slots.

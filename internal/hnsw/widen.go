@@ -18,6 +18,16 @@ const (
 	maxAdjacentRatio = 3
 )
 
+// A distant query can also be an outlier beside the data, for which a usual search
+// suffices. Its squared distance to the nearest slot is at most maxOutlierRatio
+// times the median over outlierSampleSize slots, and a repeated search finds the
+// same slot at settledRank.
+const (
+	maxOutlierRatio   = 0.4
+	outlierSampleSize = 32
+	settledRank       = 16
+)
+
 // In data of high intrinsic dimension, the distances in a beam are nearly equal,
 // and a search needs a wider one. The contrast is the squared distance of the
 // beam's last item over that of the item an eighth of the way in.
@@ -40,7 +50,7 @@ func (s *Searcher) Widen() bool {
 	if s.widthIndex == len(searchWidths)-1 || s.traversal.graph.config.Metric == vector.Dot {
 		return false
 	}
-	if s.isQueryDistant() {
+	if s.isQueryDistant() && !s.isOutlierSettled() {
 		s.widthIndex++
 		return true
 	}
@@ -78,6 +88,27 @@ func (s *Searcher) isQueryDistant() bool {
 	nearest := s.traversal.nearestLive
 	return nearest != noCandidate &&
 		s.computeSpacingRatio(Neighbor{Slot: nearest.getSlot(), Distance: nearest.getDistance()}) > maxSpacingRatio
+}
+
+// isOutlierSettled is called after each Search for a distant query.
+func (s *Searcher) isOutlierSettled() bool {
+	t, previous := &s.traversal, s.previousMarker
+	if len(t.beam.items) == 0 {
+		return false
+	}
+	if s.previousMarker = t.beam.items[min(settledRank, len(t.beam.items))-1]; s.previousMarker != previous {
+		return false
+	}
+	slots, slotCount := t.scratch.offered[:0], t.graph.slots.getCount()
+	for i := range outlierSampleSize {
+		if slot := uint32(i * slotCount / outlierSampleSize); t.graph.IsLive(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	distances := t.scratch.distances[:len(slots)]
+	s.ComputeDistances(slots, distances)
+	slices.Sort(distances)
+	return len(slots) > 0 && s.computeSquaredRatio(t.nearestLive.getDistance(), distances[len(slots)/2]) <= maxOutlierRatio
 }
 
 // IsAdjacent reports whether the last of neighbors, which Search returned, is in the
