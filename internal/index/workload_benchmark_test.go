@@ -154,9 +154,11 @@ func BenchmarkWorkload(b *testing.B) {
 	// One of many nodes supplies about one of the 10 results.
 	b.Run("mix-one-of-many-nodes", func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: 5, Ef: 16}, 2, drawMix) })
 	for _, class := range f.generator.ListFilterClasses() {
+		drawClass := func(*rand.Rand) workload.Filter { return class.Filter }
 		b.Run("class-"+class.Name, func(b *testing.B) {
-			f.measureSearches(b, SearchRequest{Limit: rerankCount}, 10, func(*rand.Rand) workload.Filter { return class.Filter })
+			f.measureSearches(b, SearchRequest{Limit: rerankCount}, 10, drawClass)
 		})
+		b.Run("one-of-many-nodes-"+class.Name, func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: 5, Ef: 16}, 2, drawClass) })
 	}
 	b.Run("query", func(b *testing.B) {
 		random, byPrice := rand.New(rand.NewPCG(1, 2)), record.Order{HasField: true, Field: priceField}
