@@ -58,3 +58,22 @@ The data itself is about 86 bytes per row: 24 for key and version, 24 for column
 each array is charged. Many arrays cross a step just above 1,000,000 rows, which is why 35 MiB more adds
 only 47,000 records there. Finer steps in `memory.Array` are the next gain. 1,500,000 records in 380 MiB
 also need a smaller graph slot: at about 215 bytes, their slots alone take 332 MiB.
+
+## Loading a checkpoint
+
+`go test ./internal/index -run '^$' -bench Workload/load`: 1,000,000 listings from memory, 4 workers on 4 cores
+of the shared VM. The steps are single runs at a load average of 35 to 50, each on top of the one before:
+
+| change | time |
+|---|---|
+| one insert per row and index | 3.23 s |
+| indexes built from sorted entries, with `slices.Sort` | 2.08 s |
+| columns and graph blocks parsed in parallel, a radix sort, and the duplicate index rebuilt during validation (not measured apart) | 1.15 s |
+
+Three alternated runs at a load average of about 55, with other jobs on the same cores, took 4.66, 5.03 and 4.00 s
+before, and 2.32, 2.64 and 1.37 s after. The load needs about 2.5 s of CPU time.
+
+The keys are sorted once. Each column then sorts integers that hold a value's leading bits and its rank by key,
+so ties need no second look at the keys. Leaves get 108 entries. The sort is in place, and only two columns are
+sorted at a time, which bounds the scratch memory at 20 bytes per row and 8 per dictionary cell. That memory is
+outside the index's budget, and is unmapped before the load ends. The checkpoint's layout did not change.

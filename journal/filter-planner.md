@@ -10,7 +10,7 @@ writer may hold the other up for long.
 
 Match counts come from the entry counts of the ordered indexes. A conjunction is sampled at 256 rows.
 Costs are in rows of an index walk. A sequential row counts as 1/4, a code as 1.5 + dimensions/64 and a
-graph visit as 8 + dimensions/48. These constants are initial estimates, checked only against the table below.
+graph visit as 8 + dimensions/48. These were the initial estimates. "Correlated filters" below replaces them.
 
 - **Search** traverses the graph if the expected visits cost less than measuring every match. It falls
   back to the scan if the traversal runs long, finds too few rows, or meets an excluded neighborhood.
@@ -113,3 +113,70 @@ times the ef, and below 1.1 with eight times, a factor that is an estimate. The 
 
 A query's visited cache stops at 128 KiB. A traversal that must remember more than 16,000 slots exactly
 waits for a lock that only one holds, so every other one stays under about 400 KiB in the graph.
+
+## Correlated filters
+
+On 60 nodes, the searches of `lagbound bench` took 35% of all CPU time. Their category is independent of the
+query, so the query's cluster holds only the category's miscategorized listings, a tenth of its usual share.
+The exclusion check then fired, and the search scanned up to 260,000 matches after a wasted traversal.
+
+    go test ./internal/index -run '^$' -bench Workload -benchtime 1000x
+
+1,000,000 listings, 64 dimensions, cosine, on the shared 32-core AMD EPYC VM at a load average of 35 to 85.
+Times are wall times, and identical runs differed by up to 2x. "One of many" asks for 5 candidates at ef 16.
+The steps are single runs, each on top of the one before:
+
+| change | mix | one of many |
+|---|---|---|
+| none | 1,416 us | 1,164 us |
+| column scans into bitmaps, and trust in a traversal whose results are in the query's cluster (not measured apart) | 984 us | 614 us |
+| measured cost constants, and a traversal that stops once a scan is projected to cost less | 414 us | 370 us |
+
+Three alternated runs of the first and the final version:
+
+| | before | after |
+|---|---|---|
+| mix, us | 1,645, 2,341, 1,835 | 443, 615, 454 |
+| mix, p99 in ms | 14.2, 25.7, 19.4 | 5.2, 8.2, 5.0 |
+| one of many, us | 1,268, 1,559, 961 | 269, 559, 255 |
+| one of many, p99 in ms | 11.3, 15.9, 10.0 | 2.9, 9.6, 2.8 |
+| field queries, us | 66, 81, 43 | 59, 92, 38 |
+| Fashion-MNIST mix, us | 1,125, 840, 578 | 331, 294, 265 |
+
+Recall@10 is 0.996 for the mix. On equal queries it changed by at most 0.002 in the unfiltered, 10% and 50%
+classes, of which the lowest is 0.989. One of many nodes finds 0.963 to 0.996 of its two nearest.
+
+- **Bitmaps.** A condition becomes up to 64 ranges of stored codes, and one AVX-512 pass per range marks 2,048
+  rows. Without AVX-512 the limit is two ranges. Longer lists and keyword bounds are tested row by row. A walk
+  no longer tests the condition whose index it reads, which made no measurable difference to field queries.
+- **Trust.** Many nearer rejected slots do no harm while the results are in the query's cluster, which the
+  traversal explores completely. The test is a spacing ratio of at most 3 for the last result. That threshold
+  was the only one tried. The classes that exclude the cluster still scan, at a recall of 1.0.
+- **Costs**, in nanoseconds: a row of a walk 6, a code 10 + dimensions/12, a visit 45 + dimensions/10, and a slot
+  that a traversal passes to the filter 270 + dimensions/8. They are rounded from profiles at 64 and 784
+  dimensions. **Wrong guess:** that a filtered visit costs about as much as any other. Until the beam is full,
+  every visited slot is filtered, hashed and queued, and traversals that gave up had run for 4.0 to 5.5 ms
+  before a scan of 2 ms. A traversal now projects its length from the share accepted so far, and those give up
+  after 65 to 92 us.
+
+What remains is scans, at 12 to 30 ns per match, half of it for the codes. A filter that excludes the query's
+cluster and keeps 45% or 95% of the rows takes 11 or 16 ms, and the 10% and 50% category classes have a p99 of 5
+to 12 ms. Not built: a traversal seeded from matching rows with two-hop expansion, and an early exit on partial
+distances. The default ef stays 64, because unfiltered recall on this data is 0.989.
+
+## Outliers
+
+On Fashion-MNIST (cosine), 18% of the unfiltered queries took the widest search, for almost no recall.
+
+| rule for the widest search | Fashion-MNIST recall | random directions, 200,000 slots |
+|---|---|---|
+| spacing ratio above 2 | 0.996 | 0.965 |
+| spacing ratio above 3, for both repetitions | 0.996 | **0.938** |
+| above 2, unless the query is a settled outlier (chosen) | 0.996 | 0.964 |
+
+Among the queries that were still distant after the second search, the squared distance to the nearest slot over
+the median of 32 sampled slots was 0.11 to 0.39 on Fashion-MNIST (10th to 90th percentile), and 0.48 to 0.63 for
+deleted embeddings and random directions. The second search repeated the first one's results for 98% of the former,
+and for 33% to 48% of the latter. A settled outlier has a ratio of at most 0.4 and repeated results. Alternated
+runs took 311, 362 and 290 us per unfiltered search before, and 148, 159 and 180 us after. The second search and
+the contrast rule still repeat about three in ten of those searches.
