@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxBatchChanges = 1536
+	maxBatchChanges = 4096
 	maxBatchBytes   = 1 << 20
 )
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,10 @@ import (
 const (
 	// changesPerSlice keeps the lock for about 0.1 to 0.5 ms at a time.
 	changesPerSlice = 128
+	// minOverlappedChanges row writes are worth a goroutine beside a graph insertion.
+	minOverlappedChanges = 128
+	// The rows of maxInsertCount embeddings are written while the next are linked.
+	maxInsertCount = 512
 	// maxDecodedBytes bounds the embeddings of one graph insertion.
 	maxDecodedBytes = 1 << 20
 	// maxRetainedChanges bounds the scratch memory that outlives a call of Apply.
@@ -74,15 +79,52 @@ func (x *Index) Apply(changes []Change) error {
 		return err
 	}
 	x.classifyChanges()
-	err := x.writeRows(b.deletes)
-	if err == nil {
-		err = x.writeRows(b.writes)
+	var err error
+	if len(b.inserts) == 0 || len(b.deletes)+len(b.writes) < minOverlappedChanges || x.config.Workers < 2 {
+		err = x.writeOtherRows()
 	}
 	for rest := b.inserts; err == nil && len(rest) > 0; {
 		rest, err = x.insertEmbeddings(rest)
 	}
+	err = errors.Join(err, x.writeOtherRows())
 	x.deleteVacatedSlots()
 	return err
+}
+
+// writeOtherRows applies the queued changes, which need no further slot.
+func (x *Index) writeOtherRows() error {
+	b := &x.batch
+	deletes, writes := b.deletes, b.writes
+	b.deletes, b.writes = deletes[:0], writes[:0]
+	if err := x.writeRows(deletes); err != nil {
+		return err
+	}
+	return x.writeRows(writes)
+}
+
+// linkEmbeddings inserts the batch's embeddings in the graph. Rows have a single
+// writer, so it applies the other changes meanwhile, which touch no part of the graph.
+func (x *Index) linkEmbeddings() (err error) {
+	b := &x.batch
+	if len(b.deletes)+len(b.writes) == 0 {
+		return x.graph.InsertBatch(b.embeddings, b.hints, b.newSlots)
+	}
+	var insertErr error
+	panics := make(chan any)
+	go func() {
+		defer func() { panics <- recover() }()
+		insertErr = x.graph.InsertBatch(b.embeddings, b.hints, b.newSlots)
+	}()
+	defer func() {
+		if value := <-panics; value != nil {
+			panic(value)
+		}
+		if insertErr == nil && err != nil {
+			b.vacatedSlots = append(b.vacatedSlots, b.newSlots...)
+		}
+		err = errors.Join(err, insertErr)
+	}()
+	return x.writeOtherRows()
 }
 
 func (b *batch) reset() {
@@ -162,32 +204,38 @@ func (x *Index) keepsSlot(net *netChange) bool {
 	return true
 }
 
-// insertEmbeddings applies a prefix of changes and returns the rest. Each new
-// slot is linked in the graph before its row moves to it.
+// insertEmbeddings links the embeddings of a prefix of changes in the graph,
+// queues their row writes, and returns the rest.
 func (x *Index) insertEmbeddings(changes []netChange) ([]netChange, error) {
 	b, dimensions := &x.batch, x.config.Schema.Dimensions
-	x.deleteVacatedSlots()
+	// A queued write may be about to give a vacated slot a row.
+	if len(b.writes) == 0 {
+		x.deleteVacatedSlots()
+	}
 	stats := x.graph.Stats()
 	spareCount := x.countSpareSlots(stats, x.computeRecordCapacity(stats))
 	if spareCount == 0 {
 		return nil, fmt.Errorf("%w: the graph needs up to %d more slots, and its %d hold %d embeddings and %d tombstones",
 			memory.ErrExhausted, len(changes), stats.SlotCount, stats.LiveCount, stats.TombstoneCount)
 	}
-	count := min(len(changes), spareCount, maxDecodedBytes/(4*dimensions))
+	count := min(len(changes), maxInsertCount, spareCount, maxDecodedBytes/(4*dimensions))
 	b.values, b.embeddings, b.hints = slices.Grow(b.values[:0], count*dimensions), b.embeddings[:0], b.hints[:0]
 	for i, net := range changes[:count] {
 		b.values = b.changes[net.lastEmbedding].Embedding.Decode(b.values)
 		b.embeddings, b.hints = append(b.embeddings, b.values[i*dimensions:]), append(b.hints, b.changes[net.lastEmbedding].Hint)
 	}
 	b.newSlots = slices.Grow(b.newSlots[:0], count)[:count]
-	if err := x.graph.InsertBatch(b.embeddings, b.hints, b.newSlots); err != nil {
+	if err := x.linkEmbeddings(); err != nil {
 		return nil, err
 	}
 	b.vacatedSlots = append(b.vacatedSlots, b.newSlots...)
 	for i, slot := range b.newSlots {
 		changes[i].slot = slot
 	}
-	return changes[count:], x.writeRows(changes[:count])
+	if b.writes = append(b.writes, changes[:count]...); x.config.Workers < 2 {
+		return changes[count:], x.writeOtherRows()
+	}
+	return changes[count:], nil
 }
 
 // AppendHint appends the hint for the embedding of key, if it has one.
