@@ -1,8 +1,8 @@
 # Base store: an append-only log instead of Pebble
 
 All figures come from a shared 32-core AMD EPYC VM with ext4, pinned to 3 or 6 cores, with the data in
-the page cache. The load average was between 28 and 196, so compare ratios. Cold reads and stores
-above 1,000,000 records were not measured.
+the page cache. The load average was between 28 and 196, so compare ratios. Stores above 1,000,000
+records were not measured, and cold reads only in their own section.
 
 ## Problem
 
@@ -26,7 +26,7 @@ garbage collection. A prototype without recovery or garbage collection took 2.3-
 | Embeddings and payloads | Up to 512 bytes they are copied with the record, so one read finds both. Larger ones are blobs that edits share. A large embedding's blob is its copy in the change log. |
 | Views | The current directory, with the updates of later commits undone. |
 | Installs and range deletions | New views read the installed table, or nothing, until older views close and the directory is updated in slices. |
-| Snapshots | The shard's entries are copied to a file, and its segments are pinned. |
+| Snapshots | The shard's entries are copied to a file, and its segments are pinned. They carry the retained changes. |
 | Change log | Chunks in the frames, each pointing to the previous one. The index in memory keeps one entry per 512 KiB, except for the latest chunks. |
 | Saved results | A Pebble instance with 1 MiB memtables. A result enters it only after its frame is durable. |
 
@@ -75,6 +75,32 @@ CPU summed over the nodes:
 | Narrow the page search with a table of hash prefixes | 7.4 to 6.9 us, one pair of runs | yes |
 | Let garbage reach 1.0 times the live data instead of 0.7 | 7.8 to 6.9 us, but 823 MiB of disk instead of 742 | no |
 
+A later profile gave the same picture: of 7 us, the cleaner and checkpoints take about 2.4 us, `pread` 1.7 us and
+`pwrite` 1.0 us. With 2 GiB of retention, segments are nearly empty by the time they may be cleaned, and a change
+took 4.8-6.2 us (`BenchmarkRetention`, 11 periods). No further optimization was tried.
+
+## Cold reads
+
+Apply and the rerank read one record at a time, so a batch that missed the page cache waited for each read in turn.
+A view now times the reads of an announced batch or a scan. After two of them take 25 us, it calls `readahead(2)`
+for the remaining items, and then for their blobs. The decision is per batch: a store-wide estimate of latency would
+oscillate, because prefetched reads look fast. Goroutines would need a buffer each, and were not built.
+
+`BenchmarkPageCache` evicts the segments of 250,000 records before each operation. Three runs each, on a virtual disk:
+
+| | Serial | Prefetched |
+|---|---|---|
+| Apply 250 changes, 64 dimensions | 23-43 ms | 3.3-5.9 ms |
+| Apply 250 changes, 768 dimensions | 28-39 ms | 5.5-7.8 ms |
+| Rerank 28 records, 64 dimensions | 4.5-10.6 ms | 0.6-0.9 ms |
+| Rerank 28 records, 768 dimensions | 7.6-12.8 ms | 1.2-2.7 ms |
+
+Both read 4.3 KiB from the disk per 64-dimension record, so the segments' `POSIX_FADV_RANDOM` does prevent kernel
+readahead.
+
+With a warm cache, the clock reads are 3% of a rerank's profile. The first version prefetched after one slow read,
+and interrupts triggered it often enough to cost another 9%. Requiring two reduced that to 0.5%.
+
 ## Options rejected without building them
 
 - **Whole keys in the directory.** They avoid collision handling, but cost half as much memory again.
@@ -95,7 +121,7 @@ CPU summed over the nodes:
 
 ## Known limits
 
-- Apply reads records one after another, so on a cold disk a shard applies about one edit per read latency.
+- Prefetching covers one log entry at a time, so on a cold disk entries with one or two edits are read serially.
 - After a range is deleted, each segment's live blob bytes are an estimate. It guides only the choice
   of segments; liveness is checked record by record.
 - Damage in a segment that recovery does not replay is found by the next read of it, by `verify`, or by the cleaner.

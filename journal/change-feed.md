@@ -22,15 +22,25 @@ partitioned replica would report "no changes" forever.
 **Payloads come from the base record.** Logging them would write each payload twice for all users. A change gets the
 stored payload if the versions match, and is otherwise marked as superseded.
 
-**Retention from samples.** Changes have no timestamps. The builder samples each shard's sequence and weight, at
-a precision of 1/64 of either limit, and estimates bytes from the weight. The samples are in memory, so a restart can
-only lengthen retention. The check for low disk space is the backstop.
+**Age from samples.** Changes have no timestamps. The builder samples each shard's sequence, at a precision of 1/64
+of the duration. The samples are in memory, so a restart can only lengthen retention.
 
-## Not solved
+**Size from the store's segments.** The first version estimated the bytes of the changes from their admission weight.
+That was wrong twice: a change keeps its whole segment, so the disk held 2.5-5 times the limit, and a restart counted
+from zero. The store now sums the segments that hold changes, newest first, and names the sequences in those beyond the
+limit. Subtracting their live bytes would retain more, but whole sizes also bound the changes in a snapshot. The limit
+is at most a quarter of the disk, and the check for low disk space is the backstop.
 
-Snapshots carry no changes, and a removed replica's log is deleted. When all replicas of a shard move, older
-cursors expire early, with the explicit error. The fix is to send the retained chunks with a snapshot, which can
-make a move several times larger.
+With a limit of 256 MiB and 125,000 records, the log was 256-283 MiB after each of six periods of 1,500,000 changes.
+With 2 GiB and 1,000,000 records, the whole store peaked at 2,185-2,683 MiB over 27,500,000 changes. That rise looked
+like a leak, but in the smaller run all of the growth was saved results, which the benchmark never expires.
+
+**Snapshots carry the retained changes.** Otherwise a cursor expires early once all replicas of a shard have moved.
+The changes after the last gap follow the records, are staged like them, and join the log in the install's frame.
+Checksums omit them. An ancestor's changes go into the shard's own log, so an install never rewrites an ancestor's
+log, and a read searches every log that reaches its sequence. They are not filtered by range, because a shard that
+was split from this one may read the same log on the recipient. The price is a larger move, whose time was not measured.
+The received changes are in the newest segments, so the size limit drops other shards' changes before them.
 
 ## A mistake
 

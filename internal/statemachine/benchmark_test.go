@@ -147,6 +147,7 @@ func (c *churnShard) readRecords(b *testing.B, withEmbedding bool) {
 
 // BenchmarkRetention reports the peak disk use of successive periods of churn with
 // 2 GiB of retention. It needs -benchtime 5000000x or more to reach the limit.
+// Its clock does not advance, so the saved results grow instead of expiring.
 func BenchmarkRetention(b *testing.B) {
 	shard := newChurnShard(b, 64)
 	shard.retainedBytes = 2 << 30

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// A read that takes slowReadTime has probably missed the page cache.
-	slowReadTime = 25 * time.Microsecond
-	// scanPrefetchCount is the number of items that one slow read of a scan prefetches.
+	// A read that takes slowReadTime has probably missed the page cache. An
+	// interrupt can delay one too, so prefetching starts after minSlowReadCount.
+	slowReadTime     = 25 * time.Microsecond
+	minSlowReadCount = 2
+	// scanPrefetchCount is the number of items that a scan prefetches at a time.
 	scanPrefetchCount = 128
 )
 
@@ -24,13 +26,14 @@ type Parts struct{ Embedding, Payload bool }
 // pendingReads are the reads that a view expects and has not prefetched: the keys
 // of Prefetch, or the entries of a scan.
 type pendingReads struct {
-	keys    []record.Key
-	entries []keydir.Entry
-	parts   Parts
+	keys          []record.Key
+	entries       []keydir.Entry
+	parts         Parts
+	slowReadCount int
 }
 
-// Prefetch announces lookups of keys, in order, and of their parts. Once one of
-// them is slow, the disk reads the rest concurrently. The view retains keys.
+// Prefetch announces lookups of keys, in order, and of their parts. Once they
+// prove slow, the disk reads the rest concurrently. The view retains keys.
 func (v *View) Prefetch(keys []record.Key, parts Parts) {
 	v.pending = pendingReads{keys: keys, parts: parts}
 	v.store.directoryMutex.RLock()
@@ -46,12 +49,15 @@ func (v *View) startRead() time.Duration {
 	return time.Since(clockOrigin)
 }
 
-// finishRead prefetches the pending reads after key if the read of key was slow.
+// finishRead prefetches the pending reads after key if enough reads were slow.
 func (v *View) finishRead(start time.Duration, key record.Key) (err error) {
 	if start == 0 || time.Since(clockOrigin)-start < slowReadTime {
 		return nil
 	}
 	pending := &v.pending
+	if pending.slowReadCount++; pending.slowReadCount < minSlowReadCount {
+		return nil
+	}
 	count := min(len(pending.entries), scanPrefetchCount)
 	entries := slices.Clone(pending.entries[:count])
 	for _, later := range pending.keys[slices.Index(pending.keys, key)+1:] {
@@ -59,7 +65,7 @@ func (v *View) finishRead(start time.Duration, key record.Key) (err error) {
 			return err
 		}
 	}
-	pending.keys, pending.entries = nil, pending.entries[count:]
+	*pending = pendingReads{entries: pending.entries[count:], parts: pending.parts}
 	return v.store.prefetchItems(entries, pending.parts)
 }
 
