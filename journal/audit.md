@@ -12,7 +12,7 @@ contracts, not their source. Not read: `index`, `hnsw`, `fieldindex`, `placement
 
 ## Faults fixed
 
-Tests 1 to 6 were seen to fail before their fixes. Faults 7 and 8 are plain from the code, and their tests need the
+The tests of faults 1 to 6 and 9 were seen to fail before their fixes. Faults 7 and 8 are plain from the code, and their tests need the
 fixes' new arguments.
 
 | | fault | fix | test |
@@ -25,6 +25,7 @@ fixes' new arguments.
 | 6 | The vote floor ended 3 s after the process started, so it never applied to a voter that came up later. | It runs from the first handshake with each voter. | `TestVoteFloorStartsAtTheFirstHandshake` |
 | 7 | Expiry used the metadata leader's clock, and the docs said that a clock that is ahead deletes records early. | It uses a time that a majority of the metadata voters has reached. | `TestClockOfAMinorityExpiresNoRecordEarly` |
 | 8 | A node on a wrong mount retired its old ID while another replica of its shards was down. If that one never returned, the intact directory could no longer restore the majority. | The replacement needs a live majority in each group. | `TestReplacementWaitsForALiveMajority` |
+| 9 | All results of an idempotency key were one value, which each write decoded and rewrote. The Go client sends a write of any size under one key. After 400,000 operations in one shard, each batch of 1,000 **allocated 100 to 123 MiB** outside any budget and took 58 to 93 ms. | Past 32 KiB, each result is a value of its own. The same batches allocate 1 to 6 MiB and take 5 to 9 ms (4 cores of an AMD EPYC VM, store in memory). | `TestResultsOfOneKeyAreStoredInBoundedValues` |
 
 Two smaller changes have no test: an I/O error on the retirement marker now stops the start, and an unknown format
 version takes precedence over corruption when both are reported.
@@ -72,4 +73,5 @@ election timeout, once per process, and only while a voter has been unreachable 
 - Once the witness is fenced and the restored node has stopped, a shard of three has no majority, and no command
   promotes a surviving replica. Recovery is from a backup.
 - A replica whose records do not fit in its index keeps its change log until they do. Its disk then grows until writes are refused.
+  If that is true of every replica, as after a restart with a lower `--memory-limit`, deletes are refused too.
 - Responses to peer calls and inbound Raft frames are bounded per connection, but are charged to no budget.

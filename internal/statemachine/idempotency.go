@@ -19,6 +19,9 @@ const (
 	// generationMillis trades lookups per write against the time that results
 	// stay on disk: a write looks in two generations.
 	generationMillis = retentionMillis
+	// fullValueBytes bounds the work of a write, since any number of requests may share
+	// a key. It is part of the format: all replicas must store results alike.
+	fullValueBytes = 32 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -64,7 +67,8 @@ type savedResult struct {
 //
 // A stored value is a sequence of results: eight bytes that identify the
 // operation, a CRC of its encoding, and a varint of twice the difference from
-// the previous version, plus one if the record was found.
+// the previous version, plus one if the record was found. Once a key's value
+// in a generation has fullValueBytes, each further result is a value of its own.
 type history struct {
 	write *Write
 	saved map[uint64]savedResult
@@ -72,6 +76,7 @@ type history struct {
 	encoded     []byte
 	lastVersion uint64
 	isChanged   bool
+	isFull      bool
 }
 
 func (t *transaction) loadHistory(write *Write) (*history, error) {
@@ -79,25 +84,58 @@ func (t *transaction) loadHistory(write *Write) (*history, error) {
 	if len(write.idempotencyKey) == 0 {
 		return h, nil
 	}
+	var value []byte
+	for _, generation := range t.state.Generations {
+		var err error
+		if value, err = h.loadValue(t, resultKey{generation, record.Key(write.idempotencyKey)}); err != nil {
+			return nil, err
+		}
+		h.isFull = len(value) >= fullValueBytes
+		for i := 0; h.isFull && i < len(write.operations); i++ {
+			if _, err := h.loadValue(t, resultKey{generation, h.getOverflowKey(i)}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if !h.isFull {
+		const resultBytes = 13
+		h.encoded = append(make([]byte, 0, len(value)+resultBytes*len(write.operations)+8), value...)
+	}
+	return h, nil
+}
+
+// loadValue adds the results under key to saved. The value is valid until the next call.
+func (h *history) loadValue(t *transaction, key resultKey) ([]byte, error) {
 	view, err := t.getView()
 	if err != nil {
 		return nil, err
 	}
-	key := record.Key(write.idempotencyKey)
-	var value []byte
-	for _, generation := range t.state.Generations {
-		if value = t.results[resultKey{generation, key}]; value == nil {
-			if value, err = view.GetResults(generation, key); err != nil {
-				return nil, err
-			}
-		}
-		if err := h.decodeResults(value); err != nil {
-			return nil, fmt.Errorf("%w: saved results %x: %w", store.ErrCorrupt, key, err)
+	value := t.results[key]
+	if value == nil {
+		if value, err = view.GetResults(key.generation, key.key); err != nil {
+			return nil, err
 		}
 	}
-	const resultBytes = 13
-	h.encoded = append(make([]byte, 0, len(value)+resultBytes*len(write.operations)+8), value...)
-	return h, nil
+	if err := h.decodeResults(value); err != nil {
+		return nil, fmt.Errorf("%w: saved results %x: %w", store.ErrCorrupt, key.key, err)
+	}
+	return value, nil
+}
+
+// getIdentity tells operation i from the other operations of its idempotency key.
+func (h *history) getIdentity(i int) uint64 {
+	identity := h.write.operations[i].Key.Hash()
+	if len(h.write.ordinals) > 0 {
+		identity += uint64(h.write.ordinals[i])
+	}
+	return identity
+}
+
+// getOverflowKey returns the key of operation i's result in a full generation.
+func (h *history) getOverflowKey(i int) record.Key {
+	key := record.Key(h.write.idempotencyKey)
+	binary.BigEndian.PutUint64(key[8:], binary.BigEndian.Uint64(key[8:])^h.getIdentity(i))
+	return key
 }
 
 func (h *history) decodeResults(value []byte) error {
@@ -123,12 +161,9 @@ func (h *history) applyOnce(t *transaction, i int) (outcome, *apierror.Error) {
 	if len(write.idempotencyKey) == 0 {
 		return t.applyOperation(operation)
 	}
-	start, identity := 0, operation.Key.Hash()
+	start, identity := 0, h.getIdentity(i)
 	if i > 0 {
 		start = write.ends[i-1]
-	}
-	if len(write.ordinals) > 0 {
-		identity += uint64(write.ordinals[i])
 	}
 	fingerprint := crc32.Checksum(write.encoded[start:write.ends[i]], castagnoli)
 	if saved, exists := h.saved[identity]; exists {
@@ -138,15 +173,22 @@ func (h *history) applyOnce(t *transaction, i int) (outcome, *apierror.Error) {
 		return saved.outcome, nil
 	}
 	applied, failure := t.applyOperation(operation)
-	if failure == nil {
-		packed := (applied.version - h.lastVersion) << 1
-		if applied.found {
-			packed |= 1
-		}
-		h.encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(h.encoded, identity), fingerprint)
-		h.encoded, h.lastVersion, h.isChanged = binary.AppendUvarint(h.encoded, packed), applied.version, true
+	switch result := (savedResult{applied, fingerprint}); {
+	case failure != nil:
+	case h.isFull:
+		t.results[resultKey{getOpenGeneration(t.state), h.getOverflowKey(i)}] = result.appendTo(nil, identity, 0)
+	default:
+		h.encoded, h.lastVersion, h.isChanged = result.appendTo(h.encoded, identity, h.lastVersion), applied.version, true
 	}
 	return applied, failure
+}
+
+func (r savedResult) appendTo(value []byte, identity, previousVersion uint64) []byte {
+	packed := (r.version - previousVersion) << 1
+	if r.found {
+		packed |= 1
+	}
+	return binary.AppendUvarint(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(value, identity), r.fingerprint), packed)
 }
 
 func (h *history) save(t *transaction) {

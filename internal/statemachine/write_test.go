@@ -181,3 +181,38 @@ func TestSplitCarriesVersionsResultsAndChanges(t *testing.T) {
 	}))
 	require.Equal(t, len(upper)+1, changeCount)
 }
+
+// A client sends all requests of one large write under one idempotency key.
+func TestResultsOfOneKeyAreStoredInBoundedValues(t *testing.T) {
+	const batchCount = 20
+	s := newTestShard(t)
+	generatePuts := func(batchIndex int, price int64) []record.Operation {
+		operations := make([]record.Operation, record.MaxBatchSize)
+		for i := range operations {
+			operations[i] = newPriced(record.Put, fmt.Sprint(batchIndex, "-", i/2), price)
+		}
+		return operations
+	}
+	var results []statemachine.Result
+	for batchIndex := range batchCount {
+		if batchIndex == batchCount/2 {
+			s.header.ElapsedMillis = 11 * 60 * 1000
+		}
+		results = append(results, s.write("key", generatePuts(batchIndex, 1)...))
+		s.header.ElapsedMillis = 0
+	}
+	require.Len(t, s.state.Generations, 2)
+	require.NoError(t, s.store.WithView(func(view *store.View) error {
+		value, err := view.GetResults(s.state.Generations[1], record.NewKey("key"))
+		require.Less(t, len(value), 64<<10)
+		return err
+	}))
+
+	version := s.state.Version
+	for batchIndex, expected := range results {
+		require.Empty(t, expected.Errors)
+		require.Equal(t, expected, s.write("key", generatePuts(batchIndex, 1)...))
+		require.Len(t, s.write("key", generatePuts(batchIndex, 2)...).Errors, record.MaxBatchSize)
+	}
+	require.Equal(t, version, s.state.Version)
+}
