@@ -171,7 +171,7 @@ func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb
 	for _, content := range d.listContents() {
 		if group := d.host.GetGroup(multiraft.GroupID(content.ID)); group != nil {
 			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
-				Shard:   NewShardInfo(content.ID, peerpb.NewRange(content.Range), group.GetStatus()),
+				Shard:   group.GetStatus().ToShardInfo(content.ID, peerpb.NewRange(content.Range)),
 				Serving: true, RecordCount: uint64(fakeRecordCount * content.Range.Fraction()),
 			})
 		}

@@ -85,24 +85,12 @@ func (m *Manager) servePoll(ctx context.Context, request *peerpb.PollRequest) (r
 		return response, nil
 	}
 	if group := m.getMetadataGroup(); group != nil {
-		response.MetadataGroup = NewShardInfo(uint64(MetadataGroup), nil, group.GetStatus())
+		response.MetadataGroup = group.GetStatus().ToShardInfo(uint64(MetadataGroup), nil)
 	}
 	if response.Report, err = m.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{}); err != nil {
 		return nil, err
 	}
 	return response, nil
-}
-
-// NewShardInfo describes a replica with the given Raft status.
-func NewShardInfo(id uint64, keyRange *peerpb.Range, status multiraft.Status) *peerpb.ShardInfo {
-	info := &peerpb.ShardInfo{
-		Id: id, Range: keyRange, Leader: uint64(status.Leader), Term: status.Term,
-		AppliedIndex: status.AppliedIndex, NextReplicaId: status.NextReplicaID,
-	}
-	for _, member := range status.Members {
-		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
-	}
-	return info
 }
 
 func extractReports(responses map[transport.NodeID]*peerpb.PollResponse) map[transport.NodeID]*peerpb.NodeReport {

@@ -115,14 +115,7 @@ func (s *Service) refuse(keyRange record.Range, err error) *peerpb.Refusal {
 
 func describeShard(replica *shard.Replica) *peerpb.ShardInfo {
 	state, status := replica.GetState(), replica.GetRaftStatus()
-	info := &peerpb.ShardInfo{
-		Id: state.ID, Range: peerpb.NewRange(state.Range), Leader: uint64(status.Leader), Term: status.Term,
-		AppliedIndex: status.AppliedIndex, NextReplicaId: status.NextReplicaID,
-	}
-	for _, member := range status.Members {
-		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
-	}
-	return info
+	return status.ToShardInfo(state.ID, peerpb.NewRange(state.Range))
 }
 
 func newMalformedError(name string, err error) error {

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
+	"github.com/lagbound/lagbound/internal/process"
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
@@ -38,16 +38,10 @@ type stopwatch struct {
 	operationCount    int
 }
 
-func readCPUTime(b *testing.B) time.Duration {
-	var usage unix.Rusage
-	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-func (s *stopwatch) measure(b *testing.B, operationCount int, run func()) {
-	cpuStart, wallStart := readCPUTime(b), time.Now()
+func (s *stopwatch) measure(operationCount int, run func()) {
+	cpuStart, wallStart := process.GetCPUTime(), time.Now()
 	run()
-	s.cpuTime += readCPUTime(b) - cpuStart
+	s.cpuTime += process.GetCPUTime() - cpuStart
 	s.wallTime += time.Since(wallStart)
 	s.operationCount += operationCount
 }
@@ -67,16 +61,16 @@ func newBenchmarkFixture(b *testing.B) *fixture {
 	return f
 }
 
-func timeInserts(b *testing.B, f *fixture, watch *stopwatch, embeddings [][]float32) {
-	watch.measure(b, len(embeddings), func() {
+func timeInserts(f *fixture, watch *stopwatch, embeddings [][]float32) {
+	watch.measure(len(embeddings), func() {
 		for batch := range slices.Chunk(embeddings, 512) {
 			f.insertEmbeddings(batch)
 		}
 	})
 }
 
-func timeDeletes(b *testing.B, f *fixture, watch *stopwatch, slots []uint32) {
-	watch.measure(b, len(slots), func() {
+func timeDeletes(f *fixture, watch *stopwatch, slots []uint32) {
+	watch.measure(len(slots), func() {
 		f.deleteSlots(slots)
 		f.reclaimAll()
 	})
@@ -86,7 +80,7 @@ func logSearches(b *testing.B, f *fixture, label string, queries [][]float32) {
 	limits := f.computeLimits(queries)
 	for _, ef := range []int{24, 40, 64} {
 		var watch stopwatch
-		watch.measure(b, len(queries), func() {
+		watch.measure(len(queries), func() {
 			for _, query := range queries {
 				searchGraph(f.Graph, query, ef)
 			}
@@ -107,17 +101,17 @@ func BenchmarkChurn(b *testing.B) {
 	queries, stepSize := f.generateEmbeddings(*benchmarkQueryCount), *benchmarkSlots*8/100
 	var lastInserts, purge, inserts, deletes stopwatch
 	f.insertGenerated(*benchmarkSlots - stepSize)
-	timeInserts(b, f, &lastInserts, f.generateEmbeddings(stepSize))
+	timeInserts(f, &lastInserts, f.generateEmbeddings(stepSize))
 	b.Logf("fresh: insert %v, %.1f bytes per slot", lastInserts, float64(f.config.Budget.Used())/float64(*benchmarkSlots))
 	logSearches(b, f, "fresh", queries)
 
-	timeDeletes(b, f, &purge, f.pickRandomSlots(stepSize))
+	timeDeletes(f, &purge, f.pickRandomSlots(stepSize))
 	b.Logf("purged: delete %v", purge)
 	for range *benchmarkTurnovers * *benchmarkSlots / stepSize {
-		timeInserts(b, f, &inserts, f.generateEmbeddings(stepSize))
-		timeDeletes(b, f, &deletes, f.liveSlots[:stepSize])
+		timeInserts(f, &inserts, f.generateEmbeddings(stepSize))
+		timeDeletes(f, &deletes, f.liveSlots[:stepSize])
 	}
-	timeInserts(b, f, &inserts, f.generateEmbeddings(stepSize))
+	timeInserts(f, &inserts, f.generateEmbeddings(stepSize))
 	b.Logf("churned: insert %v; delete %v", inserts, deletes)
 	logSearches(b, f, "churned", queries)
 
@@ -190,7 +184,7 @@ func BenchmarkFashionMNIST(b *testing.B) {
 			config.Workers = *benchmarkWorkers
 			f := newFixture(b, config)
 			var inserts stopwatch
-			timeInserts(b, f, &inserts, images)
+			timeInserts(f, &inserts, images)
 			b.Logf("insert %v", inserts)
 			logSearches(b, f, "fresh", queries)
 		})

@@ -54,7 +54,7 @@ func BenchmarkFvecs(b *testing.B) {
 	config.MaxSlots, config.Workers = len(embeddings), 1
 	f := newFixture(b, config)
 	var inserts, searches stopwatch
-	timeInserts(b, f, &inserts, embeddings)
+	timeInserts(f, &inserts, embeddings)
 
 	limits, ef := f.computeLimits(queries), resultCount
 	for f.measureRecall(queries, limits, ef) < minRecall {
@@ -63,7 +63,7 @@ func BenchmarkFvecs(b *testing.B) {
 	}
 	var neighbors []Neighbor
 	for searches.operationCount < minSearchCount {
-		searches.measure(b, len(queries), func() {
+		searches.measure(len(queries), func() {
 			for _, query := range queries {
 				searcher := f.AcquireSearcher(query)
 				neighbors, _ = searcher.Search(neighbors[:0], ef, nil, 0)

@@ -107,7 +107,7 @@ func BenchmarkHints(b *testing.B) {
 		searched, hinted = stopwatch{}, stopwatch{}
 		for embeddings := range slices.Chunk(replicas[0].generateEmbeddings(count), roundSize) {
 			replicas.insertRound(embeddings, func(isHinted bool, count int, insert func()) {
-				map[bool]*stopwatch{false: &searched, true: &hinted}[isHinted].measure(b, count, insert)
+				map[bool]*stopwatch{false: &searched, true: &hinted}[isHinted].measure(count, insert)
 			})
 		}
 	}
@@ -116,7 +116,7 @@ func BenchmarkHints(b *testing.B) {
 	logSearches(b, replicas[0], "fresh", queries)
 	for range *benchmarkTurnovers * *benchmarkSlots / stepSize {
 		for _, f := range replicas {
-			timeDeletes(b, f, &deletes, f.liveSlots[:stepSize])
+			timeDeletes(f, &deletes, f.liveSlots[:stepSize])
 		}
 		insert(stepSize)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
@@ -101,7 +102,7 @@ func (g *Gather[T]) callNodes(ctx context.Context, assignments []Assignment, exc
 		return g.callNode(ctx, assignments[0], excluded, cause)
 	}
 	outcomes := make([]outcome[T], len(assignments))
-	RunParallel(len(assignments), func(i int) { outcomes[i] = g.callNode(ctx, assignments[i], excluded, cause) })
+	concurrent.RunParallel(len(assignments), func(i int) { outcomes[i] = g.callNode(ctx, assignments[i], excluded, cause) })
 	result := outcome[T]{parts: make([]Part[T], 0, len(assignments))}
 	for _, other := range outcomes {
 		result.merge(other)
@@ -197,17 +198,17 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []tr
 	defer cancel()
 	health := g.Router.getHealth(slow.Node)
 	for waited := hedgeDelay; waited < busyHedgeDelay; waited += silenceInterval {
-		if health.lastBarrier.getAge() > silenceInterval || !Sleep(ctx, silenceInterval) {
+		if health.lastBarrier.getAge() > silenceInterval || !concurrent.Sleep(ctx, silenceInterval) {
 			break
 		}
 	}
 	for start := time.Now(); time.Since(start) < unbudgetedHedgeDelay && ctx.Err() == nil && !g.Router.hedges.trySpend(); {
-		Sleep(ctx, silenceInterval)
+		concurrent.Sleep(ctx, silenceInterval)
 	}
 	cause := apierror.New(apierror.Unavailable, "node %s did not answer in time", g.Router.GetTable().GetNodeName(slow.Node))
 	if g.Budget != nil {
 		for g.Budget.TryReserve(g.HedgeBytes) != nil {
-			if !Sleep(ctx, silenceInterval) {
+			if !concurrent.Sleep(ctx, silenceInterval) {
 				return newFailedOutcome[T](slow.Ranges, cause)
 			}
 		}

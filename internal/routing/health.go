@@ -2,10 +2,10 @@ package routing
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -69,8 +69,8 @@ func (r *Router) markSuspect(node transport.NodeID) {
 		return
 	}
 	r.healthVersion.Add(1)
-	r.probes.start(func(ctx context.Context) {
-		for Sleep(ctx, suspectInterval) {
+	r.probes.Start(func(ctx context.Context) {
+		for concurrent.Sleep(ctx, suspectInterval) {
 			if r.GetTable().State.FindNode(node) == nil || r.fetchReport(ctx, node) {
 				break
 			}
@@ -97,9 +97,9 @@ func (r *Router) fetchReport(ctx context.Context, node transport.NodeID) bool {
 func (r *Router) RefreshShard(shard *Shard) {
 	for _, node := range shard.ListNodes() {
 		if health := r.getHealth(node); health.reportPending.CompareAndSwap(false, true) {
-			r.probes.start(func(ctx context.Context) {
+			r.probes.Start(func(ctx context.Context) {
 				r.fetchReport(ctx, node)
-				Sleep(ctx, reportInterval)
+				concurrent.Sleep(ctx, reportInterval)
 				health.reportPending.Store(false)
 			})
 		}
@@ -109,40 +109,11 @@ func (r *Router) RefreshShard(shard *Shard) {
 // WaitUntilUnresponsive returns once node has failed maxFailures consecutive
 // probes, or ctx has ended. It bounds calls whose duration cannot be predicted.
 func (r *Router) WaitUntilUnresponsive(ctx context.Context, node transport.NodeID, maxFailures int) {
-	for failureCount := 0; ctx.Err() == nil; Sleep(ctx, suspectInterval) {
+	for failureCount := 0; ctx.Err() == nil; concurrent.Sleep(ctx, suspectInterval) {
 		if r.fetchReport(ctx, node) {
 			failureCount = 0
 		} else if failureCount++; failureCount == maxFailures {
 			return
 		}
 	}
-}
-
-// taskGroup runs goroutines until it is stopped.
-type taskGroup struct {
-	mutex   sync.Mutex
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-}
-
-func newTaskGroup() *taskGroup {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &taskGroup{ctx: ctx, cancel: cancel}
-}
-
-// start runs task, unless the group is stopped.
-func (g *taskGroup) start(task func(context.Context)) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.ctx.Err() == nil {
-		g.running.Go(func() { task(g.ctx) })
-	}
-}
-
-func (g *taskGroup) stop() {
-	g.mutex.Lock()
-	g.cancel()
-	g.mutex.Unlock()
-	g.running.Wait()
 }

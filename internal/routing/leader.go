@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transport"
@@ -113,7 +114,7 @@ func (r *Router) waitForOtherRoute(ctx context.Context, call LeaderCall, isRelay
 			}
 		}
 		hasOtherRoute := changedCount > 0 || !isRelayed && r.findRelay(call.Shards[0]) != 0
-		if changedCount == len(call.Shards) || hasOtherRoute && call.Repeatable || !Sleep(ctx, leaderCheckInterval) {
+		if changedCount == len(call.Shards) || hasOtherRoute && call.Repeatable || !concurrent.Sleep(ctx, leaderCheckInterval) {
 			return
 		}
 	}
@@ -142,7 +143,7 @@ func (r *Router) StepShards(ctx context.Context, keyRange record.Range, step Sha
 		shards := r.GetTable().FindOverlapping(keyRange)
 		if len(shards) > 1 {
 			failures := make([]error, len(shards))
-			RunParallel(len(shards), func(i int) { failures[i] = r.StepShards(ctx, shards[i].Range, step, shouldRetry) })
+			concurrent.RunParallel(len(shards), func(i int) { failures[i] = r.StepShards(ctx, shards[i].Range, step, shouldRetry) })
 			return errors.Join(failures...)
 		}
 		shard := &shards[0]
@@ -155,7 +156,7 @@ func (r *Router) StepShards(ctx context.Context, keyRange record.Range, step Sha
 			continue
 		}
 		changed := r.CheckRouteChanged(shard)
-		if !shouldRetry(err) || ctx.Err() != nil || !Sleep(ctx, err.RetryAfter) || !changed && !WaitBeforeRetry(ctx, failureCount+2) {
+		if !shouldRetry(err) || ctx.Err() != nil || !concurrent.Sleep(ctx, err.RetryAfter) || !changed && !WaitBeforeRetry(ctx, failureCount+2) {
 			return NewShardError(shard.ID, err)
 		}
 		failureCount++

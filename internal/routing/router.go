@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -39,7 +40,7 @@ type Router struct {
 	health sync.Map
 	// healthVersion rises whenever a node becomes or stops being a suspect.
 	healthVersion atomic.Uint64
-	probes        *taskGroup
+	probes        *concurrent.Group
 }
 
 // NewRouter returns a router over the metadata that getState returns. Calls to
@@ -47,12 +48,12 @@ type Router struct {
 func NewRouter(getState func() *cluster.State, peers Transport, localData peerpb.DataServer) *Router {
 	return &Router{
 		getState: getState, transport: peers, self: peers.NodeID(),
-		local: localClient{localData}, probes: newTaskGroup(),
+		local: localClient{localData}, probes: concurrent.NewGroup(),
 	}
 }
 
 // Close stops the router's background probes.
-func (r *Router) Close() { r.probes.stop() }
+func (r *Router) Close() { r.probes.Stop() }
 
 // GetTable returns the current table, or nil before the cluster is initialized.
 func (r *Router) GetTable() *Table {
@@ -113,37 +114,8 @@ func (t *Table) GetNodeName(node transport.NodeID) string {
 	return fmt.Sprintf("%016x", uint64(node))
 }
 
-// Sleep waits for duration, and reports false if ctx ended first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // WaitBeforeRetry sleeps for a time that grows with attemptCount up to 32 ms,
 // which is short beside an election. It reports false if ctx ended first.
 func WaitBeforeRetry(ctx context.Context, attemptCount int) bool {
-	return Sleep(ctx, time.Millisecond<<min(attemptCount, 5))
-}
-
-// RunParallel calls task with each index below count, and waits for all calls.
-// One of them runs on the calling goroutine.
-func RunParallel(count int, task func(index int)) {
-	if count <= 1 {
-		if count == 1 {
-			task(0)
-		}
-		return
-	}
-	var group sync.WaitGroup
-	for i := 1; i < count; i++ {
-		group.Go(func() { task(i) })
-	}
-	task(0)
-	group.Wait()
+	return concurrent.Sleep(ctx, time.Millisecond<<min(attemptCount, 5))
 }

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/process"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/statemachine/machinetest"
@@ -61,12 +61,6 @@ func (c *churnShard) generateOperation(isCreate bool) record.Operation {
 	return operation
 }
 
-func getProcessTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // generateEntries returns the entries for count changes, with the timer stopped.
 func (c *churnShard) generateEntries(b *testing.B, count int, isCreate bool) []statemachine.Entry {
 	b.StopTimer()
@@ -94,7 +88,7 @@ func (c *churnShard) applyEntries(b *testing.B, entries []statemachine.Entry) {
 // applyChanges returns the CPU time of the process, background work included,
 // without that of generating the entries.
 func (c *churnShard) applyChanges(b *testing.B, count int, isCreate bool) time.Duration {
-	start, generationTime := getProcessTime(b), time.Duration(0)
+	start, generationTime := process.GetCPUTime(), time.Duration(0)
 	for ; count > 0; count -= benchmarkRoundSize {
 		generationStart := time.Now()
 		entries := c.generateEntries(b, min(count, benchmarkRoundSize), isCreate)
@@ -105,7 +99,7 @@ func (c *churnShard) applyChanges(b *testing.B, count int, isCreate bool) time.D
 		require.NoError(b, c.store.DeleteGarbage(func(state *store.ShardState) uint64 { return excess[state.ID] }))
 		c.peakDiskBytes = max(c.peakDiskBytes, c.store.GetLoad().DiskBytes)
 	}
-	return getProcessTime(b) - start - generationTime
+	return process.GetCPUTime() - start - generationTime
 }
 
 func newChurnShard(b *testing.B, dimensions int) *churnShard {

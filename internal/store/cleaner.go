@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/keydir"
@@ -56,7 +57,7 @@ func (s *Store) runMaintenance() {
 		hasCleaned, err := s.runMaintenanceStep()
 		if s.checkError(err) != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("could not checkpoint or clean the store", "error", err)
-			s.sleep(retryDelay)
+			concurrent.Sleep(s.ctx, retryDelay)
 		} else if !hasCleaned {
 			select {
 			case <-s.maintenance.wakeups:

@@ -91,23 +91,23 @@ func (e *edit) appendTo(buffer []byte) []byte {
 	buffer = appendList(wire.AppendBool(buffer, e.isStaged), e.updates, func(buffer []byte, u update) []byte {
 		return appendUint64(appendUint64(appendUint64(buffer, u.hash), uint64(u.previous)), uint64(u.next))
 	})
-	buffer = appendUvarints(appendList(buffer, e.blobHashes, appendUint64), uint64(len(e.blobBytes)))
+	buffer = wire.AppendUvarints(appendList(buffer, e.blobHashes, appendUint64), uint64(len(e.blobBytes)))
 	for slot, size := range e.blobBytes {
-		buffer = binary.AppendVarint(appendUvarints(buffer, uint64(slot)), size)
+		buffer = binary.AppendVarint(wire.AppendUvarints(buffer, uint64(slot)), size)
 	}
 	buffer = appendList(buffer, e.chunks, func(buffer []byte, c loggedChunk) []byte {
-		return appendUvarints(c.run.last.Append(buffer), c.shardID, c.run.firstSequence, c.run.lastSequence, c.run.cost)
+		return wire.AppendUvarints(c.run.last.Append(buffer), c.shardID, c.run.firstSequence, c.run.lastSequence, c.run.cost)
 	})
-	buffer = appendList(buffer, e.truncations, func(buffer []byte, t truncation) []byte { return appendUvarints(buffer, t.shardID, t.sequence) })
+	buffer = appendList(buffer, e.truncations, func(buffer []byte, t truncation) []byte { return wire.AppendUvarints(buffer, t.shardID, t.sequence) })
 	buffer = appendList(buffer, e.states, func(buffer []byte, s stateChange) []byte {
-		return wire.AppendBytes(appendUvarints(buffer, s.id), s.encoded)
+		return wire.AppendBytes(wire.AppendUvarints(buffer, s.id), s.encoded)
 	})
 	buffer = appendList(buffer, e.results, func(buffer []byte, r savedResult) []byte {
 		return wire.AppendBytes(append(buffer, r.key[:]...), r.value)
 	})
 	buffer = appendList(buffer, e.deletedGroups, func(buffer []byte, g resultstore.Group) []byte { return append(buffer, g[:]...) })
-	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte { return appendUvarints(buffer, r.First, r.Last) })
-	return appendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
+	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte { return wire.AppendUvarints(buffer, r.First, r.Last) })
+	return wire.AppendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
 }
 
 // decode reuses the memory of e.updates. The edit aliases data.

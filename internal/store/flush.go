@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -104,16 +106,8 @@ func (s *Store) runFlusher() {
 		}
 		if err != nil && s.getFailure() == nil {
 			s.config.Logger.Warn("could not flush the store, and will retry", "error", err)
-			s.sleep(retryDelay)
+			concurrent.Sleep(s.ctx, retryDelay)
 			s.RequestFlush()
 		}
-	}
-}
-
-// sleep returns early when the store closes.
-func (s *Store) sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-s.ctx.Done():
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/keydir"
@@ -103,7 +104,7 @@ func (s *Store) waitForOlderViews(number uint64) error {
 		if err := cmp.Or(s.getFailure(), s.ctx.Err()); err != nil {
 			return err
 		}
-		s.sleep(viewPollInterval)
+		concurrent.Sleep(s.ctx, viewPollInterval)
 	}
 	return nil
 }

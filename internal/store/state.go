@@ -114,29 +114,22 @@ func (s *ShardState) listScalars() []*uint64 {
 	}
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func (s *ShardState) encode() []byte {
 	buffer := wire.AppendBytes(make([]byte, 0, 256), s.Raft)
 	for _, scalar := range s.listScalars() {
-		buffer = appendUvarints(buffer, *scalar)
+		buffer = wire.AppendUvarints(buffer, *scalar)
 	}
-	buffer = appendUvarints(buffer, uint64(len(s.Generations)))
+	buffer = wire.AppendUvarints(buffer, uint64(len(s.Generations)))
 	for _, generation := range s.Generations {
-		buffer = appendUvarints(buffer, generation.ShardID, generation.Number, generation.OpenedAtMillis)
+		buffer = wire.AppendUvarints(buffer, generation.ShardID, generation.Number, generation.OpenedAtMillis)
 	}
-	buffer = appendUvarints(buffer, uint64(len(s.Ancestors)))
+	buffer = wire.AppendUvarints(buffer, uint64(len(s.Ancestors)))
 	for _, ancestor := range s.Ancestors {
-		buffer = appendUvarints(buffer, ancestor.ShardID, ancestor.LastSequence)
+		buffer = wire.AppendUvarints(buffer, ancestor.ShardID, ancestor.LastSequence)
 	}
-	buffer = appendUvarints(buffer, uint64(len(s.Purges)))
+	buffer = wire.AppendUvarints(buffer, uint64(len(s.Purges)))
 	for _, purge := range s.Purges {
-		buffer = appendUvarints(buffer, purge.ID, purge.DeletedCount)
+		buffer = wire.AppendUvarints(buffer, purge.ID, purge.DeletedCount)
 		buffer = wire.AppendBool(append(buffer, purge.Cursor[:]...), purge.Done)
 	}
 	return buffer
