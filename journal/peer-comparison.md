@@ -1,0 +1,188 @@
+# Peer comparison
+
+The earlier figures for Weaviate came from single runs with another generator and driver, so they
+could not support a ratio. Here one driver, `tools/peerbench`, sends the same listings and batches to
+both systems and reads their CPU time from `/proc`.
+
+Hardware: one 32-core AMD EPYC VM (AVX-512, one shared 32 MiB L3, 125 GiB). **The machine was not
+quiet:** unpinned builds and tests ran on the same cores, and the load average was 18 to 93. Identical
+Lagbound runs differ by up to 1.7x, and Weaviate's by about 1.2x. Repeat on an idle machine before
+relying on a result that is near its threshold.
+
+## Results
+
+3 nodes, 3 replicas, 1,000,000 x 64, CPU summed over the nodes. A cell is the median (range; number of
+samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseline` ran once.
+
+| work | Weaviate | `baseline` | Lagbound | ratio | worst | required | goal |
+|---|---|---|---|---|---|---|---|
+| create until searchable, us | 2,504 (2,349-2,652; 4) | 265 | 125 (110-186; 3) | **20.0x** | 12.7x | 10x | 20x |
+| mixed writes until reclaimed, us | 4,863 (4,494-4,898; 3) | 295 | 177 (119-179; 3) | **27.5x** | 25.0x | 12x | 25x |
+| 8% purge until reclaimed, us per record | 6,062 (6,062-6,062; 1) | 272 | 219 (139-240; 3) | **27.7x** | 25.3x | 25x | 50x |
+| batched price edit, us | 414 (396-415; 3) | 114 | 35 (31-46; 3) | **11.8x** | 8.5x | 5x | 10x |
+| searches per CPU-second, both return fields | 788 (771-891; 3) | 805 | 3,878 (2,705-4,669; 6) | **4.9x** | 3.0x | 3x | 5x |
+| the same, Weaviate returns only ids | 959 (935-1,134; 3) | 805 | 3,878 (2,705-4,669; 6) | **4.0x** | 2.4x | 3x | 5x |
+| create at 768 dimensions (100,000), us | 2,715 (2,416-2,728; 3) | 639 | 410 (285-445; 3) | **6.6x** | 5.4x |  |  |
+| records in 512 MiB of peak RSS | 140,000 (1 run) | 1,000,000 (469 MiB) | 1,500,000 (453 MiB; 1 run) | 10.7x | | 1,000,000 | 1,500,000 |
+
+Graph alone, per CPU-second at recall 0.95, against the fastest library and efConstruction for each
+row. The requirement is 2x and the goal 4x.
+
+| work | fastest peer | peer | Lagbound | ratio | worst |
+|---|---|---|---|---|---|
+| 1,000,000 x 64, inserts | hnswlib, 64 | 9,004 (8,037-9,033; 3) | 39,236 (33,444-44,323; 3) | **4.4x** | 3.7x |
+| 1,000,000 x 64, queries | hnswlib, 128 | 13,643 (11,087-15,920; 3) | 27,796 (19,746-28,306; 3) | **2x** | 1.2x |
+| 200,000 x 768, inserts | faiss flat, 64 | 4,713 (3,945-4,772; 3) | 15,717 (13,564-16,301; 3) | **3.3x** | 2.8x |
+| 200,000 x 768, queries | faiss SQ8, 128 | 7,581 (6,181-8,124; 3) | 11,188 (10,319-12,372; 3) | **1.5x** | 1.3x |
+| Fashion-MNIST, inserts | faiss flat, 64 | 6,530 (5,811-6,685; 3) | 22,393 (20,702-23,790; 3) | **3.4x** | 3.1x |
+| Fashion-MNIST, queries | faiss flat, 64 | 20,071 (17,538-20,243; 3) | 7,040 (6,351-7,078; 3) | **0.35x** | 0.31x |
+
+- **Graph queries miss the requirement** at 768 dimensions and on Fashion-MNIST, and only reach it at
+  64. On Fashion-MNIST, `Searcher.Widen` takes more than half of the time; without it the ratio is 0.77x. It
+  widens searches that would already reach recall 0.95. The scalar float64 rerank is the next cost.
+- **The purge is near its requirement**, and below it in the worst pairing. About half of Lagbound's cost
+  comes after the deletes are indexed, in the 15 s until the tombstones are gone.
+- **Search meets 3x at the median only.** The graph takes 36 us of a search's 258 us.
+- **The mixed ratio depends on Weaviate's cleanup schedule** (see the caveats). Against the 3,010 us
+  measured earlier it is 17x: above the requirement and below the goal.
+
+## Versions and settings
+
+| system | settings |
+|---|---|
+| Lagbound `c3b9202`, `baseline` (`8a9ff08`) | Go 1.26.8, `CGO_ENABLED=0`, defaults: 512 MiB, 3 shards, cosine, fsync before the acknowledgement, bounded searches. |
+| Weaviate 1.38.11 | Go 1.26.8, `CGO_ENABLED=0`, in a loopback-only network namespace, telemetry and modules off, Prometheus on. One shard, QUORUM writes, searches at ONE, dot distance, `maxConnections` 16, `efConstruction` 64 (128 for the search rows), no quantization, `cleanupIntervalSeconds` 30, four filterable properties. `ASYNC_INDEXING=true`, `ASYNC_INDEXING_STALE_TIMEOUT=1ms`, `QUEUE_SCHEDULER_INTERVAL=100ms`, `ASYNC_REPLICATION_DISABLED=true`, `GOGC=400`, `GOMAXPROCS=4`, no memory limit. The purge runs add `TOMBSTONE_DELETION_MIN_PER_CYCLE=75000`, so that one cleanup cycle suffices. |
+| hnswlib 0.8.0, faiss 1.15.0 (`02dbb4e42`, AVX-512) | g++ 12.2, `-O3 -march=native`, one thread, M = 16, L2, `malloc` on transparent huge pages, as Lagbound's arrays are. |
+| Lagbound's graph, `9204e79` | `BenchmarkFvecs`, one thread, cosine (L2 on Fashion-MNIST), on the same `.fvecs` files. |
+| PostgreSQL 18.6, pgvector 0.8.1 | conda-forge. One node, one connection, fsync, 2 GB of buffers, four B-trees, m = 16, `ef_construction` 64. |
+
+Each node has 3 pinned cores, and the driver 3 more. Batches hold 500 changes (100 at 768 dimensions),
+with 8 in flight, and no query runs during writes. The phases are: load; search; 300,000 Zipf price edits;
+300,000 changes of `churn` (a third each of creates, edits and deletes; half of the edits move the
+embedding); and a purge by `expires_at`. The search phase finds the smallest ef with recall@10 of 0.95
+over 1,000 queries, then runs 64 clients for two passes of 6 s over 50,000 queries. With empty nodes running:
+
+```sh
+cd tools/peerbench
+go run . -system lagbound -pids P1,P2,P3 -grpc A1,A2,A3
+go run . -system weaviate -pids P1,P2,P3 -grpc A1,A2,A3 -http H1,H2,H3 -metrics M1,M2,M3
+```
+
+## Tuning Weaviate
+
+One node, one run each, at a load average of 30 to 199. CPU in us.
+
+| data | setting | create | ef | search with fields / ids only |
+|---|---|---|---|---|
+| 200,000 x 64 | efConstruction 64 | 650 | 40 | 904 / 691 |
+| | efConstruction 128 | 1,019 | 20 | 772 / 669 |
+| | 64, 8-bit rotational quantization | 712 | 33 | 1,136 / 1,000 |
+| | 64, `GOGC=400` | 605 | 36 | 845 / 594 |
+| 1,000,000 x 64 | 128, `GOGC=400` (two passes) | 1,272 | 38 | 818 / 863, 1,094 / 1,060 |
+| 50,000 x 768 | 64 | 848 | 40 | 1,205 / 1,098 |
+| | 64, 8-bit rotational quantization | 933 | 54 | 1,310 / 1,200 |
+
+Quantization lost on both counts. efConstruction 64 writes faster and 128 searches faster, so each row
+uses the better one. Not tried: several shards, other quantizers, other `maxConnections`, version 1.39.
+
+For the memory row, Weaviate ran with `GOMEMLIMIT=420MiB`, `pread`, 10 MB memtables flushed after 5 s, no
+HNSW snapshots and 3 batches in flight. It loaded 20,000 records at a time, and peaked at 478 MiB with
+140,000 and 564 MiB with 160,000. Lagbound loaded 250,000 at a time, and was not taken beyond 1,500,000.
+
+## Every run
+
+CPU in us per operation. Mixed and purge give "until indexed / until reclaimed". For Weaviate, the search
+passes alternate between fields and ids only; Lagbound returns fields in both. The recall is measured again
+at the selected ef, and varies because each replica has its own graph.
+
+| run | start | cores | load average | create | price | mixed | purge | search | ef (recall) | peak RSS, MiB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Weaviate 1 | 14:11 | 20-31 | 18-33 | 2,461 (288 s) | 396 | 2,755 / 4,898 |  | 1,902 / 1,966 | 135 (0.946) | 7,969 |
+| Weaviate 2 | 14:19 | 8-19 | 30-92 | 2,547 (303 s) | 415 | 3,111 / 4,863 |  | 1,901 / 1,872 | 126 (0.955) | 7,970 |
+| Weaviate 3 | 14:29 | 8-19 | 55-74 | 2,652 (312 s) | 414 | 2,907 / 4,494 |  | 2,171 / 2,180 | 135 (0.956) | 7,113 |
+| Weaviate 4 | 14:36 | 20-31 | 46-78 | 2,349 (276 s) |  |  | 527 / 6,062 |  |  | 5,968 |
+| Weaviate, efConstruction 128 | 14:25 | 20-31 | 57-76 | 4,257 (505 s) |  |  |  | 1,297 / 1,069 / 1,268 / 1,043 / 1,122 / 882 | 38 (0.946), 40 (0.954), 42 (0.948) | 5,380 |
+| `baseline` | 14:20 | 20-31 | 29-56 | 265 (45 s) | 114 | 277 / 295 | 165 / 272 | 1,291 / 1,197 | 20 (0.953) | 469 |
+| Lagbound 1 | 14:38 | 8-19 | 72-90 | 110 (28 s) | 31 | 88 / 119 | 71 / 139 | 225 / 214 | 22 (0.949) | 364 |
+| Lagbound 2 | 14:40 | 8-19 | 43-72 | 125 (31 s) | 35 | 131 / 179 | 116 / 240 | 271 / 246 | 22 (0.950) | 363 |
+| Lagbound 3 | 14:42 | 8-19 | 74-82 | 186 (45 s) | 46 | 127 / 177 | 110 / 219 | 366 / 370 | 22 (0.954) | 364 |
+| Weaviate, 768, 1 | 14:22 | 20-31 | 62-63 | 2,715 (35 s) |  |  |  |  |  | 1,987 |
+| Weaviate, 768, 2 | 14:23 | 20-31 | 60-68 | 2,416 (32 s) |  |  |  |  |  | 2,058 |
+| Weaviate, 768, 3 | 14:24 | 20-31 | 75-76 | 2,728 (34 s) |  |  |  |  |  | 1,830 |
+| `baseline`, 768 | 14:25 | 20-31 | 75-77 | 639 (10 s) |  |  |  |  |  | 234 |
+| Lagbound, 768, 1 | 14:40 | 8-19 | 77-77 | 285 (7 s) |  |  |  |  |  | 198 |
+| Lagbound, 768, 2 | 14:42 | 8-19 | 50-56 | 445 (10 s) |  |  |  |  |  | 198 |
+| Lagbound, 768, 3 | 14:45 | 8-19 | 81-81 | 410 (9 s) |  |  |  |  |  | 199 |
+
+Libraries, at a load average of 29 to 147. Inserts are averaged over the whole build.
+
+| data | index, efConstruction | inserts per CPU-second | queries per CPU-second | ef (recall) |
+|---|---|---|---|---|
+| 1,000,000 x 64 | Lagbound | 44,323 / 33,444 / 39,236 | 28,306 / 19,746 / 27,796 | 22 (0.951) |
+| 1,000,000 x 64 | Lagbound, no widening | 44,254 / 39,659 / 39,894 | 27,714 / 27,212 / 31,368 | 26 (0.953) |
+| 1,000,000 x 64 | faiss SQ8, 128 | 4,855 | 9,828 | 50 (0.951) |
+| 1,000,000 x 64 | faiss SQ8, 64 | 8,529 | 3,806 | 215 (0.951) |
+| 1,000,000 x 64 | faiss flat, 128 | 4,714 | 10,320 | 38 (0.952) |
+| 1,000,000 x 64 | faiss flat, 64 | 8,325 / 8,421 / 7,769 | 6,479 / 6,266 / 5,663 | 93 (0.950) |
+| 1,000,000 x 64 | hnswlib, 128 | 4,950 / 4,759 / 4,829 | 15,920 / 11,087 / 13,643 | 38 (0.954) |
+| 1,000,000 x 64 | hnswlib, 64 | 9,033 / 8,037 / 9,004 | 3,060 / 4,739 / 2,878 | 190 (0.951) |
+| 200,000 x 768 | Lagbound | 15,717 / 13,564 / 16,301 | 10,319 / 11,188 / 12,372 | 22 (0.956) |
+| 200,000 x 768 | Lagbound, no widening | 15,526 / 18,496 / 18,145 | 10,544 / 12,922 / 11,787 | 28 (0.952) |
+| 200,000 x 768 | faiss SQ8, 128 | 2,517 / 2,622 / 2,239 | 7,581 / 8,124 / 6,181 | 47 (0.952) |
+| 200,000 x 768 | faiss SQ8, 64 | 4,512 | 3,112 | 147 (0.953) |
+| 200,000 x 768 | faiss flat, 128 | 2,256 | 5,401 | 44 (0.951) |
+| 200,000 x 768 | faiss flat, 64 | 4,713 / 4,772 / 3,945 | 2,905 / 2,780 / 2,972 | 138 (0.951) |
+| 200,000 x 768 | hnswlib, 128 | 2,076 | 4,605 | 54 (0.953) |
+| 200,000 x 768 | hnswlib, 64 | 3,657 | 1,222 | 402 (0.950) |
+| Fashion-MNIST | Lagbound | 20,702 / 22,393 / 23,790 | 7,078 / 6,351 / 7,040 | 10 (0.961) |
+| Fashion-MNIST | Lagbound, no widening | 20,132 / 20,469 / 21,441 | 15,692 / 13,577 / 15,538 | 15 (0.952) |
+| Fashion-MNIST | faiss SQ8, 128 | 3,156 / 3,539 / 3,278 | 19,323 / 13,994 / 16,009 | 16 (0.952) |
+| Fashion-MNIST | faiss SQ8, 64 | 6,143 | 17,442 | 18 (0.952) |
+| Fashion-MNIST | faiss flat, 128 | 3,230 | 18,866 | 13 (0.955) |
+| Fashion-MNIST | faiss flat, 64 | 6,530 / 5,811 / 6,685 | 17,538 / 20,243 / 20,071 | 14 (0.953) |
+| Fashion-MNIST | hnswlib, 128 | 3,018 | 11,782 | 13 (0.953) |
+| Fashion-MNIST | hnswlib, 64 | 5,328 | 16,320 | 14 (0.951) |
+
+pgvector, for reference: one run on 200,000 x 64 with **one** replica and uniform keys, at a load average
+of 76 to 122. Bulk build 379 us per row; insert 1,390 us; price edit 950 us; 8% delete and `VACUUM` 7,345 us
+per row, which also clears 5,000 superseded versions; search 903 us at recall 0.952 (`ef_search` 48).
+
+## What went wrong
+
+- Waiting for Weaviate's tombstone gauge to reach 0 never ended after mixed writes: the gauge counts a
+  repeated tombstone twice. The driver now also accepts a complete cleanup cycle.
+- After the mixed phase, Weaviate's count exceeded the model's by 1, 1 and 14 records. The cause was not
+  investigated. Its anti-entropy was disabled, so this says nothing about its defaults. The driver stopped
+  there, so the purge ran in separate runs, directly after a load. Lagbound's count was exact in every phase.
+
+## Caveats
+
+In Lagbound's favor:
+
+- Weaviate's mixed phase spans several cleanup cycles, each of which visits the whole graph. Its default
+  interval of 300 s would cost less per change and keep tombstones longer.
+- Weaviate has no batched patch, so an edit sends the whole object. Its Prometheus metrics cost CPU, and
+  it is polled for longer.
+- The embeddings come from the generator that Lagbound was developed on. Fashion-MNIST, the only real
+  data, gives its worst result.
+- A search returns ten records with their fields, but without embeddings or payloads. All data is in the
+  page cache, which Lagbound's RSS excludes, while Weaviate's RSS includes the files that it maps. By anonymous
+  memory alone, Weaviate held 640,000 records in an earlier run.
+- Lagbound's graph inserts 512 vectors per call and searches quantized codes; hnswlib inserts one at a time.
+  faiss SQ8 has no rerank. The libraries' first runs had the highest load average.
+
+In the peers' favor:
+
+- Lagbound calls fsync before it acknowledges, bounds its index lag and stays within 512 MiB. From its
+  source, Weaviate flushes its log without fsync. It used 5 to 8 GiB per node, and indexed the last
+  record of a load almost three minutes after acknowledging it.
+- Weaviate's write rows and search rows use different graphs; one deployment gets only one of them. With
+  efConstruction 64 it serves 460 to 530 searches per CPU-second, and with 128 a create costs 4,257 us. The same
+  holds for the libraries. Lagbound uses one configuration throughout.
+- Weaviate's anti-entropy was off, and its recall after writes was not measured (nor was Lagbound's here).
+- Lagbound validates search results against the base store. Its graph queries include a float32 rerank.
+- Each wait ends with three polls 0.5 s apart, and their CPU time weighs more on the cheaper system.
+- Lagbound's purge followed the mixed phase, and all of its runs had a load average above 40.
+
+Either way: the two systems ran at overlapping times, not in strict alternation; Weaviate's three search
+samples share one build; and Lagbound's six come from three builds.
