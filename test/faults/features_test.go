@@ -93,8 +93,9 @@ func (f *featureWorkload) startFeatures() {
 		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: generator{f.random}.generateContent()}
 	}
 	f.write(f.getNodes(), cold...)
-	f.startWorkload()
+	// Only a cluster without writers is certain to give an empty page.
 	f.drainFeed(f.currentFeed)
+	f.startWorkload()
 
 	w := f.workload
 	w.startClient(nil, 20*time.Millisecond, func(ctx context.Context, random generator, node *testNode) {
