@@ -1,0 +1,80 @@
+# Independent check of the promises
+
+The tests here were written from the requirements, the public interface and `docs/` alone. The server's code was read only
+after a check had failed. The machine was a shared 32-core AMD EPYC VM, of which the tests used 4 cores.
+
+## Promises and their checks
+
+Tests without a package are in `test/conformance`. "History" is a check in `internal/checker`, fed by `test/faults`.
+
+| promise | check |
+|---|---|
+| P1 to P5 | History, as [guarantees.md](../docs/guarantees.md) describes |
+| A put replaces; a patch changes only what it names, `null` clears, and it never re-creates | `TestPutReplacesAndPatchChangesOnlyWhatItNames` |
+| Embeddings, int64 values and payload text are returned exactly; `/v1/read` gives `null` for an absent id | `TestValuesAreReturnedExactly` |
+| Any 1 to 256 bytes of UTF-8 are an id, `.` and `..` included | `TestUnusualIDsAreDistinctRecords` |
+| Versions rise across deletes and stay below 2^53; `if_version`; a delete of an absent id | `TestVersionsRiseAndConditionsHold`, `TestConcurrentDuplicatesApplyOnce` |
+| Operations on one id apply in order, and none after a refused one | `TestBatchOrdersOperationsOnOneID`; History (`batches.go`) |
+| An invalid operation fails alone, with its code, status and parameter, and applies nothing | `TestInvalidOperationFailsAloneAndAppliesNothing` |
+| Unknown and duplicate keys, trailing text, invalid UTF-8, depth, and request limits | `TestMalformedJSONAppliesNothing`, `TestInvalidRequestsNameTheParameter` |
+| A retry at any node returns the first result and applies only the rest; another operation under the key is refused | `TestRetryReturnsTheFirstResultAtAnyNode`, `TestBatchRetryAppliesOnlyTheRemainder` |
+| Idempotency keys and version floors survive failover and restart | `TestLifecycleIsVisibleInReadinessAndStatus`; History |
+| gRPC has the same records, keys and codes; NaN and infinity are refused | the two tests in `grpc_test.go` |
+| Every operator, absent fields, order, stable ties, and cursors only on full pages | `TestFiltersOrderAndPagingMatchAReference` |
+| The defaults of `k`, `limit` and `with_embedding` | `TestDefaultsAndCursorScope` |
+| Paging returns each unchanged record once | `TestPagingReturnsEachUnchangedRecordOnce`; History |
+| A record with a pending edit stays in results; deleted candidates are replaced | `TestBoundedResultsAreCurrentAndReplaceDeletedCandidates`; History |
+| Exact distances for three metrics, `exact`, and `like_id` without its own record | `TestSearchDistancesMatchAReference`, on five distributions |
+| `allow_partial` lists exactly the unavailable shards; otherwise `UNAVAILABLE` | `TestAllowPartialAnswersWithoutAnUnavailableShard`; History (`queries.go`) |
+| A purge deletes its matches, resumes after a restart, and can be canceled; `dry_run` deletes nothing | `TestPurgeDeletesExactlyItsMatches`, and the previous test |
+| A node creates no cluster; `init` repeats; `/healthz`, `/readyz`, status, `verify`; tombstones reach 0 | `TestLifecycleIsVisibleInReadinessAndStatus` |
+| `OVERLOADED` has `Retry-After` and `retry_after_ms` | every conformance request that gets it; History |
+| 4,096 dimensions, 16 MiB and 1,000 results stay within 512 MiB | `TestLargestRequestsStayWithinMemory` |
+| A full node gives `CAPACITY_EXCEEDED`, keeps serving, restarts, and has room after deletes | `TestFullClusterServesAndRecoversCapacity` |
+| The feed has each committed change once, in order for its id, across failover, splits and moves; an empty page means caught up | History (`feed.go`) |
+| A backup holds each shard at one moment after its start, and restores exactly | History (`snapshots.go`) |
+| A query on an index that is being built is refused or complete | History, while two indexes are dropped and added again |
+| Tokens, TLS, the dashboard, S3, import, export, expiry and the commands | not repeated here: `test/operations`, `test/features` and the packages' own tests |
+
+Not checked here: the full 10 minutes of an idempotency key, the 30 s for tombstones at a million records, and power loss.
+The API does not give a missing shard's hash range, so the history check bounds how many ranges are incomplete, not which.
+
+## What failed
+
+**Long keywords stopped a shard for good (fixed).** A 128 MiB node was filled in batches of 1,000 creates, each with a unique
+256-byte seller. Instead of `CAPACITY_EXCEEDED`, every write got `OVERLOADED` (`index_recovering`) until the test gave up after 60 s.
+
+- Keywords were refused by a flag from the last report, set below 512 KiB of free memory, and a write could overshoot its
+  window by its own weight. One such batch takes about 730 KB. So live records exceeded the index, and the replica could
+  not serve. A shard without a serving replica refuses deletes too.
+- Now each replica reports a keyword window of one unit of weight for 128 free bytes. No write may overshoot it, and one
+  that exceeds it by itself gets `CAPACITY_EXCEEDED` for its keyword changes. A larger margin was rejected without a trial: it would
+  have to hold the largest request for every shard of the node.
+- Reading the code showed a second fault: free keyword memory was the minimum over the fields, so deleting long sellers freed
+  nothing while `category` had no free cells. The dictionaries now share one pool. The cost is that a dropped index's
+  keyword memory becomes record capacity only after a restart.
+- The node now fills at 62,000 such records, with a peak RSS of 119 MiB.
+
+**A full 128 MiB node exceeds its memory limit under large requests (open).** After the fill, 4 concurrent batches of 100 patches with
+60 KiB payloads and then 8 concurrent reads of those records gave peaks of 145, 135 and 126 MiB, on an overloaded machine. Without them the
+peak is 113 to 119 MiB. At 512 MiB and 538,000 records, the one run peaked at 493 MiB.
+
+- The live heap reached 33 MB with 14.7 MB of request memory. A read reserves each round once, but holds both the stored records and their copies.
+- Reserving rounds twice, at half the size, gave 126, 124, 123 and 128.3 MiB, and one of those runs failed with a request error that was
+  not captured. That change was not kept. `TestFullClusterServesAndRecoversCapacity` does not send these requests yet.
+
+**A legal read can be refused (open).** 1,000 records with 64 KiB payloads get HTTP 413, because one response may hold 21.7 MiB at a
+512 MiB limit. The interface's limits allow that request, and no document stated this one. The refusal is clean and names the
+remedy. `docs/api.md` now states the limit, and the test requires it. Streaming the response would remove it.
+
+**The tests were wrong** in two expectations. An id, keyword or key above 256 bytes gets 413, as "413 is for bytes" says, not 400.
+A cancellation while a shard is down is `OUTCOME_UNKNOWN`, which is right, and is now documented. The feature
+schedule also waited for an empty feed page while writers ran, which timed out for seeds 8102 and 8104. It now waits before they start.
+
+**The documents were imprecise** in two figures. A value just above 1 MiB can fail only its operation, and request memory is 29 MiB, not 32.
+
+## Runs
+
+`TestSeededFeatureSchedules` passed with seeds 7001 to 7006, before the keyword fix, and with 8101 to 8115 after it. A run has 10,000 to 25,000
+changes, 14 to 37 snapshots, 10 to 25 index drops, and 7 to 18 partial results. Consumers that did not keep up got `CURSOR_EXPIRED` after
+replicas were replaced, as documented, although the message names only retention. The new checks are tested on constructed histories, not on planted server bugs.
