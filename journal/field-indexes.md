@@ -77,3 +77,6 @@ The keys are sorted once. Each column then sorts integers that hold a value's le
 so ties need no second look at the keys. Leaves get 108 entries. The sort is in place, and only two columns are
 sorted at a time, which bounds the scratch memory at 20 bytes per row and 8 per dictionary cell. That memory is
 outside the index's budget, and is unmapped before the load ends. The checkpoint's layout did not change.
+
+Those times are from a version that filled every column on its own goroutine. That raced on the dictionaries' shared
+pool of cells, which the race detector found. One goroutine now fills all keyword columns, and the load was not timed again.

@@ -39,12 +39,21 @@ func (t *Table) AppendUnindexed(rows []LoadedRow, workerCount int) error {
 	rowLimit := firstRow + len(rows)
 	var group errgroup.Group
 	group.SetLimit(max(1, workerCount))
-	// The last field takes the longest to find, so it starts first.
-	for _, c := range slices.Backward(t.columns) {
+	fillColumns := func(columns ...*column) {
 		group.Go(func() (err error) {
 			defer capturePanic(&err)
-			return c.appendValues(firstRow, rows)
+			for i := 0; err == nil && i < len(columns); i++ {
+				err = columns[i].appendValues(firstRow, rows)
+			}
+			return err
 		})
+	}
+	// The dictionaries share a pool of cells, so one goroutine fills all keyword columns.
+	fillColumns(slices.DeleteFunc(slices.Clone(t.columns), func(c *column) bool { return c.dictionary == nil })...)
+	for _, c := range t.columns {
+		if c.dictionary == nil {
+			fillColumns(c)
+		}
 	}
 	err := errors.Join(t.rows.reserve(len(rows)), t.liveRows.grow(rowLimit), t.versions.Grow(rowLimit))
 	for i := 0; err == nil && i < len(rows); i++ {
