@@ -6,7 +6,7 @@ both systems and reads their CPU time from `/proc`.
 
 Hardware: one 32-core AMD EPYC VM (AVX-512, one shared 32 MiB L3, 125 GiB). **The machine was not
 quiet:** unpinned builds and tests ran on the same cores, and the load average was 18 to 93. Identical
-Lagbound runs differ by up to 1.7x, and Weaviate's by about 1.2x. Repeat on an idle machine before
+Lagbound runs differ by up to 1.7x, and Weaviate's by up to 1.6x. Repeat on an idle machine before
 relying on a result that is near its threshold.
 
 ## Results
@@ -16,9 +16,9 @@ samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseli
 
 | work | Weaviate | `baseline` | Lagbound | ratio | worst | required | goal |
 |---|---|---|---|---|---|---|---|
-| create until searchable, us | 2,504 (2,349-2,652; 4) | 265 | 125 (110-186; 3) | **20.0x** | 12.7x | 10x | 20x |
+| create until searchable, us | 2,547 (2,349-3,739; 5) | 265 | 125 (110-186; 3) | **20.4x** | 12.7x | 10x | 20x |
 | mixed writes until reclaimed, us | 4,863 (4,494-4,898; 3) | 295 | 177 (119-179; 3) | **27.5x** | 25.0x | 12x | 25x |
-| 8% purge until reclaimed, us per record | 6,062 (6,062-6,062; 1) | 272 | 219 (139-240; 3) | **27.7x** | 25.3x | 25x | 50x |
+| 8% purge until reclaimed, us per record | 6,369 (6,062-6,675; 2) | 272 | 219 (139-240; 3) | **29.1x** | 25.3x | 25x | 50x |
 | batched price edit, us | 414 (396-415; 3) | 114 | 35 (31-46; 3) | **11.8x** | 8.5x | 5x | 10x |
 | searches per CPU-second, both return fields | 788 (771-891; 3) | 805 | 3,878 (2,705-4,669; 6) | **4.9x** | 3.0x | 3x | 5x |
 | the same, Weaviate returns only ids | 959 (935-1,134; 3) | 805 | 3,878 (2,705-4,669; 6) | **4.0x** | 2.4x | 3x | 5x |
@@ -40,9 +40,9 @@ row. The requirement is 2x and the goal 4x.
 - **Graph queries miss the requirement** at 768 dimensions and on Fashion-MNIST, and only reach it at
   64. On Fashion-MNIST, `Searcher.Widen` takes more than half of the time; without it the ratio is 0.77x. It
   widens searches that would already reach recall 0.95. The scalar float64 rerank is the next cost.
-- **The purge is near its requirement**, and below it in the worst pairing. About half of Lagbound's cost
+- **The purge is just above its requirement**, with two Weaviate runs. About half of Lagbound's cost
   comes after the deletes are indexed, in the 15 s until the tombstones are gone.
-- **Search meets 3x at the median only.** The graph takes 36 us of a search's 258 us.
+- **Search meets 3x at the median**, but not in the worst pairing against ids only. The graph takes 36 us of a search's 258 us.
 - **The mixed ratio depends on Weaviate's cleanup schedule** (see the caveats). Against the 3,010 us
   measured earlier it is 17x: above the requirement and below the goal.
 
@@ -101,6 +101,7 @@ at the selected ef, and varies because each replica has its own graph.
 | Weaviate 2 | 14:19 | 8-19 | 30-92 | 2,547 (303 s) | 415 | 3,111 / 4,863 |  | 1,901 / 1,872 | 126 (0.955) | 7,970 |
 | Weaviate 3 | 14:29 | 8-19 | 55-74 | 2,652 (312 s) | 414 | 2,907 / 4,494 |  | 2,171 / 2,180 | 135 (0.956) | 7,113 |
 | Weaviate 4 | 14:36 | 20-31 | 46-78 | 2,349 (276 s) |  |  | 527 / 6,062 |  |  | 5,968 |
+| Weaviate 5 | 14:42 | 20-31 | 21-83 | 3,739 (446 s) |  |  | 738 / 6,675 |  |  | 5,879 |
 | Weaviate, efConstruction 128 | 14:25 | 20-31 | 57-76 | 4,257 (505 s) |  |  |  | 1,297 / 1,069 / 1,268 / 1,043 / 1,122 / 882 | 38 (0.946), 40 (0.954), 42 (0.948) | 5,380 |
 | `baseline` | 14:20 | 20-31 | 29-56 | 265 (45 s) | 114 | 277 / 295 | 165 / 272 | 1,291 / 1,197 | 20 (0.953) | 469 |
 | Lagbound 1 | 14:38 | 8-19 | 72-90 | 110 (28 s) | 31 | 88 / 119 | 71 / 139 | 225 / 214 | 22 (0.949) | 364 |
@@ -174,8 +175,8 @@ In Lagbound's favor:
 In the peers' favor:
 
 - Lagbound calls fsync before it acknowledges, bounds its index lag and stays within 512 MiB. From its
-  source, Weaviate flushes its log without fsync. It used 5 to 8 GiB per node, and indexed the last
-  record of a load almost three minutes after acknowledging it.
+  source, Weaviate flushes its log without fsync. It used 4.6 to 7.8 GiB per node, and indexed the last
+  record of a load about three minutes after acknowledging it.
 - Weaviate's write rows and search rows use different graphs; one deployment gets only one of them. With
   efConstruction 64 it serves 460 to 530 searches per CPU-second, and with 128 a create costs 4,257 us. The same
   holds for the libraries. Lagbound uses one configuration throughout.
@@ -183,6 +184,8 @@ In the peers' favor:
 - Lagbound validates search results against the base store. Its graph queries include a float32 rerank.
 - Each wait ends with three polls 0.5 s apart, and their CPU time weighs more on the cheaper system.
 - Lagbound's purge followed the mixed phase, and all of its runs had a load average above 40.
+
+A sixth Weaviate run was stopped for lack of time before it measured the purge.
 
 Either way: the two systems ran at overlapping times, not in strict alternation; Weaviate's three search
 samples share one build; and Lagbound's six come from three builds.
