@@ -24,6 +24,9 @@ const (
 	// any work after idleCheckpointFactor times the minimum interval.
 	maxReplayTime        = 1500 * time.Millisecond
 	idleCheckpointFactor = 6
+	// A busy builder yields this part of each turn's time to a checkpoint in progress.
+	checkpointShareDivisor = 3
+	maxCheckpointYield     = 40 * time.Millisecond
 	// checkpointRestFactor keeps a large index from being written continuously.
 	checkpointRestFactor = 3
 )
@@ -161,6 +164,7 @@ func (r *run) writeCheckpoint(ctx context.Context, writer io.Writer, watermarks 
 	for isDone := false; err == nil && !isDone; buffer = buffer[:0] {
 		err = r.takeTurn(func() error {
 			buffer, isDone = source.AppendSlice(buffer, checkpointSliceBytes)
+			r.hasCopiedSlice.Store(true)
 			return ctx.Err()
 		})
 		if err == nil {

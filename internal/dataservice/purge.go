@@ -2,14 +2,15 @@ package dataservice
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/statemachine"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 const (
@@ -52,12 +53,13 @@ type purgeStep struct {
 	replica  *shard.Replica
 	filter   record.Filter
 	deadline time.Time
+	// hasLocalBarrier means that the local index has reached a barrier in this
+	// step, so that no match is missed after a change of leader.
+	hasLocalBarrier bool
 }
 
 func (p *purgeStep) run(ctx context.Context) *peerpb.Refusal {
-	// The first page of each step is strong, so that no match is missed after a
-	// change of leader.
-	for strong := true; time.Now().Before(p.deadline); strong = false {
+	for time.Now().Before(p.deadline) {
 		progress := p.replica.GetState().GetPurge(p.request.GetPurgeId())
 		if progress.Done {
 			return nil
@@ -65,7 +67,7 @@ func (p *purgeStep) run(ctx context.Context) *peerpb.Refusal {
 		var keys []record.Key
 		var refusal *peerpb.Refusal
 		if !p.request.GetCancel() {
-			keys, refusal = p.listMatches(ctx, progress.Cursor, strong)
+			keys, refusal = p.listMatches(ctx, progress.Cursor)
 		}
 		if refusal == nil {
 			refusal = p.deleteKeys(ctx, keys)
@@ -77,20 +79,37 @@ func (p *purgeStep) run(ctx context.Context) *peerpb.Refusal {
 	return nil
 }
 
-func (p *purgeStep) listMatches(ctx context.Context, after record.Key, strong bool) (keys []record.Key, refusal *peerpb.Refusal) {
-	request := &peerpb.Scope{Ranges: []*peerpb.Range{p.request.GetRange()}, Filter: p.request.GetFilter()}
-	outcome, err := p.service.scanIndex(ctx, request, strong, func(current *index.Index, scope index.Scope) error {
-		positions, err := current.Query(ctx, index.QueryRequest{Scope: scope, After: &record.Position{Key: after}, Limit: purgePageSize})
-		for _, position := range positions {
-			keys = append(keys, position.Key)
+// listMatches asks the local index, or another replica's while that is recovering.
+// Another replica must pass a barrier for every page.
+func (p *purgeStep) listMatches(ctx context.Context, after record.Key) ([]record.Key, *peerpb.Refusal) {
+	request := &peerpb.QueryRequest{
+		Scope: &peerpb.Scope{Ranges: []*peerpb.Range{p.request.GetRange()}, Filter: p.request.GetFilter(), Strong: !p.hasLocalBarrier},
+		After: record.Position{Key: after}.Append(nil), Limit: purgePageSize,
+	}
+	keys, refusal := p.decodeMatches(p.service.Query(ctx, request))
+	p.hasLocalBarrier = refusal == nil
+	request.Scope.Strong = true
+	peers := p.service.config.Transport
+	for _, member := range p.replica.GetRaftStatus().Members {
+		if refusal != nil && member.Node != peers.NodeID() {
+			callContext, cancel := context.WithTimeout(ctx, p.service.data.Load().LagBound)
+			keys, refusal = p.decodeMatches(peerpb.NewDataClient(peers.GetConnection(member.Node)).Query(callContext, request))
+			cancel()
 		}
-		return err
-	})
-	if err != nil {
+	}
+	return keys, refusal
+}
+
+func (p *purgeStep) decodeMatches(response *peerpb.QueryResponse, err error) (keys []record.Key, refusal *peerpb.Refusal) {
+	decoder := wire.NewDecoder(response.GetPositions())
+	for decoder.HasMore() {
+		keys = append(keys, record.ReadPosition(&decoder).Key)
+	}
+	if err = errors.Join(err, decoder.Err()); err != nil {
 		return nil, p.service.refuse(p.request.GetRange().ToRange(), err)
 	}
-	if len(outcome.refusals) > 0 {
-		return nil, outcome.refusals[0]
+	if refusals := response.GetRefusals(); len(refusals) > 0 {
+		return nil, refusals[0]
 	}
 	return keys, nil
 }

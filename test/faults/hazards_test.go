@@ -146,3 +146,23 @@ func TestPagingAndPurgeWaitForALaggingIndex(t *testing.T) {
 	require.EqualValues(t, 1, purge.DeletedCount)
 	c.converge()
 }
+
+// TestPurgeFinishesWhileALeadersIndexIsRecovering pauses one node's builder for
+// good. That node still leads a shard, and must find the matches elsewhere.
+func TestPurgeFinishesWhileALeadersIndexIsRecovering(t *testing.T) {
+	const recordCount, expiry = 300, 1
+	c, nodes := startScenario(t, clusterConfig{})
+	c.pauseBuildersOf(nodes[:1])
+	records := generatePuts(100, recordCount)
+	for _, record := range records {
+		record.Content.ExpiresAt = expiry
+	}
+	c.write(nodes, records...)
+	var purge *checker.Purge
+	runWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[1].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	require.NoError(t, convertCall(purge.Call))
+	c.waitForPurge(purge)
+	require.EqualValues(t, recordCount, purge.DeletedCount)
+	nodes[0].heal()
+	c.converge()
+}
