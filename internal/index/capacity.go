@@ -90,9 +90,10 @@ func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
 }
 
 // countSpareSlots keeps the graph, whose memory is never returned, from growing
-// into the memory of rows that do not exist yet.
+// into the memory of rows that do not exist yet. Existing rows always get their
+// slots: a rebuild has more rows than recordCapacity if keywords use the reserve.
 func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
-	return graph.FreeCount + max(0, addTombstoneSlack(recordCapacity)-graph.SlotCount)
+	return graph.FreeCount + max(0, addTombstoneSlack(max(recordCapacity, x.table.GetRowCount()))-graph.SlotCount)
 }
 
 // estimateBytes returns the bytes charged for recordCount records, apart from keywords.
