@@ -96,6 +96,7 @@ func (f *featureWorkload) startFeatures() {
 	// Only a cluster without writers is certain to give an empty page.
 	f.drainFeed(f.currentFeed)
 	f.startWorkload()
+	f.requireFeedProgress(f.currentFeed)
 
 	w := f.workload
 	w.startClient(nil, 20*time.Millisecond, func(ctx context.Context, random generator, node *testNode) {
@@ -142,6 +143,22 @@ func (f *featureWorkload) drainFeed(feed *checker.Feed) {
 			return errors.New("the page has changes")
 		}
 		return convertCall(page.Call)
+	})
+}
+
+// requireFeedProgress writes a marker record, and reads feed up to it while the writers run.
+func (f *featureWorkload) requireFeedProgress(feed *checker.Feed) {
+	const markerID = "feed-marker"
+	nodes := f.getNodes()
+	f.write(nodes, &checker.Write{Kind: checker.Put, ID: markerID, Content: generator{rand.New(rand.NewPCG(f.seed, 0))}.generateContent()})
+	f.waitUntil("the change feed has delivered "+markerID, func(ctx context.Context) error {
+		page := nodes[len(feed.Pages)%len(nodes)].client.ReadChanges(ctx, feed, maxBatchSize)
+		for _, change := range page.Changes {
+			if change.ID == markerID {
+				return nil
+			}
+		}
+		return errors.Join(errors.New("the page lacks the marker"), convertCall(page.Call))
 	})
 }
 
