@@ -55,13 +55,13 @@ The API does not give a missing shard's hash range, so the history check bounds 
   keyword memory becomes record capacity only after a restart.
 - The node now fills at 62,000 such records, with a peak RSS of 119 MiB.
 
-**A full 128 MiB node exceeds its memory limit under large requests (open).** After the fill, 4 concurrent batches of 100 patches with
+**A full 128 MiB node exceeds its memory limit under large requests (fixed).** After the fill, 4 concurrent batches of 100 patches with
 60 KiB payloads and then 8 concurrent reads of those records gave peaks of 145, 135 and 126 MiB, on an overloaded machine. Without them the
 peak is 113 to 119 MiB. At 512 MiB and 538,000 records, the one run peaked at 493 MiB.
 
 - The live heap reached 33 MB with 14.7 MB of request memory. A read reserves each round once, but holds both the stored records and their copies.
 - Reserving rounds twice, at half the size, gave 126, 124, 123 and 128.3 MiB, and one of those runs failed with a request error that was
-  not captured. That change was not kept. `TestFullClusterServesAndRecoversCapacity` does not send these requests yet.
+  not captured. [memory-overshoot.md](memory-overshoot.md) has the complete fix.
 
 **A legal read can be refused (open).** 1,000 records with 64 KiB payloads get HTTP 413, because one response may hold 21.7 MiB at a
 512 MiB limit. The interface's limits allow that request, and no document stated this one. The refusal is clean and names the

@@ -18,6 +18,8 @@ const (
 	typicalRecordBytes = 2 << 10
 	// maxRoundBytes bounds the responses of one round.
 	maxRoundBytes = 4 << 20
+	// roundCopies counts a round's responses and the copies that visit makes of them.
+	roundCopies = 2
 )
 
 // baseRead describes a read of base records.
@@ -47,10 +49,10 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit func(int
 	if read.withEmbedding {
 		recordBytes += 4 * s.schema.Dimensions
 	}
-	roundBytes := int(min(maxRoundBytes, s.memory.budget.Limit()/8))
+	roundBytes := int(min(maxRoundBytes, s.memory.budget.Limit()/8/roundCopies))
 	for ; len(pending) > 0; recordBytes = roundBytes {
 		recordBytes = max(1, min(recordBytes, roundBytes/len(pending), 2*record.MaxPayloadBytes))
-		if err := s.memory.reserveHeadroom(recordBytes * len(pending)); err != nil {
+		if err := s.memory.reserveHeadroom(roundCopies * recordBytes * len(pending)); err != nil {
 			return err
 		}
 		parts, failures := s.readRound(ctx, read, pending, recordBytes)

@@ -21,6 +21,8 @@ type Budget struct {
 	limit     int64
 	used      atomic.Int64
 	available *semaphore.Weighted
+	// isGoverned makes a large TryReserve wait while the Go runtime exceeds its limit.
+	isGoverned atomic.Bool
 }
 
 // NewBudget returns an empty budget of limit bytes. The name appears in errors.
@@ -28,12 +30,16 @@ func NewBudget(name string, limit int64) *Budget {
 	return &Budget{name: name, limit: limit, available: semaphore.NewWeighted(limit)}
 }
 
-// TryReserve reserves size bytes without waiting, or returns ErrExhausted.
+// TryReserve reserves size bytes without waiting for a release, or returns ErrExhausted.
+// On the budget of RunGovernor, a large reservation may wait for a garbage collection.
 func (b *Budget) TryReserve(size int64) error {
 	if !b.available.TryAcquire(size) {
 		return b.newExhaustedError(size)
 	}
 	b.used.Add(size)
+	if size >= largeReservationBytes && b.isGoverned.Load() {
+		collectExcessGarbage()
+	}
 	return nil
 }
 

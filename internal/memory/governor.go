@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/concurrent"
@@ -23,7 +24,15 @@ const (
 	minPressureShare = 0.8
 	maxWithheldShare = 0.85
 	withholdingStep  = 256 << 10
+
+	// A reservation of largeReservationBytes or more waits for a collection if the
+	// runtime is more than maxExcessBytes above its limit.
+	largeReservationBytes = 2 * withholdingStep
+	maxExcessBytes        = 4 * mebibyte
 )
+
+// collectionMutex lets concurrent reservations share one collection.
+var collectionMutex sync.Mutex
 
 // reading is the process's memory at one moment, in bytes.
 type reading struct {
@@ -31,6 +40,7 @@ type reading struct {
 	// runtime is what the Go runtime holds, of which live survived the last
 	// collection or is not heap.
 	runtime, live int64
+	runtimeLimit  int64
 }
 
 // getMargin is the part of the limit that is kept free for sudden growth.
@@ -50,6 +60,8 @@ func (p Plan) computeLimits(current reading) (runtimeLimit, withheld int64) {
 // memory from requests, so that they are refused and the collector keeps up.
 func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentBytes func() int64) {
 	debug.SetGCPercent(gcPercent)
+	requests.isGoverned.Store(true)
+	defer requests.isGoverned.Store(false)
 	var appliedLimit, held int64
 	defer func() { requests.Release(held) }()
 	for {
@@ -77,14 +89,25 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 	}
 }
 
+// collectExcessGarbage is backpressure on allocation. Released request memory stays
+// resident until it is collected, and the runtime's limit is soft: a collector that
+// is short of CPU lets the heap grow past it.
+func collectExcessGarbage() {
+	collectionMutex.Lock()
+	defer collectionMutex.Unlock()
+	if current := readRuntime(); current.runtime-current.runtimeLimit > maxExcessBytes {
+		debug.FreeOSMemory()
+	}
+}
+
 func readRuntime() reading {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"},
 	}
 	metrics.Read(samples)
 	get := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	held := get(0) - get(1)
-	return reading{runtime: held, live: held - get(2) - get(3) - get(4) + get(5)}
+	return reading{runtime: held, live: held - get(2) - get(3) - get(4) + get(5), runtimeLimit: get(6)}
 }

@@ -1,6 +1,8 @@
 package memory
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +25,24 @@ func TestGovernorDecisions(t *testing.T) {
 	_, withheld = plan.computeLimits(reading{resident: 200 * mebibyte, runtime: full, live: 2 * full})
 	require.Greater(t, withheld, plan.Requests*3/4, "writes may use three quarters of the budget, and must be refused")
 	require.Less(t, withheld, plan.Requests*7/8, "reads and status must still be served")
+}
+
+func TestLargeReservationCollectsExcessGarbage(t *testing.T) {
+	countCollections := func(budget *Budget, size int64) uint32 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.NoError(t, budget.TryReserve(size))
+		runtime.ReadMemStats(&after)
+		return after.NumForcedGC - before.NumForcedGC
+	}
+	budget := NewBudget("request", 64*mebibyte)
+	budget.isGoverned.Store(true)
+	require.Zero(t, countCollections(budget, largeReservationBytes), "the runtime is within its limit")
+
+	liveBuffer := make([]byte, 4*maxExcessBytes)
+	defer runtime.KeepAlive(liveBuffer)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(maxExcessBytes))
+	require.Zero(t, countCollections(budget, largeReservationBytes-1))
+	require.Zero(t, countCollections(NewBudget("index", 64*mebibyte), largeReservationBytes))
+	require.EqualValues(t, 1, countCollections(budget, largeReservationBytes))
 }

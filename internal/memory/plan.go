@@ -8,8 +8,9 @@ const (
 	// MinLimit is the smallest memory limit that a node accepts.
 	MinLimit = 128 * mebibyte
 
-	// executableBytes covers the mapped executable, which counts toward RSS, and
-	// the amount by which the Go runtime may pass its soft limit.
+	referenceLimit = 512 * mebibyte
+
+	// executableBytes covers the mapped executable, which counts toward RSS.
 	executableBytes = 36 * mebibyte
 )
 
@@ -40,9 +41,11 @@ func NewPlan(limit int64) (Plan, error) {
 	if limit < MinLimit {
 		return Plan{}, fmt.Errorf("memory limit is %d MiB, expected at least %d MiB", limit/mebibyte, MinLimit/mebibyte)
 	}
-	const referenceLimit = 512 * mebibyte
-	runtime := 44*mebibyte + (min(limit, referenceLimit)-MinLimit)*43/384 + max(limit-referenceLimit, 0)/14
-	records := limit - runtime - executableBytes
+	runtime := interpolateBytes(limit, 44, 87) + max(limit-referenceLimit, 0)/14
+	// Large allocations exceed the runtime's soft limit until a collection ends. A small
+	// heap has the least room for them. See journal/memory-overshoot.md.
+	overshoot := interpolateBytes(limit, 20, 6)
+	records := limit - runtime - executableBytes - overshoot
 	plan := Plan{
 		Limit:      limit,
 		Records:    records,
@@ -59,4 +62,11 @@ func NewPlan(limit int64) (Plan, error) {
 		plan.GoRuntime -= 3*plan.Memtable + plan.BlockCache
 	}
 	return plan, nil
+}
+
+// interpolateBytes is linear in limit from minMebibytes at MinLimit to
+// referenceMebibytes at referenceLimit, and constant above that.
+func interpolateBytes(limit, minMebibytes, referenceMebibytes int64) int64 {
+	const spanMebibytes = (referenceLimit - MinLimit) / mebibyte
+	return minMebibytes*mebibyte + (min(limit, referenceLimit)-MinLimit)*(referenceMebibytes-minMebibytes)/spanMebibytes
 }

@@ -143,6 +143,21 @@ func (f *fillState) fillKeywords() {
 	}
 }
 
+// sendLargeRequests uses all request memory while the index uses all of its own.
+func (f *fillState) sendLargeRequests() {
+	ids := f.storedIDs[:100]
+	var patches []object
+	for _, id := range ids {
+		patches = append(patches, object{"op": "patch", "id": id, "payload": json.RawMessage(quoteText(60 << 10))})
+	}
+	for _, reply := range f.sendConcurrently(4, "POST /v1/write", encodeJSON(object{"operations": patches}), generateKey) {
+		require.Equal(f.t, slices.Repeat([]string{"OK"}, len(ids)), reply.listCodes(), "%.500s", reply.body)
+	}
+	for _, reply := range f.sendConcurrently(8, "POST /v1/read", encodeJSON(object{"ids": ids}), generateKey) {
+		require.Equal(f.t, ids, reply.listIDs(), "%.500s", reply.body)
+	}
+}
+
 // requireService checks field edits and every kind of read.
 func (f *fillState) requireService() {
 	price := -f.random.IntN(1<<40) - 1
@@ -166,6 +181,7 @@ func TestFullClusterServesAndRecoversCapacity(t *testing.T) {
 			f.fillCluster()
 			fullCount := len(f.storedIDs)
 			f.fillKeywords()
+			f.sendLargeRequests()
 			f.requireService()
 			c.requireMemoryWithin(*fillMemory << 20)
 
