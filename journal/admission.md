@@ -55,3 +55,14 @@ At ten times capacity the first version spent its CPU on decoding and routing wr
 refused. Each node now passes only 1.5 times what leaders have lately accepted, and refuses the rest
 before reading the body. The builder also leaves at least two processors free, since the Go scheduler
 has no priorities.
+
+## Reads need it too
+
+On 60 four-core nodes at about half load, an 8% purge took write goodput from 120,000/s to almost nothing for a
+minute, and three nodes passed the cap (617 MiB). Calls became slow, every slow call was hedged, scans took every
+processor, Raft heartbeats waited behind them, and elections made calls slower still.
+
+Four changes went in together, so their separate effects are unknown: a hedge budget of a tenth of all calls, a
+bound on each coordinator's calls in progress, scans on at most three quarters of the processors, and rests in purges
+and sweeps. Framed peer calls landed at the same time. The same run then refused no write, with a search p99 of 1.3 s.
+Cheaper filtered scans, a separate bound for strong queries and a preference for fast replicas brought that to 70 ms.
