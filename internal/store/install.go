@@ -18,7 +18,7 @@ import (
 
 const stagedBatchBytes = 256 << 10
 
-// A staged snapshot's results file is a sequence of resultMessages.
+// A staged snapshot's results file is a sequence of result messages.
 var resultsFormat = safefile.Format{Name: "staged-results", Version: 1}
 
 // StagedSnapshot is a received snapshot. Its records and changes are in the log,

@@ -11,8 +11,8 @@ import (
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
-// A snapshot stream is a stateMessage, the recordMessages in key order, the
-// changesMessages in sequence order, and the resultMessages. A message is a
+// A snapshot stream is a state message, the record messages in key order, the
+// change messages in sequence order, and the result messages. A message is a
 // big-endian uint32 size, its kind, and length-prefixed fields.
 var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: 1}
 
