@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,9 @@ const (
 	// Other replicas poll slowly, so that a new leader has reports at once.
 	activePollInterval = 100 * time.Millisecond
 	idlePollInterval   = time.Second
-	pollTimeout        = time.Second
+	// A peer counts as not answering after unansweredPollCount failed polls.
+	unansweredPollCount = 2
+	pollTimeout         = time.Second
 )
 
 // peerReport is the latest report of a node that shares a shard with this one.
@@ -25,6 +28,8 @@ type peerReport struct {
 	receivedAt        time.Time
 	polledAt          time.Time
 	isPolling, isUsed bool
+	// failureCount counts the consecutive polls that failed.
+	failureCount int
 }
 
 // reportExchange turns the reports of each shard's members into its admission policy.
@@ -90,6 +95,29 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 		}
 		peer.isUsed = false
 	}
+	e.updateReachability()
+}
+
+// updateReachability publishes the peers that do not answer this node, and makes
+// it give up leadership if it answers none of the peers that it hears from. Raft's
+// streams can outlive such a fault, and the node would then lead without being
+// able to take their writes.
+func (e *reportExchange) updateReachability() {
+	var unanswering []uint64
+	heardCount, complaintCount := 0, 0
+	for node, peer := range e.peers {
+		if peer.failureCount >= unansweredPollCount {
+			unanswering = append(unanswering, uint64(node))
+		}
+		if time.Since(peer.receivedAt) < admission.ReportLifetime {
+			heardCount++
+			if slices.Contains(peer.report.GetUnansweringNodes(), uint64(e.service.config.Transport.NodeID())) {
+				complaintCount++
+			}
+		}
+	}
+	e.service.unansweringNodes.Store(&unanswering)
+	e.service.data.Load().Replicas.SetUnreachable(complaintCount > 0 && complaintCount == heardCount)
 }
 
 func (e *reportExchange) getPeer(node transport.NodeID) *peerReport {
@@ -112,8 +140,9 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 		e.mutex.Lock()
 		isFirst := err == nil && peer.report == nil
 		// After a failure the previous report stays, and its age makes it count less.
-		if peer.isPolling = false; err == nil {
-			peer.report, peer.receivedAt = report, time.Now()
+		peer.isPolling = false
+		if peer.failureCount++; err == nil {
+			peer.report, peer.receivedAt, peer.failureCount = report, time.Now(), 0
 		}
 		e.mutex.Unlock()
 		if isFirst {

@@ -53,6 +53,9 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		CpuSeconds: process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
 		UnixSeconds: time.Now().Unix(),
 	}
+	if nodes := s.unansweringNodes.Load(); nodes != nil {
+		report.UnansweringNodes = *nodes
+	}
 	data := s.data.Load()
 	if data == nil {
 		return report

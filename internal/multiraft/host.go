@@ -35,11 +35,12 @@ type Host struct {
 	tick   atomic.Int64
 
 	// ctx ends when the host closes or fails.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	closeOnce  func() error
-	isDraining atomic.Bool
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	closeOnce     func() error
+	isDraining    atomic.Bool
+	isUnreachable atomic.Bool
 
 	cacheQuota, unsyncedQuota, sendQuota quota
 
@@ -253,3 +254,7 @@ func (h *Host) runTicker() {
 		h.log.FlushStamps()
 	}
 }
+
+// SetUnreachable says whether other nodes' calls to this one go unanswered. While
+// they do, its replicas count as behind: they hand over leadership and get none.
+func (h *Host) SetUnreachable(isUnreachable bool) { h.isUnreachable.Store(isUnreachable) }

@@ -1984,9 +1984,11 @@ type NodeReport struct {
 	// The Raft groups whose replica on this node is fenced.
 	FencedGroups []uint64 `protobuf:"varint,17,rep,packed,name=fenced_groups,json=fencedGroups,proto3" json:"fenced_groups,omitempty"`
 	// The node's wall clock.
-	UnixSeconds   int64 `protobuf:"varint,18,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixSeconds int64 `protobuf:"varint,18,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	// The nodes that share a shard with this one and do not answer its calls.
+	UnansweringNodes []uint64 `protobuf:"fixed64,19,rep,packed,name=unanswering_nodes,json=unansweringNodes,proto3" json:"unanswering_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2115,6 +2117,13 @@ func (x *NodeReport) GetUnixSeconds() int64 {
 		return x.UnixSeconds
 	}
 	return 0
+}
+
+func (x *NodeReport) GetUnansweringNodes() []uint64 {
+	if x != nil {
+		return x.UnansweringNodes
+	}
+	return nil
 }
 
 var File_lagbound_peer_v1_data_proto protoreflect.FileDescriptor
@@ -2264,7 +2273,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"drain_rate\x18\a \x01(\x01R\tdrainRate\x12!\n" +
 	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\x12%\n" +
-	"\x0ekeyword_window\x18\t \x01(\x04R\rkeywordWindow\"\x90\x05\n" +
+	"\x0ekeyword_window\x18\t \x01(\x04R\rkeywordWindow\"\xbd\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2283,7 +2292,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
 	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12!\n" +
-	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x1a@\n" +
+	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x12+\n" +
+	"\x11unanswering_nodes\x18\x13 \x03(\x06R\x10unansweringNodes\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x96\x06\n" +
