@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"sync/atomic"
 )
 
 const (
@@ -17,24 +16,16 @@ const (
 	freePortCount = 21000
 )
 
-// The cursor starts at random, which separates concurrent processes, and only
-// advances, which separates the clusters of this process.
-var (
-	freePortOrigin = portsPerNode * rand.Int64N(freePortCount/portsPerNode)
-	freePortCursor atomic.Int64
-)
-
 // allocateAddresses returns the HTTP, gRPC and peer addresses of the node at index.
 // Free ports come with a reservation, a UDP socket on the first of them, which keeps
-// other processes' clusters away while the node is not running.
+// other clusters away while the node is not running.
 func allocateAddresses(basePort, index int) (addresses [portsPerNode]string, reservation net.PacketConn, err error) {
 	if basePort != 0 {
 		addresses, err = checkPorts(basePort + portStride*index)
 		return addresses, nil, err
 	}
 	for range 100 {
-		offset := (freePortOrigin + freePortCursor.Add(portsPerNode)) % freePortCount
-		firstPort := firstFreePort + int(offset)
+		firstPort := firstFreePort + portsPerNode*rand.IntN(freePortCount/portsPerNode)
 		if reservation, err = net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", firstPort)); err != nil {
 			continue
 		}
