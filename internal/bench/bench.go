@@ -6,7 +6,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -48,8 +47,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	if len(config.Kills) > 0 && config.Local == nil {
-		return nil, errors.New("--kill requires --nodes")
+	if len(config.Faults) > 0 && config.Local == nil {
+		return nil, fmt.Errorf("--%s requires --nodes", config.Faults[0].Kind)
 	}
 	clients, err := openClients(config.Client)
 	if err != nil {
@@ -128,7 +127,7 @@ func (r *runner) runPhases(ctx context.Context) error {
 			r.report.RecallAfterLoad, err = r.measureRecall(ctx)
 			return err
 		}},
-		{"run", r.config.Traffic.Duration > 0 || len(r.config.Purge.Starts) > 0 || len(r.config.Kills) > 0, r.runTraffic},
+		{"run", r.config.Traffic.Duration > 0 || len(r.config.Purge.Starts) > 0 || len(r.config.Faults) > 0, r.runTraffic},
 		{"search-only", r.config.SearchOnlyDuration > 0, r.runSearchesOnly},
 		{"recall", r.config.RecallQueryCount > 0, func(ctx context.Context) (err error) {
 			r.report.Recall, err = r.measureRecall(ctx)

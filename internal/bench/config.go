@@ -21,7 +21,7 @@ type Config struct {
 	Client client.Config `json:"-"`
 	// Progress receives progress lines.
 	Progress io.Writer `json:"-"`
-	// Local is the cluster that Kills act on, or nil.
+	// Local is the cluster that Faults act on, or nil.
 	Local *LocalCluster `json:"-"`
 
 	Seed uint64 `json:"seed"`
@@ -35,7 +35,7 @@ type Config struct {
 	Traffic Traffic       `json:"traffic"`
 	Burst   Burst         `json:"burst"`
 	Purge   PurgeSchedule `json:"purge"`
-	Kills   []Kill        `json:"kills"`
+	Faults  []Fault       `json:"kills"`
 
 	// RecallQueryCount is the number of searches per filter class. 0 skips recall.
 	RecallQueryCount   int           `json:"recall_query_count"`
@@ -122,9 +122,9 @@ func (c *Config) Validate() error {
 		require(len(starts) <= workload.MaxPurgeCount && slices.IsSorted(starts) && starts[0] >= 0 && slices.Max(starts) <= t.Duration,
 			"purge-start", starts, fmt.Sprintf("at most %d ascending times from %s", workload.MaxPurgeCount, withinRun))
 	}
-	for _, kill := range c.Kills {
-		require(kill.Time >= 0 && kill.Time <= t.Duration, "kill", kill.Node+"@"+kill.Time.String(), "a time from "+withinRun)
-		require(kill.Downtime >= 0, "kill-downtime", kill.Downtime, "at least 0")
+	for _, fault := range c.Faults {
+		require(fault.Time >= 0 && fault.Time <= t.Duration, string(fault.Kind), fault.Node+"@"+fault.Time.String(), "a time from "+withinRun)
+		require(fault.Downtime >= 0, "kill-downtime", fault.Downtime, "at least 0")
 	}
 	return errors.Join(problems...)
 }

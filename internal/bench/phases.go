@@ -132,7 +132,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	return r.finishWrites(ctx, m, r.report.Load)
 }
 
-// runTraffic runs the foreground load with its burst, purges and kills.
+// runTraffic runs the foreground load with its burst, purges and faults.
 func (r *runner) runTraffic(ctx context.Context) error {
 	m, err := r.beginMeasurement(ctx)
 	if err != nil {
@@ -145,7 +145,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		purgedCount, err = r.runPurges(groupContext, m.start)
 		return err
 	})
-	group.Go(func() error { return r.runKills(groupContext, m.start) })
+	group.Go(func() error { return r.runFaults(groupContext, m.start) })
 	group.Go(func() error {
 		if burst := r.config.Burst; burst.Factor > 0 && concurrent.Sleep(groupContext, time.Until(m.start.Add(burst.Start))) {
 			m.recorder.setEvent("burst", true)

@@ -21,7 +21,7 @@ type Report struct {
 	RecallAfterLoad []RecallResult  `json:"recall_after_load"`
 	Run             *WritePhase     `json:"run"`
 	Purges          []PurgeResult   `json:"purges"`
-	Kills           []KillResult    `json:"kills"`
+	Faults          []FaultResult   `json:"kills"`
 	SearchOnly      *SearchPhase    `json:"search_only"`
 	Recall          []RecallResult  `json:"recall"`
 	ReadBack        *ReadBackResult `json:"read_back"`

@@ -61,12 +61,12 @@ func (r *Report) writeEvents(w io.Writer) {
 	for _, purge := range r.Purges {
 		fmt.Fprintf(w, "purge at %.1f s: %d listings in %.1f s\n", purge.StartSecond, purge.DeletedCount, purge.Seconds)
 	}
-	for _, kill := range r.Kills {
-		recovery := "not ready before the next kill"
-		if kill.ReadySeconds != nil {
-			recovery = fmt.Sprintf("ready %.1f s after the restart", *kill.ReadySeconds)
+	for _, fault := range r.Faults {
+		recovery := "not ready before the next fault"
+		if fault.ReadySeconds != nil {
+			recovery = fmt.Sprintf("ready %.1f s after its end", *fault.ReadySeconds)
 		}
-		fmt.Fprintf(w, "kill of %s at %.1f s: %s\n", kill.Node, kill.Second, recovery)
+		fmt.Fprintf(w, "%s of %s at %.1f s: %s\n", fault.Kind, fault.Node, fault.Second, recovery)
 	}
 }
 

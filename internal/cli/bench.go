@@ -132,16 +132,12 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 	if err != nil {
 		return config, fmt.Errorf("--partition is %q; expected I/N, such as 0/4", c.Data.Partition)
 	}
-	for _, text := range c.Local.Kill {
-		kill, err := bench.ParseKill(text, c.Local.KillDowntime)
-		if err != nil {
-			return config, err
-		}
-		config.Kills = append(config.Kills, kill)
+	if config.Faults, err = c.Local.parseFaults(); err != nil {
+		return config, err
 	}
 	switch local := c.Local; {
-	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 || local.Secure || len(local.Kill) > 0):
-		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --secure, --kill and the flags of a new cluster require --nodes")
+	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 || local.Secure || len(config.Faults) > 0):
+		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --secure, --kill, --pause, --isolate and the flags of a new cluster require --nodes")
 	case local.Nodes != 0 && config.PartitionCount > 1:
 		return config, fmt.Errorf("--partition is %s; several drivers require --endpoints instead of --nodes", c.Data.Partition)
 	}

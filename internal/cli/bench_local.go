@@ -20,7 +20,25 @@ type benchLocalFlags struct {
 	CPUsPerNode  int           `name:"cpus-per-node" placeholder:"N" help:"Pin each node to N CPUs of its own, and the driver to the rest."`
 	Secure       bool          `help:"Use TLS, mutual TLS and tokens, with generated credentials."`
 	Kill         []string      `placeholder:"NODE@TIME" help:"SIGKILL a node, or all, and restart it: n1@30s, all@2m."`
-	KillDowntime time.Duration `default:"2s" help:"Time from a kill to the restart."`
+	Pause        []string      `placeholder:"NODE@TIME" help:"SIGSTOP a node, and continue it. NODE may also be the first shard's leader or follower."`
+	Isolate      []string      `placeholder:"NODE@TIME" help:"Stall a node's connections to and from its peers. Requires a build with -tags faults."`
+	KillDowntime time.Duration `default:"2s" help:"Length of each kill, pause and isolation."`
+}
+
+func (f *benchLocalFlags) parseFaults() (faults []bench.Fault, err error) {
+	for _, flag := range []struct {
+		kind  bench.FaultKind
+		texts []string
+	}{{bench.Kill, f.Kill}, {bench.Pause, f.Pause}, {bench.Isolate, f.Isolate}} {
+		for _, text := range flag.texts {
+			fault, err := bench.ParseFault(flag.kind, text, f.KillDowntime)
+			if err != nil {
+				return nil, err
+			}
+			faults = append(faults, fault)
+		}
+	}
+	return faults, nil
 }
 
 // runWithLocalCluster calls run with a new cluster. A node that exits by itself cancels it.
@@ -49,7 +67,7 @@ func (c *benchCommand) runWithLocalCluster(ctx context.Context, streams *streams
 	config.Local, err = bench.StartLocalCluster(startContext, localcluster.Config{
 		Binary: binary, Directory: directory, NodeCount: c.Local.Nodes, MemoryLimit: int64(c.Local.MemoryLimit), Secure: c.Local.Secure,
 		OnExit: func(_ *localcluster.Node, exitError error) { cancel(exitError) },
-	}, c.Local.CPUsPerNode, config.Kills, request)
+	}, c.Local.CPUsPerNode, config.Faults, request)
 	if err == nil {
 		local := config.Local.GetClientConfig()
 		config.Client.Endpoints, config.Client.TLS, config.Client.Token = local.Endpoints, local.TLS, local.Token
