@@ -13,15 +13,22 @@ const (
 // Query is an encoded embedding with the error terms that lower bounds need.
 type Query struct {
 	Code
+	// embedding is nil once the error terms are computed.
+	embedding   []float32
 	errorNorm   float64 // Euclidean norm of the quantization error, in steps
 	absoluteSum float64 // sum of the embedding's magnitudes
 }
 
 // EncodeQuery quantizes embedding into query, reusing the buffer of query.
+// embedding must not change while query is in use.
 func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
-	if err := t.Encode(&query.Code, embedding); err != nil {
-		return err
-	}
+	query.embedding = embedding
+	return t.Encode(&query.Code, embedding)
+}
+
+func (t *CodeTable) computeErrorTerms(query *Query) {
+	embedding := query.embedding
+	query.embedding = nil
 	var largest, absoluteSum, squaredError float64
 	for _, value := range embedding {
 		magnitude := math.Abs(float64(value))
@@ -39,12 +46,14 @@ func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 	}
 	query.absoluteSum = absoluteSum
 	query.errorNorm = math.Sqrt(squaredError) + roundingMargin*maxComponent*math.Sqrt(float64(t.dimensions))
-	return nil
 }
 
 // ComputeLowerBounds stores, for each of slots, a value that is at most the
 // exact distance from the query to any embedding with that slot's code.
 func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
+	if query.embedding != nil {
+		t.computeErrorTerms(query)
+	}
 	if t.derivesScales {
 		PrefetchRows(t.scales.Items, 1, slots)
 	}

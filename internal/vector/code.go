@@ -62,11 +62,7 @@ func (t *CodeTable) Encode(code *Code, embedding []float32) error {
 	if len(embedding) != t.dimensions {
 		return fmt.Errorf("embedding has %d dimensions, expected %d", len(embedding), t.dimensions)
 	}
-	// Magnitudes are ordered like their bit patterns, with NaN above infinity.
-	var largestBits uint32
-	for _, value := range embedding {
-		largestBits = max(largestBits, math.Float32bits(value)&math.MaxInt32)
-	}
+	largestBits := findLargestBits(embedding)
 	largest := math.Float32frombits(largestBits)
 	if largestBits > math.Float32bits(math.MaxFloat32) {
 		return fmt.Errorf("embedding contains %v, expected finite values", largest)
@@ -76,10 +72,8 @@ func (t *CodeTable) Encode(code *Code, embedding []float32) error {
 		multiplier = maxComponent / float64(largest)
 	}
 	components := t.prepareComponents(code)
-	for i, value := range embedding {
-		// The conversion prevents a fused multiply-add, which only some CPUs have.
-		components[i] = byte(int32(float64(float64(value)*multiplier)+128.5) - 128)
-	}
+	done := quantizeSIMD(embedding, multiplier, components)
+	quantize(embedding[done:], multiplier, components[done:])
 	t.setFactors(code, largest)
 	return nil
 }

@@ -3,25 +3,20 @@ package vector
 import "math"
 
 // ComputeDistance returns the exact distance between a and b, which have the
-// same length. The result is finite for all finite inputs. The cosine distance
-// to a zero vector is 1.
+// same length. The result is finite for all finite inputs, and the same on every
+// CPU. The cosine distance to a zero vector is 1.
 func ComputeDistance(metric Metric, a, b []float32) float32 {
 	b = b[:len(a)]
 	if metric == L2 {
-		var squaredDistance float64
-		for i := range a {
-			difference := float64(a[i]) - float64(b[i])
-			squaredDistance += difference * difference
-		}
-		return clampToFloat32(math.Sqrt(squaredDistance))
+		var sums laneSums
+		done := addSquaredDifferencesSIMD(a, b, &sums)
+		addSquaredDifferences(a[done:], b[done:], &sums)
+		return clampToFloat32(math.Sqrt(sums.computeTotal()))
 	}
-	var product, squaredNormA, squaredNormB float64
-	for i := range a {
-		x, y := float64(a[i]), float64(b[i])
-		product += x * y
-		squaredNormA += x * x
-		squaredNormB += y * y
-	}
+	var sums productSums
+	done := addProductsSIMD(a, b, &sums)
+	addProducts(a[done:], b[done:], &sums)
+	product, squaredNormA, squaredNormB := sums.ab.computeTotal(), sums.aa.computeTotal(), sums.bb.computeTotal()
 	if metric == Dot {
 		return clampToFloat32(-product)
 	}

@@ -9,7 +9,7 @@ import (
 // GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
 var (
 	hasVNNI = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VNNI
-	hasAVX2 = cpu.X86.HasAVX2
+	hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 )
 
 func multiplyCodes(query, table []byte, slots []uint32, products []int32) {
