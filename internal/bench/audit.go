@@ -84,14 +84,18 @@ func (r *runner) checkIdentities(ctx context.Context, identities []workload.Iden
 }
 
 func (r *runner) verifyCluster(ctx context.Context) error {
-	start := time.Now()
-	response, err := r.clients.retrying.Verify(ctx, &lagboundv1.VerifyRequest{})
-	if err != nil {
-		return err
+	result, err := r.measureVerify(ctx, r.clients.retrying)
+	if err == nil {
+		r.report.Verify = &result
 	}
-	r.report.Verify = &VerifyResult{Consistent: response.GetConsistent(), RecordCount: response.GetRecordCount(), Seconds: time.Since(start).Seconds()}
-	if !response.GetConsistent() {
+	return err
+}
+
+func (r *runner) measureVerify(ctx context.Context, service service) (VerifyResult, error) {
+	start := time.Now()
+	response, err := service.Verify(ctx, &lagboundv1.VerifyRequest{})
+	if err == nil && !response.GetConsistent() {
 		r.reportViolation(fmt.Errorf("verify is inconsistent: %v", response))
 	}
-	return nil
+	return VerifyResult{Consistent: response.GetConsistent(), RecordCount: response.GetRecordCount(), Seconds: time.Since(start).Seconds()}, err
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/bench/model"
 	"github.com/lagbound/lagbound/internal/vector"
 	"github.com/lagbound/lagbound/internal/workload"
@@ -117,6 +116,7 @@ func (r *runner) prepareModel(ctx context.Context) error {
 }
 
 func (r *runner) runPhases(ctx context.Context) error {
+	isMatrix := r.config.MatrixCellDuration > 0
 	for _, phase := range []struct {
 		name      string
 		isEnabled bool
@@ -127,14 +127,15 @@ func (r *runner) runPhases(ctx context.Context) error {
 			r.report.RecallAfterLoad, err = r.measureRecall(ctx)
 			return err
 		}},
-		{"run", r.config.Traffic.Duration > 0 || len(r.config.Purge.Starts) > 0 || len(r.config.Faults) > 0, r.runTraffic},
-		{"search-only", r.config.SearchOnlyDuration > 0, r.runSearchesOnly},
-		{"recall", r.config.RecallQueryCount > 0, func(ctx context.Context) (err error) {
+		{"run", r.config.hasRunPhase(), r.runTraffic},
+		{"search-only", r.config.SearchOnlyDuration > 0 && !isMatrix, r.runSearchesOnly},
+		{"recall", r.config.RecallQueryCount > 0 && !isMatrix, func(ctx context.Context) (err error) {
 			r.report.Recall, err = r.measureRecall(ctx)
 			return err
 		}},
+		{"matrix", isMatrix, r.runMatrix},
 		{"read-back", true, r.readBack},
-		{"verify", r.config.Partition == 0, r.verifyCluster},
+		{"verify", r.config.Partition == 0 && !isMatrix, r.verifyCluster},
 	} {
 		if !phase.isEnabled {
 			continue
@@ -172,46 +173,5 @@ func (r *runner) reportViolation(violation error) {
 		message := fmt.Sprintf("%s: %.500s", r.recorder.Load().phase, violation)
 		r.report.Violations = append(r.report.Violations, message)
 		fmt.Fprintln(r.config.Progress, "VIOLATION in", message)
-	}
-}
-
-// clients holds the connections to the cluster.
-type clients struct {
-	// measured makes one attempt per call, so that the driver observes every refusal.
-	measured *client.Client
-	retrying *client.Client
-	// byEndpoint has a client like measured for each endpoint, which uses no other node.
-	byEndpoint []*client.Client
-}
-
-func openClients(config client.Config) (*clients, error) {
-	c := &clients{}
-	var err error
-	if c.retrying, err = client.New(config); err != nil {
-		return nil, err
-	}
-	config.DisableRetries = true
-	if c.measured, err = client.New(config); err != nil {
-		c.close()
-		return nil, err
-	}
-	config.DisableRouting = true
-	for _, endpoint := range config.Endpoints {
-		config.Endpoints = []string{endpoint}
-		single, err := client.New(config)
-		if err != nil {
-			c.close()
-			return nil, err
-		}
-		c.byEndpoint = append(c.byEndpoint, single)
-	}
-	return c, nil
-}
-
-func (c *clients) close() {
-	for _, connection := range append(c.byEndpoint, c.measured, c.retrying) {
-		if connection != nil {
-			connection.Close()
-		}
 	}
 }

@@ -41,6 +41,8 @@ type Config struct {
 	RecallQueryCount   int           `json:"recall_query_count"`
 	RecallAfterLoad    bool          `json:"recall_after_load"`
 	SearchOnlyDuration time.Duration `json:"search_only_duration_ns"`
+	// MatrixCellDuration, if not 0, replaces the phases after the load by the latency matrix.
+	MatrixCellDuration time.Duration `json:"matrix_cell_duration_ns"`
 	// WriteTimeout limits a write with its retries, and a purge job that makes no progress.
 	WriteTimeout  time.Duration `json:"write_timeout_ns"`
 	SettleTimeout time.Duration `json:"settle_timeout_ns"`
@@ -80,6 +82,10 @@ type PurgeSchedule struct {
 	Nearest bool `json:"nearest"`
 }
 
+func (c *Config) hasRunPhase() bool {
+	return c.Traffic.Duration > 0 || len(c.Purge.Starts) > 0 || len(c.Faults) > 0
+}
+
 // Validate returns an error that names each invalid flag.
 func (c *Config) Validate() error {
 	var problems []error
@@ -108,6 +114,8 @@ func (c *Config) Validate() error {
 	require(c.SearchOnlyDuration >= 0, "search-only-duration", c.SearchOnlyDuration, "at least 0")
 	require(c.WriteTimeout > 0 && c.WriteTimeout <= client.MaxWriteTimeout, "write-timeout", c.WriteTimeout, "above 0 and at most "+client.MaxWriteTimeout.String())
 	require(c.SettleTimeout > 0, "settle-timeout", c.SettleTimeout, "above 0")
+	require(c.MatrixCellDuration == 0 || !c.hasRunPhase() && !c.RecallAfterLoad && c.PartitionCount == 1 && c.RecallQueryCount > 0, "matrix", true,
+		"at least 1 of --recall-queries, and no --duration, purge, fault, --recall-after-load or --partition with it")
 
 	withinRun := fmt.Sprintf("0 to --duration (%s)", t.Duration)
 	if c.Burst.Factor != 0 {

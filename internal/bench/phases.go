@@ -115,7 +115,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	probes.Go(func() { r.runProbes(probeContext, ctx, math.MaxInt64) })
 	recordCount := (r.config.RecordCount + r.config.PartitionCount - 1 - r.config.Partition) / r.config.PartitionCount
 	err = processRanges(ctx, r.config.Traffic.Concurrency, recordCount, r.computePacedBatchSize(), func(first, end int) error {
-		return r.sendPaced(ctx, writeRequest, r.model.PlanCreates(end-first))
+		return r.sendPaced(ctx, r.clients.newTarget(writeRequest), r.model.PlanCreates(end-first))
 	})
 	stopProbes()
 	if err == nil {
@@ -193,18 +193,21 @@ func (r *runner) runWrites(ctx context.Context, start time.Time) {
 // startReads runs searches, queries, key reads and probes in group.
 func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start time.Time) {
 	traffic := &r.config.Traffic
-	startLoop := func(requestType string, rate float64, send func(scheduled time.Time)) {
+	startLoop := func(requestType string, rate float64, send func(context.Context, target, time.Time) error) {
 		group.Go(func() error {
 			openLoop{
-				start: start, duration: traffic.Duration, rate: rate, maxInFlight: traffic.MaxInFlight, send: send,
+				start: start, duration: traffic.Duration, rate: rate, maxInFlight: traffic.MaxInFlight,
+				send: func(scheduled time.Time) { _ = send(ctx, r.clients.newTarget(requestType), scheduled) }, // The error is recorded.
 				skip: func() { r.beginRequest(requestType, time.Now()).finish(Counts{Unsent: 1}) },
 			}.run(ctx)
 			return nil
 		})
 	}
-	startLoop(searchRequest, traffic.Rates.Searches, func(scheduled time.Time) { r.sendSearch(ctx, scheduled, true) })
-	startLoop(queryRequest, traffic.Rates.Queries, func(scheduled time.Time) { r.sendQuery(ctx, scheduled) })
-	startLoop(readRequest, traffic.Rates.Reads, func(scheduled time.Time) { r.sendKeyRead(ctx, scheduled) })
+	startLoop(searchRequest, traffic.Rates.Searches, func(ctx context.Context, target target, scheduled time.Time) error {
+		return r.sendSearch(ctx, target, scheduled, true)
+	})
+	startLoop(queryRequest, traffic.Rates.Queries, r.sendQuery)
+	startLoop(readRequest, traffic.Rates.Reads, r.sendKeyRead)
 	group.Go(func() error {
 		r.runProbes(ctx, ctx, traffic.Duration)
 		return nil
@@ -217,7 +220,9 @@ func (r *runner) runSearchesOnly(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	runClosedLoop(ctx, r.config.Traffic.Concurrency, m.start.Add(r.config.SearchOnlyDuration), func() { r.sendSearch(ctx, time.Now(), false) })
+	runClosedLoop(ctx, r.config.Traffic.Concurrency, m.start.Add(r.config.SearchOnlyDuration), func() {
+		_ = r.sendSearch(ctx, r.clients.newTarget(searchRequest), time.Now(), false) // The error is recorded.
+	})
 	total, _, _ := m.recorder.computeSummary()
 	searchCount, err := r.sumOverPartitions(ctx, "search-only-end", total.Requests[searchRequest].Succeeded)
 	if err != nil {

@@ -46,7 +46,7 @@ func (r *runner) runProbes(ctx, requestContext context.Context, duration time.Du
 
 func (r *runner) sendProbe(ctx context.Context) {
 	batch := r.model.PlanCreates(1)
-	if r.writeBatch(ctx, batch, retryRefusals).err != nil {
+	if r.writeBatch(ctx, r.clients.measured, batch, retryRefusals).err != nil {
 		r.beginRequest(queryProbe, time.Now()).finish(Counts{Unsent: 1})
 		return
 	}

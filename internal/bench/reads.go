@@ -21,7 +21,8 @@ const (
 
 // sendRead measures one read, retrying it while the cluster is unavailable.
 // attempt returns the function that checks its answer, which is not timed.
-func (r *runner) sendRead(ctx context.Context, requestType string, scheduled time.Time, attempt func(context.Context) (func(model.Read) error, error)) {
+// The error of a failed read is recorded as well as returned.
+func (r *runner) sendRead(ctx context.Context, requestType string, scheduled time.Time, attempt func(context.Context) (func(model.Read) error, error)) error {
 	request := r.beginRequest(requestType, scheduled)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -32,7 +33,7 @@ func (r *runner) sendRead(ctx context.Context, requestType string, scheduled tim
 			request.finish(Counts{Succeeded: 1})
 			r.reportViolation(checkAnswer(read))
 			read.End()
-			return
+			return nil
 		}
 		read.End()
 		if code := client.GetCode(err); code != client.Unavailable || !concurrent.Sleep(ctx, delay) {
@@ -42,7 +43,7 @@ func (r *runner) sendRead(ctx context.Context, requestType string, scheduled tim
 				request.finish(Counts{Failed: 1})
 			}
 			r.recordError(requestType, err)
-			return
+			return err
 		}
 	}
 }
@@ -65,14 +66,14 @@ func (r *runner) recordError(requestType string, err error) {
 }
 
 // sendKeyRead reads the latest id of a Zipf-distributed slot.
-func (r *runner) sendKeyRead(ctx context.Context, scheduled time.Time) {
+func (r *runner) sendKeyRead(ctx context.Context, target target, scheduled time.Time) error {
 	identity := workload.Identity{Partition: uint32(r.config.Partition)}
 	if slotCount := r.model.GetSlotCount(); slotCount > 0 {
 		listing, _ := r.model.GetListing(uint32(workload.ComputeZipfRank(r.newRandom().Float64(), int(slotCount))))
 		identity = listing.Identity
 	}
-	r.sendRead(ctx, readRequest, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
-		response, err := r.clients.measured.Get(ctx, &lagboundv1.GetRequest{Id: identity.FormatID()})
+	return r.sendRead(ctx, target.requestType, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
+		response, err := target.Get(ctx, &lagboundv1.GetRequest{Id: identity.FormatID()})
 		if client.GetCode(err) == client.NotFound {
 			err = nil
 		}
@@ -81,18 +82,18 @@ func (r *runner) sendKeyRead(ctx context.Context, scheduled time.Time) {
 }
 
 // sendQuery requests the cheapest listings under a filter that a known listing matches.
-func (r *runner) sendQuery(ctx context.Context, scheduled time.Time) {
+func (r *runner) sendQuery(ctx context.Context, target target, scheduled time.Time) error {
 	random := r.newRandom()
 	request := &model.Request{Limit: queryLimit, Witness: r.model.DrawWitness(random, r.lagBound)}
 	request.Filter = workload.DrawQueryFilter(random, r.generator.ComputeFields(request.Witness.Listing))
-	r.sendRead(ctx, queryRequest, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
-		response, err := r.clients.measured.Query(ctx, buildQuery(request))
+	return r.sendRead(ctx, target.requestType, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
+		response, err := target.Query(ctx, buildQuery(request))
 		return func(read model.Read) error { return read.CheckResults(request, response.GetRecords()) }, err
 	})
 }
 
 // sendSearch searches for a new embedding. If mayFilter is set, half of the searches have a filter.
-func (r *runner) sendSearch(ctx context.Context, scheduled time.Time, mayFilter bool) {
+func (r *runner) sendSearch(ctx context.Context, target target, scheduled time.Time, mayFilter bool) error {
 	random := r.newRandom()
 	request := &model.Request{
 		Limit: r.config.Traffic.SearchK, Embedding: r.generator.ComputeQuery(random.Uint64()), Witness: r.model.DrawWitness(random, r.lagBound),
@@ -100,10 +101,17 @@ func (r *runner) sendSearch(ctx context.Context, scheduled time.Time, mayFilter 
 	if mayFilter {
 		request.Filter = workload.DrawSearchFilter(random, r.generator.ComputeFields(request.Witness.Listing))
 	}
-	r.sendRead(ctx, searchRequest, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
-		response, err := r.clients.measured.Search(ctx, r.buildSearch(request))
-		return func(read model.Read) error { return read.CheckResults(request, response.GetRecords()) }, err
+	_, err := r.sendSearchRequest(ctx, target, scheduled, request)
+	return err
+}
+
+func (r *runner) sendSearchRequest(ctx context.Context, target target, scheduled time.Time, request *model.Request) (records []*lagboundv1.Record, err error) {
+	err = r.sendRead(ctx, target.requestType, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
+		response, err := target.Search(ctx, r.buildSearch(request))
+		records = response.GetRecords()
+		return func(read model.Read) error { return read.CheckResults(request, records) }, err
 	})
+	return records, err
 }
 
 func buildQuery(request *model.Request) *lagboundv1.QueryRequest {

@@ -9,6 +9,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/bench/model"
+	"github.com/lagbound/lagbound/internal/workload"
 )
 
 const (
@@ -28,11 +29,7 @@ type RecallResult struct {
 
 // measureRecall compares searches with brute force. No driver may be writing listings.
 func (r *runner) measureRecall(ctx context.Context) ([]RecallResult, error) {
-	classes, queries := r.generator.ListFilterClasses(), make([][]float32, r.config.RecallQueryCount)
-	for i := range queries {
-		// Query 0 is the center of a purge of the nearest listings.
-		queries[i] = r.generator.ComputeQuery(uint64(1 + r.config.Partition*len(queries) + i))
-	}
+	classes, queries := r.generator.ListFilterClasses(), r.listRecallQueries()
 	truth, err := r.model.ComputeGroundTruth(ctx, classes, queries, recallK)
 	if err != nil {
 		return nil, err
@@ -52,9 +49,7 @@ func (r *runner) measureRecall(ctx context.Context) ([]RecallResult, error) {
 			if err != nil {
 				return err
 			}
-			if len(records) < len(expected) && r.model.GetUnresolvedCount() == 0 {
-				r.reportViolation(fmt.Errorf("incomplete result: a search of class %q returned %d records; expected %d", class.Name, len(records), len(expected)))
-			}
+			r.checkResultCount(class, records, len(expected))
 			mutex.Lock()
 			defer mutex.Unlock()
 			hitCount += countHits(records, expected)
@@ -68,10 +63,41 @@ func (r *runner) measureRecall(ctx context.Context) ([]RecallResult, error) {
 		stats := latencies.computeStats()
 		results = append(results, RecallResult{
 			Class: class.Name, MatchCount: truth.MatchCounts[classIndex], P50Ms: stats.P50Ms, P99Ms: stats.P99Ms,
-			Recall: 1 - divide(float64(expectedCount-hitCount), float64(expectedCount)),
+			Recall: computeRecall(hitCount, expectedCount),
 		})
 	}
 	return results, nil
+}
+
+func (r *runner) listRecallQueries() [][]float32 {
+	queries := make([][]float32, r.config.RecallQueryCount)
+	for i := range queries {
+		queries[i] = r.computeRecallQuery(i)
+	}
+	return queries
+}
+
+// computeRecallQuery skips query 0, which is the center of a purge of the nearest listings.
+func (r *runner) computeRecallQuery(index int) []float32 {
+	return r.generator.ComputeQuery(uint64(1 + r.config.Partition*r.config.RecallQueryCount + index))
+}
+
+func (r *runner) checkResultCount(class workload.FilterClass, records []*lagboundv1.Record, expectedCount int) {
+	if len(records) < expectedCount && r.model.GetUnresolvedCount() == 0 {
+		r.reportViolation(fmt.Errorf("incomplete result: a search of class %q returned %d records; expected %d", class.Name, len(records), expectedCount))
+	}
+}
+
+func computeRecall(hitCount, expectedCount int) float64 {
+	return 1 - divide(float64(expectedCount-hitCount), float64(expectedCount))
+}
+
+func listDistances(neighbors []model.Neighbor) []float32 {
+	distances := make([]float32, len(neighbors))
+	for i, neighbor := range neighbors {
+		distances[i] = neighbor.Distance
+	}
+	return distances
 }
 
 // countHits counts the records that are no farther than the last expected distance, so ties are hits.
@@ -91,17 +117,14 @@ func isNearer(a, b float32) bool { return a < b && !model.AreDistancesEqual(a, b
 // several partitions they come from an exact search, which is checked against the
 // nearest listings of this partition.
 func (r *runner) findExpectedDistances(ctx context.Context, request *model.Request, neighbors []model.Neighbor) ([]float32, error) {
-	var distances []float32
 	if r.config.PartitionCount == 1 {
-		for _, neighbor := range neighbors {
-			distances = append(distances, neighbor.Distance)
-		}
-		return distances, nil
+		return listDistances(neighbors), nil
 	}
 	records, _, err := r.searchStrongly(ctx, request, true)
 	if err != nil {
 		return nil, err
 	}
+	var distances []float32
 	for _, record := range records {
 		distances = append(distances, record.GetDistance())
 	}

@@ -208,6 +208,16 @@ func (r *recorder) recordOutage(sent time.Time, isAcknowledged bool) {
 	}
 }
 
+// computeStats summarizes the phase's requests of one type.
+func (r *recorder) computeStats(requestType string) RequestStats {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if requests := r.total.requests[requestType]; requests != nil {
+		return requests.computeStats()
+	}
+	return RequestStats{}
+}
+
 // computeSummary returns the whole phase, its periods if it has several, and the longest write outage.
 func (r *recorder) computeSummary() (total Period, periods []Period, longestOutage time.Duration) {
 	r.mutex.Lock()

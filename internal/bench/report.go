@@ -24,6 +24,7 @@ type Report struct {
 	Faults          []FaultResult   `json:"kills"`
 	SearchOnly      *SearchPhase    `json:"search_only"`
 	Recall          []RecallResult  `json:"recall"`
+	Matrix          *Matrix         `json:"matrix"`
 	ReadBack        *ReadBackResult `json:"read_back"`
 	Verify          *VerifyResult   `json:"verify"`
 	Nodes           []NodeUsage     `json:"nodes"`
@@ -109,6 +110,10 @@ func (r *Report) evaluateConditions(unresolvedCount int64) []Condition {
 	}
 	addCondition("no violation", true, r.ViolationCount == 0, fmt.Sprint(r.ViolationCount))
 	addCondition("no unresolved write", true, unresolvedCount == 0, fmt.Sprint(unresolvedCount))
+
+	if r.Config.MatrixCellDuration > 0 {
+		return conditions
+	}
 
 	worst := RecallResult{Class: "every class", Recall: 1}
 	for _, result := range slices.Concat(r.RecallAfterLoad, r.Recall) {

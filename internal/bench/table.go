@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,6 +17,11 @@ func (r *Report) WriteTable(output io.Writer) error {
 	fmt.Fprintf(w, "%d nodes, %d shards, %d listings of %d dimensions (%s), seed %d, partition %d/%d, driver %s\n",
 		environment.NodeCount, environment.ShardCount, r.Config.RecordCount, environment.Dimensions, environment.Metric,
 		r.Config.Seed, r.Config.Partition, r.Config.PartitionCount, environment.Driver)
+	if r.Matrix != nil {
+		err := r.Matrix.writeTable(w)
+		r.writeViolations(w)
+		return errors.Join(err, w.Flush())
+	}
 	writePhase(w, "load", r.Load)
 	writeRecall(w, "recall after load", r.RecallAfterLoad)
 	writePhase(w, "run ("+r.Config.Traffic.Mix.Name+")", r.Run)
@@ -90,12 +96,18 @@ func (r *Report) writeVerdict(w io.Writer) {
 	for _, condition := range r.Conditions {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", condition.Name, map[bool]string{true: "yes", false: "NO"}[condition.IsMet], condition.Actual)
 	}
+	r.writeViolations(w)
+}
+
+func (r *Report) writeViolations(w io.Writer) {
 	for _, violation := range r.Violations {
 		fmt.Fprintln(w, "VIOLATION in", violation)
 	}
 	switch {
 	case r.Error != "":
 		fmt.Fprintln(w, "The benchmark stopped early:", r.Error)
+	case r.Matrix != nil:
+		fmt.Fprintf(w, "%d violations\n", r.ViolationCount)
 	case r.IsValid:
 		fmt.Fprintln(w, "The run counts.")
 	default:

@@ -34,7 +34,7 @@ type writeOutcome struct {
 }
 
 // writeBatch sends batch and records its results in the model.
-func (r *runner) writeBatch(ctx context.Context, batch *model.Batch, policy refusalPolicy) writeOutcome {
+func (r *runner) writeBatch(ctx context.Context, service service, batch *model.Batch, policy refusalPolicy) writeOutcome {
 	write := &batchWrite{policy: policy, results: make([]*lagboundv1.OperationResult, len(batch.Changes))}
 	for index, change := range batch.Changes {
 		write.operations = append(write.operations, r.generator.BuildOperation(change.Kind, change.Listing))
@@ -44,7 +44,7 @@ func (r *runner) writeBatch(ctx context.Context, batch *model.Batch, policy refu
 	defer cancel()
 	key := rand.Text()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		write.sendAttempt(ctx, r.clients.measured, key)
+		write.sendAttempt(ctx, service, key)
 		if len(write.remaining) == 0 || !concurrent.Sleep(ctx, max(delay, write.outcome.retryAfter)) {
 			break
 		}
@@ -81,12 +81,12 @@ type batchWrite struct {
 
 // sendAttempt sends the remaining operations once. A retry repeats every
 // operation of an id, because the cluster identifies one by its position among them.
-func (w *batchWrite) sendAttempt(ctx context.Context, connection *client.Client, key string) {
+func (w *batchWrite) sendAttempt(ctx context.Context, service service, key string) {
 	request := &lagboundv1.WriteRequest{IdempotencyKey: key, Operations: make([]*lagboundv1.Operation, len(w.remaining))}
 	for i, index := range w.remaining {
 		request.Operations[i] = w.operations[index]
 	}
-	response, err := connection.Write(ctx, request)
+	response, err := service.Write(ctx, request)
 	if err != nil {
 		panic("write with a generated idempotency key: " + err.Error())
 	}
@@ -116,7 +116,7 @@ func (w *batchWrite) sendAttempt(ctx context.Context, connection *client.Client,
 // sendChanges sends and measures one batch of the mix.
 func (r *runner) sendChanges(ctx context.Context, scheduled time.Time) writeOutcome {
 	request := r.beginRequest(writeRequest, scheduled)
-	outcome := r.writeBatch(ctx, r.model.PlanBatch(r.newRandom(), r.config.Traffic.Mix, r.config.Traffic.BatchSize), dropRefusals)
+	outcome := r.writeBatch(ctx, r.clients.measured, r.model.PlanBatch(r.newRandom(), r.config.Traffic.Mix, r.config.Traffic.BatchSize), dropRefusals)
 	request.finish(outcome.counts)
 	request.recorder.recordOutage(scheduled, outcome.counts.Succeeded > 0)
 	r.recordError(writeRequest, outcome.err)
@@ -124,9 +124,9 @@ func (r *runner) sendChanges(ctx context.Context, scheduled time.Time) writeOutc
 }
 
 // sendPaced sends and measures a batch that must be applied completely.
-func (r *runner) sendPaced(ctx context.Context, requestType string, batch *model.Batch) error {
-	request := r.beginRequest(requestType, time.Now())
-	outcome := r.writeBatch(ctx, batch, retryRefusals)
+func (r *runner) sendPaced(ctx context.Context, target target, batch *model.Batch) error {
+	request := r.beginRequest(target.requestType, time.Now())
+	outcome := r.writeBatch(ctx, target, batch, retryRefusals)
 	request.finish(outcome.counts)
 	return outcome.err
 }

@@ -27,6 +27,8 @@ type benchCommand struct {
 	RecallQueries      int           `group:"Measurement" default:"200" help:"Searches per filter class. 0 skips recall."`
 	RecallAfterLoad    bool          `group:"Measurement" help:"Also measure recall before the run (implied by fashion-mnist)."`
 	SearchOnlyDuration time.Duration `group:"Measurement" default:"5s" help:"Length of the phase that measures CPU per search. 0 skips it."`
+	Matrix             bool          `group:"Measurement" help:"After the load, print the latency of each kind of request over gRPC and HTTP, instead of running traffic."`
+	MatrixCellDuration time.Duration `group:"Measurement" default:"500ms" help:"Time for each kind of request and filter of --matrix."`
 	WriteTimeout       time.Duration `group:"Measurement" default:"1m" help:"Limit on a write with its retries, and on a purge job without progress."`
 	SettleTimeout      time.Duration `group:"Measurement" default:"2m" help:"Limit on the wait for tombstones to be reclaimed and for nodes to recover."`
 	Output             string        `group:"Measurement" placeholder:"FILE" help:"Also write the report to FILE as JSON."`
@@ -113,6 +115,13 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 	if c.Data.Dataset == fashionDataset {
 		recordCount, duration, purgeFraction = workload.FashionMNISTRecordCount, 0, 0.5
 		config.FashionDirectory, config.RecallAfterLoad = cmp.Or(c.Data.DatasetDir, workload.FashionMNISTDirectory), true
+	}
+	if c.Matrix {
+		if c.MatrixCellDuration <= 0 {
+			return config, fmt.Errorf("--matrix-cell-duration is %s; expected above 0", c.MatrixCellDuration)
+		}
+		duration, purgeFraction = 0, 0
+		config.MatrixCellDuration, config.RecallAfterLoad = c.MatrixCellDuration, c.RecallAfterLoad
 	}
 	config.RecordCount = getOrDefault(c.Data.Records, recordCount)
 	var err error

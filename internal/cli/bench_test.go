@@ -29,6 +29,8 @@ func TestInvalidBenchFlagsSendNothing(t *testing.T) {
 		"--purge-fraction 8":                        "--purge-fraction is 8; expected 0 to 1",
 		"--purge-start 1s":                          "--purge-fraction is 0",
 		"--purge-method client":                     "require --purge-fraction",
+		"--matrix --duration 1s":                    "--matrix is true",
+		"--matrix --matrix-cell-duration 0s":        "expected above 0",
 		"--kill n1@1s":                              "require --nodes",
 		"--dimensions 8":                            "require --nodes",
 		"--nodes 1 --kill n1":                       "expected NODE@TIME",

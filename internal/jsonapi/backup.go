@@ -2,7 +2,6 @@ package jsonapi
 
 import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/record"
 )
 
 // DecodeReadBackupRequest decodes the body that opens or reads a snapshot.
@@ -45,11 +44,8 @@ func DecodeRestoreRecordsRequest(input Input) (*lagboundv1.RestoreRecordsRequest
 				request.BackupId, err = d.readString()
 				return err
 			}
-			return d.readArray(record.MaxBatchSize, func() error {
-				restored := &lagboundv1.Record{}
-				request.Records = append(request.Records, restored)
-				return d.readRecord(restored)
-			})
+			request.Records, err = d.readRecords()
+			return err
 		})
 	})
 }

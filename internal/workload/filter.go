@@ -110,18 +110,22 @@ type FilterClass struct {
 	Selectivity float64
 }
 
-// ListFilterClasses returns the unfiltered class and, for each selectivity from
-// 0.01% to 50%, a price filter, which is independent of the embeddings, and a
-// category filter, which correlates with them.
+// ListFilterClasses returns the classes of the selectivities from 0.01% to 50%.
 func (g *Generator) ListFilterClasses() []FilterClass {
+	return g.BuildFilterClasses(0.0001, 0.001, 0.01, 0.1, 0.5)
+}
+
+// BuildFilterClasses returns the unfiltered class and, for each selectivity, a
+// price filter, which is independent of the embeddings, and a category filter,
+// which correlates with them.
+func (g *Generator) BuildFilterClasses(selectivities ...float64) []FilterClass {
 	classes := []FilterClass{{Name: "unfiltered", Selectivity: 1}}
-	selectivities := []float64{0.0001, 0.001, 0.01, 0.1, 0.5}
 	for _, selectivity := range selectivities {
 		filter := Filter{Price: computeTopPriceRange(selectivity)}
-		classes = append(classes, FilterClass{fmt.Sprintf("price %g%%", 100*selectivity), filter, selectivity})
+		classes = append(classes, FilterClass{fmt.Sprintf("price %.3g%%", 100*selectivity), filter, selectivity})
 	}
 	for _, selectivity := range selectivities {
-		classes = append(classes, FilterClass{fmt.Sprintf("category %g%%", 100*selectivity), g.buildCategoryFilter(selectivity), selectivity})
+		classes = append(classes, FilterClass{fmt.Sprintf("category %.3g%%", 100*selectivity), g.buildCategoryFilter(selectivity), selectivity})
 	}
 	return classes
 }

@@ -210,4 +210,5 @@ func TestBenchRunsOnSecureCluster(t *testing.T) {
 	connection := []string{"--endpoints", c.nodes[0].GRPCAddress, "--tls-ca", c.GetCredentialPath("ca.crt"), "--token-file", c.GetCredentialPath("admin.token")}
 	requireSuccess(t, append([]string{"init", "--replicas", "1"}, connection...)...)
 	requireSuccess(t, append([]string{"bench", "--records", "500", "--duration", "0", "--recall-queries", "0", "--search-only-duration", "0"}, connection...)...)
+	requireSuccess(t, append([]string{"bench", "--records", "500", "--matrix", "--matrix-cell-duration", "1ms"}, connection...)...)
 }

@@ -23,10 +23,12 @@ type Neighbor struct {
 type GroundTruth struct {
 	Neighbors   [][][]Neighbor
 	MatchCounts []int64
+	// LowestPrices holds, for each class, the k lowest prices in order.
+	LowestPrices [][]int64
 }
 
 func newGroundTruth(classCount, queryCount int) *GroundTruth {
-	truth := &GroundTruth{Neighbors: make([][][]Neighbor, classCount), MatchCounts: make([]int64, classCount)}
+	truth := &GroundTruth{Neighbors: make([][][]Neighbor, classCount), MatchCounts: make([]int64, classCount), LowestPrices: make([][]int64, classCount)}
 	for class := range truth.Neighbors {
 		truth.Neighbors[class] = make([][]Neighbor, queryCount)
 	}
@@ -50,6 +52,9 @@ func (m *Model) ComputeGroundTruth(ctx context.Context, classes []workload.Filte
 	for class := range classes {
 		for _, part := range parts {
 			truth.MatchCounts[class] += part.MatchCounts[class]
+			for _, price := range part.LowestPrices[class] {
+				truth.LowestPrices[class] = insertPrice(truth.LowestPrices[class], price, k)
+			}
 		}
 		for queryIndex, query := range queries {
 			var nearest []Neighbor
@@ -83,6 +88,7 @@ func (m *Model) scanSlots(ctx context.Context, part *GroundTruth, first, end uin
 			if classes[class].Filter.Matches(fields) {
 				matchingClasses = append(matchingClasses, class)
 				part.MatchCounts[class]++
+				part.LowestPrices[class] = insertPrice(part.LowestPrices[class], fields.Price, k)
 			}
 		}
 		m.generator.FillEmbedding(embedding, listing)
@@ -114,6 +120,14 @@ func insertNeighbor(nearest []Neighbor, neighbor Neighbor, k int) []Neighbor {
 	}
 	index := sort.Search(len(nearest), func(i int) bool { return nearest[i].Distance > neighbor.Distance })
 	return slices.Insert(nearest[:min(len(nearest), k-1)], index, neighbor)
+}
+
+func insertPrice(prices []int64, price int64, k int) []int64 {
+	index, _ := slices.BinarySearch(prices, price+1)
+	if index == k {
+		return prices
+	}
+	return slices.Insert(prices[:min(len(prices), k-1)], index, price)
 }
 
 // computeSquaredDistance may return early, with any value of at least limit.
