@@ -60,16 +60,24 @@ func getListing(number int) workload.Listing {
 	return workload.Listing{Identity: workload.Identity{Slot: uint32(number)}}
 }
 
+// buildChange returns the change that results in listing.
+func (f *workloadFixture) buildChange(listing workload.Listing, hasEmbedding bool) Change {
+	change := Change{Key: getKey(int(listing.Generation)<<32 | int(listing.Slot)), Version: 1, EmbeddingChanged: hasEmbedding}
+	fields := f.generator.ComputeFields(listing)
+	change.Fields = change.Fields.Append(categoryField, record.NewKeyword(fields.Category)).Append(expiresField, record.NewInt64(fields.ExpiresAt)).
+		Append(priceField, record.NewInt64(fields.Price)).Append(sellerField, record.NewKeyword(fields.Seller))
+	if hasEmbedding {
+		change.Embedding = change.Embedding.AppendValues(f.generator.ComputeEmbedding(listing))
+	}
+	return change
+}
+
 func (f *workloadFixture) buildCheckpoint(b *testing.B) []byte {
 	x := newIndex(b, f.config)
 	defer x.Close()
 	var changes []Change
 	for number := range *workloadRowCount {
-		change, fields := Change{Key: getKey(number), Version: 1, EmbeddingChanged: true}, f.generator.ComputeFields(getListing(number))
-		change.Fields = change.Fields.Append(categoryField, record.NewKeyword(fields.Category)).Append(expiresField, record.NewInt64(fields.ExpiresAt)).
-			Append(priceField, record.NewInt64(fields.Price)).Append(sellerField, record.NewKeyword(fields.Seller))
-		change.Embedding = change.Embedding.AppendValues(f.generator.ComputeEmbedding(getListing(number)))
-		if changes = append(changes, change); len(changes) == 2000 || number == *workloadRowCount-1 {
+		if changes = append(changes, f.buildChange(getListing(number), true)); len(changes) == 2000 || number == *workloadRowCount-1 {
 			require.NoError(b, x.Apply(changes))
 			changes = changes[:0]
 		}
