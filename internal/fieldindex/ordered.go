@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
-	"slices"
 )
 
 const (
@@ -61,6 +61,8 @@ type orderedIndex struct {
 	pages      pool[page]
 	leaves     pool[leaf]
 	entryCount int
+	// prefetched belongs to the writer.
+	prefetched locationCache
 }
 
 func countMaxLeaves(rowCount int) int { return rowCount/minLeafCount + windowSize }
@@ -101,6 +103,15 @@ func (x *orderedIndex) getSeparator(at location) *sortKey {
 func (x *orderedIndex) getEntries(at location) []uint32 {
 	p := x.getPage(at.pageIndex)
 	return x.leaves.get(p.separators[at.leafIndex].payload)[:p.entryCounts[at.leafIndex]]
+}
+
+// findEntry returns the first index from start on whose entry is from first to
+// first+span, or len(entries). entries is from getEntries.
+func findEntry(entries []uint32, start int, first, span uint32) int {
+	var words [leafCapacity / rowsPerWord]uint64
+	markRange32(words[:], entries[:leafCapacity], first, span)
+	low, high := words[0]&(math.MaxUint64<<start), words[1]&(math.MaxUint64<<max(0, start-rowsPerWord))
+	return min(len(entries), bits.TrailingZeros64(low)+bits.TrailingZeros64(high)*convertToInt(low == 0))
 }
 
 // getNextSeparator returns the exclusive upper bound of a leaf, or nil for the last leaf.
@@ -178,29 +189,6 @@ func (x *orderedIndex) isLess(a, b *sortKey) bool {
 	return subtractKeys(a, b) != 0
 }
 
-// locate returns the leaf whose range contains key.
-func (x *orderedIndex) locate(key *sortKey) location {
-	root, pageIndex, leafIndex := x.root, 0, 0
-	for count := len(root); count > 1; count -= count / 2 {
-		separator := &root[pageIndex+count/2].first
-		isBefore := subtractKeys(key, separator)
-		if needsKeywords(key, separator) {
-			isBefore = convertToInt(x.isLess(key, separator))
-		}
-		pageIndex += count / 2 & (isBefore - 1)
-	}
-	p := x.getPage(pageIndex)
-	for count := root[pageIndex].leafCount; count > 1; count -= count / 2 {
-		separator := &p.separators[leafIndex+count/2]
-		isBefore := subtractKeys(key, separator)
-		if needsKeywords(key, separator) {
-			isBefore = convertToInt(x.isLess(key, separator))
-		}
-		leafIndex += count / 2 & (isBefore - 1)
-	}
-	return location{pageIndex, leafIndex}
-}
-
 // reserveInsert guarantees that the next insert has the memory it needs.
 func (x *orderedIndex) reserveInsert() error {
 	if err := x.leaves.reserve(1); err != nil {
@@ -212,7 +200,7 @@ func (x *orderedIndex) reserveInsert() error {
 // insert adds row. It requires a preceding reserveInsert.
 func (x *orderedIndex) insert(row uint32) {
 	key := x.getSortKey(row)
-	at := x.locate(&key)
+	at := x.locateForWrite(&key)
 	if len(x.getEntries(at)) == leafCapacity {
 		x.rebalanceLeaves(at)
 		at = x.locate(&key)
@@ -225,10 +213,10 @@ func (x *orderedIndex) insert(row uint32) {
 // remove deletes row. It allocates nothing.
 func (x *orderedIndex) remove(row uint32) {
 	key := x.getSortKey(row)
-	at := x.locate(&key)
+	at := x.locateForWrite(&key)
 	entries := x.getEntries(at)
-	position := slices.Index(entries, key.payload)
-	if position < 0 {
+	position := findEntry(entries, 0, key.payload, 0)
+	if position == len(entries) {
 		panic(fmt.Sprintf("row %d is missing from leaf %d of page %d", row, at.leafIndex, at.pageIndex))
 	}
 	entries[position] = entries[len(entries)-1]

@@ -52,6 +52,8 @@ type Table struct {
 	// Scratch memory of Insert and Update, with an item per column.
 	values  []record.Value
 	pending []pendingValue
+
+	prefetch prefetchScratch
 }
 
 // pendingValue is an acquired value that is yet to be stored.

@@ -60,19 +60,24 @@ func (t *Table) Update(row uint32, version uint64, fields record.Fields) (isChan
 	return len(t.pending) > 0, nil
 }
 
-// acquireValues sets pending to the values of fields that differ from those of
-// row, which is NoRow for a new row.
-func (t *Table) acquireValues(row uint32, fields record.Fields) error {
-	defer clear(t.values)
+// decodeValues stores each indexed value of fields at the index of its column.
+func (t *Table) decodeValues(fields record.Fields, values []record.Value) {
 	next := 0
 	for id, value := range fields.All() {
 		for next < len(t.columns) && t.columns[next].field.ID < id {
 			next++
 		}
 		if next < len(t.columns) && t.columns[next].field.ID == id {
-			t.values[next] = value
+			values[next] = value
 		}
 	}
+}
+
+// acquireValues sets pending to the values of fields that differ from those of
+// row, which is NoRow for a new row.
+func (t *Table) acquireValues(row uint32, fields record.Fields) error {
+	defer clear(t.values)
+	t.decodeValues(fields, t.values)
 	t.pending = t.pending[:0]
 	for i, c := range t.columns {
 		if row != NoRow && c.hasValue(row, &t.values[i]) {

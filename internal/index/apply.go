@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
 const (
-	// changesPerSlice keeps the lock for about 0.1 to 0.5 ms at a time.
-	changesPerSlice = 128
+	// changesPerSlice keeps the lock for under 0.1 ms at a time.
+	changesPerSlice = fieldindex.MaxPrefetchCount
 	// minOverlappedChanges row writes are worth a goroutine beside a graph insertion.
 	minOverlappedChanges = 128
 	// The rows of maxInsertCount embeddings are written while the next are linked.
@@ -257,15 +258,8 @@ func (x *Index) deleteVacatedSlots() {
 
 // writeRows applies changes to the table and the links, a slice at a time.
 func (x *Index) writeRows(changes []netChange) error {
-	b := &x.batch
 	for slice := range slices.Chunk(changes, changesPerSlice) {
-		b.rows = b.rows[:0]
-		for _, net := range slice {
-			if net.row != noRow {
-				b.rows = append(b.rows, net.row)
-			}
-		}
-		x.table.PrefetchRows(b.rows)
+		x.prefetchWrites(slice)
 		err := x.runExclusive(func() error {
 			for _, net := range slice {
 				if err := x.writeRow(net); err != nil {
@@ -279,6 +273,24 @@ func (x *Index) writeRows(changes []netChange) error {
 		}
 	}
 	return nil
+}
+
+// prefetchWrites takes the cache misses of a slice before the lock.
+func (x *Index) prefetchWrites(slice []netChange) {
+	var (
+		writes    [changesPerSlice]fieldindex.PlannedWrite
+		rowBuffer [changesPerSlice]uint32
+	)
+	movedRows := rowBuffer[:0]
+	for i, net := range slice {
+		change := &x.batch.changes[net.last]
+		writes[i] = fieldindex.PlannedWrite{Key: change.Key, Row: net.row, Deleted: change.Deleted, Fields: change.Fields}
+		if net.row != noRow && net.lastEmbedding >= 0 {
+			movedRows = append(movedRows, net.row)
+		}
+	}
+	x.links.prefetchRows(movedRows)
+	x.table.PrefetchWrites(writes[:len(slice)])
 }
 
 // writeRow applies one change entirely or not at all.

@@ -79,6 +79,21 @@ func (l *slotLinks) getNextRow(row uint32) uint32 { return l.nextRows.getTarget(
 
 func (l *slotLinks) getPreviousRow(row uint32) uint32 { return l.previousRows.getTarget(row) }
 
+// prefetchRows loads the links of rows and of their slots into the CPU cache. It
+// overwrites rows.
+func (l *slotLinks) prefetchRows(rows []uint32) {
+	l.slots.Prefetch(rows)
+	l.previousRows.Prefetch(rows)
+	l.nextRows.Prefetch(rows)
+	slots := rows[:0]
+	for _, row := range rows {
+		if slot := l.getSlot(row); slot != noSlot {
+			slots = append(slots, slot)
+		}
+	}
+	l.firstRows.Prefetch(slots)
+}
+
 // setSlot moves row from its slot to another. Either may be noSlot.
 func (l *slotLinks) setSlot(row, slot uint32) {
 	if oldSlot := l.getSlot(row); oldSlot != noSlot {

@@ -3,6 +3,7 @@ package memory
 import (
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 )
 
 // PackedArray is an Array of unsigned integers that each take only the bits of
@@ -47,6 +48,15 @@ func (a *PackedArray) Gather(indexes, values []uint32) {
 		offset := uint(index) * width
 		values[i] = uint32(binary.LittleEndian.Uint64(items[offset/8:offset/8+8]) >> (offset % 8) & mask)
 	}
+}
+
+// Prefetch loads the elements at indexes into the CPU cache, with overlapping misses.
+func (a *PackedArray) Prefetch(indexes []uint32) {
+	var loaded byte
+	for _, index := range indexes {
+		loaded += a.array.Items[uint(index)*a.width/8]
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // Set stores value, which is at most the array's maxValue, at index.
