@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -46,6 +47,15 @@ func (r *Recorder) Connect(node, address string) (*Client, error) {
 
 // Close closes the connection.
 func (c *Client) Close() error { return c.connection.Close() }
+
+// CheckReady returns an error unless the node's health service reports SERVING.
+func (c *Client) CheckReady(ctx context.Context) error {
+	response, err := healthv1.NewHealthClient(c.connection).Check(ctx, &healthv1.HealthCheckRequest{})
+	if err == nil && response.Status != healthv1.HealthCheckResponse_SERVING {
+		return fmt.Errorf("the health of node %s is %s, expected SERVING", c.node, response.Status)
+	}
+	return err
+}
 
 func invoke[Request, Response any](
 	ctx context.Context, c *Client, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,

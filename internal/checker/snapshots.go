@@ -30,13 +30,17 @@ func (s *Snapshot) Contains(id string) bool {
 }
 
 // ReadSnapshot reads from firstHash to the end of its shard, and records the snapshot
-// if it is complete. It asks getClient for the client of each later page.
+// if it is complete. It asks getClient for the client of each later page, and
+// for another if that one has no connection.
 func (c *Client) ReadSnapshot(ctx context.Context, firstHash uint64, getClient func() *Client) {
 	response, call := invoke(ctx, c, c.Service.ReadBackup, &lagboundv1.ReadBackupRequest{FirstHash: firstHash})
 	snapshot := Snapshot{Start: call.Start, End: call.End, FirstHash: firstHash, LastHash: response.GetLastHash()}
 	for response.GetNextCursor() != "" {
-		next := getClient()
-		response, call = invoke(ctx, next, next.Service.ReadBackup, &lagboundv1.ReadBackupRequest{Cursor: response.NextCursor})
+		request := &lagboundv1.ReadBackupRequest{Cursor: response.NextCursor}
+		for isPending := true; isPending; isPending = call.Code == NotSent && ctx.Err() == nil {
+			next := getClient()
+			response, call = invoke(ctx, next, next.Service.ReadBackup, request)
+		}
 		snapshot.Records = append(snapshot.Records, decodeRecords(response.GetRecords())...)
 	}
 	if call.Code == "" {

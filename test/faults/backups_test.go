@@ -44,7 +44,11 @@ func (c *testCluster) runCommand(arguments ...string) ([]byte, error) {
 // runBackup allows a failure, since a shard may have no majority.
 func (f *featureWorkload) runBackup(context.Context, generator, *testNode) {
 	run := backupRun{directory: filepath.Join(f.directory, "backup-"+generateToken()), start: f.recorder.ReadClock()}
-	if output, err := f.runCommand("backup", run.directory, "--endpoints", strings.Join(f.processes.GetEndpoints(), ",")); err != nil {
+	var endpoints []string
+	for _, node := range f.getNodes() {
+		endpoints = append(endpoints, node.GRPCAddress)
+	}
+	if output, err := f.runCommand("backup", run.directory, "--endpoints", strings.Join(endpoints, ",")); err != nil {
 		f.logEvent("a backup failed: %v: %.300s", err, output)
 		return
 	}

@@ -23,12 +23,13 @@ import (
 	"github.com/lagbound/lagbound/internal/localcluster"
 )
 
+// recoveryTimeout limits every wait for something that must happen. It detects a
+// cluster that is stuck, not one that is slow.
+var recoveryTimeout = 45 * time.Second
+
 const (
-	// recoveryTimeout limits every wait for something that must happen. It detects a
-	// cluster that is stuck, not one that is slow.
-	recoveryTimeout = 45 * time.Second
-	requestTimeout  = 1500 * time.Millisecond
-	pollInterval    = 25 * time.Millisecond
+	requestTimeout = 1500 * time.Millisecond
+	pollInterval   = 25 * time.Millisecond
 )
 
 // clusterConfig describes a cluster. Zero values select the defaults.
@@ -39,6 +40,11 @@ type clusterConfig struct {
 	lagBound                time.Duration
 	memoryLimit             int64
 	binary                  string
+	// hotSetLifetime is how long an id stays hot, or 0 for the whole run. It bounds the
+	// writes with unknown outcomes on one id, in which linearization time is exponential.
+	hotSetLifetime time.Duration
+	// purgeInterval is the least mean time between the starts of two purges.
+	purgeInterval time.Duration
 	// expectedViolation inverts the test: it passes only if this promise is found broken.
 	expectedViolation checker.Promise
 }
@@ -49,15 +55,28 @@ type testCluster struct {
 	clusterConfig
 	t         *testing.T
 	directory string
+	// processes is nil for an external cluster.
 	processes *localcluster.Cluster
 	recorder  *checker.Recorder
 	// random makes the choices of the fault schedule.
 	random *rand.Rand
 	// workload is nil unless one was started.
-	workload *workload
+	workload      *workload
+	nextNodeIndex int
 
 	mutex sync.Mutex
 	nodes []*testNode
+}
+
+// newTestCluster returns a cluster without nodes.
+func newTestCluster(t *testing.T, config clusterConfig) *testCluster {
+	// The name is short because it is part of a Unix socket's path.
+	directory, err := os.MkdirTemp("", "lagbound-faults-")
+	require.NoError(t, err)
+	return &testCluster{
+		clusterConfig: config, t: t, directory: directory, random: rand.New(rand.NewPCG(config.seed, 0)),
+		recorder: checker.NewRecorder(config.seed, config.lagBound, config.memoryLimit),
+	}
 }
 
 func startCluster(t *testing.T, config clusterConfig) *testCluster {
@@ -70,13 +89,7 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	}
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
-	c := &testCluster{
-		clusterConfig: config, t: t, random: rand.New(rand.NewPCG(config.seed, 0)),
-		recorder: checker.NewRecorder(config.seed, config.lagBound, config.memoryLimit),
-	}
-	// The name is short because it is part of a Unix socket's path.
-	c.directory, err = os.MkdirTemp("", "lagbound-faults-")
-	require.NoError(t, err)
+	c := newTestCluster(t, config)
 	c.processes, err = localcluster.New(localcluster.Config{
 		Binary: config.binary, Directory: c.directory, NodeCount: config.nodeCount, MemoryLimit: config.memoryLimit,
 		Environment: []string{"GOMAXPROCS=4"},
@@ -175,10 +188,7 @@ func (c *testCluster) waitUntilRepaired() {
 	c.t.Helper()
 	c.waitUntil("the cluster is repaired", func(ctx context.Context) error {
 		for _, node := range c.getNodes() {
-			if !node.IsRunning() {
-				c.t.Fatalf("unexpected exit: %v", node.Wait(ctx))
-			}
-			if err := node.WaitUntilReady(ctx); err != nil {
+			if err := node.checkReady(ctx); err != nil {
 				return err
 			}
 			status, call := node.client.GetStatus(ctx)
@@ -248,6 +258,9 @@ var crashPattern = regexp.MustCompile(`(?m)^.*(panic: |fatal error: |DATA RACE).
 
 // checkLog finds crashes that the node recovered from, other than injected ones.
 func (n *testNode) checkLog() error {
+	if n.cluster.processes == nil {
+		return nil
+	}
 	content, err := os.ReadFile(n.LogPath)
 	for _, line := range crashPattern.FindAllString(string(content), -1) {
 		if !strings.Contains(line, faultinject.PanicMessage) {

@@ -73,7 +73,7 @@ func (c *testCluster) killTwoNodes() {
 
 func (c *testCluster) listFirstHashes() (hashes []uint64) {
 	c.waitUntil("routes are returned", func(ctx context.Context) error {
-		response, err := c.getNodes()[0].client.Service.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
+		response, err := c.getNextNode().client.Service.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
 		for _, route := range response.GetRoutes() {
 			hashes = append(hashes, route.FirstHash)
 		}
@@ -90,7 +90,7 @@ func (f *featureWorkload) startFeatures() {
 	f.drainFeed(f.delayedFeed)
 	cold := make([]*checker.Write, coldCount)
 	for i := range cold {
-		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: generator{f.random}.generateContent()}
+		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: generator{Rand: f.random}.generateContent()}
 	}
 	f.write(f.getNodes(), cold...)
 	// Only a cluster without writers is certain to give an empty page.
@@ -150,7 +150,7 @@ func (f *featureWorkload) drainFeed(feed *checker.Feed) {
 func (f *featureWorkload) requireFeedProgress(feed *checker.Feed) {
 	const markerID = "feed-marker"
 	nodes := f.getNodes()
-	f.write(nodes, &checker.Write{Kind: checker.Put, ID: markerID, Content: generator{rand.New(rand.NewPCG(f.seed, 0))}.generateContent()})
+	f.write(nodes, &checker.Write{Kind: checker.Put, ID: markerID, Content: generator{Rand: rand.New(rand.NewPCG(f.seed, 0))}.generateContent()})
 	f.waitUntil("the change feed has delivered "+markerID, func(ctx context.Context) error {
 		page := nodes[len(feed.Pages)%len(nodes)].client.ReadChanges(ctx, feed, maxBatchSize)
 		for _, change := range page.Changes {

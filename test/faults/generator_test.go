@@ -26,14 +26,18 @@ const (
 )
 
 // generator makes the random requests of one client.
-type generator struct{ *rand.Rand }
+type generator struct {
+	*rand.Rand
+	// hotSetIndex selects the hot ids.
+	hotSetIndex int
+}
 
 func (g generator) isChosen(percent int) bool { return g.IntN(100) < percent }
 
 func (g generator) generateID() string {
 	switch choice := g.IntN(100); {
 	case choice < 45:
-		return fmt.Sprintf("hot-%d", g.IntN(hotCount))
+		return fmt.Sprintf("hot-%d", g.hotSetIndex*hotCount+g.IntN(hotCount))
 	case choice < 95:
 		return fmt.Sprintf("warm-%d", g.IntN(1+g.IntN(warmCount)))
 	default:

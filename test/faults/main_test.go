@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	// The import invalidates cached test results when the server changes.
-	_ "github.com/lagbound/lagbound/internal/cli"
+	// The import also invalidates cached test results when the server changes.
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 const (
@@ -37,6 +37,8 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	clustertest.RunSubcommand()
+	flag.DurationVar(&recoveryTimeout, "recovery-timeout", recoveryTimeout, "limit on each wait for the cluster")
 	flag.Parse()
 	clusterSlots = make(chan struct{}, max(1, *clusterLimit))
 	var err error

@@ -53,6 +53,14 @@ func (c *testCluster) joinNode() {
 	c.logEvent("the cluster has %d shards", len(c.getStatus(joined).Shards))
 }
 
+// decommission repeats the request, each time at the node that getNode returns.
+func (c *testCluster) decommission(name string, getNode func() *testNode) {
+	c.waitUntil(name+" is decommissioned", func(ctx context.Context) error {
+		_, err := getNode().client.Service.Decommission(ctx, &lagboundv1.DecommissionRequest{Name: name})
+		return err
+	})
+}
+
 func (c *testCluster) decommissionNode() {
 	if len(c.getNodes()) == c.replicaCount {
 		c.joinNode()
@@ -62,10 +70,9 @@ func (c *testCluster) decommissionNode() {
 	remaining := c.getNodes(victim)
 	poll, finish := c.crashDuringChange(remaining)
 	c.logEvent("decommission %s", victim)
-	c.waitUntil(victim.Name+" is decommissioned", func(ctx context.Context) error {
+	c.decommission(victim.Name, func() *testNode {
 		poll()
-		_, err := remaining[0].client.Service.Decommission(ctx, &lagboundv1.DecommissionRequest{Name: victim.Name})
-		return err
+		return remaining[0]
 	})
 	finish()
 	victim.isDecommissioned.Store(true)

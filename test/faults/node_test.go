@@ -20,7 +20,8 @@ import (
 	"github.com/lagbound/lagbound/internal/localcluster"
 )
 
-// testNode is a node with a recording client and a control directory.
+// testNode is a node with a recording client and a control directory. A node of an
+// external cluster has only the client, a name and a gRPC address.
 type testNode struct {
 	*localcluster.Node
 	cluster          *testCluster
@@ -30,9 +31,15 @@ type testNode struct {
 }
 
 func (c *testCluster) addNode(process *localcluster.Node) *testNode {
-	node := &testNode{Node: process, cluster: c, controlDirectory: filepath.Join(c.directory, process.Name+".faults")}
+	node := c.connectNode(process)
+	node.controlDirectory = filepath.Join(c.directory, process.Name+".faults")
 	require.NoError(c.t, os.Mkdir(node.controlDirectory, 0o700))
 	process.Environment = append(process.Environment, faultinject.DirectoryVariable+"="+node.controlDirectory)
+	return node
+}
+
+func (c *testCluster) connectNode(process *localcluster.Node) *testNode {
+	node := &testNode{Node: process, cluster: c}
 	var err error
 	node.client, err = c.recorder.Connect(process.Name, process.GRPCAddress)
 	require.NoError(c.t, err)
@@ -43,6 +50,17 @@ func (c *testCluster) addNode(process *localcluster.Node) *testNode {
 }
 
 func (n *testNode) String() string { return n.Name }
+
+// checkReady fails the test if the node's local process has exited.
+func (n *testNode) checkReady(ctx context.Context) error {
+	if n.cluster.processes == nil {
+		return n.client.CheckReady(ctx)
+	}
+	if !n.IsRunning() {
+		n.cluster.t.Fatalf("unexpected exit: %v", n.Wait(ctx))
+	}
+	return n.WaitUntilReady(ctx)
+}
 
 func (n *testNode) start() {
 	n.cluster.logEvent("start %s", n)

@@ -54,6 +54,13 @@ func (b batch) sendUnsettled(ctx context.Context, node *testNode) error {
 	return nil
 }
 
+// getNextNode returns each node in turn, so that a retry goes around a failed one.
+func (c *testCluster) getNextNode() *testNode {
+	nodes := c.getNodes()
+	c.nextNodeIndex++
+	return nodes[c.nextNodeIndex%len(nodes)]
+}
+
 // settle retries a batch at each of nodes in turn, until every write has a final result.
 func (c *testCluster) settle(nodes []*testNode, writes batch) {
 	c.t.Helper()

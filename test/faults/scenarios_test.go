@@ -95,7 +95,7 @@ func (c *testCluster) startQueries(nodes []*testNode, generate func(generator) c
 	var clients sync.WaitGroup
 	running, cancel := context.WithCancel(context.Background())
 	for i, node := range nodes {
-		random := generator{rand.New(rand.NewPCG(c.seed, uint64(i)))}
+		random := generator{Rand: rand.New(rand.NewPCG(c.seed, uint64(i)))}
 		clients.Go(func() {
 			for running.Err() == nil {
 				runWithTimeout(requestTimeout, func(ctx context.Context) { node.client.Query(ctx, generate(random)) })

@@ -56,7 +56,7 @@ func (c *testCluster) stopWorkload() {
 
 func (w *workload) newGenerator() generator {
 	w.clientCount++
-	return generator{rand.New(rand.NewPCG(w.cluster.seed, w.clientCount))}
+	return generator{Rand: rand.New(rand.NewPCG(w.cluster.seed, w.clientCount))}
 }
 
 func (w *workload) startClients(node *testNode) {
@@ -96,6 +96,9 @@ func (w *workload) startClient(node *testNode, interval time.Duration, action fu
 			case <-w.stopped:
 				return
 			case <-time.After(time.Duration(random.Int64N(int64(2 * interval)))):
+			}
+			if lifetime := w.cluster.hotSetLifetime; lifetime > 0 {
+				random.hotSetIndex = int(w.cluster.recorder.ReadClock() / lifetime)
 			}
 			target := node
 			if target == nil {
@@ -175,7 +178,7 @@ func (w *workload) advancePurges(ctx context.Context, _ generator, node *testNod
 	count := len(w.purges)
 	if count > 0 && w.purges[count-1].DoneAt == 0 {
 		node.client.PollPurge(ctx, w.purges[count-1])
-	} else if count < purgeGroupCount {
+	} else if count < purgeGroupCount && w.cluster.recorder.ReadClock() >= time.Duration(count)*w.cluster.purgeInterval {
 		if purge := node.client.CreatePurge(ctx, checker.Filter{ExpiresAt: int64(count + 1)}); purge.Code == "" {
 			w.purges = append(w.purges, purge)
 		}

@@ -1,0 +1,225 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+const (
+	// maxExternalDuration leaves time for the last retries within the 10 minutes of an idempotency key.
+	maxExternalDuration = 5 * time.Minute
+	// Unused fields lower a node's record capacity, and so the size at which a shard splits.
+	unusedFieldCount = 60
+	// minMemberCount exceeds the replica count, since a shard that is on every node does not split.
+	minMemberCount = 4
+	// roundCount rounds each split shards and decommission a node.
+	roundCount = 3
+	// fillerRangeBits selects the hash range of one round's filler records: 1/8 of all hashes.
+	fillerRangeBits = 3
+)
+
+var (
+	externalEndpoints = flag.String("endpoints", "", "comma-separated gRPC addresses of all nodes of TestExternalCluster, including those that start later")
+	externalDuration  = flag.Duration("duration", 2*time.Minute, "time in which TestExternalCluster expects faults")
+	externalSeed      = flag.Uint64("seed", 1, "seed of TestExternalCluster")
+)
+
+// externalWorkload is the feature workload on a cluster whose processes and faults
+// the test does not control.
+type externalWorkload struct {
+	featureWorkload
+	topology          topologyObserver
+	decommissionCount int
+}
+
+// TestExternalCluster initializes the running nodes at -endpoints, and checks them
+// while another program injects faults.
+func TestExternalCluster(t *testing.T) {
+	if *externalEndpoints == "" {
+		t.Skip("runs with -endpoints")
+	}
+	require.True(t, *externalDuration > 0 && *externalDuration <= maxExternalDuration,
+		"-duration is %s, expected above 0 and at most %s", *externalDuration, maxExternalDuration)
+	connectExternalCluster(t, strings.Split(*externalEndpoints, ","), *externalSeed, *externalDuration).run(*externalDuration)
+}
+
+func initializeExternalCluster(t *testing.T, endpoints []string) *lagboundv1.StatusResponse {
+	connection, err := client.New(client.Config{Endpoints: endpoints})
+	require.NoError(t, err)
+	defer connection.Close()
+	fields := map[string]string{"seller": "keyword", "category": "keyword", "price": "int64", "expires_at": "int64"}
+	for i := range unusedFieldCount {
+		fields[fmt.Sprint("unused_", i)] = "int64"
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+	defer cancel()
+	_, err = connection.Init(ctx, &lagboundv1.InitRequest{
+		Schema: &lagboundv1.Schema{Dimensions: checker.Dimensions, Metric: "cosine", Fields: fields},
+		Shards: 2, Replicas: 3, LagBoundMs: 2000, ExpectNodes: minMemberCount,
+	})
+	require.NoError(t, err, "init")
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	require.NoError(t, err, "status")
+	require.Zero(t, status.RecordCount, "record_count of the cluster")
+	return status
+}
+
+func connectExternalCluster(t *testing.T, endpoints []string, seed uint64, duration time.Duration) *externalWorkload {
+	status := initializeExternalCluster(t, endpoints)
+	config := clusterConfig{
+		seed: seed, replicaCount: 3, lagBound: time.Duration(status.LagBoundMs) * time.Millisecond,
+		hotSetLifetime: 10 * time.Second, purgeInterval: duration / purgeGroupCount,
+	}
+	for _, node := range status.Nodes {
+		if limit := int64(node.MemoryLimitBytes); limit != 0 {
+			require.Contains(t, []int64{0, limit}, config.memoryLimit, "node %s has another memory limit", node.Name)
+			config.memoryLimit = limit
+		}
+	}
+	var err error
+	config.binary, err = os.Executable()
+	require.NoError(t, err)
+	c := newTestCluster(t, config)
+	t.Cleanup(c.finish)
+	for _, endpoint := range endpoints {
+		c.connectNode(&localcluster.Node{Name: endpoint, GRPCAddress: endpoint})
+	}
+	return &externalWorkload{featureWorkload: featureWorkload{testCluster: c}}
+}
+
+// run requires availability only after duration, when the faults have ended. Every
+// answer is checked, whenever it was given.
+func (e *externalWorkload) run(duration time.Duration) {
+	e.startFeatures()
+	e.workload.startClient(nil, 50*time.Millisecond, func(ctx context.Context, _ generator, node *testNode) {
+		status, _ := node.client.GetStatus(ctx)
+		e.topology.observe(status)
+	})
+	start := e.recorder.ReadClock()
+	e.logEvent("the workload has started, and faults must end within %s", duration)
+	for round := range roundCount {
+		time.Sleep(start + duration*time.Duration(2*round+1)/(2*roundCount+1) - e.recorder.ReadClock())
+		e.splitShards(round)
+		e.decommissionMember()
+	}
+	time.Sleep(start + duration - e.recorder.ReadClock())
+
+	e.logEvent("the quiet period has started")
+	e.excludeNonMembers()
+	e.waitUntilRepaired()
+	e.logEvent("repaired")
+	boundedQuery := probeQuery
+	boundedQuery.IsStrong = false
+	for _, node := range e.getNodes() {
+		e.requireProgress([]*testNode{node})
+	}
+	time.Sleep(e.lagBound)
+	for _, node := range e.getNodes() {
+		e.query(node, boundedQuery)
+	}
+	end := e.recorder.ReadClock()
+	e.finishFeatures()
+	e.summarizeCoverage(start, end)
+}
+
+// waitForStatus returns the first status of any node that passes check.
+func (e *externalWorkload) waitForStatus(description string, check func(*lagboundv1.StatusResponse) bool) (status *lagboundv1.StatusResponse) {
+	e.waitUntil(description, func(ctx context.Context) error {
+		var call checker.Call
+		if status, call = e.getNextNode().client.GetStatus(ctx); call.Code == "" && !check(status) {
+			return fmt.Errorf("status is %v", status)
+		}
+		return convertCall(call)
+	})
+	return status
+}
+
+// computeMinCapacity returns 0 if no node reports its capacity.
+func computeMinCapacity(status *lagboundv1.StatusResponse) (capacity int) {
+	for _, node := range status.Nodes {
+		if next := int(node.RecordCapacity); next > 0 && (capacity == 0 || next < capacity) {
+			capacity = next
+		}
+	}
+	return capacity
+}
+
+// splitShards writes more records into one narrow hash range than a shard may hold,
+// so that its shard splits repeatedly, and deletes them again.
+func (e *externalWorkload) splitShards(round int) {
+	status := e.waitForStatus("a node reports its capacity", func(status *lagboundv1.StatusResponse) bool { return computeMinCapacity(status) > 0 })
+	// A shard splits above a third of the smallest capacity, which rises while an index is dropped.
+	recordCount, rangeIndex := computeMinCapacity(status)*2/5, uint64(3*round)
+	var puts []*checker.Write
+	for i := 0; len(puts) < recordCount; i++ {
+		if id := fmt.Sprint("filler-", i); checker.HashID(id)>>(64-fillerRangeBits) == rangeIndex {
+			puts = append(puts, newPut(id, checker.Content{Seller: "filler"}))
+		}
+	}
+	e.logEvent("write %d records to split one of %d shards", recordCount, len(status.Shards))
+	e.write(e.getNodes(), puts...)
+	e.waitForStatus("a shard has split", func(next *lagboundv1.StatusResponse) bool { return len(next.Shards) > len(status.Shards) })
+	e.sleepBetween(2*time.Second, 4*time.Second)
+	e.write(e.getNodes(), generateDeletes(listWriteIDs(puts)...)...)
+}
+
+func listLiveNodes(status *lagboundv1.StatusResponse) []*lagboundv1.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.GetNodes()), func(node *lagboundv1.NodeStatus) bool {
+		return node.State != lagboundv1.NodeState_NODE_STATE_LIVE
+	})
+}
+
+// decommissionMember removes the live node with the most replicas, if minMemberCount members remain.
+func (e *externalWorkload) decommissionMember() {
+	status := e.waitForStatus("a node is live", func(status *lagboundv1.StatusResponse) bool { return len(listLiveNodes(status)) > 0 })
+	if len(status.Nodes) <= minMemberCount {
+		return
+	}
+	name := slices.MaxFunc(listLiveNodes(status), func(a, b *lagboundv1.NodeStatus) int { return int(a.ReplicaCount) - int(b.ReplicaCount) }).Name
+	e.logEvent("decommission %s", name)
+	e.decommission(name, e.getNextNode)
+	e.decommissionCount++
+	e.logEvent("%s is decommissioned", name)
+}
+
+// excludeNonMembers waits until as many endpoints are ready as the cluster has live
+// members, and all shards are on those. It then stops using the other endpoints.
+func (e *externalWorkload) excludeNonMembers() {
+	var ready []*testNode
+	e.waitUntil("every live member is ready", func(ctx context.Context) error {
+		var failures error
+		ready = slices.DeleteFunc(e.getNodes(), func(node *testNode) bool {
+			var err error
+			// An endpoint that drops packets must not use up the timeout of the others.
+			runWithTimeout(requestTimeout/2, func(ctx context.Context) { err = node.checkReady(ctx) })
+			failures = errors.Join(failures, err)
+			return err != nil
+		})
+		if len(ready) == 0 {
+			return failures
+		}
+		status, call := ready[0].client.GetStatus(ctx)
+		if liveCount := len(listLiveNodes(status)); liveCount != len(ready) {
+			return errors.Join(fmt.Errorf("%d members are live and %d endpoints are ready", liveCount, len(ready)), convertCall(call), failures)
+		}
+		return e.checkReplicas(status)
+	})
+	for _, node := range e.getNodes(ready...) {
+		e.logEvent("%s is not a live member", node)
+		node.isDecommissioned.Store(true)
+	}
+}
