@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -61,6 +62,8 @@ type FaultResult struct {
 	// ReadySeconds is the time from the end of the downtime until every replica of
 	// the failed nodes served. It is nil if the next fault came first.
 	ReadySeconds *float64 `json:"ready_seconds"`
+	// Failover is nil if every node failed.
+	Failover *Failover `json:"failover"`
 }
 
 // prepareFaults validates faults. It must precede the start of the nodes.
@@ -128,37 +131,47 @@ func (r *runner) runFaults(ctx context.Context, start time.Time) error {
 		if !concurrent.Sleep(ctx, time.Until(start.Add(fault.Time))) {
 			return context.Cause(ctx)
 		}
-		name, err := r.resolveNode(ctx, fault)
-		if err != nil {
+		var next time.Time
+		if index+1 < len(faults) {
+			next = start.Add(faults[index+1].Time)
+		}
+		result := FaultResult{Kind: fault.Kind, Second: time.Since(start).Seconds()}
+		if err := r.runFault(ctx, fault, next, &result); err != nil {
 			return err
 		}
-		result, nodes := FaultResult{Kind: fault.Kind, Node: name, Second: time.Since(start).Seconds()}, r.config.Local.findNodes(name)
-		r.recorder.Load().setEvent(string(fault.Kind), true)
-		r.printProgress("%s %s for %s", fault.Kind, name, fault.Downtime)
-		endFault, err := r.config.Local.beginFault(fault.Kind, nodes)
-		if err != nil {
-			return err
-		}
-		if !concurrent.Sleep(ctx, fault.Downtime) {
-			return context.Cause(ctx)
-		}
-		end := time.Now()
-		if err := endFault(); err != nil {
-			return err
-		}
-		deadline := end.Add(r.config.SettleTimeout)
-		isLast := index == len(faults)-1
-		if !isLast {
-			deadline = start.Add(faults[index+1].Time)
-		}
-		if err := waitUntilReady(ctx, nodes, deadline); err == nil {
-			result.ReadySeconds = new(time.Since(end).Seconds())
-		} else if isLast {
-			return fmt.Errorf("recovery of %s: %w", name, err)
-		}
-		r.recorder.Load().setEvent(string(fault.Kind), false)
 		r.report.Faults = append(r.report.Faults, result)
 	}
+	return nil
+}
+
+// runFault executes one fault. next is the time of the following one, or zero.
+func (r *runner) runFault(ctx context.Context, fault Fault, next time.Time, result *FaultResult) (err error) {
+	if result.Node, err = r.resolveNode(ctx, fault); err != nil {
+		return err
+	}
+	nodes := r.config.Local.findNodes(result.Node)
+	r.recorder.Load().setEvent(string(fault.Kind), true)
+	r.printProgress("%s %s for %s", fault.Kind, result.Node, fault.Downtime)
+	endFault, err := r.config.Local.beginFault(fault.Kind, nodes)
+	if err != nil {
+		return err
+	}
+	var measurement sync.WaitGroup
+	defer measurement.Wait()
+	measurement.Go(func() { result.Failover = r.measureFailover(ctx, nodes, fault.Downtime) })
+	if !concurrent.Sleep(ctx, fault.Downtime) {
+		return context.Cause(ctx)
+	}
+	end := time.Now()
+	if err := endFault(); err != nil {
+		return err
+	}
+	if err := waitUntilReady(ctx, nodes, cmp.Or(next, end.Add(r.config.SettleTimeout))); err == nil {
+		result.ReadySeconds = new(time.Since(end).Seconds())
+	} else if next.IsZero() {
+		return fmt.Errorf("recovery of %s: %w", result.Node, err)
+	}
+	r.recorder.Load().setEvent(string(fault.Kind), false)
 	return nil
 }
 

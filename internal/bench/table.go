@@ -73,6 +73,10 @@ func (r *Report) writeEvents(w io.Writer) {
 			recovery = fmt.Sprintf("ready %.1f s after its end", *fault.ReadySeconds)
 		}
 		fmt.Fprintf(w, "%s of %s at %.1f s: %s\n", fault.Kind, fault.Node, fault.Second, recovery)
+		if failover := fault.Failover; failover != nil {
+			fmt.Fprintf(w, "  through the healthy nodes: slowest write %.0f ms (%d failed), slowest search %.0f ms (%d failed)\n",
+				failover.Writes.MaxMs, failover.Writes.Failed, failover.Searches.MaxMs, failover.Searches.Failed)
+		}
 	}
 }
 

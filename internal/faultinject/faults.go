@@ -24,6 +24,7 @@ const (
 	PanicMessage = "injected fault"
 
 	faultsName    = "faults.json"
+	pausedName    = "paused"
 	socketName    = "socket"
 	reloadTimeout = 30 * time.Second
 )
@@ -102,6 +103,12 @@ func requestReload(directory string) error {
 // HasFired reports whether trigger has fired in the node that uses directory.
 func HasFired(directory string, trigger Trigger) bool {
 	_, err := os.Stat(trigger.getMarkerPath(directory))
+	return err == nil
+}
+
+// HasPaused reports whether the node that uses directory has ever blocked at a PausedFailpoint.
+func HasPaused(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, pausedName))
 	return err == nil
 }
 

@@ -84,6 +84,9 @@ func (i *Injector) load() error {
 func (i *Injector) ReachFailpoint(name string) {
 	faults := i.current.Load()
 	for ; faults.PausedFailpoint == name; faults = i.current.Load() {
+		if err := os.WriteFile(filepath.Join(i.directory, pausedName), nil, 0o600); err != nil {
+			panic(err)
+		}
 		<-faults.replaced
 	}
 	trigger := faults.Trigger
