@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transfer"
 	"github.com/lagbound/lagbound/internal/transfer/rowformat"
 )
@@ -39,21 +41,15 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 	if err := c.overrideFilter(streams, &config.Filter); err != nil {
 		return err
 	}
-	connection, err := c.connect()
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	config.Cluster = connection
-	if config.Schema, err = fetchSchema(ctx, connection); err != nil {
-		return err
-	}
-	// The count also validates the filter before a file is created.
-	total, err := connection.Count(ctx, &lagboundv1.CountRequest{Filter: config.Filter})
-	if err != nil {
-		return err
-	}
-	return c.exportRecords(ctx, streams, config, total.GetCount())
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema) (err error) {
+		config.Cluster, config.Schema = connection, schema
+		// The count also validates the filter before a file is created.
+		total, err := connection.Count(ctx, &lagboundv1.CountRequest{Filter: config.Filter})
+		if err != nil {
+			return err
+		}
+		return c.exportRecords(ctx, streams, config, total.GetCount())
+	})
 }
 
 func (c *exportCommand) exportRecords(ctx context.Context, streams *streams, config transfer.ExportConfig, totalCount uint64) (err error) {

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transfer"
 	"github.com/lagbound/lagbound/internal/transfer/rowformat"
 )
@@ -48,21 +50,15 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr); err != nil {
 		return err
 	}
-	connection, err := c.connect()
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	config.Cluster = connection
-	if config.Schema, err = fetchSchema(ctx, connection); err != nil {
-		return err
-	}
-	options := rowformat.ReadOptions{Schema: config.Schema, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns}
-	if config.Input, err = transfer.OpenInput(source, format, options); err != nil {
-		return fmt.Errorf("%s: %w; nothing was imported", name, err)
-	}
-	defer config.Input.Close()
-	return c.importRows(ctx, streams, config, name, format.GetPositionUnit())
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema) (err error) {
+		config.Cluster, config.Schema = connection, schema
+		options := rowformat.ReadOptions{Schema: config.Schema, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns}
+		if config.Input, err = transfer.OpenInput(source, format, options); err != nil {
+			return fmt.Errorf("%s: %w; nothing was imported", name, err)
+		}
+		defer config.Input.Close()
+		return c.importRows(ctx, streams, config, name, format.GetPositionUnit())
+	})
 }
 
 func (c *importCommand) importRows(ctx context.Context, streams *streams, config transfer.ImportConfig, name, unit string) error {

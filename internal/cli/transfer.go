@@ -38,12 +38,22 @@ func (f *transferFlags) selectFormat(path string) (rowformat.Format, error) {
 	return format, nil
 }
 
-func fetchSchema(ctx context.Context, connection *client.Client) (*record.Schema, error) {
+// withCluster connects, fetches the schema, calls run and closes the connection.
+func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema) error) error {
+	connection, err := f.connect()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
 	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return transfer.ParseSchema(status.GetSchema())
+	schema, err := transfer.ParseSchema(status.GetSchema())
+	if err != nil {
+		return err
+	}
+	return run(connection, schema)
 }
 
 // printSummary prints summary with --json, and otherwise text.
