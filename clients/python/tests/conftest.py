@@ -42,9 +42,9 @@ def binary(tmp_path_factory: pytest.TempPathFactory) -> str:
     return path
 
 
-@pytest.fixture(scope="session")
-def cluster(binary: str, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    log_path = tmp_path_factory.mktemp("dev") / "output"
+@contextmanager
+def start_cluster(binary: str, log_directory: Path) -> Iterator[Cluster]:
+    log_path = log_directory / "output"
     arguments = [binary, "dev", "--base-port", "0", "--dimensions", "4", "--metric", "l2"]
     with run_process(arguments, log_path) as process:
         deadline = time.monotonic() + STARTUP_TIMEOUT
@@ -55,6 +55,12 @@ def cluster(binary: str, tmp_path_factory: pytest.TempPathFactory) -> Iterator[C
         rows = re.findall(r"^n\d+ +(\d+) +http://(\S+) +(\S+)", output, re.MULTILINE)
         pids, http_addresses, grpc_addresses = zip(*rows, strict=True)
         yield Cluster([int(pid) for pid in pids], list(http_addresses), list(grpc_addresses))
+
+
+@pytest.fixture(scope="session")
+def cluster(binary: str, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with start_cluster(binary, tmp_path_factory.mktemp("dev")) as cluster:
+        yield cluster
 
 
 @pytest.fixture

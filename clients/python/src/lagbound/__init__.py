@@ -1,9 +1,11 @@
 """Python client for Lagbound. Start with `Client`."""
 
+from lagbound._backup import BackupPage
 from lagbound._client import Client
 from lagbound._errors import (
     BatchError,
     CapacityExceededError,
+    CursorExpiredError,
     InvalidArgumentError,
     LagboundError,
     NotFoundError,
@@ -16,17 +18,33 @@ from lagbound._errors import (
     WriteResult,
 )
 from lagbound._operations import Delete, Operation, Patch, Put
-from lagbound._results import Count, Purge, Record, Records, Status, Verification
+from lagbound._results import (
+    Change,
+    ChangePage,
+    Count,
+    Expiry,
+    Purge,
+    Record,
+    Records,
+    Schema,
+    Status,
+    Verification,
+)
 from lagbound._values import UNCHANGED, Consistency, Fields, Filter
 
 __all__ = [
     "UNCHANGED",
+    "BackupPage",
     "BatchError",
     "CapacityExceededError",
+    "Change",
+    "ChangePage",
     "Client",
     "Consistency",
     "Count",
+    "CursorExpiredError",
     "Delete",
+    "Expiry",
     "Fields",
     "Filter",
     "InvalidArgumentError",
@@ -41,6 +59,7 @@ __all__ = [
     "Put",
     "Record",
     "Records",
+    "Schema",
     "Status",
     "UnauthenticatedError",
     "UnavailableError",

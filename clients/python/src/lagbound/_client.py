@@ -3,21 +3,22 @@
 import os
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, Self, cast
+from typing import Any, Self
 from urllib.parse import quote
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from lagbound._administration import Administration
 from lagbound._errors import BatchError, InvalidArgumentError, NotFoundError, WriteResult
 from lagbound._operations import Delete, Operation, Patch, Put
 from lagbound._results import (
+    ChangePage,
     Count,
     Purge,
     Record,
     Records,
-    Status,
-    Verification,
+    decode_changes,
     decode_page,
     decode_records,
 )
@@ -31,14 +32,15 @@ from lagbound._values import (
     Unchanged,
     convert_embeddings,
     convert_ids,
-    encode_json,
+    encode_members,
 )
 from lagbound._writer import MAX_BATCH_SIZE, Writer
 
 _PURGE_POLL_INTERVAL = 0.2
+_MAX_FEED_WAIT = 30
 
 
-class Client:
+class Client(Administration):
     """A connection pool to a cluster. It connects on first use, and threads may share it.
 
     Args:
@@ -166,10 +168,6 @@ class Client:
     ) -> bool:
         """Remove a record, and return whether it existed."""
         return self._write_one(Delete(id, if_version=if_version), idempotency_key).found
-
-    def _post(self, path: str, policy: Policy = Policy.READ, **members: object) -> dict[str, Any]:
-        body = encode_json({key: value for key, value in members.items() if value is not None})
-        return self._transport.send("POST", path, body, policy)
 
     def get(self, id: str) -> Record:
         """Read a record with its embedding, linearizably, or raise NotFoundError."""
@@ -316,10 +314,27 @@ class Client:
             time.sleep(_PURGE_POLL_INTERVAL)
         return purge
 
-    def get_status(self) -> Status:
-        """Return the nodes, shards and schema."""
-        return cast(Status, self._transport.send("GET", "/v1/status"))
+    def read_changes(
+        self,
+        cursor: str | None = None,
+        *,
+        limit: int | None = None,
+        wait: float = 0.0,
+        with_embedding: bool = False,
+        with_payload: bool = False,
+    ) -> ChangePage:
+        """Return the changes after `cursor`, waiting up to `wait` seconds (at most 30) for one.
 
-    def verify(self) -> Verification:
-        """Compare every index with its base data, and replicas with each other."""
-        return cast(Verification, self._post("/v1/verify", Policy.LONG_RUNNING))
+        Without `cursor`, it returns a cursor for the present. It raises CursorExpiredError once
+        the changes are past retention.
+        """
+        if not 0 <= wait <= _MAX_FEED_WAIT:
+            raise InvalidArgumentError(f"wait is {wait}, expected 0 to {_MAX_FEED_WAIT} seconds")
+        body = encode_members(
+            cursor=cursor,
+            limit=limit,
+            wait_ms=round(1000 * wait),
+            with_embedding=with_embedding,
+            with_payload=with_payload,
+        )
+        return decode_changes(self._transport.send("POST", "/v1/changes", body, wait=wait))

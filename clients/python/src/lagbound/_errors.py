@@ -77,6 +77,12 @@ class CapacityExceededError(LagboundError):
     code = "CAPACITY_EXCEEDED"
 
 
+class CursorExpiredError(LagboundError):
+    """The changes after a change feed cursor are past retention."""
+
+    code = "CURSOR_EXPIRED"
+
+
 _CLASSES_BY_CODE = {subclass.code: subclass for subclass in LagboundError.__subclasses__()}
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
-from typing import Any, Literal, Self, TypedDict
+from typing import Any, Literal, Self, TypeAlias, TypedDict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 # the midpoint between two float32 values, from where a cast rounds to the wrong one.
 _MIDPOINT = 7.038531e-26
 _MIDPOINT_SOURCE = np.uint32(0x15AE43FD).view(np.float32)
+
+PurgeState: TypeAlias = Literal["running", "done", "canceled"]
 
 
 @dataclass(slots=True, eq=False)
@@ -80,8 +82,30 @@ class Purge:
     """The progress of a purge."""
 
     id: str
-    state: Literal["running", "done", "canceled"]
+    state: PurgeState
     deleted_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """One entry of the change feed. `record` has the id, version and fields after the change.
+
+    `superseded` means that the payload is unknown, because a later change to the id follows.
+    """
+
+    record: Record
+    deleted: bool
+    embedding_changed: bool
+    superseded: bool
+
+
+@dataclass(frozen=True, slots=True)
+class ChangePage:
+    """Changes, and the cursor after them. The changes of `missing_shards` follow in later pages."""
+
+    changes: list[Change]
+    cursor: str
+    missing_shards: Sequence[int]
 
 
 class Schema(TypedDict):
@@ -105,6 +129,7 @@ class NodeStatus(TypedDict):
     zone: str
     grpc_address: str
     http_address: str
+    refusal_counts: dict[str, int]
 
 
 class ReplicaStatus(TypedDict):
@@ -120,6 +145,28 @@ class ShardStatus(TypedDict):
     record_count: int
 
 
+class IndexStatus(TypedDict):
+    field: str
+    state: Literal["building", "ready", "dropped"]
+    progress: float
+
+
+class Expiry(TypedDict):
+    """The expiry schedule. `next_run_at` is in Unix seconds."""
+
+    field: str
+    interval_seconds: int
+    daily_at: str
+    next_run_at: int
+    last_purge_id: str
+
+
+class PurgeStatus(TypedDict):
+    purge_id: str
+    state: PurgeState
+    deleted_count: int
+
+
 class Status(TypedDict):
     """The response of GET /v1/status."""
 
@@ -131,6 +178,9 @@ class Status(TypedDict):
     schema: Schema
     lag_bound_ms: int
     warnings: list[str]
+    indexes: list[IndexStatus]
+    expiry: Expiry | None
+    purges: list[PurgeStatus]
 
 
 class Verification(TypedDict):
@@ -168,6 +218,18 @@ def decode_records(objects: Sequence[Mapping[str, Any]]) -> list[Record]:
         )
         for item in objects
     ]
+
+
+def decode_changes(response: Mapping[str, Any]) -> ChangePage:
+    """Convert a response of the change feed."""
+    items = response["changes"]
+    changes = [
+        Change(record, item["deleted"], item["embedding_changed"], item["superseded"])
+        for item, record in zip(
+            items, decode_records([item["record"] for item in items]), strict=True
+        )
+    ]
+    return ChangePage(changes, response["cursor"], response["missing_shards"])
 
 
 def decode_page(response: Mapping[str, Any]) -> Records:

@@ -5,10 +5,10 @@ import itertools
 import os
 import random
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from http.client import HTTPException
-from typing import Any
+from typing import Any, TypeAlias
 
 import orjson
 
@@ -33,6 +33,8 @@ _MIN_ATTEMPT_TIMEOUT = 0.25
 _DOWN_INTERVAL = 5.0
 _PROXY_ERRORS = {401: UnauthenticatedError, 403: PermissionDeniedError}
 
+Parser: TypeAlias = Callable[[bytes], object]
+
 
 class Policy(enum.Enum):
     """How a request may be repeated."""
@@ -55,10 +57,12 @@ class Timeouts:
     connect: float
 
 
-def _decode_response(url: str, status: int, data: bytes, is_mutation: bool) -> dict[str, Any]:
+def _decode_response(
+    url: str, status: int, data: bytes, is_mutation: bool, parse: Parser
+) -> dict[str, Any]:
     try:
-        body = orjson.loads(data)
-    except orjson.JSONDecodeError:
+        body = (parse if status == 200 else orjson.loads)(data)
+    except ValueError:
         body = None
     if isinstance(body, dict):
         if status == 200:
@@ -120,11 +124,14 @@ class Transport:
         policy: Policy,
         timeout: float,
         headers: Mapping[str, str] | None = None,
+        *,
+        wait: float = 0.0,
+        parse: Parser = orjson.loads,
     ) -> dict[str, Any]:
         """Make one attempt, and raise LagboundError if it fails."""
         endpoint = self._select_endpoint()
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
-        read_timeout = None if policy is Policy.LONG_RUNNING else timeout
+        read_timeout = None if policy is Policy.LONG_RUNNING else timeout + wait
         request = (method, path, body, {**self._headers, **headers} if headers else self._headers)
         connection = None
         try:
@@ -138,21 +145,31 @@ class Transport:
         self._has_responded = True
         if status in (502, 503, 504):
             endpoint.failed_at = time.monotonic()
-        return _decode_response(endpoint.url, status, data, is_mutation)
+        return _decode_response(endpoint.url, status, data, is_mutation, parse)
 
     def send(
-        self, method: str, path: str, body: bytes | None = None, policy: Policy = Policy.READ
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        policy: Policy = Policy.READ,
+        *,
+        wait: float = 0.0,
+        parse: Parser = orjson.loads,
     ) -> dict[str, Any]:
-        """Send a request until it succeeds, fails permanently or times out."""
-        schedule = RetrySchedule(self, self.timeouts.total)
+        """Send a request until it succeeds, fails permanently or times out.
+
+        `wait` is the time in seconds for which the node may hold the request, which extends the
+        timeouts. `parse` decodes the body of a successful response.
+        """
+        schedule = RetrySchedule(self, self.timeouts.total + wait)
         may_be_applied = False
         for timeout in schedule:
             try:
                 # An attempt that cannot be repeated gets all the time.
                 is_single = policy is Policy.AT_MOST_ONCE
-                return self.send_once(
-                    method, path, body, policy, self.timeouts.total if is_single else timeout
-                )
+                limit = self.timeouts.total if is_single else timeout
+                return self.send_once(method, path, body, policy, limit, wait=wait, parse=parse)
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after
             may_be_applied = may_be_applied or isinstance(failure, OutcomeUnknownError)

@@ -43,6 +43,11 @@ def encode_json(value: object) -> bytes:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
 
 
+def encode_members(**members: object) -> bytes:
+    """Serialize an object with the `members` that are not None."""
+    return encode_json({key: value for key, value in members.items() if value is not None})
+
+
 def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
     """Return `values` as a contiguous float32 array. The cluster checks the elements."""
     try:

@@ -1,0 +1,94 @@
+"""The calls that concern the whole cluster: status, schema, backup and restore."""
+
+from collections.abc import Iterable
+from typing import Any, Literal, cast
+from urllib.parse import quote
+
+from lagbound._backup import BackupPage, batch_records, parse_backup_page
+from lagbound._results import Expiry, Schema, Status, Verification
+from lagbound._transport import Policy, Transport
+from lagbound._values import encode_members
+
+
+class Administration:
+    """The base of `Client`. Every method but `get_status` needs an admin token."""
+
+    _transport: Transport
+
+    def _post(self, path: str, policy: Policy = Policy.READ, **members: object) -> dict[str, Any]:
+        return self._transport.send("POST", path, encode_members(**members), policy)
+
+    def get_status(self) -> Status:
+        """Return the nodes, shards and schema."""
+        return cast(Status, self._transport.send("GET", "/v1/status"))
+
+    def verify(self) -> Verification:
+        """Compare every index with its base data, and replicas with each other."""
+        return cast(Verification, self._post("/v1/verify", Policy.LONG_RUNNING))
+
+    def _call_index(self, method: str, field: str, body: bytes | None) -> None:
+        path = f"/v1/indexes/{quote(field, safe='')}"
+        self._transport.send(method, path, body, Policy.IDEMPOTENT)
+
+    def add_index(self, field: str, type: Literal["keyword", "int64"]) -> None:
+        """Declare `field` if it is new, and start building its index.
+
+        `get_status()["indexes"]` reports the progress.
+        """
+        self._call_index("PUT", field, encode_members(type=type))
+
+    def drop_index(self, field: str) -> None:
+        """Free the index of `field`. Its values stay stored and writable."""
+        self._call_index("DELETE", field, None)
+
+    def set_expiry(
+        self, field: str, *, interval_seconds: int | None = None, daily_at: str | None = None
+    ) -> Expiry:
+        """Schedule purges of the records whose int64 `field`, in Unix seconds, has passed.
+
+        Give either `interval_seconds`, or `daily_at` as a UTC time such as "03:30".
+        """
+        body = encode_members(field=field, interval_seconds=interval_seconds, daily_at=daily_at)
+        response = self._transport.send("PUT", "/v1/expiry", body, Policy.IDEMPOTENT)
+        return cast(Expiry, response["expiry"])
+
+    def clear_expiry(self) -> None:
+        """Remove the expiry schedule."""
+        self._transport.send("DELETE", "/v1/expiry", policy=Policy.IDEMPOTENT)
+
+    def read_backup(self, *, first_hash: int = 0, cursor: str | None = None) -> BackupPage:
+        """Open a snapshot from `first_hash` to the end of its shard, or read the page at `cursor`.
+
+        It raises NotFoundError if the snapshot is lost. Open it again, and discard its pages.
+        """
+        body = encode_members(first_hash=first_hash, cursor=cursor)
+        page = self._transport.send("POST", "/v1/backup/read", body, parse=parse_backup_page)
+        return BackupPage(
+            page["records"], page["next_cursor"] or None, page["last_hash"], page["max_version"]
+        )
+
+    def begin_restore(self, backup_id: str, schema: Schema, max_version: int) -> bool:
+        """Reserve an empty cluster for one backup, and return whether that is already restored.
+
+        `max_version` is the highest among the backup's pages.
+        """
+        response = self._post(
+            "/v1/restore/begin",
+            Policy.IDEMPOTENT,
+            backup_id=backup_id,
+            schema=schema,
+            max_version=max_version,
+        )
+        return bool(response["done"])
+
+    def restore_records(self, backup_id: str, records: Iterable[str]) -> None:
+        """Create those of any number of `BackupPage.records` that are absent, with versions."""
+        for batch in batch_records(records):
+            self._post("/v1/restore/records", Policy.IDEMPOTENT, backup_id=backup_id, records=batch)
+
+    def finish_restore(self, backup_id: str, record_count: int) -> int:
+        """Open the cluster for writes if it has `record_count` records, and return their number."""
+        response = self._post(
+            "/v1/restore/finish", Policy.IDEMPOTENT, backup_id=backup_id, record_count=record_count
+        )
+        return int(response["record_count"])
