@@ -23,11 +23,11 @@ func TestExternalClusterOnLocalProcesses(t *testing.T) {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
-	processes := clustertest.NewCluster(t, localcluster.Config{NodeCount: 6, MemoryLimit: 192 << 20, Environment: []string{"GOMAXPROCS=4"}})
+	processes := clustertest.NewCluster(t, localcluster.Config{NodeCount: 6, MemoryLimit: 144 << 20, Environment: []string{"GOMAXPROCS=4"}})
 	for _, node := range processes.GetNodes()[:5] {
 		require.NoError(t, node.Start())
 	}
-	external := connectExternalCluster(t, processes.GetEndpoints(), *externalSeed, *externalDuration)
+	external := connectExternalCluster(t, processes.GetEndpoints(), 5)
 	var injector sync.WaitGroup
 	defer injector.Wait()
 	injector.Go(func() { injectProcessFaults(t, processes.GetNodes(), *externalDuration) })

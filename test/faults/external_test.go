@@ -26,15 +26,16 @@ const (
 	unusedFieldCount = 60
 	// minMemberCount exceeds the replica count, since a shard that is on every node does not split.
 	minMemberCount = 4
-	// roundCount rounds each split shards and decommission a node.
+	// roundCount rounds each split shards and decommission a node, where possible.
 	roundCount = 3
-	// fillerRangeBits selects the hash range of one round's filler records: 1/8 of all hashes.
-	fillerRangeBits = 3
+	// A shard splits above a third of the smallest record capacity. Both are percentages of that capacity.
+	splitPercent, maxFillPercent = 36, 75
 )
 
 var (
 	externalEndpoints = flag.String("endpoints", "", "comma-separated gRPC addresses of all nodes of TestExternalCluster, including those that start later")
 	externalDuration  = flag.Duration("duration", 2*time.Minute, "time in which TestExternalCluster expects faults")
+	joiningNodeCount  = flag.Int("joining-nodes", 0, "how many of -endpoints start after the workload has")
 	externalSeed      = flag.Uint64("seed", 1, "seed of TestExternalCluster")
 )
 
@@ -42,8 +43,8 @@ var (
 // the test does not control.
 type externalWorkload struct {
 	featureWorkload
-	topology          topologyObserver
-	decommissionCount int
+	topology                       topologyObserver
+	fillerCount, decommissionCount int
 }
 
 // TestExternalCluster initializes the running nodes at -endpoints, and checks them
@@ -54,10 +55,13 @@ func TestExternalCluster(t *testing.T) {
 	}
 	require.True(t, *externalDuration > 0 && *externalDuration <= maxExternalDuration,
 		"-duration is %s, expected above 0 and at most %s", *externalDuration, maxExternalDuration)
-	connectExternalCluster(t, strings.Split(*externalEndpoints, ","), *externalSeed, *externalDuration).run(*externalDuration)
+	endpoints := strings.Split(*externalEndpoints, ",")
+	require.Greater(t, len(endpoints), minMemberCount, "count of -endpoints")
+	require.GreaterOrEqual(t, len(endpoints)-*joiningNodeCount, minMemberCount, "count of -endpoints less -joining-nodes")
+	connectExternalCluster(t, endpoints, len(endpoints)-*joiningNodeCount).run(*externalDuration)
 }
 
-func initializeExternalCluster(t *testing.T, endpoints []string) *lagboundv1.StatusResponse {
+func initializeExternalCluster(t *testing.T, endpoints []string, initialNodeCount int) *lagboundv1.StatusResponse {
 	connection, err := client.New(client.Config{Endpoints: endpoints})
 	require.NoError(t, err)
 	defer connection.Close()
@@ -69,7 +73,7 @@ func initializeExternalCluster(t *testing.T, endpoints []string) *lagboundv1.Sta
 	defer cancel()
 	_, err = connection.Init(ctx, &lagboundv1.InitRequest{
 		Schema: &lagboundv1.Schema{Dimensions: checker.Dimensions, Metric: "cosine", Fields: fields},
-		Shards: 2, Replicas: 3, LagBoundMs: 2000, ExpectNodes: minMemberCount,
+		Shards: uint32(1 + *externalSeed%2), Replicas: 3, LagBoundMs: 2000, ExpectNodes: uint32(initialNodeCount),
 	})
 	require.NoError(t, err, "init")
 	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
@@ -78,11 +82,11 @@ func initializeExternalCluster(t *testing.T, endpoints []string) *lagboundv1.Sta
 	return status
 }
 
-func connectExternalCluster(t *testing.T, endpoints []string, seed uint64, duration time.Duration) *externalWorkload {
-	status := initializeExternalCluster(t, endpoints)
+func connectExternalCluster(t *testing.T, endpoints []string, initialNodeCount int) *externalWorkload {
+	status := initializeExternalCluster(t, endpoints, initialNodeCount)
 	config := clusterConfig{
-		seed: seed, replicaCount: 3, lagBound: time.Duration(status.LagBoundMs) * time.Millisecond,
-		hotSetLifetime: 10 * time.Second, purgeInterval: duration / purgeGroupCount,
+		seed: *externalSeed, replicaCount: 3, lagBound: time.Duration(status.LagBoundMs) * time.Millisecond,
+		hotSetLifetime: 10 * time.Second, purgeInterval: *externalDuration / purgeGroupCount,
 	}
 	for _, node := range status.Nodes {
 		if limit := int64(node.MemoryLimitBytes); limit != 0 {
@@ -113,7 +117,7 @@ func (e *externalWorkload) run(duration time.Duration) {
 	e.logEvent("the workload has started, and faults must end within %s", duration)
 	for round := range roundCount {
 		time.Sleep(start + duration*time.Duration(2*round+1)/(2*roundCount+1) - e.recorder.ReadClock())
-		e.splitShards(round)
+		e.splitShards()
 		e.decommissionMember()
 	}
 	time.Sleep(start + duration - e.recorder.ReadClock())
@@ -158,23 +162,24 @@ func computeMinCapacity(status *lagboundv1.StatusResponse) (capacity int) {
 	return capacity
 }
 
-// splitShards writes more records into one narrow hash range than a shard may hold,
-// so that its shard splits repeatedly, and deletes them again.
-func (e *externalWorkload) splitShards(round int) {
+// splitShards fills every shard past the size at which it splits, unless a node
+// that holds all shards would then be nearly full.
+func (e *externalWorkload) splitShards() {
 	status := e.waitForStatus("a node reports its capacity", func(status *lagboundv1.StatusResponse) bool { return computeMinCapacity(status) > 0 })
-	// A shard splits above a third of the smallest capacity, which rises while an index is dropped.
-	recordCount, rangeIndex := computeMinCapacity(status)*2/5, uint64(3*round)
-	var puts []*checker.Write
-	for i := 0; len(puts) < recordCount; i++ {
-		if id := fmt.Sprint("filler-", i); checker.HashID(id)>>(64-fillerRangeBits) == rangeIndex {
-			puts = append(puts, newPut(id, checker.Content{Seller: "filler"}))
-		}
+	shardCount := len(status.Shards)
+	if shardCount*splitPercent > maxFillPercent {
+		return
 	}
-	e.logEvent("write %d records to split one of %d shards", recordCount, len(status.Shards))
+	// Only the cold and filler records are certain to exist.
+	targetCount := shardCount*computeMinCapacity(status)*splitPercent/100 - coldCount
+	var puts []*checker.Write
+	for ; e.fillerCount < targetCount; e.fillerCount++ {
+		puts = append(puts, newPut(fmt.Sprint("filler-", e.fillerCount), checker.Content{Seller: "filler"}))
+	}
+	e.logEvent("write %d records to split %d shards", len(puts), shardCount)
 	e.write(e.getNodes(), puts...)
-	e.waitForStatus("a shard has split", func(next *lagboundv1.StatusResponse) bool { return len(next.Shards) > len(status.Shards) })
-	e.sleepBetween(2*time.Second, 4*time.Second)
-	e.write(e.getNodes(), generateDeletes(listWriteIDs(puts)...)...)
+	e.waitForStatus("a shard has split", func(next *lagboundv1.StatusResponse) bool { return len(next.Shards) > shardCount })
+	e.logEvent("a shard has split")
 }
 
 func listLiveNodes(status *lagboundv1.StatusResponse) []*lagboundv1.NodeStatus {

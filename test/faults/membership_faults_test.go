@@ -31,14 +31,20 @@ func (c *testCluster) crashDuringChange(candidates []*testNode) (poll, finish fu
 	}, finish
 }
 
+// startNewNode starts a node that joins the cluster, and its clients.
+func (c *testCluster) startNewNode() *testNode {
+	process, err := c.processes.AddNode()
+	require.NoError(c.t, err)
+	node := c.addNode(process)
+	node.start()
+	c.workload.startClients(node)
+	return node
+}
+
 // joinNode adds a node, and waits until replicas have moved to it.
 func (c *testCluster) joinNode() {
 	poll, finish := c.crashDuringChange(c.getNodes())
-	process, err := c.processes.AddNode()
-	require.NoError(c.t, err)
-	joined := c.addNode(process)
-	joined.start()
-	c.workload.startClients(joined)
+	joined := c.startNewNode()
 	c.waitUntil(joined.Name+" has a replica and no move is in progress", func(ctx context.Context) error {
 		poll()
 		status, call := joined.client.GetStatus(ctx)

@@ -1,0 +1,112 @@
+package faults
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+// move is the replacement of one follower of the only shard by the only node without a replica.
+type move struct {
+	*testCluster
+	// sender is the leader, which streams the snapshot.
+	sender, source, destination *testNode
+}
+
+func prepareMove(t *testing.T, seed uint64) move {
+	c, nodes := startScenario(t, clusterConfig{seed: seed, nodeCount: 4, shardCount: 1, lagBound: 2 * time.Second})
+	c.startWorkload()
+	m, shard := move{testCluster: c}, c.getStatus(nodes[0]).Shards[0]
+	for _, node := range nodes {
+		switch {
+		case node.Name == shard.Leader:
+			m.sender = node
+		case slices.ContainsFunc(shard.Replicas, func(replica *lagboundv1.ReplicaStatus) bool { return replica.Node == node.Name }):
+			m.source = node
+		default:
+			m.destination = node
+		}
+	}
+	require.NotContains(t, []*testNode{m.sender, m.source, m.destination}, (*testNode)(nil), "the nodes of %v", shard)
+	return m
+}
+
+// crashDuring decommissions the source. Once hasReachedStep returns true, it kills
+// victim and requires progress without it. The move must finish after its restart.
+func (m move) crashDuring(victim *testNode, hasReachedStep func() bool) {
+	coordinator := m.getNodes(victim, m.source, m.destination)[0]
+	m.logEvent("decommission %s", m.source)
+	m.waitUntilFired(func() bool {
+		// The call blocks until the move has ended, and the move outlasts its timeout.
+		runWithTimeout(200*time.Millisecond, func(ctx context.Context) {
+			_, _ = coordinator.client.Service.Decommission(ctx, &lagboundv1.DecommissionRequest{Name: m.source.Name})
+		})
+		return hasReachedStep()
+	})
+	victim.kill()
+	forEach(m.getNodes(), (*testNode).heal)
+	m.holdFault(victim, m.source)
+	victim.start()
+	m.decommission(m.source.Name, func() *testNode { return coordinator })
+	m.source.isDecommissioned.Store(true)
+	m.source.kill()
+	m.converge()
+}
+
+// TestMoveSurvivesCrashOfDestination requires that each failpoint is reached.
+func TestMoveSurvivesCrashOfDestination(t *testing.T) {
+	t.Parallel()
+	for i, failpoint := range []string{
+		"snapshot/after-ingest", "multiraft/after-stage", "multiraft/before-install", "snapshot/before-ingest",
+		"snapshot/before-results", "multiraft/after-install", "builder/after-reconcile",
+	} {
+		t.Run(failpoint, func(t *testing.T) {
+			if i > 0 {
+				requireLong(t)
+			}
+			m := prepareMove(t, uint64(5000+i))
+			m.crashDuring(m.destination, m.destination.arm(faultinject.Trigger{Failpoint: failpoint}))
+		})
+	}
+}
+
+// TestMoveSurvivesCrashOfSenderOrSource holds the destination between the receipt of
+// the snapshot and its installation, so that the crash falls inside the move.
+func TestMoveSurvivesCrashOfSenderOrSource(t *testing.T) {
+	t.Parallel()
+	for i, role := range []string{"sender", "source"} {
+		t.Run(role, func(t *testing.T) {
+			m := prepareMove(t, uint64(5100+i))
+			m.destination.inject(faultinject.Faults{PausedFailpoint: "snapshot/before-ingest"})
+			m.crashDuring([]*testNode{m.sender, m.source}[i], func() bool { return faultinject.HasPaused(m.destination.controlDirectory) })
+		})
+	}
+}
+
+// TestSplitSurvivesCrash requires that each failpoint is reached in the split that follows a join.
+func TestSplitSurvivesCrash(t *testing.T) {
+	t.Parallel()
+	for i, failpoint := range []string{"split/before-flush", "split/after-flush"} {
+		t.Run(failpoint, func(t *testing.T) {
+			if i > 0 {
+				requireLong(t)
+			}
+			c, nodes := startScenario(t, clusterConfig{seed: uint64(5200 + i), shardCount: 1, lagBound: 2 * time.Second})
+			c.startWorkload()
+			victim := c.findLeader()
+			hasFired := victim.arm(faultinject.Trigger{Failpoint: failpoint})
+			c.startNewNode()
+			c.waitUntilFired(hasFired)
+			c.holdFault(victim)
+			victim.restartAfterCrash(hasFired)
+			c.converge()
+			require.Greater(t, len(c.getStatus(nodes[0]).Shards), 1, "count of shards")
+		})
+	}
+}
