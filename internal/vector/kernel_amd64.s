@@ -3,20 +3,51 @@
 // Registers of both kernels: SI query, DX row length, DI table, R8 slots,
 // CX remaining slots, R9 products, AX row, BX offset in the row.
 
-// STORE_SUM stores the sum of the eight int32 lanes of Y0 and advances to the next slot.
-#define STORE_SUM \
-	VEXTRACTI128 $1, Y0, X1 \
-	VPADDD  X1, X0, X0 \
-	VPSHUFD $0x4e, X0, X1 \
-	VPADDD  X1, X0, X0 \
-	VPSHUFD $0xb1, X0, X1 \
-	VPADDD  X1, X0, X0 \
-	VMOVD   X0, (R9) \
-	ADDQ    $4, R8 \
-	ADDQ    $4, R9
+// SELECT_LANES sets in K1 and AX one bit for each of the next slots, up to count.
+#define SELECT_LANES(count) \
+	MOVL    $count, BX \
+	CMPQ    CX, BX \
+	CMOVQLT CX, BX \
+	XORL    AX, AX \
+	BTSL    BX, AX \
+	DECL    AX \
+	KMOVW   AX, K1
+
+// INTERLEAVE_SUMS leaves partial sums of first in its even lanes, and of second in its odd lanes.
+#define INTERLEAVE_SUMS(first, second) \
+	VPUNPCKLDQ second, first, Z4 \
+	VPUNPCKHDQ second, first, Z5 \
+	VPADDD     Z4, Z5, first
+
+// FOLD_PAIR sums two results of INTERLEAVE_SUMS into the four lanes of low.
+#define FOLD_PAIR(first, second, middle, low) \
+	VPUNPCKLQDQ   second, first, Z4 \
+	VPUNPCKHQDQ   second, first, Z5 \
+	VPADDD        Z4, Z5, first \
+	VEXTRACTI64X4 $1, first, Y4 \
+	VPADDD        Y4, middle, middle \
+	VEXTRACTI128  $1, middle, X4 \
+	VPADDD        X4, low, low
+
+// LOAD_SLOT loads a slot, or the last one, whose address is in R10, if offset is past it.
+#define LOAD_SLOT(offset, slot) \
+	LEAQ    offset(R8), slot \
+	CMPQ    slot, R10 \
+	CMOVQHI R10, slot \
+	MOVL    (slot), slot
+
+#define LOCATE_ROW(offset, row) \
+	LOAD_SLOT(offset, row) \
+	IMULQ DX, row \
+	ADDQ  DI, row
+
+#define MULTIPLY_BLOCK(row, sums) \
+	VPXORD   (row)(BX*1), Z13, Z4 \
+	VPDPBUSD Z12, Z4, sums
 
 // VPDPBUSD multiplies unsigned by signed bytes. The kernel adds 128 to each
 // table byte, and starts each sum at -128 times the sum of the query (Z14).
+// It reads four rows at a time, so that their cache misses overlap.
 TEXT ·multiplyCodesVNNI(SB), NOSPLIT, $0-96
 	MOVQ  query_base+0(FP), SI
 	MOVQ  query_len+8(FP), DX
@@ -26,6 +57,7 @@ TEXT ·multiplyCodesVNNI(SB), NOSPLIT, $0-96
 	MOVQ  products_base+72(FP), R9
 	TESTQ CX, CX
 	JZ    done
+	LEAQ  -4(R8)(CX*4), R10
 	MOVL  $0x80808080, AX
 	VPBROADCASTD AX, Z13
 	VPXORD Z0, Z0, Z0
@@ -39,28 +71,52 @@ sumQuery:
 	JB       sumQuery
 	VPSUBD   Z0, Z14, Z14
 
-nextSlot:
-	MOVL      (R8), AX
-	IMULQ     DX, AX
-	ADDQ      DI, AX
+nextFour:
+	LOCATE_ROW(0, AX)
+	LOCATE_ROW(4, R11)
+	LOCATE_ROW(8, R12)
+	LOCATE_ROW(12, R13)
 	VMOVDQA64 Z14, Z0
+	VMOVDQA64 Z14, Z1
+	VMOVDQA64 Z14, Z2
+	VMOVDQA64 Z14, Z3
 	XORQ      BX, BX
 
 nextBlock:
-	VPXORD   (AX)(BX*1), Z13, Z1
-	VPDPBUSD (SI)(BX*1), Z1, Z0
-	ADDQ     $64, BX
-	CMPQ     BX, DX
-	JB       nextBlock
-	VEXTRACTI64X4 $1, Z0, Y1
-	VPADDD   Y1, Y0, Y0
-	STORE_SUM
-	DECQ     CX
-	JNZ      nextSlot
+	VMOVDQU64 (SI)(BX*1), Z12
+	MULTIPLY_BLOCK(AX, Z0)
+	MULTIPLY_BLOCK(R11, Z1)
+	MULTIPLY_BLOCK(R12, Z2)
+	MULTIPLY_BLOCK(R13, Z3)
+	ADDQ $64, BX
+	CMPQ BX, DX
+	JB   nextBlock
+
+	INTERLEAVE_SUMS(Z0, Z1)
+	INTERLEAVE_SUMS(Z2, Z3)
+	FOLD_PAIR(Z0, Z2, Y0, X0)
+	SELECT_LANES(4)
+	VMOVUPS X0, K1, (R9)
+	ADDQ    $16, R8
+	ADDQ    $16, R9
+	SUBQ    $4, CX
+	JG      nextFour
 	VZEROUPPER
 
 done:
 	RET
+
+// STORE_SUM stores the sum of the eight int32 lanes of Y0 and advances to the next slot.
+#define STORE_SUM \
+	VEXTRACTI128 $1, Y0, X1 \
+	VPADDD  X1, X0, X0 \
+	VPSHUFD $0x4e, X0, X1 \
+	VPADDD  X1, X0, X0 \
+	VPSHUFD $0xb1, X0, X1 \
+	VPADDD  X1, X0, X0 \
+	VMOVD   X0, (R9) \
+	ADDQ    $4, R8 \
+	ADDQ    $4, R9
 
 // MULTIPLY_HALF adds 32 products to Y0. Moving the query's signs to the row
 // keeps each pair of products below 2*127*127, so VPMADDUBSW cannot saturate.
@@ -133,34 +189,18 @@ done:
 	RET
 
 // MULTIPLY_ROW leaves in sums the lanes of a row's product with the query
-// (even lanes) and of its squared norm (odd lanes). Past the last slot it
-// repeats that slot, whose address is in R10.
+// (even lanes) and of its squared norm (odd lanes).
 #define MULTIPLY_ROW(offset, sums) \
-	LEAQ       offset(R8), AX \
-	CMPQ       AX, R10 \
-	CMOVQHI    R10, AX \
-	MOVL       (AX), AX \
+	LOAD_SLOT(offset, AX) \
 	SHLQ       $6, AX \
 	VMOVDQU64  (DI)(AX*1), Z4 \
 	VPABSB     Z4, Z5 \
 	VPXORD     Z4, Z13, Z4 \
-	VMOVDQA64  Z14, Z6 \
+	VMOVDQA64  Z14, sums \
 	VPXORD     Z7, Z7, Z7 \
-	VPDPBUSD   Z12, Z4, Z6 \
+	VPDPBUSD   Z12, Z4, sums \
 	VPDPBUSD   Z5, Z5, Z7 \
-	VPUNPCKLDQ Z7, Z6, Z4 \
-	VPUNPCKHDQ Z7, Z6, Z5 \
-	VPADDD     Z4, Z5, sums
-
-// FOLD_PAIR sums two results of MULTIPLY_ROW into the four lanes of low.
-#define FOLD_PAIR(first, second, middle, low) \
-	VPUNPCKLQDQ   second, first, Z4 \
-	VPUNPCKHQDQ   second, first, Z5 \
-	VPADDD        Z4, Z5, first \
-	VEXTRACTI64X4 $1, first, Y4 \
-	VPADDD        Y4, middle, middle \
-	VEXTRACTI128  $1, middle, X4 \
-	VPADDD        X4, low, low
+	INTERLEAVE_SUMS(sums, Z7)
 
 // COMPUTE_SCALES turns int32 squared norms into 1/sqrt(max(1, squaredNorm)). X10 holds ones.
 #define COMPUTE_SCALES(lanes) \
@@ -214,14 +254,7 @@ nextFour:
 	VSUBPS  X4, X10, X4
 	VMAXPS  X9, X4, X4
 
-	// K1 selects the lanes of the remaining slots.
-	MOVL    $4, BX
-	CMPQ    CX, BX
-	CMOVQLT CX, BX
-	XORL    AX, AX
-	BTSL    BX, AX
-	DECL    AX
-	KMOVW   AX, K1
+	SELECT_LANES(4)
 	VMOVUPS X4, K1, (R9)
 	ADDQ    $16, R8
 	ADDQ    $16, R9
@@ -261,14 +294,7 @@ TEXT ·finishEuclideanAVX512(SB), NOSPLIT, $0-104
 	VPBROADCASTQ AX, Z14
 
 nextEight:
-	// K1 selects the lanes of the remaining slots.
-	MOVL        $8, BX
-	CMPQ        CX, BX
-	CMOVQLT     CX, BX
-	XORL        AX, AX
-	BTSL        BX, AX
-	DECL        AX
-	KMOVW       AX, K1
+	SELECT_LANES(8)
 	KMOVW       AX, K2
 	KMOVW       AX, K3
 	VMOVDQU32.Z (R8), K1, Y0

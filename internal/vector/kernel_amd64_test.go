@@ -41,7 +41,7 @@ func TestKernelsMatchPortable(t *testing.T) {
 			for _, dimensions := range []int{1, 64, 65, 768, MaxDimensions} {
 				table, slots := newKernelTable(t, rand.New(rand.NewPCG(1, 2)), dimensions)
 				for _, source := range slots {
-					for _, count := range []int{0, 1, len(slots)} {
+					for _, count := range []int{0, 1, 6, 7, len(slots)} {
 						var expected, actual [17]int32
 						query := table.GetCode(source).components
 						multiplyCodesPortable(query, table.components.Items, slots[:count], expected[:])
