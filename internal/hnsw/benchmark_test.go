@@ -28,7 +28,6 @@ var (
 	benchmarkWorkers    = flag.Int("graph.workers", 4, "Config.Workers")
 	benchmarkTurnovers  = flag.Int("graph.turnovers", 5, "times that BenchmarkChurn replaces every slot")
 	benchmarkQueryCount = flag.Int("graph.query-count", 2000, "generated queries per measurement of recall")
-	widensSearches      = flag.Bool("graph.widen", true, "repeat the search for a query outside the data with wider beams, as the index does")
 	fashionDirectory    = flag.String("graph.fashion", "/usr/share/datasets/fashion-mnist", "directory of Debian's dataset-fashion-mnist")
 )
 

@@ -13,7 +13,8 @@ import (
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
-const resultCount, rerankCount = 10, 16
+// rerankCount is the number of records that the coordinator reads for resultCount results.
+const resultCount, rerankCount = 10, 14
 
 var allMetrics = []vector.Metric{vector.Cosine, vector.L2, vector.Dot}
 
@@ -69,6 +70,8 @@ type fixture struct {
 	t          testing.TB
 	embeddings [][]float32 // by slot
 	liveSlots  []uint32    // oldest first
+	// clientEf, unless it is 0, limits the effort of the searches of measureRecall.
+	clientEf int
 }
 
 func newConfig(metric vector.Metric, dimensions int) Config {
@@ -153,13 +156,19 @@ func (f *fixture) findNearest(query []float32, count int) []uint32 {
 }
 
 func searchGraph(g *Graph, query []float32, ef int) []Neighbor {
+	return appendNeighbors(nil, g, query, ef, DefaultEf)
+}
+
+// appendNeighbors searches as the index does.
+func appendNeighbors(results []Neighbor, g *Graph, query []float32, ef, clientEf int) []Neighbor {
 	searcher := g.AcquireSearcher(query)
 	defer searcher.Release()
-	neighbors, _ := searcher.Search(nil, ef, nil, 0)
-	for *widensSearches && searcher.Widen() {
-		neighbors, _ = searcher.Search(nil, ef, nil, 0)
+	searcher.LimitEffort(clientEf)
+	for {
+		if neighbors, _ := searcher.Search(results, ef, nil, 0); !searcher.Widen() {
+			return neighbors
+		}
 	}
-	return neighbors
 }
 
 // computeLimits returns each query's exact distance to its tenth nearest slot.
@@ -172,11 +181,11 @@ func (f *fixture) computeLimits(queries [][]float32) []float32 {
 	return limits
 }
 
-// measureRecall returns recall@10 after an exact rerank of 16 results, accepting ties.
+// measureRecall returns recall@10 after an exact rerank of rerankCount results, accepting ties.
 func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) float64 {
 	hitCount := 0
 	for i, query := range queries {
-		neighbors := searchGraph(f.Graph, query, ef)
+		neighbors := appendNeighbors(nil, f.Graph, query, ef, cmp.Or(f.clientEf, DefaultEf))
 		require.True(f.t, slices.IsSortedFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) }))
 		require.Len(f.t, neighbors, min(ef, len(f.liveSlots)))
 		queryHits := 0

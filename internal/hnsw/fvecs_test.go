@@ -1,14 +1,17 @@
 package hnsw
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"math"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
@@ -35,10 +38,37 @@ func readFvecs(b *testing.B, path string) (vectors [][]float32) {
 	return vectors
 }
 
+// floatTable holds the embeddings by slot in one array, as a float32 index does.
+type floatTable struct {
+	metric vector.Metric
+	values []float32
+}
+
+func newFloatTable(f *fixture) floatTable {
+	length := len(f.embeddings) * f.config.Dimensions
+	array, err := memory.NewArray[float32](f.config.Budget, length)
+	require.NoError(f.t, err)
+	f.t.Cleanup(array.Close)
+	require.NoError(f.t, array.Grow(length))
+	for slot, embedding := range f.embeddings {
+		copy(array.Items[slot*f.config.Dimensions:], embedding)
+	}
+	return floatTable{metric: f.config.Metric, values: array.Items}
+}
+
+func (t floatTable) rerankNeighbors(query []float32, neighbors []Neighbor) {
+	for _, neighbor := range neighbors {
+		vector.PrefetchRows(t.values, len(query), []uint32{neighbor.Slot})
+	}
+	for i, neighbor := range neighbors {
+		neighbors[i].Distance = vector.ComputeDistance(t.metric, query, t.values[int(neighbor.Slot)*len(query):])
+	}
+	slices.SortFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) })
+}
+
 // BenchmarkFvecs builds a graph on one thread, and searches it at the smallest
-// ef whose recall@10 reaches 0.95. A query includes the float32 distances of its
-// best 16 results, so that its recall compares with that of a float32 index.
-// With -graph.widen=false, every query takes one search.
+// ef whose recall@10 reaches 0.95. A query includes the exact distances of its
+// best rerankCount results, so that its recall compares with that of a float32 index.
 //
 //	go test ./internal/hnsw -run '^$' -bench Fvecs -benchtime 1x -v \
 //		-graph.vectors base.fvecs -graph.queries query.fvecs -graph.metric l2
@@ -56,24 +86,17 @@ func BenchmarkFvecs(b *testing.B) {
 	var inserts, searches stopwatch
 	timeInserts(f, &inserts, embeddings)
 
-	limits, ef := f.computeLimits(queries), resultCount
-	for f.measureRecall(queries, limits, ef) < minRecall {
-		ef += 1 + ef/16
-		require.Less(b, ef, maxEf, "recall stays below %v", minRecall)
+	limits := f.computeLimits(queries)
+	for f.clientEf = resultCount; f.measureRecall(queries, limits, f.clientEf) < minRecall; f.clientEf += 1 + f.clientEf/16 {
+		require.Less(b, f.clientEf, maxEf, "recall stays below %v", minRecall)
 	}
-	var neighbors []Neighbor
+	ef, table := f.clientEf, newFloatTable(f)
+	neighbors := make([]Neighbor, 0, ef)
 	for searches.operationCount < minSearchCount {
 		searches.measure(len(queries), func() {
 			for _, query := range queries {
-				searcher := f.AcquireSearcher(query)
-				neighbors, _ = searcher.Search(neighbors[:0], ef, nil, 0)
-				for *widensSearches && searcher.Widen() {
-					neighbors, _ = searcher.Search(neighbors[:0], ef, nil, 0)
-				}
-				for i := range neighbors[:min(rerankCount, len(neighbors))] {
-					neighbors[i].Distance = f.computeDistance(query, neighbors[i].Slot)
-				}
-				searcher.Release()
+				neighbors = appendNeighbors(neighbors[:0], f.Graph, query, ef, ef)
+				table.rerankNeighbors(query, neighbors[:min(rerankCount, len(neighbors))])
 			}
 		})
 	}

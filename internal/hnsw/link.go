@@ -79,6 +79,9 @@ func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
 			l.prepareLink(l.source, admitUnretired, l.baseSeeds)
 			w.linkGroup(linkers[i:i+1], lowestLayer)
 		}
+		if l.prepareWiderLink() {
+			w.linkGroup(linkers[i:i+1], lowestLayer)
+		}
 		l.releaseLargeBuffers()
 	}
 }

@@ -29,6 +29,8 @@ type Searcher struct {
 	traversal traversal
 	query     vector.Query
 	epoch     uint32
+	// effort is at most 1: see LimitEffort.
+	effort float32
 	// widthIndex selects one of searchWidths.
 	widthIndex int
 	// minEf is 0 until Widen has examined the contrast of a beam.
@@ -38,13 +40,13 @@ type Searcher struct {
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query
-// is finite and has the graph's dimensions.
+// is finite and has the graph's dimensions. query must not change until Release.
 func (g *Graph) AcquireSearcher(query []float32) *Searcher {
 	s := g.getPooledSearcher()
 	if err := g.codes.EncodeQuery(&s.query, query); err != nil {
 		panic(fmt.Sprintf("invalid query: %v", err))
 	}
-	s.epoch, s.widthIndex, s.minEf, s.previousMarker = g.readers.enter(), 0, 0, noCandidate
+	s.epoch, s.effort, s.widthIndex, s.minEf, s.previousMarker = g.readers.enter(), 1, 0, 0, noCandidate
 	return s
 }
 
@@ -76,7 +78,7 @@ func (s *Searcher) Release() {
 // region, and returns what it has, with complete false. A search that needs more
 // than 400 KiB of scratch memory waits until the previous such Searcher is released.
 func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32) []uint32, maxVisits int) (neighbors []Neighbor, complete bool) {
-	t, width := &s.traversal, searchWidths[s.widthIndex]
+	t, width := &s.traversal, s.getWidth(s.widthIndex)
 	t.nearestLive = noCandidate
 	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
 		return results, true

@@ -250,14 +250,9 @@ func (t *traversal) measurePending() {
 	}
 	t.measuring = nil
 	t.remainingVisits -= len(slots)
-	if t.query != nil {
-		t.graph.codes.ComputeDistances(t.query, slots, t.scratch.distances[:])
-	} else {
-		t.graph.codes.ComputeLinkDistances(t.source, slots, t.scratch.distances[:])
-	}
-	threshold, count := t.beam.getThreshold(), 0
+	distances, threshold, count := t.computeDistances(slots), t.beam.getThreshold(), 0
 	for i, slot := range slots {
-		item := newCandidate(t.scratch.distances[i], slot)
+		item := newCandidate(distances[i], slot)
 		candidates[count], slots[count] = item, slot
 		count += convertToInt(item < threshold)
 	}
@@ -269,6 +264,17 @@ func (t *traversal) measurePending() {
 		t.isLarge = true
 	}
 	t.beam.merge(t.admitCandidates(candidates[:count]))
+}
+
+// computeDistances returns the distances to slots, valid until the next call.
+func (t *traversal) computeDistances(slots []uint32) []float32 {
+	distances := t.scratch.distances[:len(slots)]
+	if t.query != nil {
+		t.graph.codes.ComputeDistances(t.query, slots, distances)
+	} else {
+		t.graph.codes.ComputeLinkDistances(t.source, slots, distances)
+	}
+	return distances
 }
 
 // admitCandidates returns in place the candidates that may enter the beam, and

@@ -36,6 +36,9 @@ const (
 	veryLowContrast, veryLowContrastFactor = 1.1, 8
 )
 
+// DefaultEf is the beam width for which the constants of this file are tuned.
+const DefaultEf = 64
+
 // searchWidth holds the minimum beams above layer 0 and on it.
 type searchWidth struct{ upper, base int }
 
@@ -43,22 +46,34 @@ type searchWidth struct{ upper, base int }
 // that has only missed the query's own cluster.
 var searchWidths = [...]searchWidth{{upper: upperBeamWidth}, {upper: 48}, {upper: 384, base: 1024}}
 
+// LimitEffort is for a query whose client has chosen ef. Below DefaultEf, it
+// narrows the upper and the widened beams in proportion, and widens fewer searches.
+func (s *Searcher) LimitEffort(ef int) { s.effort = min(1, float32(ef)/DefaultEf) }
+
+func (s *Searcher) getWidth(index int) searchWidth {
+	const minUpperWidth = 2
+	width := searchWidths[index]
+	return searchWidth{upper: max(minUpperWidth, int(s.effort*float32(width.upper))), base: int(s.effort * float32(width.base))}
+}
+
 // Widen reports whether the last Search should be repeated because it found
 // nothing near the query, or only slots at nearly equal distances. If so, the
 // searcher uses wider beams from now on.
 func (s *Searcher) Widen() bool {
-	if s.widthIndex == len(searchWidths)-1 || s.traversal.graph.config.Metric == vector.Dot {
+	const widestIndex = len(searchWidths) - 1
+	t := &s.traversal
+	if s.widthIndex == widestIndex || t.graph.config.Metric == vector.Dot {
 		return false
 	}
-	if s.isQueryDistant() && !s.isOutlierSettled() {
+	if t.nearestLive != noCandidate && t.isDistant(t.nearestLive) && !s.isOutlierSettled() {
 		s.widthIndex++
 		return true
 	}
 	if s.minEf != 0 {
 		return false
 	}
-	s.minEf = min(s.computeEfFactor()*s.traversal.width, searchWidths[len(searchWidths)-1].base)
-	return s.minEf > s.traversal.width
+	s.minEf = min(s.computeEfFactor()*t.width, searchWidths[widestIndex].base)
+	return s.minEf > t.width
 }
 
 func (s *Searcher) computeEfFactor() int {
@@ -66,10 +81,10 @@ func (s *Searcher) computeEfFactor() int {
 	if s.traversal.nearestLive == noCandidate || len(items) < s.traversal.width {
 		return 1
 	}
-	switch contrast := s.computeSquaredRatio(items[len(items)-1].getDistance(), items[(len(items)-1)/8].getDistance()); {
-	case contrast < veryLowContrast:
+	switch contrast := s.traversal.computeSquaredRatio(items[len(items)-1].getDistance(), items[(len(items)-1)/8].getDistance()); {
+	case contrast < 1+s.effort*(veryLowContrast-1):
 		return veryLowContrastFactor
-	case contrast < lowContrast:
+	case contrast < 1+s.effort*(lowContrast-1):
 		return lowContrastFactor
 	default:
 		return 1
@@ -77,57 +92,79 @@ func (s *Searcher) computeEfFactor() int {
 }
 
 // computeSquaredRatio relies on a cosine distance being a squared chord already.
-func (s *Searcher) computeSquaredRatio(a, b float32) float32 {
-	if s.traversal.graph.config.Metric == vector.L2 {
+func (t *traversal) computeSquaredRatio(a, b float32) float32 {
+	if t.graph.config.Metric == vector.L2 {
 		return (a / b) * (a / b)
 	}
 	return a / b
 }
 
-func (s *Searcher) isQueryDistant() bool {
-	nearest := s.traversal.nearestLive
-	return nearest != noCandidate &&
-		s.computeSpacingRatio(Neighbor{Slot: nearest.getSlot(), Distance: nearest.getDistance()}) > maxSpacingRatio
+func (t *traversal) isDistant(item candidate) bool {
+	return t.computeSpacingRatio(Neighbor{Slot: item.getSlot(), Distance: item.getDistance()}) > maxSpacingRatio
 }
 
-// isOutlierSettled is called after each Search for a distant query.
+// isOutlierSettled is called after each Search for a distant query. With limited
+// effort, it does not wait for a repeated search.
 func (s *Searcher) isOutlierSettled() bool {
 	t, previous := &s.traversal, s.previousMarker
 	if len(t.beam.items) == 0 {
 		return false
 	}
-	if s.previousMarker = t.beam.items[min(settledRank, len(t.beam.items))-1]; s.previousMarker != previous {
-		return false
-	}
+	s.previousMarker = t.beam.items[min(settledRank, len(t.beam.items))-1]
+	return (s.previousMarker == previous || s.effort < 1) && t.isNearData(t.nearestLive)
+}
+
+// isNearData reports whether item is far nearer than the median slot.
+func (t *traversal) isNearData(item candidate) bool {
 	slots, slotCount := t.scratch.offered[:0], t.graph.slots.getCount()
 	for i := range outlierSampleSize {
 		if slot := uint32(i * slotCount / outlierSampleSize); t.graph.IsLive(slot) {
 			slots = append(slots, slot)
 		}
 	}
-	distances := t.scratch.distances[:len(slots)]
-	s.ComputeDistances(slots, distances)
+	distances := t.computeDistances(slots)
 	slices.Sort(distances)
-	return len(slots) > 0 && s.computeSquaredRatio(t.nearestLive.getDistance(), distances[len(slots)/2]) <= maxOutlierRatio
+	return len(slots) > 0 && t.computeSquaredRatio(item.getDistance(), distances[len(slots)/2]) <= maxOutlierRatio
 }
 
 // IsAdjacent reports whether the last of neighbors, which Search returned, is in the
 // query's own cluster. A traversal then reaches every nearer slot without crossing a gap.
 func (s *Searcher) IsAdjacent(neighbors []Neighbor) bool {
-	return s.traversal.graph.config.Metric != vector.Dot && s.computeSpacingRatio(neighbors[len(neighbors)-1]) <= maxAdjacentRatio
+	return s.traversal.graph.config.Metric != vector.Dot && s.traversal.computeSpacingRatio(neighbors[len(neighbors)-1]) <= maxAdjacentRatio
 }
 
 // computeSpacingRatio returns the squared distance from the query to a slot, over
 // that from the slot to its spacingRank-th neighbor.
-func (s *Searcher) computeSpacingRatio(neighbor Neighbor) float32 {
-	g := s.traversal.graph
+func (t *traversal) computeSpacingRatio(neighbor Neighbor) float32 {
+	g := t.graph
 	var buffer edgeBuffer
 	targets := g.edges.getRow(neighbor.Slot, 0).loadTargets(&buffer)
 	if len(targets) == 0 {
 		return 0
 	}
-	distances := s.traversal.scratch.distances[:len(targets)]
+	distances := t.scratch.distances[:len(targets)]
 	g.codes.ComputeLinkDistances(neighbor.Slot, targets, distances)
 	slices.Sort(distances)
-	return s.computeSquaredRatio(neighbor.Distance, distances[min(spacingRank, len(distances))-1])
+	return t.computeSquaredRatio(neighbor.Distance, distances[min(spacingRank, len(distances))-1])
+}
+
+// A new slot whose search missed its cluster would be linked only to a wrong one,
+// where no search for it looks. The test uses the item at missedClusterRank, because
+// the nearest ones may be such slots themselves.
+const missedClusterRank = 4
+
+// prepareWiderLink reports whether the finished search for a slot's neighbors has
+// probably missed its cluster. If so, it starts another with a wider upper beam.
+func (l *linker) prepareWiderLink() bool {
+	items := l.beam.items
+	next := slices.IndexFunc(searchWidths[:], func(width searchWidth) bool { return width.upper > l.upperWidth })
+	if next < 0 || l.layer > 0 || l.admission != admitLive || len(l.hintSeeds) > 0 || l.graph.config.Metric == vector.Dot ||
+		len(items) <= missedClusterRank || !l.isDistant(items[missedClusterRank]) || l.isNearData(items[missedClusterRank]) {
+		return false
+	}
+	l.prepareLink(l.source, admitLive, l.baseSeeds)
+	l.upperWidth = searchWidths[next].upper
+	l.remainingVisits += l.upperWidth * maxDegree
+	l.resetBeam(l.upperWidth)
+	return true
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/vector"
+	"github.com/lagbound/lagbound/internal/workload"
 )
 
 func TestOnlyDistantQueriesWiden(t *testing.T) {
@@ -74,4 +75,33 @@ func TestLargeSearchesRunOneAtATime(t *testing.T) {
 	}
 	first.Release()
 	<-finished
+}
+
+func TestLimitedEffortStillWidensDistantQueries(t *testing.T) {
+	f := newFixture(t, newConfig(vector.Cosine, 64))
+	f.insertGenerated(4000)
+	f.clientEf = 20
+	queries := f.generateEmbeddings(100)
+	require.GreaterOrEqual(t, f.measureRecall(queries, f.computeLimits(queries), f.clientEf), 0.95)
+	for i := range queries {
+		queries[i] = f.addNoise(make([]float32, 64), 1)
+	}
+	require.GreaterOrEqual(t, f.measureRecall(queries, f.computeLimits(queries), f.clientEf), 0.95)
+}
+
+// Most clusters of this dataset are too small to be found by a usual search.
+func TestSearchFindsEachInsertedEmbedding(t *testing.T) {
+	config := newConfig(vector.Cosine, 256)
+	config.Workers = 1
+	f := newFixture(t, config)
+	source := workload.NewGenerator(workload.Config{Seed: 1, Dataset: workload.NewClusteredDataset(1, config.Dimensions), PartitionCount: 1})
+	embeddings := make([][]float32, 30_000)
+	for i := range embeddings {
+		embeddings[i] = source.ComputeQuery(uint64(i))
+	}
+	missedCount := 0
+	for _, slot := range f.insertEmbeddings(embeddings)[20_000:] {
+		missedCount += convertToInt(searchGraph(f.Graph, f.embeddings[slot], DefaultEf)[0].Slot != slot)
+	}
+	require.LessOrEqual(t, missedCount, 2)
 }
