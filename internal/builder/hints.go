@@ -199,15 +199,11 @@ func (r *run) sendHints(step *replayStep) {
 		return
 	}
 	hints := Hints{ShardID: step.from.state.ID, LastSequence: step.to}
-	var buffer [hnsw.MaxHintLength]uint32
-	for i := step.firstChange; i < step.endChange; i++ {
-		if change := &r.batch.changes[i]; len(change.Embedding) > 0 {
-			hint := r.index.AppendHint(buffer[:0], change.Key)
-			hints.Encoded = append(binary.AppendUvarint(hints.Encoded, r.batch.sequences[i]), byte(len(hint)))
-			for _, value := range hint {
-				hints.Encoded = binary.LittleEndian.AppendUint32(hints.Encoded, value)
-			}
+	r.index.VisitHints(r.batch.changes[step.firstChange:step.endChange], func(changeIndex int, hint hnsw.Hint) {
+		hints.Encoded = append(binary.AppendUvarint(hints.Encoded, r.batch.sequences[step.firstChange+changeIndex]), byte(len(hint)))
+		for _, value := range hint {
+			hints.Encoded = binary.LittleEndian.AppendUint32(hints.Encoded, value)
 		}
-	}
+	})
 	step.from.hintSink(hints)
 }

@@ -9,7 +9,11 @@ import (
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
-const slotsPerBucket = 2
+const (
+	slotsPerBucket = 2
+	// lookupCount is the number of lookups whose cache misses overlap.
+	lookupCount = maxDegree
+)
 
 // duplicateIndex finds the live slot of a code. It is a chained hash table that
 // grows one bucket at a time (linear hashing), so it never pauses to rehash.
@@ -71,10 +75,10 @@ func (d *duplicateIndex) find(code *vector.Code) uint32 {
 	return NoSlot
 }
 
-// appendFound appends a slot for each of at most maxDegree hashes that a code
+// appendFound appends a slot for each of at most lookupCount hashes that a code
 // has. It follows all chains one step at a time, so that their cache misses overlap.
 func (d *duplicateIndex) appendFound(found, hashes []uint32) []uint32 {
-	var pending, slots, links [maxDegree]uint32
+	var pending, slots, links [lookupCount]uint32
 	count := copy(pending[:], hashes)
 	for i, hash := range pending[:count] {
 		links[i] = d.buckets.Get(d.getBucket(hash))
@@ -103,6 +107,16 @@ func (d *duplicateIndex) add(slot uint32) {
 	bucket := d.getBucket(d.codes.ComputeSlotHash(slot))
 	d.links.Set(slot, d.buckets.Get(bucket))
 	d.buckets.Set(bucket, slot+1)
+}
+
+// prefetchSlots loads what removing up to lookupCount slots reads.
+func (d *duplicateIndex) prefetchSlots(slots []uint32) {
+	var hashes, found [lookupCount]uint32
+	d.codes.Prefetch(slots)
+	for i, slot := range slots {
+		hashes[i] = d.codes.ComputeSlotHash(slot)
+	}
+	d.appendFound(found[:0], hashes[:len(slots)])
 }
 
 // remove requires that slot was added.

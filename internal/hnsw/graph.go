@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -163,12 +164,21 @@ func (g *Graph) setEntries(root, retiredRoot uint32) {
 	g.entries.Store(uint64(retiredRoot)<<32 | uint64(root))
 }
 
-// Delete turns a live slot into a tombstone, which searches traverse but do
-// not return. It does nothing if the slot is not live.
-func (g *Graph) Delete(slot uint32) {
-	if g.IsLive(slot) {
-		g.duplicates.remove(slot)
-		g.slots.markDeleted(slot)
+// Delete turns live slots into tombstones, which searches traverse but do not
+// return. It ignores a slot that is not live.
+func (g *Graph) Delete(slots ...uint32) {
+	for ; len(slots) > 0; slots = slots[min(len(slots), lookupCount):] {
+		chunk := slots[:min(len(slots), lookupCount)]
+		var buffer [lookupCount]uint32
+		liveSlots := slices.DeleteFunc(append(buffer[:0], chunk...), func(slot uint32) bool { return !g.IsLive(slot) })
+		g.duplicates.prefetchSlots(liveSlots)
+		for _, slot := range liveSlots {
+			// A slot may occur twice.
+			if g.slots.live.contains(slot) {
+				g.duplicates.remove(slot)
+				g.slots.markDeleted(slot)
+			}
+		}
 	}
 }
 

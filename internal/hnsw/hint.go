@@ -15,11 +15,16 @@ const (
 // search of an insert. See journal/neighbor-hints.md.
 type Hint []uint32
 
+// PrefetchHints starts loading what AppendHint reads for slots.
+func (g *Graph) PrefetchHints(slots []uint32) {
+	g.codes.Prefetch(slots)
+	g.workers[0].prefetchNeighborhoods(slots, false)
+}
+
 // AppendHint appends the hint of a live slot.
 func (g *Graph) AppendHint(hint Hint, slot uint32) Hint {
 	var buffer edgeBuffer
 	targets := g.edges.getRow(slot, 0).loadTargets(&buffer)
-	g.codes.Prefetch(targets)
 	hint = append(hint, g.codes.ComputeSlotHash(slot))
 	for _, target := range targets {
 		if g.slots.live.contains(target) {

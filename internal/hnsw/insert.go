@@ -11,7 +11,7 @@ const minGroupsPerWorker = 8
 
 // insertBatch is the scratch memory of InsertBatch.
 type insertBatch struct {
-	code     vector.Code
+	codes    [lookupCount]vector.Code
 	newSlots []uint32
 	// hints holds the hint of each of newSlots.
 	hints []Hint
@@ -31,21 +31,14 @@ func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32
 		return fmt.Errorf("slots has length %d, expected at least %d", len(slots), len(embeddings))
 	}
 	g.batch.newSlots, g.batch.hints = g.batch.newSlots[:0], g.batch.hints[:0]
-	for i, embedding := range embeddings {
-		var err error
-		if slots[i], err = g.assignSlot(embedding); err != nil {
+	for start := 0; start < len(embeddings); start += lookupCount {
+		end := min(start+lookupCount, len(embeddings))
+		if err := g.assignSlots(embeddings[start:end], hints[min(start, len(hints)):], slots[start:]); err != nil {
 			for _, slot := range g.batch.newSlots {
 				g.duplicates.remove(slot)
 				g.slots.cancelAllocation(slot)
 			}
-			return fmt.Errorf("insert embedding %d of %d: %w", i, len(embeddings), err)
-		}
-		if len(g.batch.hints) < len(g.batch.newSlots) {
-			var hint Hint
-			if hints != nil {
-				hint = hints[i]
-			}
-			g.batch.hints = append(g.batch.hints, hint)
+			return fmt.Errorf("insert embeddings %d to %d of %d: %w", start, end-1, len(embeddings), err)
 		}
 	}
 	for _, slot := range g.batch.newSlots {
@@ -57,13 +50,39 @@ func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32
 	return nil
 }
 
-// assignSlot returns the slot that has the code of embedding, allocating one
-// without edges if there is none.
-func (g *Graph) assignSlot(embedding []float32) (uint32, error) {
-	if err := g.codes.Encode(&g.batch.code, embedding); err != nil {
-		return NoSlot, err
+// assignSlots stores the slots of up to lookupCount embeddings. It loads their
+// memory first, so that the cache misses overlap.
+func (g *Graph) assignSlots(embeddings [][]float32, hints []Hint, slots []uint32) (err error) {
+	b := &g.batch
+	var hashes, buffer [lookupCount]uint32
+	for i, embedding := range embeddings {
+		if err := g.codes.Encode(&b.codes[i], embedding); err != nil {
+			return err
+		}
+		hashes[i] = g.codes.ComputeHash(&b.codes[i])
 	}
-	if slot := g.duplicates.find(&g.batch.code); slot != NoSlot {
+	freeSlots := g.slots.appendFree(buffer[:0:len(embeddings)])
+	g.codes.Prefetch(freeSlots)
+	g.edges.prefetch(freeSlots, 0)
+	g.duplicates.links.Prefetch(freeSlots)
+	g.duplicates.appendFound(buffer[:0], hashes[:len(embeddings)])
+	for i := range embeddings {
+		if slots[i], err = g.assignSlot(&b.codes[i]); err != nil {
+			return err
+		}
+		if len(b.hints) < len(b.newSlots) {
+			if b.hints = append(b.hints, nil); len(hints) > 0 {
+				b.hints[len(b.hints)-1] = hints[i]
+			}
+		}
+	}
+	return nil
+}
+
+// assignSlot returns the slot that has code, allocating one without edges if
+// there is none.
+func (g *Graph) assignSlot(code *vector.Code) (uint32, error) {
+	if slot := g.duplicates.find(code); slot != NoSlot {
 		return slot, nil
 	}
 	slot := g.slots.findFree()
@@ -74,7 +93,7 @@ func (g *Graph) assignSlot(embedding []float32) (uint32, error) {
 	}
 	g.slots.occupied.add(slot)
 	g.slots.generations.Items[slot]++
-	g.codes.SetCode(slot, &g.batch.code)
+	g.codes.SetCode(slot, code)
 	for layer := range g.edges.getLevel(slot) + 1 {
 		g.edges.getRow(slot, layer).setEdges(nil)
 	}

@@ -111,6 +111,21 @@ func (t *slotTable) findFree() uint32 {
 	return uint32(t.getCount())
 }
 
+// appendFree fills the capacity of slots with the free slots that findFree will
+// return next, as far as they are near the first.
+func (t *slotTable) appendFree(slots []uint32) []uint32 {
+	const maxWordCount = 256
+	for wordIndex := t.firstFreeWord; wordIndex < min(t.firstFreeWord+maxWordCount, t.getWordCount()); wordIndex++ {
+		for slot := range iterateSlots(wordIndex, ^t.occupied.words[wordIndex].Load()) {
+			if len(slots) == cap(slots) || int(slot) >= t.getCount() {
+				return slots
+			}
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
 // cancelAllocation frees an occupied slot that was never live.
 func (t *slotTable) cancelAllocation(slot uint32) {
 	t.occupied.remove(slot)

@@ -1,11 +1,10 @@
 package hnsw
 
 import (
-	"fmt"
-	"runtime/debug"
 	"slices"
-	"sync"
 	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 // maxRankedCount bounds the slots that a worker ranks at a time.
@@ -40,26 +39,7 @@ func (g *Graph) runWorkers(workerCount int, work func(w *worker)) {
 		work(g.workers[0])
 		return
 	}
-	var (
-		group   sync.WaitGroup
-		failure atomic.Value
-	)
-	runWorker := func(w *worker) {
-		defer func() {
-			if value := recover(); value != nil {
-				failure.Store(fmt.Sprintf("graph worker: %v\n%s", value, debug.Stack()))
-			}
-		}()
-		work(w)
-	}
-	for _, w := range g.workers[1:workerCount] {
-		group.Go(func() { runWorker(w) })
-	}
-	runWorker(g.workers[0])
-	group.Wait()
-	if message := failure.Load(); message != nil {
-		panic(message)
-	}
+	concurrent.RunParallelForwardingPanic(workerCount, func(index int) { work(g.workers[index]) })
 }
 
 // runForEach calls work for each index below count, in ascending order of

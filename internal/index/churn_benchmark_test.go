@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/process"
 	"github.com/lagbound/lagbound/internal/workload"
 )
@@ -92,6 +93,10 @@ func isSweepDue(x *Index) bool {
 	return float64(stats.TombstoneCount) >= *churnSweepShare*float64(stats.RowCount)
 }
 
+func attachHints(source *Index, changes []Change) {
+	source.VisitHints(changes, func(changeIndex int, hint hnsw.Hint) { changes[changeIndex].Hint = slices.Clone(hint) })
+}
+
 // BenchmarkChurn measures the time per change of one node of three: a peer applies
 // two thirds of each batch first, and supplies their hints. Use -benchtime 1x.
 func BenchmarkChurn(b *testing.B) {
@@ -111,17 +116,11 @@ func BenchmarkChurn(b *testing.B) {
 			}
 		}
 		require.NoError(b, peer.Apply(hinted))
-		for i, change := range hinted {
-			if len(change.Embedding) > 0 {
-				hinted[i].Hint = peer.AppendHint(nil, change.Key)
-			}
-		}
-		apply.measureCall(b, "apply", func() { require.NoError(b, f.index.Apply(slices.Concat(own, hinted))) })
-		for i, change := range own {
-			if len(change.Embedding) > 0 {
-				own[i].Hint = f.index.AppendHint(nil, change.Key)
-			}
-		}
+		attachHints(peer, hinted)
+		apply.measureCall(b, "apply", func() {
+			require.NoError(b, f.index.Apply(slices.Concat(own, hinted)))
+			attachHints(f.index, own)
+		})
 		require.NoError(b, peer.Apply(own))
 		if isSweepDue(peer) {
 			reclaimAll(peer)

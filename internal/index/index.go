@@ -1,7 +1,7 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
 // vector graph, and the planners that answer searches, queries and counts.
 //
-// Apply, AppendHint, Reclaim, SetFields, CheckStructure and the checkpoint methods
+// Apply, VisitHints, Reclaim, SetFields, CheckStructure and the checkpoint methods
 // are writer methods: one goroutine calls them at a time. All other methods may run
 // on any goroutine, concurrently with the writer.
 //

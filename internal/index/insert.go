@@ -1,0 +1,117 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/memory"
+)
+
+const (
+	// minOverlappedChanges row writes are worth a goroutine beside a graph insertion.
+	minOverlappedChanges = 128
+	// The rows of maxInsertCount embeddings are written while the next are linked.
+	maxInsertCount = 512
+	// maxDecodedBytes bounds the embeddings of one graph insertion.
+	maxDecodedBytes = 1 << 20
+)
+
+func (x *Index) getSpareSlotCount() int {
+	stats := x.graph.Stats()
+	return x.countSpareSlots(stats, x.computeRecordCapacity(stats))
+}
+
+// insertEmbeddings applies as many of changes as there are spare slots, and the
+// batch's changes that need no slot. It returns the rest.
+func (x *Index) insertEmbeddings(changes []netChange) ([]netChange, error) {
+	b := &x.batch
+	isOverlapped := x.config.Workers > 1 && (len(b.deletes)+len(b.writes) >= minOverlappedChanges || len(changes) > x.getChunkLength())
+	if !isOverlapped {
+		if err := x.writeOtherRows(); err != nil {
+			return nil, err
+		}
+	}
+	count := min(len(changes), x.getSpareSlotCount())
+	if count == 0 {
+		stats := x.graph.Stats()
+		return nil, fmt.Errorf("%w: the graph needs up to %d more slots, and its %d hold %d embeddings and %d tombstones",
+			memory.ErrExhausted, len(changes), stats.SlotCount, stats.LiveCount, stats.TombstoneCount)
+	}
+	if isOverlapped {
+		return changes[count:], x.linkAndWriteRows(changes[:count])
+	}
+	count = min(count, x.getChunkLength())
+	if err := x.linkEmbeddings(changes[:count]); err != nil {
+		return nil, err
+	}
+	x.recordNewSlots(changes[:count])
+	return changes[count:], x.writeRows(changes[:count])
+}
+
+// getChunkLength returns the most embeddings in one call of linkEmbeddings.
+func (x *Index) getChunkLength() int {
+	return min(maxInsertCount, maxDecodedBytes/(4*x.config.Schema.Dimensions))
+}
+
+// linkAndWriteRows is a pipeline. One goroutine links the chunks of changes in the
+// graph. The calling one, which touches no part of the graph, writes the rows that
+// need no slot, and then those of each linked chunk.
+func (x *Index) linkAndWriteRows(changes []netChange) error {
+	var (
+		linkErr, writeErr error
+		isWriterDone      atomic.Bool
+	)
+	linked := make(chan []netChange, len(changes)/x.getChunkLength()+1)
+	linkChunks := func() {
+		defer close(linked)
+		for chunk := range slices.Chunk(changes, x.getChunkLength()) {
+			if linkErr = x.linkEmbeddings(chunk); linkErr != nil {
+				return
+			}
+			if linked <- chunk; isWriterDone.Load() {
+				return
+			}
+		}
+	}
+	writeChunks := func() {
+		defer isWriterDone.Store(true)
+		writeErr = x.writeOtherRows()
+		for chunk := range linked {
+			if x.recordNewSlots(chunk); writeErr == nil {
+				writeErr = x.writeRows(chunk)
+			}
+			isWriterDone.Store(writeErr != nil)
+		}
+	}
+	stages := [...]func(){writeChunks, linkChunks}
+	concurrent.RunParallelForwardingPanic(len(stages), func(index int) { stages[index]() })
+	return errors.Join(writeErr, linkErr)
+}
+
+// linkEmbeddings inserts the embeddings of changes in the graph, and sets their slots.
+func (x *Index) linkEmbeddings(changes []netChange) error {
+	b, dimensions := &x.batch, x.config.Schema.Dimensions
+	b.values, b.embeddings, b.hints = slices.Grow(b.values[:0], len(changes)*dimensions), b.embeddings[:0], b.hints[:0]
+	for i, net := range changes {
+		b.values = b.changes[net.lastEmbedding].Embedding.Decode(b.values)
+		b.embeddings, b.hints = append(b.embeddings, b.values[i*dimensions:]), append(b.hints, b.changes[net.lastEmbedding].Hint)
+	}
+	b.newSlots = slices.Grow(b.newSlots[:0], len(changes))[:len(changes)]
+	if err := x.graph.InsertBatch(b.embeddings, b.hints, b.newSlots); err != nil {
+		return err
+	}
+	for i, slot := range b.newSlots {
+		changes[i].slot = slot
+	}
+	return nil
+}
+
+// recordNewSlots makes Apply delete the slots of linked changes if they get no row.
+func (x *Index) recordNewSlots(changes []netChange) {
+	for _, net := range changes {
+		x.batch.vacatedSlots = append(x.batch.vacatedSlots, net.slot)
+	}
+}
