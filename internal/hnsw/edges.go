@@ -2,7 +2,6 @@ package hnsw
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/memory"
@@ -13,7 +12,6 @@ const (
 	layerCount = 6
 	// Each layer has one of every 1<<layerShift slots of the layer below.
 	layerShift = 4
-	lockCount  = 4096
 )
 
 // edgeTable holds the rows of all layers. A slot's level is a function of its
@@ -23,8 +21,6 @@ type edgeTable struct {
 	// wordCounts holds the length of each layer's rows.
 	wordCounts [layerCount]int
 	seed       uint64
-	// locks serialize the workers' writes to a slot's rows. A worker holds at most one.
-	locks [lockCount]sync.Mutex
 }
 
 // countRowWords keeps the upper layers wide: their edges decide whether a search
@@ -80,8 +76,6 @@ func (t *edgeTable) prefetch(slots []uint32, layer int) {
 		vector.PrefetchRows(t.layers[layer].Items, t.wordCounts[layer], []uint32{slot >> (layer * layerShift)})
 	}
 }
-
-func (t *edgeTable) getLock(slot uint32) *sync.Mutex { return &t.locks[slot%lockCount] }
 
 // getLevel returns the highest layer of slot. One pseudo-random member of each
 // group of 16 is promoted, so that periodic input does not bias the layers.

@@ -78,12 +78,8 @@ func (w *worker) prefetchNeighborhoods(slots []uint32, includeRows bool) {
 }
 
 func (w *worker) appendRetiredTargets(targets []uint32, slot uint32, layer int) []uint32 {
-	// The lock prevents missing an edge that another worker is moving.
-	lock := w.edges.getLock(slot)
-	lock.Lock()
-	defer lock.Unlock()
 	var buffer edgeBuffer
-	for _, target := range w.edges.getRow(slot, layer).loadTargets(&buffer) {
+	for _, target := range w.edges.loadStableTargets(slot, layer, &buffer) {
 		if w.slots.retired.contains(target) {
 			targets = append(targets, target)
 		}
@@ -126,17 +122,14 @@ func (w *worker) repairEdge(slot uint32) {
 }
 
 func (w *worker) addEdgeIfRoom(slot uint32, layer int, target uint32) {
-	lock := w.edges.getLock(slot)
-	lock.Lock()
-	defer lock.Unlock()
-	w.edges.getRow(slot, layer).tryAppend(target)
+	row := w.edges.lockRow(slot, layer)
+	defer row.unlock()
+	row.tryAppend(target)
 }
 
 func (w *worker) replaceEdge(slot uint32) (replacement uint32, needsSearch bool) {
-	lock := w.edges.getLock(slot)
-	lock.Lock()
-	defer lock.Unlock()
-	row := w.edges.getRow(slot, w.neighborhood.layer)
+	row := w.edges.lockRow(slot, w.neighborhood.layer)
+	defer row.unlock()
 	var buffer edgeBuffer
 	edges := row.loadEdges(&buffer)
 	index := findTarget(edges, w.neighborhood.retiredSlot)

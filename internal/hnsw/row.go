@@ -24,7 +24,7 @@ const (
 
 // edgeRow is the out-edges of one slot on one layer. Its fields hold target+1,
 // tree edges first, followed by zeros. Bit 63 of word i is bit i of the number
-// of tree edges. A reader that overlaps a write may miss an edge, see one twice
+// of tree edges, or the lock (see rowlock.go). A reader that overlaps a write may miss an edge, see one twice
 // or see wrong flags.
 type edgeRow []atomic.Uint64
 
@@ -95,7 +95,11 @@ func (r edgeRow) setEdges(edges []uint32) {
 		} else {
 			word |= fields[2*i] | fields[2*i+1]<<wideBits
 		}
-		if r[i].Load() != word {
+		old := r[i].Load()
+		if i == lockWordIndex {
+			word |= old & lockBit
+		}
+		if old != word {
 			r[i].Store(word)
 		}
 	}

@@ -57,9 +57,7 @@ func (w *worker) attachToFirst(child uint32, candidates []candidate) bool {
 }
 
 func (w *worker) tryAdopt(parent, child uint32) bool {
-	lock := w.edges.getLock(parent)
-	lock.Lock()
-	defer lock.Unlock()
+	defer w.edges.lockRow(parent, 0).unlock()
 	return w.tryAdoptLocked(parent, child) == NoSlot
 }
 
@@ -94,9 +92,7 @@ func (w *worker) attachBelow(parent, child uint32) {
 
 // adoptOrDescend returns the pair that remains to be attached, if any.
 func (w *worker) adoptOrDescend(parent, child uint32) (nextParent, nextChild uint32) {
-	lock := w.edges.getLock(parent)
-	lock.Lock()
-	defer lock.Unlock()
+	defer w.edges.lockRow(parent, 0).unlock()
 	sibling := w.tryAdoptLocked(parent, child)
 	if sibling == NoSlot {
 		return NoSlot, NoSlot

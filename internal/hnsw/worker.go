@@ -98,9 +98,7 @@ func (w *worker) selectNeighbors(selected []uint32, candidates []candidate) []ui
 
 // addEdges adds edges to the row of slot, pruning it whenever it is full.
 func (w *worker) addEdges(slot uint32, layer int, edges ...uint32) {
-	lock := w.edges.getLock(slot)
-	lock.Lock()
-	defer lock.Unlock()
+	defer w.edges.lockRow(slot, layer).unlock()
 	for _, edge := range edges {
 		w.addEdgeLocked(slot, layer, edge)
 	}
