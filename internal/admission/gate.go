@@ -27,6 +27,7 @@ type Reason string
 const (
 	Admitted         Reason = ""
 	NoServingReplica Reason = "index_recovering"
+	IndexFull        Reason = "index_full"
 	IndexLag         Reason = "index_lag"
 	CatchUp          Reason = "replica_catch_up"
 	ElasticYield     Reason = "elastic"
@@ -39,6 +40,7 @@ type Request struct {
 	AdmittedWeight uint64
 	Weight         uint64
 	Elastic        bool
+	IsDeleteOnly   bool
 }
 
 // Gate applies a Policy to one shard's writes. It is not safe for concurrent use.
@@ -58,7 +60,12 @@ type Gate struct {
 // KeywordLimit is exact instead: an index without memory for its records cannot serve.
 func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 	policy := &g.Policy
-	if !policy.HasServingReplica {
+	switch {
+	case policy.IndexFull && request.IsDeleteOnly:
+		return Admitted, 0
+	case policy.IndexFull:
+		return IndexFull, 0
+	case !policy.HasServingReplica:
 		return NoServingReplica, maxRetryDelay / 5
 	}
 	if !request.Elastic {

@@ -34,6 +34,8 @@ type Report struct {
 	RecordLimit   uint64
 	DiskFull      bool
 	KeywordWindow uint64
+	// IndexFull means that the replica cannot serve until records are deleted.
+	IndexFull bool
 }
 
 func (r Report) getLimit() uint64 { return r.IndexedWeight + r.Window }
@@ -44,6 +46,12 @@ func (r Report) getElasticLimit() uint64 { return r.IndexedWeight + r.Window/ela
 type Policy struct {
 	// HasServingReplica is false if no index is known to be within the lag bound.
 	HasServingReplica bool
+	// IndexFull means that the records exceed the index of every responsive voter.
+	// Only deletes can end that, so they pass although no replica serves.
+	IndexFull bool
+	// EntryVersion is the newest version of log entries that every member applies.
+	// NewPolicy leaves it 0, which stands for the oldest.
+	EntryVersion uint8
 	// Limit and ElasticLimit bound the shard's cumulative weight. Beyond
 	// MinorityLimit, which all serving replicas allow, only a floor rate passes.
 	Limit, ElasticLimit, MinorityLimit uint64
@@ -85,7 +93,7 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 		}
 	}
 	if len(serving) == 0 {
-		return Policy{}
+		return Policy{IndexFull: isEveryIndexFull(reports)}
 	}
 	majority := voterCount/2 + 1
 	slices.SortFunc(serving, func(a, b Report) int { return cmp.Compare(b.getLimit(), a.getLimit()) })
@@ -105,6 +113,11 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 	policy.CatchUpRate = computeCatchUpRate(reports, slowest)
 	policy.DiskFull = voterCount-fullDiskCount < majority
 	return policy
+}
+
+func isEveryIndexFull(reports []Report) bool {
+	responsive := slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return report.Learner || report.Age >= ReportLifetime })
+	return len(responsive) > 0 && !slices.ContainsFunc(responsive, func(report Report) bool { return !report.IndexFull })
 }
 
 func computeCatchUpRate(reports []Report, slowest Report) float64 {

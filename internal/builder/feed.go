@@ -42,6 +42,8 @@ type Feed struct {
 	// epoch rises whenever the index stops holding the range.
 	epoch      uint64
 	isDetached bool
+	// isIndexFull is set from a reconciliation that ran out of memory until one completes.
+	isIndexFull bool
 	// changed, if not nil, is closed when the watermark or the epoch changes.
 	changed chan struct{}
 	// awaitedSequence is the highest that WaitFor has waited for.
@@ -56,7 +58,9 @@ type Feed struct {
 type Progress struct {
 	// Ready means that the index holds every change up to Watermark. An answer
 	// from the index is valid if Epoch is the same before and after it.
-	Ready         bool
+	Ready bool
+	// IndexFull means that the feed is not ready because of ErrIndexFull.
+	IndexFull     bool
 	Epoch         uint64
 	Watermark     uint64
 	IndexedWeight uint64
@@ -173,7 +177,7 @@ func (f *Feed) isReadyLocked() bool {
 func (f *Feed) GetProgress() Progress {
 	f.builder.mutex.Lock()
 	defer f.builder.mutex.Unlock()
-	return Progress{Ready: f.isReadyLocked(), Epoch: f.epoch, Watermark: f.watermark, IndexedWeight: f.indexedWeight, Lag: f.getLagLocked()}
+	return Progress{Ready: f.isReadyLocked(), IndexFull: f.isIndexFull, Epoch: f.epoch, Watermark: f.watermark, IndexedWeight: f.indexedWeight, Lag: f.getLagLocked()}
 }
 
 func (f *Feed) getLagLocked() time.Duration {

@@ -39,12 +39,16 @@ func startNode(t *testing.T, fs vfs.FS) *testNode {
 }
 
 func startNodeWithRetention(t *testing.T, fs vfs.FS, retention builder.Retention) *testNode {
+	return startNodeWithBudget(t, fs, retention, 64<<20)
+}
+
+func startNodeWithBudget(t *testing.T, fs vfs.FS, retention builder.Retention, budgetBytes int64) *testNode {
 	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
 	n.state = machinetest.LoadState(t, n.store)
 	n.builder = builder.New(builder.Config{
 		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: slog.New(slog.DiscardHandler), MinCheckpointInterval: time.Hour,
 		Retention: retention,
-		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 2},
+		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: 2},
 	})
 	n.feeds = []*builder.Feed{n.builder.Attach(n.state)}
 	n.machine = machinetest.NewMachine(n.store, n.state, func(commit statemachine.Commit) {

@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// exhaustedRetryDelay separates passes over a range that does not fit.
 	exhaustedRetryDelay = 5 * time.Second
 )
+
+// ErrIndexFull reports that a replica answers no index query for lack of memory.
+var ErrIndexFull = errors.New("the records exceed the index memory that --memory-limit allows; delete records by id, or raise the limit")
 
 // reconciliation is a pass that makes the index equal to the base store in one
 // range. Rows that already match cost no graph work. Only the index's writer
@@ -85,6 +89,7 @@ func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after rec
 }
 
 // advanceReconciliation repairs one slice, and reports whether the pass is complete.
+// A pass that ends without enough memory starts again at its retryAt.
 func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err error) {
 	r.batch.reset()
 	result, err := r.compareSlice(r.ctx, pass.keyRange, pass.cursor, &r.batch)
@@ -99,7 +104,7 @@ func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err erro
 	failpoint.Reach("builder/after-reconcile")
 	pass.cursor = result.last
 	if result.isFinal && pass.exhaustion != nil {
-		r.builder.config.Logger.Error("the records of a replica do not fit in the index; raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
+		r.builder.config.Logger.Error("the records of a replica do not fit in the index; delete records by id, or raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
 		*pass = reconciliation{keyRange: pass.keyRange, retryAt: time.Now().Add(exhaustedRetryDelay)}
 		result.isFinal = false
 	}
@@ -129,19 +134,50 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 	for _, feed := range b.listFeeds() {
 		from := feed.getPosition()
 		if from.reconciliation != nil && start.After(from.reconciliation.retryAt) {
-			isDone, err := r.advanceReconciliation(from.reconciliation)
-			if isDone {
-				feed.update(from, feed.finishReconciliationLocked)
-			}
-			return true, err
+			return true, r.reconcileFeed(feed, from)
 		}
 	}
 	return r.advanceBackfill()
 }
 
+// reconcileFeed repairs one slice of a feed's range.
+func (r *run) reconcileFeed(feed *Feed, from position) error {
+	isDone, err := r.advanceReconciliation(from.reconciliation)
+	switch {
+	case isDone:
+		if stats := r.index.GetStats(); feed.GetProgress().IndexFull && stats.RowCount >= stats.RecordCapacity {
+			err = r.checkFragmentation()
+		}
+		if err == nil {
+			feed.update(from, feed.finishReconciliationLocked)
+		}
+	case from.reconciliation.retryAt.After(time.Now()):
+		feed.update(from, feed.postponeReconciliationLocked)
+		err = r.checkFragmentation()
+	}
+	return err
+}
+
+// checkFragmentation fails a full index that holds much memory for deleted
+// keywords. Only its replacement can give that memory to rows and slots.
+func (r *run) checkFragmentation() error {
+	const maxFreeDivisor = 64
+	if freeBytes := r.index.GetStats().FreeKeywordBytes; freeBytes > r.builder.config.Index.Budget.Limit()/maxFreeDivisor {
+		return fmt.Errorf("%w: the index holds %d bytes for deleted keywords", memory.ErrExhausted, freeBytes)
+	}
+	return nil
+}
+
 func (f *Feed) finishReconciliationLocked() {
-	f.reconciliation, f.readyAt = nil, f.state.Sequence
+	f.reconciliation, f.readyAt, f.isIndexFull = nil, f.state.Sequence, false
 	f.advanceLocked(f.watermark)
+}
+
+// postponeReconciliationLocked releases the change log so far. The next pass reads
+// every record again, so it needs none of those changes.
+func (f *Feed) postponeReconciliationLocked() {
+	f.isIndexFull = true
+	f.advanceLocked(f.state.Sequence)
 }
 
 func (b *Builder) getFirstOrphan() *reconciliation {

@@ -52,6 +52,10 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 		warnings = append(warnings, fmt.Sprintf(
 			"the replica of %s on %s is fenced: it may hold acknowledged writes that the other replicas lost, so copy its data directory before any repair", group, name))
 	}
+	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
+		warnings = append(warnings, fmt.Sprintf(
+			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.GetRecordCapacity()))
+	}
 	if report.GetDiskFull() {
 		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))
 	}

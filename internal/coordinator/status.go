@@ -104,26 +104,17 @@ func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.No
 	return node
 }
 
-func findReplica(report *peerpb.NodeReport, shardID uint64) *peerpb.ReplicaReport {
-	for _, replica := range report.GetReplicas() {
-		if replica.GetShard().GetId() == shardID {
-			return replica
-		}
-	}
-	return nil
-}
-
 // describeShard takes the members and the record count from the replica that has
 // applied the most. It names a leader only if that node confirms it.
 func describeShard(table *routing.Table, shard *routing.Shard, reports nodeReports) *lagboundv1.ShardStatus {
 	var newest *peerpb.ReplicaReport
 	for _, report := range reports {
-		if replica := findReplica(report, shard.ID); replica != nil && (newest == nil || replica.Shard.AppliedIndex > newest.Shard.AppliedIndex) {
+		if replica := report.FindReplica(shard.ID); replica != nil && (newest == nil || replica.Shard.AppliedIndex > newest.Shard.AppliedIndex) {
 			newest = replica
 		}
 	}
 	status := &lagboundv1.ShardStatus{Id: shard.ID, RecordCount: newest.GetRecordCount()}
-	if findReplica(reports[shard.Leader], shard.ID).GetShard().GetLeader() == uint64(shard.Leader) && shard.Leader != 0 {
+	if reports[shard.Leader].FindReplica(shard.ID).GetShard().GetLeader() == uint64(shard.Leader) && shard.Leader != 0 {
 		status.Leader = table.GetNodeName(shard.Leader)
 	}
 	members := shard.Voters
@@ -131,7 +122,7 @@ func describeShard(table *routing.Table, shard *routing.Shard, reports nodeRepor
 		members = listMemberNodes(newest.Shard)
 	}
 	for _, node := range members {
-		replica := findReplica(reports[node], shard.ID)
+		replica := reports[node].FindReplica(shard.ID)
 		state := lagboundv1.ReplicaState_REPLICA_STATE_RECOVERING
 		if reports[node] == nil {
 			state = lagboundv1.ReplicaState_REPLICA_STATE_DOWN

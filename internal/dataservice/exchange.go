@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -69,7 +70,7 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 	for _, replica := range e.service.data.Load().Replicas.List() {
 		state, status := replica.GetState(), replica.GetRaftStatus()
 		var reports []admission.Report
-		voterCount := 0
+		voterCount, entryVersion := 0, uint32(statemachine.EntryVersion)
 		for _, member := range status.Members {
 			if !member.Learner {
 				voterCount++
@@ -78,8 +79,9 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 			if member.Node != e.service.config.Transport.NodeID() {
 				source = e.getPeer(member.Node)
 			}
-			report, exists := source.convert(state.ID, member)
-			if exists {
+			reported := source.report.FindReplica(state.ID)
+			report := source.convert(reported, member)
+			if entryVersion = min(entryVersion, reported.GetEntryVersion()); reported != nil {
 				reports = append(reports, report)
 			}
 			if source != own {
@@ -87,7 +89,9 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 				poll(member.Node, source, isActive)
 			}
 		}
-		replica.SetPolicy(admission.NewPolicy(reports, voterCount))
+		policy := admission.NewPolicy(reports, voterCount)
+		policy.EntryVersion = uint8(entryVersion)
+		replica.SetPolicy(policy)
 	}
 	for node, peer := range e.peers {
 		if !peer.isUsed {
@@ -152,15 +156,10 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 	})
 }
 
-func (p *peerReport) convert(shardID uint64, member multiraft.Member) (admission.Report, bool) {
-	for _, replica := range p.report.GetReplicas() {
-		if replica.GetShard().GetId() == shardID {
-			return admission.Report{
-				Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(),
-				IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
-				RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(), KeywordWindow: replica.GetKeywordWindow(),
-			}, true
-		}
+func (p *peerReport) convert(replica *peerpb.ReplicaReport, member multiraft.Member) admission.Report {
+	return admission.Report{
+		Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
+		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
+		RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(), KeywordWindow: replica.GetKeywordWindow(),
 	}
-	return admission.Report{}, false
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/process"
 	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/store"
 )
 
@@ -85,6 +86,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
 			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
 			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
+			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion,
 			RecordLimit:   uint64(share * float64(stats.RecordCapacity)),
 			KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(stats.KeywordBytesAvailable-keywordMarginBytes))),
 		})

@@ -30,6 +30,8 @@ type Stats struct {
 	// KeywordBytesAvailable is the room for new keywords beside the present rows.
 	// GetKeywordCost gives a keyword's share.
 	KeywordBytesAvailable int64
+	// FreeKeywordBytes is the part of that room which rows and slots cannot use.
+	FreeKeywordBytes int64
 }
 
 // GetKeywordCost returns the bytes that a new keyword of length bytes takes.
@@ -46,6 +48,7 @@ func (x *Index) GetStats() Stats {
 		}
 		stats.SpareSlotCount = x.countSpareSlots(graph, stats.RecordCapacity)
 		chargedBytes, freeBytes := x.table.GetKeywordBytes()
+		stats.FreeKeywordBytes = freeBytes
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.config.Budget.Limit()-chargedBytes-x.estimateBytes(stats.RowCount, graph))
 		return nil
 	})

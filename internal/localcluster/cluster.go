@@ -109,6 +109,7 @@ func (c *Cluster) AddNode() (*Node, error) {
 		DataDirectory:   filepath.Join(c.config.Directory, name),
 		LogPath:         filepath.Join(c.config.Directory, name+".log"),
 		Arguments:       slices.Clone(c.config.Arguments),
+		MemoryLimit:     c.config.MemoryLimit,
 		Environment:     slices.Clone(c.config.Environment),
 		cluster:         c,
 		portReservation: reservation,

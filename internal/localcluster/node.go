@@ -34,6 +34,8 @@ type Node struct {
 	HTTPAddress, GRPCAddress, PeerAddress string
 	// Arguments and Environment start as copies of those in Config.
 	Arguments, Environment []string
+	// MemoryLimit starts as that of Config.
+	MemoryLimit int64
 
 	// portReservation is closed when the Node is garbage collected.
 	portReservation net.PacketConn
@@ -70,7 +72,7 @@ func (n *Node) GetCommandLine() []string {
 	}
 	return append([]string{
 		n.cluster.config.Binary, "node", "--name", n.Name, "--data-dir", n.DataDirectory,
-		"--memory-limit", strconv.FormatInt(n.cluster.config.MemoryLimit, 10),
+		"--memory-limit", strconv.FormatInt(n.MemoryLimit, 10),
 		"--http-addr", n.HTTPAddress, "--grpc-addr", n.GRPCAddress, "--peer-addr", n.PeerAddress,
 		"--join", strings.Join(join, ","),
 	}, n.Arguments...)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/multiraft"
 )
@@ -25,6 +26,9 @@ func (n *node) checkReady() error {
 	}
 	for _, assigned := range state.Shards {
 		replica := data.Replicas.Get(assigned.ID)
+		if replica != nil && replica.GetIndexStatus().IndexFull {
+			return fmt.Errorf("shard %d: %w", assigned.ID, builder.ErrIndexFull)
+		}
 		if n.isAwaitingVote(multiraft.GroupID(assigned.ID), assigned) || replica != nil && !replica.GetIndexStatus().Serving {
 			return fmt.Errorf("the replica of shard %d is recovering", assigned.ID)
 		}

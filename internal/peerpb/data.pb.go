@@ -1867,6 +1867,10 @@ type ReplicaReport struct {
 	RecordLimit uint64 `protobuf:"varint,8,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
 	// The weight beyond indexed_weight whose keywords fit in the index's free memory.
 	KeywordWindow uint64 `protobuf:"varint,9,opt,name=keyword_window,json=keywordWindow,proto3" json:"keyword_window,omitempty"`
+	// The replica does not serve because its records exceed the index's memory.
+	IndexFull bool `protobuf:"varint,10,opt,name=index_full,json=indexFull,proto3" json:"index_full,omitempty"`
+	// The newest version of log entries that the replica applies. 0 means 1.
+	EntryVersion  uint32 `protobuf:"varint,11,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1960,6 +1964,20 @@ func (x *ReplicaReport) GetRecordLimit() uint64 {
 func (x *ReplicaReport) GetKeywordWindow() uint64 {
 	if x != nil {
 		return x.KeywordWindow
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIndexFull() bool {
+	if x != nil {
+		return x.IndexFull
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
 	}
 	return 0
 }
@@ -2261,7 +2279,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"newShardId\"D\n" +
 	"\rSplitResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetReportRequest\"\xd6\x02\n" +
+	"\x10GetReportRequest\"\x9a\x03\n" +
 	"\rReplicaReport\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12 \n" +
@@ -2273,7 +2291,11 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"drain_rate\x18\a \x01(\x01R\tdrainRate\x12!\n" +
 	"\frecord_limit\x18\b \x01(\x04R\vrecordLimit\x12%\n" +
-	"\x0ekeyword_window\x18\t \x01(\x04R\rkeywordWindow\"\xbd\x05\n" +
+	"\x0ekeyword_window\x18\t \x01(\x04R\rkeywordWindow\x12\x1d\n" +
+	"\n" +
+	"index_full\x18\n" +
+	" \x01(\bR\tindexFull\x12#\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xbd\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +

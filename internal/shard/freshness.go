@@ -113,6 +113,9 @@ func (r *Replica) GetIndexStatus() IndexStatus {
 // it waited for.
 func (r *Replica) WaitForIndex(ctx context.Context, strong bool, minSequence uint64) (uint64, error) {
 	status := r.GetIndexStatus()
+	if status.IndexFull {
+		return 0, fmt.Errorf("shard %d: %w", r.id, builder.ErrIndexFull)
+	}
 	if !status.Ready || !status.Serving && status.Lag > r.set.config.LagBound/2 {
 		return 0, fmt.Errorf("shard %d: %w", r.id, builder.ErrNotReady)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/statemachine"
 )
@@ -114,9 +115,12 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 		return apierror.NewOverloaded(backlogRetry, "shard %d: %v", r.id, err)
 	}
 	if weight > 0 {
-		request := admission.Request{AdmittedWeight: r.GetState().Weight + p.pendingWeight, Weight: weight, Elastic: elastic}
+		request := admission.Request{AdmittedWeight: r.GetState().Weight + p.pendingWeight, Weight: weight, Elastic: elastic, IsDeleteOnly: statemachine.IsDeleteOnly(proposal.command)}
 		if reason, delay := p.gate.Admit(time.Now(), request); reason != admission.Admitted {
 			config.Proposals.Release(size)
+			if reason == admission.IndexFull {
+				return apierror.New(apierror.CapacityExceeded, "shard %d accepts only requests that consist of deletes: %v", r.id, builder.ErrIndexFull)
+			}
 			config.OnRefusal(string(reason))
 			return apierror.NewOverloaded(delay, "shard %d is refusing writes to hold its lag bound of %s (%s)", r.id, config.LagBound, reason)
 		}
@@ -214,6 +218,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	p.lastTime, header.ElapsedMillis = p.lastTime.Add(elapsed), uint64(elapsed.Milliseconds())
 	policy := &p.gate.Policy
 	header.RecordLimit, header.KeywordsFull, header.DiskFull = policy.RecordLimit, !proposals[0].allowsKeywords, policy.DiskFull
+	header.Version = policy.EntryVersion
 	return header, proposals
 }
 

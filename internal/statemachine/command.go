@@ -3,6 +3,7 @@ package statemachine
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/record"
@@ -10,9 +11,10 @@ import (
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
-// A log entry is entryVersion, a Header, and length-prefixed commands. A
-// command's first byte is its kind.
-const entryVersion = 1
+// EntryVersion is the newest version of a log entry, which is a Header and
+// length-prefixed commands. A command's first byte is its kind. Version 2 has the
+// encoding of version 1, and expires saved results sooner.
+const EntryVersion = 2
 
 const (
 	writeKind = iota + 1
@@ -24,6 +26,8 @@ const (
 
 // Header carries the leader's observations, so that all replicas decide alike.
 type Header struct {
+	// Version is the entry's version, which every replica must support. 0 is encoded as 1.
+	Version uint8
 	// ElapsedMillis is the monotonic time since the previous entry that the
 	// leader of Term proposed.
 	Term, ElapsedMillis uint64
@@ -56,13 +60,19 @@ func IsExclusive(command Command) bool {
 	}
 }
 
+// IsDeleteOnly reports whether command is a Write whose operations are all deletes.
+func IsDeleteOnly(command Command) bool {
+	write, isWrite := command.(*Write)
+	return isWrite && !slices.ContainsFunc(write.operations, func(operation record.Operation) bool { return operation.Kind != record.Delete })
+}
+
 // EncodeEntry returns the log entry that Machine.Apply reads.
 func EncodeEntry(header Header, commands []Command) []byte {
 	size := 64
 	for _, command := range commands {
 		size += command.GetSize()
 	}
-	buffer := append(make([]byte, 0, size), entryVersion)
+	buffer := append(make([]byte, 0, size), max(header.Version, 1))
 	for _, value := range []uint64{header.Term, header.ElapsedMillis, header.RecordLimit} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -75,10 +85,11 @@ func EncodeEntry(header Header, commands []Command) []byte {
 
 func decodeEntry(data []byte) (Header, []Command, error) {
 	decoder := wire.NewDecoder(data)
-	if version := decoder.ReadUint8(); version != entryVersion {
-		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads version %d", safefile.ErrUnsupportedVersion, version, entryVersion)
+	version := decoder.ReadUint8()
+	if version == 0 || version > EntryVersion {
+		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads versions 1 to %d", safefile.ErrUnsupportedVersion, version, EntryVersion)
 	}
-	header := Header{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()}
+	header := Header{version, decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()}
 	var commands []Command
 	for decoder.HasMore() {
 		switch decoder.ReadUint8() {

@@ -16,9 +16,9 @@ const (
 	// retentionMillis is the promised 10 minutes, plus a margin for a retry that
 	// is in flight and for clock rates.
 	retentionMillis = uint64(11 * time.Minute / time.Millisecond)
-	// generationMillis trades lookups per write against the time that results
-	// stay on disk: a write looks in two generations.
-	generationMillis = retentionMillis
+	// generationsPerRetention trades lookups against the time that results stay on
+	// disk: a write looks in one more generation than this. It is 1 for entries of version 1.
+	generationsPerRetention = 5
 	// fullValueBytes bounds the work of a write, since any number of requests may share
 	// a key. It is part of the format: all replicas must store results alike.
 	fullValueBytes = 32 << 10
@@ -35,6 +35,10 @@ func (t *transaction) advanceClock() {
 		state.ClockMillis += t.header.ElapsedMillis
 	}
 	state.ClockTerm = t.header.Term
+	generationMillis := retentionMillis
+	if t.header.Version >= 2 {
+		generationMillis /= generationsPerRetention
+	}
 	if state.ClockMillis-getOpenGeneration(state).OpenedAtMillis >= generationMillis {
 		openGeneration(state)
 	}

@@ -83,23 +83,36 @@ func TestRetryDoesNotRecreateADeletedRecord(t *testing.T) {
 }
 
 func TestSavedResultsLastTenMinutesFromAnyStart(t *testing.T) {
-	shard := newTestShard(t)
-	shard.header.ElapsedMillis = minuteMillis
-	var versions []uint64
-	for minute := range 60 {
-		shard.header.ElapsedMillis = minuteMillis
-		versions = append(versions, shard.write(fmt.Sprint("key", minute), newPriced(record.Put, "a", 1)).Versions[0])
-		shard.header.ElapsedMillis = 0
-		earlier := max(minute-10, 0)
-		require.Equal(t, versions[earlier], shard.write(fmt.Sprint("key", earlier), newPriced(record.Put, "a", 1)).Versions[0])
-		require.NoError(t, shard.store.DeleteGarbage(func(*store.ShardState) uint64 { return 0 }))
+	for _, test := range []struct {
+		name          string
+		entryVersions []uint8
+		expiryMinutes int
+	}{{"version 1", []uint8{1}, 22}, {"version 2", []uint8{2}, 14}, {"alternating versions", []uint8{1, 2}, 15}} {
+		t.Run(test.name, func(t *testing.T) {
+			shard := newTestShard(t)
+			write := func(minute int) uint64 {
+				return shard.write(fmt.Sprint("key", minute), newPriced(record.Put, "a", 1)).Versions[0]
+			}
+			var versions []uint64
+			for minute := range 60 {
+				shard.header.Version, shard.header.ElapsedMillis = test.entryVersions[minute%len(test.entryVersions)], minuteMillis
+				versions = append(versions, write(minute))
+				shard.header.ElapsedMillis = 0
+				earlier := max(minute-10, 0)
+				require.Equal(t, versions[earlier], write(earlier))
+				require.NoError(t, shard.store.DeleteGarbage(func(*store.ShardState) uint64 { return 0 }))
+				if expired := minute - test.expiryMinutes; expired >= 0 {
+					require.Greater(t, write(expired), versions[minute], "the result of minute %d is still saved", expired)
+				}
+			}
+			require.LessOrEqual(t, len(shard.state.Generations), 6)
+			require.NoError(t, shard.store.WithView(func(view *store.View) error {
+				expired, err := view.GetResults(store.Generation{ShardID: 1}, record.NewKey("key0"))
+				require.Nil(t, expired)
+				return err
+			}))
+		})
 	}
-	require.LessOrEqual(t, len(shard.state.Generations), 2)
-	require.NoError(t, shard.store.WithView(func(view *store.View) error {
-		expired, err := view.GetResults(store.Generation{ShardID: 1}, record.NewKey("key0"))
-		require.Nil(t, expired)
-		return err
-	}))
 }
 
 func TestElapsedTimeOfANewLeaderIsIgnored(t *testing.T) {

@@ -115,6 +115,11 @@ func (c *testCluster) putRecords(prefix string, count int) {
 			Fields: client.Fields{"seller": client.Keyword(prefix)}, Embedding: []float32{1, float32(i)},
 		})
 	}
+	c.writeAll(request)
+}
+
+// writeAll requires that every operation succeeds.
+func (c *testCluster) writeAll(request *lagboundv1.WriteRequest) {
 	response, err := c.client.Write(newContext(c.t), request)
 	require.NoError(c.t, err)
 	for _, result := range response.GetResults() {

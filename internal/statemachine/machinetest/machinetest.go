@@ -25,7 +25,7 @@ var Schema = &record.Schema{Dimensions: 8, Metric: vector.L2, Fields: []record.F
 }}
 
 // Unlimited is the header of an entry that no capacity limit applies to.
-var Unlimited = statemachine.Header{Term: 1, RecordLimit: math.MaxUint64}
+var Unlimited = statemachine.Header{Version: statemachine.EntryVersion, Term: 1, RecordLimit: math.MaxUint64}
 
 // OpenStore opens the store in fs. The caller must close it.
 func OpenStore(t testing.TB, fs vfs.FS) *store.Store {

@@ -1,0 +1,62 @@
+package builder_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/statemachine/machinetest"
+)
+
+func TestFullIndexRecoversAfterDeletes(t *testing.T) {
+	const budgetBytes, keptCount, deletedCount = 4 << 20, 10_000, 16_000
+	for name, complete := range map[string]func(operation *record.Operation, number int){
+		"embeddings": func(operation *record.Operation, number int) {
+			operation.Embedding = operation.Embedding.AppendValues([]float32{100, float32(number % 50), float32(number / 50 % 50), float32(number / 2500), 0, 0, 0, 0})
+		},
+		// The memory that the deleted records free is of no use to the others.
+		"keywords of the deleted records": func(operation *record.Operation, number int) {
+			if number >= keptCount {
+				operation.Fields = operation.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+			} else {
+				operation.Embedding = operation.Embedding.AppendValues([]float32{100, float32(number % 100), float32(number / 100), 0, 0, 0, 0, 0})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs := vfs.NewMem()
+			node := startNode(t, fs)
+			var puts, deletes []record.Operation
+			for number := range keptCount + deletedCount {
+				puts = append(puts, machinetest.NewOperation(record.Put, fmt.Sprint(number)))
+				if complete(&puts[number], number); number >= keptCount {
+					deletes = append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+				}
+			}
+			node.applyInBatches(puts)
+			require.NoError(t, node.store.Flush())
+			node.close()
+
+			node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+			defer node.close()
+			require.Eventually(t, func() bool { return node.feeds[0].GetProgress().IndexFull }, waitTimeout, time.Millisecond)
+			require.False(t, node.feeds[0].GetProgress().Ready)
+			node.applyInBatches(deletes)
+			node.requireConsistent()
+			require.False(t, node.feeds[0].GetProgress().IndexFull)
+		})
+	}
+}
+
+func (n *testNode) applyInBatches(operations []record.Operation) {
+	for batch := range slices.Chunk(operations, record.MaxBatchSize) {
+		n.applyOperations(batch...)
+	}
+}

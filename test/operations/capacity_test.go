@@ -1,0 +1,77 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/memory"
+)
+
+func TestDeletesRecoverFromALowerMemoryLimit(t *testing.T) {
+	// Long distinct keywords make few records exceed the smallest limit.
+	const fieldCount, recordCount, keptCount, batchSize = 12, 7_000, 3_000, 50
+	schema := &lagboundv1.Schema{Dimensions: 2, Fields: map[string]string{}}
+	for i := range fieldCount {
+		schema.Fields[fmt.Sprint("field", i)] = "keyword"
+	}
+	c := newCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 256 << 20})
+	require.NoError(t, c.StartNodes())
+	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Shards: 1, Schema: schema})
+	require.NoError(t, err)
+	writeRange := func(kind lagboundv1.OperationKind, first, end int) {
+		for ; first < end; first += batchSize {
+			request := &lagboundv1.WriteRequest{}
+			for i := range batchSize {
+				operation := &lagboundv1.Operation{Op: kind, Id: fmt.Sprint(first + i)}
+				if kind == lagboundv1.OperationKind_OPERATION_KIND_PUT {
+					operation.Embedding, operation.Fields = []float32{1, float32(i)}, client.Fields{}
+					for name := range schema.GetFields() {
+						operation.Fields[name] = client.Keyword(fmt.Sprintf("%-250s", operation.GetId()))
+					}
+				}
+				request.Operations = append(request.Operations, operation)
+			}
+			c.writeAll(request)
+		}
+	}
+	writeRange(lagboundv1.OperationKind_OPERATION_KIND_PUT, 0, recordCount)
+	for _, node := range c.nodes {
+		node.Kill()
+		node.MemoryLimit = memory.MinLimit
+	}
+	require.NoError(t, c.StartNodes())
+
+	const cause = "the records exceed the index memory that --memory-limit allows"
+	waitUntil(t, func(t *assert.CollectT) {
+		status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})
+		require.NoError(t, err)
+		require.Equal(t, len(c.nodes), strings.Count(strings.Join(status.GetWarnings(), "\n"), "more records than its index has memory for"), "%v", status)
+	})
+	for _, test := range []struct {
+		method, path, body string
+		expectedStatus     int
+	}{
+		{http.MethodGet, "/readyz", "", http.StatusServiceUnavailable},
+		{http.MethodPost, "/v1/count", "{}", http.StatusServiceUnavailable},
+		{http.MethodPut, "/v1/records/new", "{}", http.StatusInsufficientStorage},
+	} {
+		waitUntil(t, func(t *assert.CollectT) {
+			status, body := c.sendRequest(test.method, c.nodes[0].GetURL(test.path), "", test.body)
+			require.Equal(t, test.expectedStatus, status, body)
+			require.Contains(t, body, cause)
+		})
+	}
+
+	writeRange(lagboundv1.OperationKind_OPERATION_KIND_DELETE, keptCount, recordCount)
+	c.requireHealthy(keptCount)
+	_, err = c.client.Put(newContext(t), &lagboundv1.PutRequest{Id: "new", Fields: client.Fields{"field0": client.Keyword("s")}})
+	require.NoError(t, err)
+}
