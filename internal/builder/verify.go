@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
 )
@@ -18,37 +20,57 @@ type Findings struct {
 	DuplicateCount, UnreachableCount uint64
 }
 
+// maxComparisonCount bounds the comparisons beside the structure check, each of
+// which may hold a batch of differences.
+const maxComparisonCount = 4
+
 // Verify compares the index with the base store in the ranges of feeds, and
-// checks the index's structure, while writes continue.
+// checks the index's structure at the same time, while writes continue.
 func (b *Builder) Verify(ctx context.Context, feeds []*Feed) (findings Findings, err error) {
+	// Half of the workers stay free for writes.
+	partCount := min(max(b.config.Index.Workers/2, 1), maxComparisonCount)
+	parts := make([]Findings, len(feeds)*partCount)
 	err = b.withRun(ctx, func(ctx context.Context, r *run) error {
-		for _, feed := range feeds {
-			if err := r.withStableFields(func() error { return r.verifyFeed(ctx, feed, &findings) }); err != nil {
-				return err
+		return r.withStableFields(func() error {
+			group, ctx := errgroup.WithContext(ctx)
+			group.SetLimit(1 + partCount)
+			group.Go(func() error { return r.checkStructure(&findings) })
+			for i, feed := range feeds {
+				first := feed.getPosition()
+				for j, keyRange := range first.state.Range.Divide(partCount) {
+					group.Go(func() error { return r.verifyRange(ctx, feed, first, keyRange, &parts[i*partCount+j]) })
+				}
 			}
-		}
-		return r.takeTurn(func() error {
-			duplicateCount, unreachableCount, corruptCount := r.index.CheckStructure(func() {
-				// A waiting writer takes its turn in between.
-				r.turn.Unlock()
-				runtime.Gosched()
-				r.turn.Lock()
-			})
-			findings.DuplicateCount, findings.UnreachableCount = uint64(duplicateCount), uint64(unreachableCount)
-			findings.StaleCount += uint64(corruptCount)
-			return r.ctx.Err()
+			return group.Wait()
 		})
 	})
+	for _, part := range parts {
+		findings.MissingCount += part.MissingCount
+		findings.StaleCount += part.StaleCount
+	}
 	return findings, err
 }
 
-func (r *run) verifyFeed(ctx context.Context, feed *Feed, findings *Findings) error {
-	first := feed.getPosition()
+func (r *run) checkStructure(findings *Findings) error {
+	return r.takeTurn(func() error {
+		duplicateCount, unreachableCount, corruptCount := r.index.CheckStructure(func() {
+			// A waiting writer takes its turn in between.
+			r.turn.Unlock()
+			runtime.Gosched()
+			r.turn.Lock()
+		})
+		*findings = Findings{DuplicateCount: uint64(duplicateCount), UnreachableCount: uint64(unreachableCount), StaleCount: uint64(corruptCount)}
+		return r.ctx.Err()
+	})
+}
+
+// verifyRange compares keyRange, which is in the range that feed had at first.
+func (r *run) verifyRange(ctx context.Context, feed *Feed, first position, keyRange record.Range, findings *Findings) error {
 	var differences batch
 	for cursor := (record.Key{}); ; {
 		from := feed.getPosition()
 		differences.reset()
-		result, err := r.compareSlice(ctx, first.state.Range, cursor, &differences)
+		result, err := r.compareSlice(ctx, keyRange, cursor, &differences)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}

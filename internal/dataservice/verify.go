@@ -2,11 +2,11 @@ package dataservice
 
 import (
 	"context"
-	"errors"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/builder"
-	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/statemachine"
@@ -45,22 +45,39 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		replicas, feeds = append(replicas, replica), append(feeds, replica.GetFeed())
 	}
 	response := &peerpb.VerifyResponse{Checksums: make([]*peerpb.ShardChecksum, len(replicas))}
-	errs := make([]error, len(replicas))
-	concurrent.RunParallel(len(replicas), func(i int) {
+	// A failure cancels nothing, so that each checksum releases its snapshot.
+	var group errgroup.Group
+	var findings builder.Findings
+	for i, replica := range replicas {
 		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i]}
 		response.Checksums[i] = checksum
-		if _, errs[i] = replicas[i].WaitForIndex(ctx, true, 0); errs[i] == nil {
-			checksum.Checksum, checksum.RecordCount, errs[i] = replicas[i].ComputeChecksum(request.GetChecksumId())
-		}
-	})
-	if err := errors.Join(errs...); err != nil {
-		return nil, apierror.From(err, apierror.Unavailable)
+		group.Go(func() (err error) {
+			if err = waitForIndexes(ctx, replica); err == nil {
+				checksum.Checksum, checksum.RecordCount, err = replica.ComputeChecksum(request.GetChecksumId())
+			}
+			return err
+		})
 	}
-	findings, err := data.Builder.Verify(ctx, feeds)
-	if err != nil {
+	group.Go(func() (err error) {
+		if err = waitForIndexes(ctx, replicas...); err == nil {
+			findings, err = data.Builder.Verify(ctx, feeds)
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
 	response.MissingCount, response.StaleCount = findings.MissingCount, findings.StaleCount
 	response.DuplicateCount, response.UnreachableCount = findings.DuplicateCount, findings.UnreachableCount
 	return response, nil
+}
+
+// waitForIndexes returns when each replica has indexed every acknowledged change.
+func waitForIndexes(ctx context.Context, replicas ...*shard.Replica) error {
+	for _, replica := range replicas {
+		if _, err := replica.WaitForIndex(ctx, true, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,6 +1,11 @@
 package fieldindex
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/record"
+)
 
 // rowsPerCheckSlice keeps CheckStructure between yields for some milliseconds.
 const rowsPerCheckSlice = 4096
@@ -12,12 +17,9 @@ func (t *Table) CheckStructure(yield func()) (duplicateCount, corruptCount int) 
 	var rows []uint32
 	for start := 0; start < t.GetRowLimit(); start += rowsPerCheckSlice {
 		rows = t.AppendLiveRows(rows[:0], start, start+rowsPerCheckSlice)
-		for _, row := range rows {
-			if found := t.FindRow(t.GetKey(row)); found != row && found != NoRow {
-				duplicateCount++
-			} else if found == NoRow || slices.ContainsFunc(t.columns, func(c *column) bool { return !c.isRowValid(row) }) {
-				corruptCount++
-			}
+		for batch := range slices.Chunk(rows, MaxPrefetchCount) {
+			duplicates, corrupt := t.checkRows(batch)
+			duplicateCount, corruptCount = duplicateCount+bits.OnesCount64(duplicates), corruptCount+bits.OnesCount64(corrupt&^duplicates)
 		}
 		yield()
 	}
@@ -28,20 +30,62 @@ func (t *Table) CheckStructure(yield func()) (duplicateCount, corruptCount int) 
 	return duplicateCount, corruptCount
 }
 
-// isRowValid reports whether the value of row, if any, is in the dictionary and the index.
-func (c *column) isRowValid(row uint32) bool {
-	if !c.get(row).isPresent {
-		return true
+// checkRows looks up at most MaxPrefetchCount rows in every index, with overlapping
+// cache misses. Bit i of each result describes rows[i].
+func (t *Table) checkRows(rows []uint32) (duplicates, corrupt uint64) {
+	var keys [MaxPrefetchCount]record.Key
+	var foundRows [MaxPrefetchCount]uint32
+	for i, row := range rows {
+		keys[i] = t.GetKey(row)
 	}
-	if d := c.dictionary; d != nil {
-		var buffer keywordBuffer
-		id := c.keywordIDs.Items[row]
-		if !d.isReferenced(id) || d.find(d.getBytes(id, &buffer)) != id {
-			return false
+	t.FindRows(keys[:len(rows)], foundRows[:])
+	for i, row := range rows {
+		if foundRows[i] == NoRow {
+			corrupt |= 1 << i
+		} else if foundRows[i] != row {
+			duplicates |= 1 << i
 		}
 	}
-	key := c.index.getSortKey(row)
-	return slices.Contains(c.index.getEntries(c.index.locate(&key)), key.payload)
+	for _, c := range t.columns {
+		corrupt |= c.findInvalidRows(rows)
+	}
+	return duplicates, corrupt
+}
+
+// findInvalidRows sets bit i if rows[i] has a value that the dictionary or the index lacks.
+func (c *column) findInvalidRows(rows []uint32) (invalid uint64) {
+	var (
+		indexedRows [MaxPrefetchCount]uint32
+		keys        [MaxPrefetchCount]sortKey
+		locations   [MaxPrefetchCount]location
+		positions   [MaxPrefetchCount]int
+		count       int
+	)
+	for i, row := range rows {
+		switch value := c.get(row); {
+		case !value.isPresent:
+		case c.dictionary != nil && !c.dictionary.isValid(uint32(value.code)):
+			invalid |= 1 << i
+		default:
+			indexedRows[count], positions[count] = row, i
+			count++
+		}
+	}
+	c.index.gatherSortKeys(indexedRows[:count], keys[:])
+	c.index.prefetchLeaves(keys[:count], locations[:])
+	for i, key := range keys[:count] {
+		entries := c.index.getEntries(locations[i])
+		if findEntry(entries, 0, key.payload|c.index.table.getFingerprint(key.keyLow), 0) == len(entries) {
+			invalid |= 1 << positions[i]
+		}
+	}
+	return invalid
+}
+
+// isValid reports whether id is in use, and is what a lookup of its keyword finds.
+func (d *dictionary) isValid(id uint32) bool {
+	var buffer keywordBuffer
+	return d.isReferenced(id) && d.find(d.getBytes(id, &buffer)) == id
 }
 
 func (d *dictionary) isReferenced(id uint32) bool {
