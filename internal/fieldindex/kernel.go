@@ -11,3 +11,22 @@ func markRangePortable[T uint32 | uint64](words []uint64, codes []T, first, span
 		words[i] |= word
 	}
 }
+
+// markMembersPortable sets bit i of words if bit codes[i] of members is set. The
+// last bit of members stands for all higher codes too.
+func markMembersPortable(words []uint64, codes, members []uint32) {
+	lastBit := uint32(32*len(members) - 1)
+	for i := range words {
+		var word uint64
+		for bit, code := range (*[rowsPerWord]uint32)(codes[i*rowsPerWord:]) {
+			code = min(code, lastBit)
+			word |= uint64(members[code/32]>>(code%32)&1) << (bit % rowsPerWord)
+		}
+		words[i] |= word
+	}
+}
+
+// kernelCosts are the picoseconds per row of a pass of markRange32 and of markMembers.
+type kernelCosts struct{ rangePass, memberPass int }
+
+var portableCosts = kernelCosts{rangePass: 700, memberPass: 1000}

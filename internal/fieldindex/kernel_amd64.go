@@ -2,22 +2,52 @@ package fieldindex
 
 import "golang.org/x/sys/cpu"
 
-// GODEBUG=cpu.avx512f=off selects the portable kernels.
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+// GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
+var (
+	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasAVX2   = cpu.X86.HasAVX2
+)
+
+func getKernelCosts() kernelCosts {
+	switch {
+	case !hasAVX2:
+		return portableCosts
+	case hasAVX512:
+		return kernelCosts{rangePass: 25, memberPass: 400}
+	default:
+		return kernelCosts{rangePass: 60, memberPass: 400}
+	}
+}
 
 func markRange32(words []uint64, codes []uint32, first, span uint32) {
-	if hasAVX512 && len(words) > 0 {
+	switch {
+	case len(words) == 0:
+	case hasAVX512:
 		markRange32AVX512(words, &codes[:len(words)*rowsPerWord][0], first, span)
-	} else {
+	case hasAVX2:
+		markRange32AVX2(words, &codes[:len(words)*rowsPerWord][0], first, span)
+	default:
 		markRangePortable(words, codes, first, span)
 	}
 }
 
 func markRange64(words, codes []uint64, first, span uint64) {
-	if hasAVX512 && len(words) > 0 {
+	switch {
+	case len(words) == 0:
+	case hasAVX512:
 		markRange64AVX512(words, &codes[:len(words)*rowsPerWord][0], first, span)
-	} else {
+	case hasAVX2:
+		markRange64AVX2(words, &codes[:len(words)*rowsPerWord][0], first, span)
+	default:
 		markRangePortable(words, codes, first, span)
+	}
+}
+
+func markMembers(words []uint64, codes, members []uint32) {
+	if hasAVX2 && len(words) > 0 {
+		markMembersAVX2(words, &codes[:len(words)*rowsPerWord][0], &members[0], uint32(32*len(members)-1))
+	} else {
+		markMembersPortable(words, codes, members)
 	}
 }
 
@@ -26,3 +56,12 @@ func markRange32AVX512(words []uint64, codes *uint32, first, span uint32)
 
 //go:noescape
 func markRange64AVX512(words []uint64, codes *uint64, first, span uint64)
+
+//go:noescape
+func markRange32AVX2(words []uint64, codes *uint32, first, span uint32)
+
+//go:noescape
+func markRange64AVX2(words []uint64, codes *uint64, first, span uint64)
+
+//go:noescape
+func markMembersAVX2(words []uint64, codes, members *uint32, lastBit uint32)

@@ -2,7 +2,7 @@
 
 package fieldindex
 
-const hasAVX512 = false
+func getKernelCosts() kernelCosts { return portableCosts }
 
 func markRange32(words []uint64, codes []uint32, first, span uint32) {
 	markRangePortable(words, codes, first, span)
@@ -11,3 +11,5 @@ func markRange32(words []uint64, codes []uint32, first, span uint32) {
 func markRange64(words, codes []uint64, first, span uint64) {
 	markRangePortable(words, codes, first, span)
 }
+
+func markMembers(words []uint64, codes, members []uint32) { markMembersPortable(words, codes, members) }

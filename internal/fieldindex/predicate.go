@@ -20,8 +20,8 @@ type predicate struct {
 	// memberCodes holds the nonzero codes of members as of dictionaryEpoch.
 	memberCodes     codeSet
 	dictionaryEpoch uint64
-	// codeRanges caches the result of buildCodeRanges.
-	codeRanges []codeRange
+	// scanPlan caches the result of buildScanPlan.
+	scanPlan *scanPlan
 	// bounds contains the values that the condition's Lower and Upper admit.
 	bounds    interval
 	hasBounds bool
@@ -62,7 +62,7 @@ func newPredicate(c *column, condition *record.Condition) (*predicate, error) {
 func (p *predicate) encodeMembers() {
 	d := p.column.dictionary
 	p.memberCodes.reset(len(p.members))
-	p.codeRanges = nil
+	p.scanPlan = nil
 	for _, value := range p.members {
 		if d == nil {
 			p.memberCodes.add(encodeInt64(value.Int64))

@@ -10,29 +10,71 @@ const (
 	// ScanBatchSize is the number of rows that AppendMatches tests. Their codes fit in the L1 cache.
 	ScanBatchSize = 2048
 	wordsPerBatch = ScanBatchSize / rowsPerWord
-	// Beyond maxVectorRanges code ranges, a hash lookup per row is faster than a pass per range.
-	maxVectorRanges = 64
 	// Picoseconds per row: see journal/filter-planner.md.
-	columnReadCost, rangePassCost, portablePassCost, rowFilterCost = 150, 25, 700, 2000
+	columnReadCost, rowFilterCost = 150, 2000
+	// maxMemberBits bounds the bitmap of keyword IDs, at 64 KiB.
+	maxMemberBits = 1 << 19
 )
 
 // codeRange holds the codes from first to last, inclusive.
 type codeRange struct{ first, last uint64 }
 
-// getCodeRanges returns the matching codes, of which 0 stands for absent values,
-// or false if the predicate must be tested one row at a time.
-func (p *predicate) getCodeRanges() ([]codeRange, bool) {
-	maxRangeCount := 2
-	if hasAVX512 {
-		maxRangeCount = maxVectorRanges
+// scanPlan is how a scan tests a predicate.
+type scanPlan struct {
+	// ranges holds the matching codes, of which 0 stands for absent values.
+	ranges []codeRange
+	// members, if not nil, is ranges as a bitmap for markMembers.
+	members []uint32
+	// cost is in picoseconds per row.
+	cost int
+	// isPerRow means that the predicate must be tested one row at a time.
+	isPerRow bool
+}
+
+func (p *predicate) getScanPlan() *scanPlan {
+	if p.scanPlan == nil {
+		p.scanPlan = p.buildScanPlan()
 	}
-	if p.hasBounds && p.column.dictionary != nil {
-		return nil, false
+	return p.scanPlan
+}
+
+func (p *predicate) buildScanPlan() *scanPlan {
+	isKeyword := p.column.dictionary != nil
+	if p.hasBounds && isKeyword {
+		return &scanPlan{isPerRow: true}
 	}
-	if p.codeRanges == nil {
-		p.codeRanges = p.buildCodeRanges()
+	plan, costs := &scanPlan{ranges: p.buildCodeRanges()}, getKernelCosts()
+	plan.cost = len(plan.ranges) * costs.rangePass
+	if isKeyword && plan.cost > costs.memberPass {
+		if plan.members = buildMemberBitmap(plan.ranges); plan.members != nil {
+			plan.cost = costs.memberPass
+		}
 	}
-	return p.codeRanges, len(p.codeRanges) <= maxRangeCount
+	plan.isPerRow = plan.cost > rowFilterCost
+	return plan
+}
+
+// buildMemberBitmap returns the bitmap of sorted ranges of keyword IDs, or nil if
+// it would exceed maxMemberBits.
+func buildMemberBitmap(ranges []codeRange) []uint32 {
+	// All IDs from uniformFrom on match, or none does.
+	final := ranges[len(ranges)-1]
+	uniformFrom := final.last + 1
+	if final.last == math.MaxUint32 {
+		uniformFrom = final.first
+	}
+	if uniformFrom >= maxMemberBits {
+		return nil
+	}
+	members := make([]uint32, uniformFrom/32+1)
+	for _, r := range ranges {
+		for id, end := r.first, min(r.last+1, uint64(32*len(members))); id < end; {
+			count := min(32-id%32, end-id)
+			members[id/32] |= uint32(1<<count-1) << (id % 32)
+			id += count
+		}
+	}
+	return members
 }
 
 func (p *predicate) buildCodeRanges() []codeRange {
@@ -75,16 +117,20 @@ func (p *predicate) buildCodeRanges() []codeRange {
 	return ranges
 }
 
-// markMatches sets the bits of the rows whose code is in ranges. words starts at firstWord.
-func (p *predicate) markMatches(words []uint64, firstWord int, ranges []codeRange) {
+// markMatches sets the bits of the rows that match plan. words starts at firstWord.
+func (p *predicate) markMatches(words []uint64, firstWord int, plan *scanPlan) {
 	c, start := p.column, firstWord*rowsPerWord
+	if plan.members != nil {
+		markMembers(words, c.keywordIDs.Items[start:], plan.members)
+		return
+	}
 	if c.dictionary != nil {
-		for _, r := range ranges {
+		for _, r := range plan.ranges {
 			markRange32(words, c.keywordIDs.Items[start:], uint32(r.first), uint32(r.last-r.first))
 		}
 		return
 	}
-	for _, r := range ranges {
+	for _, r := range plan.ranges {
 		markRange64(words, c.codes.Items[start:], r.first, r.last-r.first)
 	}
 	if p.matchesMinimum != p.matchesAbsent {
@@ -105,9 +151,9 @@ func (m *Matcher) AppendMatches(rows []uint32, start int) []uint32 {
 	firstWord := start / rowsPerWord
 	selected := [wordsPerBatch]uint64(t.liveRows.array.Items[firstWord:])
 	for _, p := range m.predicates {
-		if ranges, ok := p.getCodeRanges(); ok {
+		if plan := p.getScanPlan(); !plan.isPerRow {
 			var marked [wordsPerBatch]uint64
-			p.markMatches(marked[:], firstWord, ranges)
+			p.markMatches(marked[:], firstWord, plan)
 			for i, word := range marked {
 				selected[i] &= word
 			}
@@ -116,7 +162,7 @@ func (m *Matcher) AppendMatches(rows []uint32, start int) []uint32 {
 	rows = appendSetBits(rows, &selected, start)
 	matches := rows[first:]
 	for _, p := range m.predicates {
-		if _, ok := p.getCodeRanges(); !ok {
+		if p.getScanPlan().isPerRow {
 			matches = p.filter(matches)
 		}
 	}
@@ -149,18 +195,14 @@ func appendSetBits(rows []uint32, words *[wordsPerBatch]uint64, start int) []uin
 // EstimateScanNanoseconds returns the cost of AppendMatches for all rows. It
 // requires a preceding Estimate.
 func (m *Matcher) EstimateScanNanoseconds() int {
-	passCost := portablePassCost
-	if hasAVX512 {
-		passCost = rangePassCost
-	}
 	rowLimit := m.table.GetRowLimit()
 	picoseconds, remainingCount := 0, rowLimit
 	for _, t := range m.terms {
 		if t.predicate == nil {
 			continue
 		}
-		if ranges, ok := t.predicate.getCodeRanges(); ok {
-			picoseconds += rowLimit * (columnReadCost + len(ranges)*passCost)
+		if plan := t.predicate.getScanPlan(); !plan.isPerRow {
+			picoseconds += rowLimit * (columnReadCost + plan.cost)
 			remainingCount = min(remainingCount, t.rowCount)
 		}
 	}
