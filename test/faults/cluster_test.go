@@ -87,8 +87,7 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 		config.binary, err = buildDefault()
 		require.NoError(t, err)
 	}
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	acquireClusterSlot(t)
 	c := newTestCluster(t, config)
 	c.processes, err = localcluster.New(localcluster.Config{
 		Binary: config.binary, Directory: c.directory, NodeCount: config.nodeCount, MemoryLimit: config.memoryLimit,

@@ -21,8 +21,7 @@ import (
 func TestExternalClusterOnLocalProcesses(t *testing.T) {
 	requireLong(t)
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	acquireClusterSlot(t)
 	processes := clustertest.NewCluster(t, localcluster.Config{NodeCount: 6, MemoryLimit: 144 << 20, Environment: []string{"GOMAXPROCS=4"}})
 	for _, node := range processes.GetNodes()[:5] {
 		require.NoError(t, node.Start())

@@ -52,6 +52,12 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// acquireClusterSlot waits until fewer than -clusters clusters run.
+func acquireClusterSlot(t *testing.T) {
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+}
+
 func requireLong(t *testing.T) {
 	if !*isLong {
 		t.Skip("runs with -long")

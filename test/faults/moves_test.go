@@ -37,10 +37,8 @@ func prepareMove(t *testing.T, seed uint64) move {
 	return m
 }
 
-// crashDuring decommissions the source. Once hasReachedStep returns true, it kills
-// victim and requires progress without it. The move must finish after its restart.
-func (m move) crashDuring(victim *testNode, hasReachedStep func() bool) {
-	coordinator := m.getNodes(victim, m.source, m.destination)[0]
+// begin decommissions the source through coordinator, and returns once hasReachedStep is true.
+func (m move) begin(coordinator *testNode, hasReachedStep func() bool) {
 	m.logEvent("decommission %s", m.source)
 	m.waitUntilFired(func() bool {
 		// The call blocks until the move has ended, and the move outlasts its timeout.
@@ -49,14 +47,30 @@ func (m move) crashDuring(victim *testNode, hasReachedStep func() bool) {
 		})
 		return hasReachedStep()
 	})
+}
+
+// pauseDestination holds the destination between the receipt of the snapshot and its installation.
+func (m move) pauseDestination() (hasPaused func() bool) {
+	m.destination.inject(faultinject.Faults{PausedFailpoint: "snapshot/before-ingest"})
+	return func() bool { return faultinject.HasPaused(m.destination.controlDirectory) }
+}
+
+func (m move) complete() {
+	m.decommission(m.source.Name, func() *testNode { return m.sender })
+	m.source.isDecommissioned.Store(true)
+	m.source.kill()
+	m.converge()
+}
+
+// crashDuring kills victim once hasReachedStep is true, and requires progress
+// without it. The move must finish after its restart.
+func (m move) crashDuring(victim *testNode, hasReachedStep func() bool) {
+	m.begin(m.getNodes(victim, m.destination)[0], hasReachedStep)
 	victim.kill()
 	forEach(m.getNodes(), (*testNode).heal)
 	m.holdFault(victim, m.source)
 	victim.start()
-	m.decommission(m.source.Name, func() *testNode { return coordinator })
-	m.source.isDecommissioned.Store(true)
-	m.source.kill()
-	m.converge()
+	m.complete()
 }
 
 // TestMoveSurvivesCrashOfDestination requires that each failpoint is reached.
@@ -76,17 +90,36 @@ func TestMoveSurvivesCrashOfDestination(t *testing.T) {
 	}
 }
 
-// TestMoveSurvivesCrashOfSenderOrSource holds the destination between the receipt of
-// the snapshot and its installation, so that the crash falls inside the move.
 func TestMoveSurvivesCrashOfSenderOrSource(t *testing.T) {
 	t.Parallel()
 	for i, role := range []string{"sender", "source"} {
 		t.Run(role, func(t *testing.T) {
 			m := prepareMove(t, uint64(5100+i))
-			m.destination.inject(faultinject.Faults{PausedFailpoint: "snapshot/before-ingest"})
-			m.crashDuring([]*testNode{m.sender, m.source}[i], func() bool { return faultinject.HasPaused(m.destination.controlDirectory) })
+			m.crashDuring([]*testNode{m.sender, m.source}[i], m.pauseDestination())
 		})
 	}
+}
+
+// TestStalledMoveAndOpenBackupDoNotStopSlotReuse deletes records while two long readers are unfinished.
+func TestStalledMoveAndOpenBackupDoNotStopSlotReuse(t *testing.T) {
+	m := prepareMove(t, 5150)
+	m.stopWorkload()
+	records := generatePuts(100, 2000)
+	m.write(m.getNodes(), records...)
+	m.waitUntilIndexed()
+	m.begin(m.sender, m.pauseDestination())
+	m.waitUntil("a backup's snapshot is open", func(ctx context.Context) error {
+		_, err := m.sender.client.Service.ReadBackup(ctx, &lagboundv1.ReadBackupRequest{})
+		return err
+	})
+	m.write([]*testNode{m.sender}, generateDeletes(listWriteIDs(records)...)...)
+	// A strong query at each replica, so that the tombstones exist before the wait.
+	for _, node := range m.getNodes(m.destination) {
+		m.query(node, newSearch(1, 10, true))
+	}
+	m.waitUntilTombstonesAreReclaimed(m.sender)
+	m.destination.heal()
+	m.complete()
 }
 
 // TestSplitSurvivesCrash requires that each failpoint is reached in the split that follows a join.

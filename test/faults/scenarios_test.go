@@ -68,6 +68,15 @@ func (c *testCluster) waitUntilIndexed() {
 	require.True(c.t, response.Consistent, "verify: %v", response)
 }
 
+func (c *testCluster) waitUntilTombstonesAreReclaimed(node *testNode) {
+	c.waitUntil("tombstones are reclaimed", func(context.Context) error {
+		if count := c.getStatus(node).TombstoneCount; count > 0 {
+			return fmt.Errorf("tombstone_count is %d", count)
+		}
+		return nil
+	})
+}
+
 // requireRecall compares graph searches with the true 10 nearest of records.
 func (c *testCluster) requireRecall(records []*checker.Write) {
 	const queryCount, k, minRecall = 64, 10, 0.95
@@ -265,12 +274,7 @@ func TestGraphIsEmptiedAndRefilled(t *testing.T) {
 		remaining = remaining[count:]
 		require.Len(t, listIDs(c.query(nodes[len(remaining)%len(nodes)], newSearch(1, 10, true))), min(10, len(remaining)))
 	}
-	c.waitUntil("the graph is empty", func(context.Context) error {
-		if count := c.getStatus(nodes[0]).TombstoneCount; count > 0 {
-			return fmt.Errorf("tombstone_count is %d", count)
-		}
-		return nil
-	})
+	c.waitUntilTombstonesAreReclaimed(nodes[0])
 	records := generatePuts(10_000, 3000)
 	c.write(nodes, records...)
 	c.requireRecall(records)

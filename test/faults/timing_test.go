@@ -2,13 +2,17 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/bench"
 	"github.com/lagbound/lagbound/internal/checker"
 	"github.com/lagbound/lagbound/internal/faultinject"
 )
@@ -124,4 +128,27 @@ func TestQueriesAvoidPausedReplica(t *testing.T) {
 	}
 	logTimes(t, "slowest search while a follower is paused", worstLatencies)
 	c.converge()
+}
+
+func TestBenchmarkInjectsEachFault(t *testing.T) {
+	t.Parallel()
+	binary, err := buildDefault()
+	require.NoError(t, err)
+	acquireClusterSlot(t)
+	command := exec.CommandContext(t.Context(), binary, strings.Fields("bench --nodes 3 --records 2000 --rate 500 --read-rate 100 --duration 7s "+
+		"--search-only-duration 0 --recall-queries 0 --json --kill-downtime 1s --pause leader@0s --isolate follower@3s --kill n1@6s")...)
+	var progress strings.Builder
+	command.Stderr = &progress
+	output, err := command.Output()
+	require.NoError(t, err, progress.String())
+	var report bench.Report
+	require.NoError(t, json.Unmarshal(output, &report))
+	require.Len(t, report.Faults, 3)
+	for i, kind := range []bench.FaultKind{bench.Pause, bench.Isolate, bench.Kill} {
+		result := report.Faults[i]
+		require.Equal(t, kind, result.Kind)
+		require.Positive(t, result.Failover.Writes.Succeeded, kind)
+		require.Positive(t, result.Failover.Searches.Succeeded, kind)
+		t.Logf("%s of %s: the slowest write took %.0f ms", kind, result.Node, result.Failover.Writes.MaxMs)
+	}
 }
