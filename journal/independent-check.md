@@ -63,9 +63,9 @@ peak is 113 to 119 MiB. At 512 MiB and 538,000 records, the one run peaked at 49
 - Reserving rounds twice, at half the size, gave 126, 124, 123 and 128.3 MiB, and one of those runs failed with a request error that was
   not captured. [memory-overshoot.md](memory-overshoot.md) has the complete fix.
 
-**A legal read can be refused (open).** 1,000 records with 64 KiB payloads get HTTP 413, because one response may hold 21.7 MiB at a
+**A legal read can be refused (fixed for HTTP).** 1,000 records with 64 KiB payloads get HTTP 413, because one response may hold 21.7 MiB at a
 512 MiB limit. The interface's limits allow that request, and no document stated this one. The refusal is clean and names the
-remedy. `docs/api.md` now states the limit, and the test requires it. Streaming the response would remove it.
+remedy. [large-responses.md](large-responses.md) has the fix.
 
 **The tests were wrong** in two expectations. An id, keyword or key above 256 bytes gets 413, as "413 is for bytes" says, not 400.
 A cancellation while a shard is down is `OUTCOME_UNKNOWN`, which is right, and is now documented. The feature

@@ -10,7 +10,6 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/request"
 	"github.com/lagbound/lagbound/internal/routing"
 )
 
@@ -26,7 +25,7 @@ const (
 // hit is a record whose current version belongs in the result.
 type hit struct {
 	rank
-	stored *peerpb.StoredRecord
+	heldRecord
 }
 
 // collector finds the best records: it merges the candidates of several nodes,
@@ -138,28 +137,32 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {
 			c.distanceErrors.add(float64(current.distance) - float64(c.takenDistances[index]))
-			return c.insertHit(hit{current, stored})
+			return c.insertHit(ctx, current, stored)
 		}
 		return nil
 	})
 }
 
-func (c *collector) insertHit(inserted hit) error {
+func (c *collector) insertHit(ctx context.Context, inserted rank, stored *peerpb.StoredRecord) error {
 	c.matchCount++
 	index := len(c.hits)
-	if index > 0 && c.ranking.compareRanks(inserted.rank, c.hits[index-1].rank) < 0 {
-		index, _ = slices.BinarySearchFunc(c.hits, inserted, func(a, b hit) int { return c.ranking.compareRanks(a.rank, b.rank) })
+	if index > 0 && c.ranking.compareRanks(inserted, c.hits[index-1].rank) < 0 {
+		index, _ = slices.BinarySearchFunc(c.hits, inserted, func(a hit, b rank) int { return c.ranking.compareRanks(a.rank, b) })
 	}
 	if index == c.resultLimit {
 		return nil
 	}
-	size := measureRecord(inserted.stored)
 	if len(c.hits) == c.resultLimit {
-		size -= measureRecord(c.hits[len(c.hits)-1].stored)
+		c.memory.usedBytes -= int64(c.hits[len(c.hits)-1].measure())
 		c.hits = c.hits[:len(c.hits)-1]
 	}
-	c.hits = slices.Insert(c.hits, index, inserted)
-	return c.memory.charge(size)
+	held, err := c.holdRecord(ctx, stored)
+	if held.stored == nil {
+		// The keyword aliases the stored record, and would keep it in memory.
+		inserted.Value.Keyword = slices.Clone(inserted.Value.Keyword)
+	}
+	c.hits = slices.Insert(c.hits, index, hit{inserted, held})
+	return err
 }
 
 // convertHits returns the hits as messages. It drops each stored record as it
@@ -167,11 +170,8 @@ func (c *collector) insertHit(inserted hit) error {
 func (c *collector) convertHits() ([]*lagboundv1.Record, error) {
 	messages := make([]*lagboundv1.Record, len(c.hits))
 	for i := range c.hits {
-		base, err := record.DecodeRecord(c.hits[i].stored.Record)
-		if err != nil {
-			return nil, newMalformedResponseError("records")
-		}
-		if messages[i], err = request.NewRecordMessage(c.schema, base, c.hits[i].stored.Embedding); err != nil {
+		var err error
+		if messages[i], err = c.convertRecord(c.hits[i].heldRecord); err != nil {
 			return nil, err
 		}
 		c.hits[i] = hit{rank: rank{distance: c.hits[i].distance}}

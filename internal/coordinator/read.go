@@ -142,12 +142,11 @@ func (s *session) assignKeys(read baseRead, pending []int) []routing.Assignment 
 // readMessages returns the record of each key, or nil.
 func (s *session) readMessages(ctx context.Context, keys []record.Key, withEmbedding bool) ([]*lagboundv1.Record, error) {
 	messages := make([]*lagboundv1.Record, len(keys))
-	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
-		if err := s.memory.charge(measureRecord(stored)); err != nil {
-			return err
+	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, _ record.Record, stored *peerpb.StoredRecord) error {
+		held, err := s.holdRecord(ctx, stored)
+		if err == nil {
+			messages[index], err = s.convertRecord(held)
 		}
-		var err error
-		messages[index], err = request.NewRecordMessage(s.schema, base, stored.Embedding)
 		return err
 	})
 	return messages, err

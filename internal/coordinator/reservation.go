@@ -5,15 +5,12 @@ import (
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/memory"
-	"github.com/lagbound/lagbound/internal/peerpb"
 )
 
 const (
 	// reservationStep keeps a request from touching the shared budget per record.
-	reservationStep = 16 << 10
-	// recordOverheadBytes estimates the messages and the field map of one record.
-	recordOverheadBytes = 768
-	overloadRetryDelay  = 50 * time.Millisecond
+	reservationStep    = 16 << 10
+	overloadRetryDelay = 50 * time.Millisecond
 )
 
 // reservation is one request's share of the budget. It is not safe for
@@ -24,14 +21,14 @@ type reservation struct {
 	usedBytes, reservedBytes int64
 }
 
-// charge accounts for size more bytes, or for fewer if size is negative. One
+// charge accounts for size more bytes. One
 // request may hold three quarters of the budget, which leaves room for the
 // responses that it is waiting for.
 func (r *reservation) charge(size int) error {
 	r.usedBytes += int64(size)
 	if limit := r.budget.Limit() / 4 * 3; r.usedBytes > limit {
 		return apierror.NewTooLarge("the response needs more than %d bytes, the limit for one request at "+
-			"this node's --memory-limit: ask for fewer records (ids, limit or k), or omit with_embedding", limit)
+			"this node's --memory-limit: ask for fewer records (ids, limit or k), omit with_embedding, or use HTTP", limit)
 	}
 	return r.reserveHeadroom(0)
 }
@@ -55,8 +52,4 @@ func (r *reservation) reserveHeadroom(size int) error {
 func (r *reservation) release() {
 	r.budget.Release(r.reservedBytes)
 	r.usedBytes, r.reservedBytes = 0, 0
-}
-
-func measureRecord(stored *peerpb.StoredRecord) int {
-	return recordOverheadBytes + len(stored.Record) + len(stored.Embedding)
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/jsonapi"
 	"github.com/lagbound/lagbound/internal/metrics"
+	"github.com/lagbound/lagbound/internal/spill"
 )
 
 // exchange is one request and its response.
@@ -23,6 +25,9 @@ type exchange struct {
 	limiter     *inflight.Limiter
 	class       inflight.Class
 	reservation *inflight.Reservation
+	// spillArea may be nil. spillFile is set by newCallContext.
+	spillArea *spill.Area
+	spillFile *spill.File
 	// protectedConnection is set while the connection is exempt from eviction.
 	protectedConnection *inflight.Connection
 
@@ -42,7 +47,19 @@ func (e *exchange) protectConnection() {
 	}
 }
 
+// newCallContext returns the context of the service's call, in which a read may spill.
+func (e *exchange) newCallContext() context.Context {
+	ctx := e.request.Context()
+	if e.spillArea != nil && e.class == inflight.Read {
+		ctx, e.spillFile = e.spillArea.NewFile(ctx)
+	}
+	return ctx
+}
+
 func (e *exchange) release() {
+	if e.spillFile != nil {
+		_ = e.spillFile.Close() // The file is unlinked, and is not read again.
+	}
 	e.reservation.Release()
 	if e.protectedConnection != nil {
 		e.protectedConnection.EndRequest()

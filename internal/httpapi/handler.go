@@ -67,7 +67,7 @@ func newHandler(config Config, limiter *inflight.Limiter) *handler {
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	e := &exchange{writer: writer, request: request, limiter: h.limiter}
+	e := &exchange{writer: writer, request: request, limiter: h.limiter, spillArea: h.config.Spill}
 	start := time.Now()
 	var failure *apierror.Error
 	if err := h.dispatch(e); err != nil {

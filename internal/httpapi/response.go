@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/jsonapi"
 	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/spill"
 )
 
 const (
@@ -45,12 +46,16 @@ var statusCodes = map[apierror.Code]int{
 
 // writeResponse keeps response charged to the budget until the client has read it.
 func (e *exchange) writeResponse(response proto.Message) error {
-	if err := e.reservation.SwitchToResponse(estimateHeapBytes(response)); err != nil {
+	size, load := estimateHeapBytes(response), jsonapi.RecordLoader(nil)
+	if e.spillFile != nil && !e.spillFile.IsEmpty() {
+		size, load = size+spill.LoadBytes, e.spillFile.Load
+	}
+	if err := e.reservation.SwitchToResponse(size); err != nil {
 		return err
 	}
 	e.writer.Header().Set("Content-Type", jsonContentType)
 	transfer := e.limiter.StartTransfer(func(*inflight.Transfer) { e.setDeadline(0) })
-	err := jsonapi.WriteResponse(progressWriter{e.writer, transfer}, response)
+	err := jsonapi.WriteLoadedResponse(progressWriter{e.writer, transfer}, response, load)
 	if transfer.Stop() || err != nil {
 		// The status is sent, so only a closed connection can report the failure.
 		panic(http.ErrAbortHandler)

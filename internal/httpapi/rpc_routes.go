@@ -64,7 +64,7 @@ func newRPCRoute[Request any, Response proto.Message](
 			return err
 		}
 		e.protectConnection()
-		response, err := call(e.request.Context(), request)
+		response, err := call(e.newCallContext(), request)
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/metrics"
+	"github.com/lagbound/lagbound/internal/spill"
 )
 
 const (
@@ -36,6 +37,8 @@ type Config struct {
 	// connection limit.
 	Budget *memory.Budget
 	Logger *slog.Logger
+	// Spill, if not nil, holds the records of responses that are large for Budget.
+	Spill *spill.Area
 	// AdmitWrite, if not nil, may refuse a write before its body is read.
 	AdmitWrite func() error
 	// CheckReady returns why /readyz should fail, or nil.

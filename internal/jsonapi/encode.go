@@ -22,13 +22,22 @@ var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 // WriteResponse writes the JSON form of any response message of the service, and
 // a newline. It holds only a few records' text in memory at a time.
 func WriteResponse(writer io.Writer, response proto.Message) error {
+	return WriteLoadedResponse(writer, response, nil)
+}
+
+// RecordLoader returns the record that a placeholder stands for.
+type RecordLoader func(placeholder *lagboundv1.Record) (*lagboundv1.Record, error)
+
+// WriteLoadedResponse is WriteResponse, and passes each record of a read, query or
+// search through load unless that is nil.
+func WriteLoadedResponse(writer io.Writer, response proto.Message, load RecordLoader) error {
 	e := encoderPool.Get().(*encoder)
-	e.writer, e.err = writer, nil
+	e.writer, e.load, e.err = writer, load, nil
 	e.encodeResponse(response)
 	e.appendText("\n")
 	e.flush(0)
 	err := e.err
-	if e.writer = nil; cap(e.buffer) <= 2*flushBytes {
+	if e.writer, e.load = nil, nil; cap(e.buffer) <= 2*flushBytes {
 		encoderPool.Put(e)
 	}
 	return err
@@ -124,6 +133,7 @@ func appendFloat32(buffer []byte, value float32) []byte {
 type encoder struct {
 	buffer []byte
 	writer io.Writer
+	load   RecordLoader
 	err    error
 }
 
@@ -137,6 +147,13 @@ func (e *encoder) flush(minimumBytes int) {
 		_, e.err = e.writer.Write(e.buffer)
 	}
 	e.buffer = e.buffer[:0]
+}
+
+func (e *encoder) appendLoadedRecord(buffer []byte, record *lagboundv1.Record) []byte {
+	if e.load != nil {
+		record, e.err = e.load(record)
+	}
+	return AppendRecord(buffer, record)
 }
 
 func encodeList[T any](e *encoder, prefix string, elements []T, appendElement func([]byte, T) []byte) {
@@ -158,16 +175,16 @@ func (e *encoder) encodeResponse(response proto.Message) {
 		encodeList(e, `{"results":`, response.GetResults(), appendOperationResult)
 	case *lagboundv1.ReadResponse:
 		encodeList(e, `{"records":`, response.GetRecords(), func(buffer []byte, result *lagboundv1.ReadResult) []byte {
-			return AppendRecord(buffer, result.GetRecord())
+			return e.appendLoadedRecord(buffer, result.GetRecord())
 		})
 	case *lagboundv1.QueryResponse:
-		encodeList(e, `{"records":`, response.GetRecords(), AppendRecord)
+		encodeList(e, `{"records":`, response.GetRecords(), e.appendLoadedRecord)
 		if response.GetNextCursor() != "" {
 			e.buffer = appendString(append(e.buffer, `,"next_cursor":`...), response.GetNextCursor())
 		}
 		encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
 	case *lagboundv1.SearchResponse:
-		encodeList(e, `{"records":`, response.GetRecords(), AppendRecord)
+		encodeList(e, `{"records":`, response.GetRecords(), e.appendLoadedRecord)
 		encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
 	case *lagboundv1.ReadChangesResponse:
 		e.encodeChangePage(response)

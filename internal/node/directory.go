@@ -30,6 +30,7 @@ const (
 	storeName      = "store"
 	clusterName    = "cluster"
 	checkpointName = "checkpoint"
+	spillName      = "spill"
 
 	// Below the smaller of minFreeBytes and 1/minFreeDivisor of the disk, only
 	// deletes are accepted, which leaves room for compactions and a checkpoint.

@@ -20,6 +20,7 @@ import (
 	"github.com/lagbound/lagbound/internal/metrics"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/spill"
 	"github.com/lagbound/lagbound/internal/store"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -163,6 +164,9 @@ func (n *node) startAPIServers(sockets listeners) {
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
 		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
+		Spill: &spill.Area{
+			FS: n.config.FS, Path: n.directory.getPath(spillName), Budget: memory.NewBudget("spill", spill.DefaultLimitBytes), IsDiskFull: n.directory.isFull,
+		},
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
 	n.registerCloser("HTTP server", n.httpServer.Close)

@@ -1,6 +1,7 @@
 package conformance_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -41,10 +42,10 @@ func TestLargestRequestsStayWithinMemory(t *testing.T) {
 		reply := c.requireSuccess("POST /v1/write", body+strings.Repeat(" ", 16<<20-len(body)))
 		require.Equal(t, slices.Repeat([]string{"OK"}, batchSize), reply.listCodes())
 	}
-	// 1,000 of these records exceed the documented response limit, and batchSize do not.
-	for route, request := range listLargeReads(ids, random) {
-		c.requireError(route, request, 413, "response", "fewer records")
-	}
+	// 1,000 of these records exceed the documented limit of a gRPC response. HTTP has none.
+	_, err := callWithRetries(c, connectGRPC(t, c.chooseNode()).Read, &v1.ReadRequest{Ids: ids, WithEmbedding: true})
+	require.ErrorContains(t, err, "fewer records")
+	c.checkLargeReads(listLargeReads(ids, random), ids, payload)
 	c.checkLargeReads(listLargeReads(ids[:batchSize], random), ids[:batchSize], payload)
 
 	// With payloads of 2 KiB, 1,000 embeddings of 4,096 dimensions fit.
@@ -81,6 +82,11 @@ func (c *testClient) checkLargeReads(requests map[string]object, expectedIDs []s
 				require.Equal(c.t, expectedIDs, slices.Sorted(slices.Values(reply.listIDs())))
 				for _, found := range reply.Records {
 					require.True(c.t, len(found.Embedding) == 4096 && string(found.Payload) == expectedPayload, "record %s is incomplete", found.ID)
+				}
+				if route == "POST /v1/search" {
+					require.True(c.t, slices.IsSortedFunc(reply.Records, func(a, b *record) int { return cmp.Compare(*a.Distance, *b.Distance) }))
+				} else {
+					require.Equal(c.t, expectedIDs, reply.listIDs())
 				}
 			}
 		})

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/spill"
+)
+
+const (
+	// recordOverheadBytes estimates the messages and the field map of one record.
+	recordOverheadBytes = 768
+	// A request that holds more than 1/spillDivisor of the budget spills its further
+	// records, if it has a spill.File.
+	spillDivisor = 8
+)
+
+// heldRecord is a record of a response. Exactly one of its fields is set.
+type heldRecord struct {
+	stored *peerpb.StoredRecord
+	// placeholder stands for a record in the request's spill.File.
+	placeholder *lagboundv1.Record
+}
+
+func (h heldRecord) measure() int {
+	return recordOverheadBytes + len(h.stored.GetRecord()) + len(h.stored.GetEmbedding())
+}
+
+// holdRecord charges stored to the request. A record that cannot be spilled stays
+// in memory, so a full disk fails only the responses that exceed the budget.
+func (s *session) holdRecord(ctx context.Context, stored *peerpb.StoredRecord) (heldRecord, error) {
+	held := heldRecord{stored: stored}
+	var spillError error
+	if s.memory.usedBytes > s.memory.budget.Limit()/spillDivisor {
+		if file := spill.GetFile(ctx); file != nil {
+			message, err := s.convertRecord(held)
+			if err != nil {
+				return held, err
+			}
+			if held.placeholder, spillError = file.Store(message); spillError == nil {
+				held.stored = nil
+			}
+		}
+	}
+	if err := s.memory.charge(held.measure()); err != nil {
+		return held, cmp.Or(spillError, err)
+	}
+	return held, nil
+}
+
+// convertRecord returns the message or the placeholder of held.
+func (s *session) convertRecord(held heldRecord) (*lagboundv1.Record, error) {
+	if held.placeholder != nil {
+		return held.placeholder, nil
+	}
+	base, err := record.DecodeRecord(held.stored.Record)
+	if err != nil {
+		return nil, newMalformedResponseError("records")
+	}
+	return request.NewRecordMessage(s.schema, base, held.stored.Embedding)
+}
