@@ -47,6 +47,16 @@ func TestFeatureHistories(t *testing.T) {
 		"feed is out of order":       {ChangeFeed, func(s *script) { s.addReprice(20, "", 2); s.addFeed(repriced, created) }},
 		"feed has a refused write":   {ChangeFeed, func(s *script) { s.addReprice(20, Unavailable, 0); s.addFeed(created, repriced) }},
 		"feed has the wrong content": {ChangeFeed, func(s *script) { s.addReprice(21, "", 2); s.addFeed(created, repriced) }},
+		"feed has a purge and then an unknown delete": {valid, func(s *script) {
+			s.addCreate("e", expiring)
+			s.finishPurge(s.addPurge())
+			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
+			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
+			s.addFeed(created,
+				Change{Record: Record{ID: "e", Version: 1, Content: expiring}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 2}, IsDeleted: true},
+				Change{Record: Record{ID: "e", Version: 3, Content: cheap}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 4}, IsDeleted: true})
+		}},
+		"feed has a change before its write is sent": {ChangeFeed, func(s *script) { s.addFeed(created, repriced); s.addReprice(20, OutcomeUnknown, 0) }},
 
 		"snapshot of a past moment":      {valid, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA) }},
 		"snapshot of two moments":        {Backup, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA, recordB) }},

@@ -154,13 +154,18 @@ func (c *feedCheck) replayChanges() error {
 			return fmt.Errorf("version %d follows version %d", change.Version, state.version)
 		}
 		if isFromStart {
-			index := findCause(unused, state, change)
+			deliveredAt := c.feed.Pages[c.pageIndexes[change.Version]].End
+			index := findCause(unused, state, change, deliveredAt)
+			isPurged := change.IsDeleted && state.exists && slices.ContainsFunc(c.key.purges, func(purge *Purge) bool {
+				return purge.Start <= deliveredAt && purge.Filter.Matches(&state.content)
+			})
 			switch {
+			case isPurged && (index < 0 || unused[index].IsUnknown()):
+				// A delete with an unknown outcome may be the only cause of a later change.
+				state = register{}
 			case index >= 0:
 				state = state.store(unused[index])
 				unused = slices.Delete(unused, index, index+1)
-			case change.IsDeleted && state.exists && slices.ContainsFunc(c.key.purges, func(purge *Purge) bool { return purge.Filter.Matches(&state.content) }):
-				state = register{}
 			default:
 				return fmt.Errorf("no write or purge turns %+v into %s", state, formatJSON(change))
 			}
@@ -170,11 +175,11 @@ func (c *feedCheck) replayChanges() error {
 	return nil
 }
 
-// findCause returns the index of the write that explains change, or -1. It prefers
-// an acknowledged write to one with an unknown outcome.
-func findCause(writes []*Write, state register, change Change) int {
+// findCause returns the index of the write that explains change and was sent by
+// deliveredAt, or -1. It prefers an acknowledged write to one with an unknown outcome.
+func findCause(writes []*Write, state register, change Change, deliveredAt time.Duration) int {
 	isCause := func(write *Write) bool {
-		if !state.mayAccept(write) || change.IsDeleted != (write.Kind == Delete) {
+		if write.getEarliestEffect() > deliveredAt || !state.mayAccept(write) || change.IsDeleted != (write.Kind == Delete) {
 			return false
 		}
 		if change.IsDeleted {
