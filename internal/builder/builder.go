@@ -42,6 +42,10 @@ type Config struct {
 	Index          index.Config
 	Logger         *slog.Logger
 	Retention      Retention
+	// CatchUpWorkers, if higher, replaces Index.Workers until the replicas are ready.
+	CatchUpWorkers int
+	// Preload, if not nil, is from StartPreload with the same file and Index.
+	Preload *Preload
 	// MinCheckpointInterval overrides the default of 10 s.
 	MinCheckpointInterval time.Duration
 }
@@ -56,6 +60,8 @@ type Builder struct {
 	run atomic.Pointer[run]
 	// history is guarded by the truncation mutex of the current run.
 	history logHistory
+	// preload is nil once a run has taken it.
+	preload *Preload
 	// wake signals new work, and urgent a reader that waits for it.
 	wake, urgent chan struct{}
 
@@ -77,7 +83,7 @@ func New(config Config) *Builder {
 		config.MinCheckpointInterval = 10 * time.Second
 	}
 	history := logHistory{retention: config.Retention}
-	b := &Builder{config: config, history: history, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
+	b := &Builder{config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
 	b.schema.Store(config.Index.Schema)
 	return b
 }

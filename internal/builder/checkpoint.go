@@ -44,34 +44,43 @@ type watermark struct {
 	Sequence uint64
 }
 
-func loadCheckpoint(config Config) (loaded *index.Index, watermarks []watermark, position backfillPosition, err error) {
+// loadCheckpoint returns a panic as an error.
+func loadCheckpoint(config Config) (loaded loadedCheckpoint, err error) {
 	start := time.Now()
-	err = safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error {
-		var count uint32
-		if err := binary.Read(reader, binary.LittleEndian, &count); err != nil {
-			return err
-		}
-		if count > maxWatermarkCount {
-			return fmt.Errorf("%w: the watermark count %d exceeds %d", safefile.ErrCorrupt, count, maxWatermarkCount)
-		}
-		watermarks = make([]watermark, count)
-		if err := binary.Read(reader, binary.LittleEndian, watermarks); err != nil {
-			return err
-		}
-		if err := binary.Read(reader, binary.LittleEndian, &position); err != nil {
-			return err
-		}
-		loaded, err = index.Load(config.Index, reader)
-		return err
+	err = convertPanic(func() error {
+		return safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error { return loaded.read(config, reader) })
 	})
-	if err != nil {
-		if loaded != nil {
-			loaded.Close()
-		}
-		return nil, nil, backfillPosition{}, err
+	if err == nil {
+		err = loaded.index.SetWorkerCount(config.Index.Workers)
 	}
-	config.Logger.Info("loaded the index checkpoint", "row_count", loaded.GetStats().RowCount, "duration", time.Since(start))
-	return loaded, watermarks, position, nil
+	if err != nil {
+		if loaded.index != nil {
+			loaded.index.Close()
+		}
+		return loadedCheckpoint{}, err
+	}
+	config.Logger.Info("loaded the index checkpoint", "row_count", loaded.index.GetStats().RowCount, "duration", time.Since(start))
+	return loaded, nil
+}
+
+func (c *loadedCheckpoint) read(config Config, reader io.Reader) (err error) {
+	var count uint32
+	if err := binary.Read(reader, binary.LittleEndian, &count); err != nil {
+		return err
+	}
+	if count > maxWatermarkCount {
+		return fmt.Errorf("%w: the watermark count %d exceeds %d", safefile.ErrCorrupt, count, maxWatermarkCount)
+	}
+	c.watermarks = make([]watermark, count)
+	if err := binary.Read(reader, binary.LittleEndian, c.watermarks); err != nil {
+		return err
+	}
+	if err := binary.Read(reader, binary.LittleEndian, &c.position); err != nil {
+		return err
+	}
+	config.Index.Workers = config.getCatchUpWorkerCount()
+	c.index, err = index.Load(config.Index, reader)
+	return err
 }
 
 // saveCheckpoints writes a checkpoint whenever one is due, until the run ends.

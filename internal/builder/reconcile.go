@@ -142,6 +142,10 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 
 // reconcileFeed repairs one slice of a feed's range.
 func (r *run) reconcileFeed(feed *Feed, from position) error {
+	if from.reconciliation.cursor == (record.Key{}) {
+		// The pass is about to read every record, so it needs no earlier change.
+		feed.update(from, func() { feed.advanceLocked(from.state.Sequence) })
+	}
 	isDone, err := r.advanceReconciliation(from.reconciliation)
 	switch {
 	case isDone:
@@ -152,7 +156,7 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 			feed.update(from, feed.finishReconciliationLocked)
 		}
 	case from.reconciliation.retryAt.After(time.Now()):
-		feed.update(from, feed.postponeReconciliationLocked)
+		feed.update(from, func() { feed.isIndexFull = true })
 		err = r.checkFragmentation()
 	}
 	return err
@@ -171,13 +175,6 @@ func (r *run) checkFragmentation() error {
 func (f *Feed) finishReconciliationLocked() {
 	f.reconciliation, f.readyAt, f.isIndexFull = nil, f.state.Sequence, false
 	f.advanceLocked(f.watermark)
-}
-
-// postponeReconciliationLocked releases the change log so far. The next pass reads
-// every record again, so it needs none of those changes.
-func (f *Feed) postponeReconciliationLocked() {
-	f.isIndexFull = true
-	f.advanceLocked(f.state.Sequence)
 }
 
 func (b *Builder) getFirstOrphan() *reconciliation {

@@ -40,6 +40,7 @@ type run struct {
 	sweep      sweepSchedule
 	background backgroundShare
 	backfill   backfill
+	catchUp    catchUp
 	// busyTime sums the turns that a restart from the checkpoint would repeat.
 	busyTime time.Duration
 
@@ -55,18 +56,14 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 	r := &run{builder: b}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
-	var watermarks []watermark
-	var position backfillPosition
+	var loaded loadedCheckpoint
 	if useCheckpoint {
-		err := convertPanic(func() (err error) {
-			r.index, watermarks, position, err = loadCheckpoint(b.config)
-			return err
-		})
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		var err error
+		if loaded, err = b.takeCheckpoint(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			b.config.Logger.Warn("the index checkpoint is unusable, so the index is rebuilt from the base store", "error", err)
 		}
 	}
-	if r.index == nil {
+	if r.index = loaded.index; r.index == nil {
 		// startFields adds the fields.
 		config := b.config.Index
 		config.Schema = &record.Schema{Dimensions: config.Schema.Dimensions, Metric: config.Schema.Metric}
@@ -75,7 +72,7 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 			return err
 		}
 	}
-	if err := r.startFields(position); err != nil {
+	if err := r.startFields(loaded.position); err != nil {
 		r.index.Close()
 		return err
 	}
@@ -84,11 +81,12 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 		r.index.Close()
 		return err
 	}
-	r.savedWatermarks = watermarks
-	b.assignWatermarks(watermarks)
+	r.savedWatermarks = loaded.watermarks
+	b.assignWatermarks(loaded.watermarks)
 	b.run.Store(r)
 
 	var tasks sync.WaitGroup
+	tasks.Go(r.prefetchChanges)
 	for _, task := range []func() error{r.build, r.saveCheckpoints, r.expireChanges} {
 		tasks.Go(func() { r.fail(convertPanic(task)) })
 	}
@@ -202,7 +200,10 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	hasSwept := r.advanceSweep(time.Since(start), isBacklogged)
+	if err := r.updateCatchUp(isBacklogged); err != nil {
+		return false, err
+	}
+	hasSwept := r.advanceSweep(time.Since(start), isBacklogged || r.catchUp.isActive)
 	if weight > 0 {
 		// A sweep slows intake only when changes are waiting for it.
 		busy := time.Since(start)

@@ -37,9 +37,11 @@ type peerReport struct {
 type reportExchange struct {
 	service *Service
 	polls   sync.WaitGroup
-	// mutex guards peers and their fields.
+	// mutex guards hasRecovered, peers and their fields.
 	mutex sync.Mutex
 	peers map[transport.NodeID]*peerReport
+	// hasRecovered is false from a start with stored replicas until one has recovered.
+	hasRecovered bool
 }
 
 func newReportExchange(service *Service) *reportExchange {
@@ -99,29 +101,35 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 		}
 		peer.isUsed = false
 	}
-	e.updateReachability()
+	e.updateReachability(own.report)
 }
 
 // updateReachability publishes the peers that do not answer this node, and makes
 // it give up leadership if it answers none of the peers that it hears from. Raft's
 // streams can outlive such a fault, and the node would then lead without being
-// able to take their writes.
-func (e *reportExchange) updateReachability() {
+// able to take their writes. After a restart it also leaves leadership to a peer
+// that serves, because its catch-up takes all processors and yields no hints.
+func (e *reportExchange) updateReachability(own *peerpb.NodeReport) {
 	var unanswering []uint64
-	heardCount, complaintCount := 0, 0
+	heardCount, complaintCount, hasServingPeer := 0, 0, false
 	for node, peer := range e.peers {
 		if peer.failureCount >= unansweredPollCount {
 			unanswering = append(unanswering, uint64(node))
 		}
 		if time.Since(peer.receivedAt) < admission.ReportLifetime {
-			heardCount++
+			heardCount, hasServingPeer = heardCount+1, hasServingPeer || slices.ContainsFunc(peer.report.GetReplicas(), (*peerpb.ReplicaReport).GetServing)
 			if slices.Contains(peer.report.GetUnansweringNodes(), uint64(e.service.config.Transport.NodeID())) {
 				complaintCount++
 			}
 		}
 	}
+	e.hasRecovered = e.hasRecovered || len(own.GetReplicas()) == 0 || slices.ContainsFunc(own.GetReplicas(), hasRecovered)
 	e.service.unansweringNodes.Store(&unanswering)
-	e.service.data.Load().Replicas.SetUnreachable(complaintCount > 0 && complaintCount == heardCount)
+	e.service.data.Load().Replicas.SetUnreachable(complaintCount > 0 && complaintCount == heardCount || hasServingPeer && !e.hasRecovered)
+}
+
+func hasRecovered(replica *peerpb.ReplicaReport) bool {
+	return replica.GetServing() || replica.GetIndexFull()
 }
 
 func (e *reportExchange) getPeer(node transport.NodeID) *peerReport {

@@ -108,10 +108,16 @@ func New(config Config) (*Graph, error) {
 		return nil, err
 	}
 	g.setEntries(NoSlot, NoSlot)
-	for range max(1, config.Workers) {
-		g.workers = append(g.workers, newWorker(g))
-	}
+	g.SetWorkerCount(config.Workers)
 	return g, nil
+}
+
+// SetWorkerCount replaces Config.Workers. It is a writer method.
+func (g *Graph) SetWorkerCount(count int) {
+	g.workers = make([]*worker, max(1, count))
+	for i := range g.workers {
+		g.workers[i] = newWorker(g)
+	}
 }
 
 // Close releases the graph's memory. Every Searcher must have been released.

@@ -179,3 +179,12 @@ func (l *loader) linkRows() error {
 	x.graph.FinishLoad(func(slot uint32) bool { return links.getFirstRow(slot) != noRow })
 	return nil
 }
+
+// SetWorkerCount replaces Config.Workers. It is a writer method.
+func (x *Index) SetWorkerCount(count int) error {
+	return x.runExclusive(func() error {
+		x.config.Workers = count
+		x.graph.SetWorkerCount(count)
+		return nil
+	})
+}

@@ -23,7 +23,7 @@ type monitor struct {
 }
 
 func (n *node) runMonitor(ctx context.Context) {
-	m := &monitor{node: n, notReadySince: time.Now(), nextReminder: time.Now().Add(reminderInterval)}
+	m := &monitor{node: n, notReadySince: n.createdAt, nextReminder: time.Now().Add(reminderInterval)}
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
 	for {

@@ -6,9 +6,11 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/coordinator"
 	"github.com/lagbound/lagbound/internal/dashboard"
@@ -35,7 +37,9 @@ type node struct {
 	directory   *dataDirectory
 	credentials credentials
 	requests    *memory.Budget
+	indexBudget *memory.Budget
 	metrics     *metrics.Metrics
+	createdAt   time.Time
 	// failures holds the first failure of any part.
 	failures chan error
 	// closers are called in reverse order.
@@ -43,6 +47,7 @@ type node struct {
 	isDraining atomic.Bool
 	diskSample atomic.Pointer[diskSample]
 
+	preload    *builder.Preload
 	store      *store.Store
 	transport  *transport.Transport
 	host       *multiraft.Host
@@ -63,6 +68,7 @@ func newNode(config Config, plan memory.Plan, directory *dataDirectory, loaded c
 	return &node{
 		config: config, plan: plan, directory: directory, credentials: loaded,
 		requests: registry.NewBudget("request", plan.Requests), metrics: registry, failures: make(chan error, 1),
+		indexBudget: registry.NewBudget("index", plan.Records), createdAt: time.Now(),
 	}
 }
 
@@ -81,6 +87,7 @@ func (n *node) start(sockets listeners) error {
 	if err := n.directory.loadIdentity(n.config.Name); err != nil {
 		return err
 	}
+	n.preloadIndex()
 	nodeID := n.directory.identity.NodeID
 	n.transport = transport.New(transport.Config{
 		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger, Budget: n.requests,
@@ -120,6 +127,7 @@ func (n *node) start(sockets listeners) error {
 }
 
 func (n *node) openStorage() (err error) {
+	start := time.Now()
 	n.store, err = store.Open(store.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
 		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.directory.isFull,
@@ -129,6 +137,7 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.registerCloser("store", n.store.Close)
+	storeDuration := time.Since(start)
 	n.service = dataservice.New(dataservice.Config{
 		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
 		CompleteReport: n.completeReport,
@@ -149,6 +158,7 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.registerCloser("Raft host", n.host.Close)
+	n.config.Logger.Info("opened the storage", "store_duration", storeDuration, "raft_log_duration", time.Since(start)-storeDuration)
 	return nil
 }
 

@@ -29,6 +29,24 @@ func getIndexWorkerCount() int {
 	return max(min(count-2, count*3/4, maxIndexWorkers), 1)
 }
 
+func (n *node) getBuilderConfig(schema *record.Schema) builder.Config {
+	return builder.Config{
+		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
+		Retention:      builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.directory.limitRetention(n.config.ChangeRetentionBytes), IsDiskLow: n.directory.isLow},
+		CatchUpWorkers: min(runtime.GOMAXPROCS(0), maxIndexWorkers), Preload: n.preload,
+		Index: index.Config{Schema: schema, Budget: n.indexBudget, Workers: getIndexWorkerCount(), ReservedBytesPerRecord: keydir.BytesPerEntry},
+	}
+}
+
+// preloadIndex lets the index checkpoint load while the store and the Raft log open.
+func (n *node) preloadIndex() {
+	// Opening the cluster's files reports any error.
+	if state, _ := n.directory.readClusterState(); state != nil {
+		n.preload = builder.StartPreload(n.getBuilderConfig(state.Schema))
+		n.closers = append(n.closers, n.preload.Close)
+	}
+}
+
 // applyClusterState opens the replicas and the index on the first state.
 func (n *node) applyClusterState(state *cluster.State) error {
 	if data := n.data.Load(); data != nil {
@@ -37,14 +55,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 		return nil
 	}
 	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
-	data.Builder = builder.New(builder.Config{
-		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
-		Retention: builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.directory.limitRetention(n.config.ChangeRetentionBytes), IsDiskLow: n.directory.isLow},
-		Index: index.Config{
-			Schema: state.Schema, Budget: n.metrics.NewBudget("index", n.plan.Records), Workers: getIndexWorkerCount(),
-			ReservedBytesPerRecord: keydir.BytesPerEntry,
-		},
-	})
+	data.Builder = builder.New(n.getBuilderConfig(state.Schema))
 	var err error
 	data.Replicas, err = shard.Open(shard.Config{
 		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/keydir"
 	"github.com/lagbound/lagbound/internal/record"
 )
@@ -15,6 +17,9 @@ const (
 	minSlowReadCount = 2
 	// scanPrefetchCount is the number of items that a scan prefetches at a time.
 	scanPrefetchCount = 128
+	// PrefetchChanges works in steps, because Linux may shorten a longer request.
+	changePrefetchStepBytes = 128 << 10
+	maxChangePrefetchBytes  = 256 << 20
 )
 
 // clockOrigin lets time.Since read only the monotonic clock, unlike time.Now.
@@ -104,4 +109,24 @@ func (v *View) readPart(buffer *[]byte, stored *item, index int) ([]byte, error)
 		return nil, err
 	}
 	return value, v.finishRead(start, stored.key)
+}
+
+// PrefetchChanges starts to read the log into the page cache, from about the change
+// of a shard that follows the sequence after.
+func (s *Store) PrefetchChanges(ctx context.Context, state *ShardState, after uint64) {
+	pinned := s.pinCurrent()
+	run, _, exists := pinned.findRun(state.listLogs(), after+1)
+	s.pins.remove(pinned)
+	segments := s.log.ListSegments()
+	first := slices.IndexFunc(segments, func(segment datalog.Segment) bool { return datalog.GetSlot(segment.Number) == run.last.Slot })
+	if !exists || first < 0 {
+		return
+	}
+	remainingBytes := maxChangePrefetchBytes
+	for _, segment := range segments[first:] {
+		for offset := uint64(0); offset < segment.Size && remainingBytes > 0 && ctx.Err() == nil; offset += changePrefetchStepBytes {
+			s.log.Prefetch(datalog.GetSlot(segment.Number), uint32(offset), changePrefetchStepBytes)
+			remainingBytes -= changePrefetchStepBytes
+		}
+	}
 }

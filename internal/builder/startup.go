@@ -1,0 +1,108 @@
+package builder
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/index"
+)
+
+// maxCatchUpOverrun bounds how long ready feeds with a backlog prolong a catch-up.
+const maxCatchUpOverrun = 2 * time.Second
+
+// loadedCheckpoint is the content of a checkpoint.
+type loadedCheckpoint struct {
+	index      *index.Index
+	watermarks []watermark
+	position   backfillPosition
+}
+
+// Preload is a load of the checkpoint that runs while the node opens its store.
+type Preload struct {
+	done   sync.WaitGroup
+	loaded loadedCheckpoint
+	err    error
+}
+
+// StartPreload starts loading the checkpoint, for the builder that gets the result
+// as Config.Preload. It does not use config.Store.
+func StartPreload(config Config) *Preload {
+	p := &Preload{}
+	p.done.Go(func() { p.loaded, p.err = loadCheckpoint(config) })
+	return p
+}
+
+// take waits for the load, and passes its index to the caller.
+func (p *Preload) take() (loaded loadedCheckpoint, err error) {
+	p.done.Wait()
+	loaded, p.loaded = p.loaded, loadedCheckpoint{}
+	return loaded, p.err
+}
+
+// Close frees the index if no builder has taken it. That builder must be closed.
+func (p *Preload) Close() {
+	if loaded, _ := p.take(); loaded.index != nil {
+		loaded.index.Close()
+	}
+}
+
+// takeCheckpoint returns the preloaded checkpoint once, and then reads the file.
+func (b *Builder) takeCheckpoint() (loadedCheckpoint, error) {
+	if preload := b.preload; preload != nil {
+		b.preload = nil
+		return preload.take()
+	}
+	return loadCheckpoint(b.config)
+}
+
+// prefetchChanges reads ahead the changes that a restart replays. Their chunks
+// point to each other, so the replay would otherwise wait for one read at a time.
+func (r *run) prefetchChanges() {
+	for _, feed := range r.builder.listFeeds() {
+		if from := feed.getPosition(); from.reconciliation == nil {
+			r.builder.config.Store.PrefetchChanges(r.ctx, from.state, from.watermark)
+		}
+	}
+}
+
+// catchUp lasts from a moment at which no feed is ready until all are. The node
+// then answers few queries or none, so the index gets every processor and defers sweeps.
+type catchUp struct {
+	isActive       bool
+	start, readyAt time.Time
+}
+
+// updateCatchUp is called in each turn. isBacklogged refers to the ready feeds.
+func (r *run) updateCatchUp(isBacklogged bool) error {
+	readyCount, recoveringCount := r.builder.countFeeds()
+	c, config := &r.catchUp, &r.builder.config
+	if recoveringCount > 0 && (c.isActive || readyCount == 0) {
+		if c.readyAt = time.Now(); c.isActive {
+			return nil
+		}
+		c.isActive, c.start = true, c.readyAt
+		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
+	}
+	if !c.isActive || isBacklogged && time.Since(c.readyAt) < maxCatchUpOverrun {
+		return nil
+	}
+	config.Logger.Info("the index caught up with the store", "ready_after", c.readyAt.Sub(c.start), "duration", time.Since(c.start))
+	c.isActive = false
+	return r.index.SetWorkerCount(config.Index.Workers)
+}
+
+// countFeeds omits the feeds that wait for deletes, which may take any time.
+func (b *Builder) countFeeds() (readyCount, recoveringCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, feed := range b.feeds {
+		if feed.isReadyLocked() {
+			readyCount++
+		} else if !feed.isIndexFull {
+			recoveringCount++
+		}
+	}
+	return readyCount, recoveringCount
+}
+
+func (c *Config) getCatchUpWorkerCount() int { return max(c.CatchUpWorkers, c.Index.Workers) }

@@ -1,0 +1,46 @@
+package builder_test
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/statemachine/machinetest"
+)
+
+func TestPreloadedIndexIsUsedOrFreed(t *testing.T) {
+	fs := vfs.NewMem()
+	node := startNode(t, fs)
+	defer node.close()
+	node.apply(machinetest.GenerateLog(t, 3, 100, 500))
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	budget := memory.NewBudget("index", 64<<20)
+	config := builder.Config{
+		FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: slog.New(slog.DiscardHandler), CatchUpWorkers: 4,
+		Index: index.Config{Schema: machinetest.Schema, Budget: budget, Workers: 1},
+	}
+	builder.StartPreload(config).Close()
+	require.Zero(t, budget.Used())
+
+	// The builder's own attempt to read the file would log a warning.
+	var log bytes.Buffer
+	config.Preload = builder.StartPreload(config)
+	config.CheckpointPath, config.Logger = "/store", slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	restarted := builder.New(config)
+	feed := restarted.Attach(node.state)
+	restarted.Start()
+	require.Eventually(t, func() bool { return feed.GetProgress().Ready }, waitTimeout, time.Millisecond)
+	require.Equal(t, node.builder.GetIndexStats().RowCount, restarted.GetIndexStats().RowCount)
+	restarted.Close()
+	require.Empty(t, log.String())
+	config.Preload.Close()
+	require.Zero(t, budget.Used())
+}
