@@ -48,7 +48,11 @@ type watermark struct {
 func loadCheckpoint(config Config) (loaded loadedCheckpoint, err error) {
 	start := time.Now()
 	err = convertPanic(func() error {
-		return safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error { return loaded.read(config, reader) })
+		return safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error {
+			return safefile.ReadPrefix(config.FS, config.CheckpointPath, checkpointFormat, func(rowReader io.Reader) error {
+				return loaded.read(config, reader, rowReader)
+			})
+		})
 	})
 	if err == nil {
 		err = loaded.index.SetWorkerCount(config.Index.Workers)
@@ -63,7 +67,16 @@ func loadCheckpoint(config Config) (loaded loadedCheckpoint, err error) {
 	return loaded, nil
 }
 
-func (c *loadedCheckpoint) read(config Config, reader io.Reader) (err error) {
+// read takes two readers of the same file, as index.Load does.
+func (c *loadedCheckpoint) read(config Config, reader, rowReader io.Reader) (err error) {
+	if err = errors.Join(c.readHeader(reader), c.readHeader(rowReader)); err == nil {
+		config.Index.Workers = config.getCatchUpWorkerCount()
+		c.index, err = index.Load(config.Index, reader, rowReader)
+	}
+	return err
+}
+
+func (c *loadedCheckpoint) readHeader(reader io.Reader) error {
 	var count uint32
 	if err := binary.Read(reader, binary.LittleEndian, &count); err != nil {
 		return err
@@ -75,12 +88,7 @@ func (c *loadedCheckpoint) read(config Config, reader io.Reader) (err error) {
 	if err := binary.Read(reader, binary.LittleEndian, c.watermarks); err != nil {
 		return err
 	}
-	if err := binary.Read(reader, binary.LittleEndian, &c.position); err != nil {
-		return err
-	}
-	config.Index.Workers = config.getCatchUpWorkerCount()
-	c.index, err = index.Load(config.Index, reader)
-	return err
+	return binary.Read(reader, binary.LittleEndian, &c.position)
 }
 
 // saveCheckpoints writes a checkpoint whenever one is due, until the run ends.

@@ -270,10 +270,10 @@ func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
 }
 
 // relinkOrphan restores the in-edges of a slot, which are typically missing
-// because it was inserted after its neighbors were copied.
+// because it was inserted after its neighbors were copied. A tombstone needs only a parent.
 func (w *worker) relinkOrphan(slot uint32) {
 	var buffer edgeBuffer
-	for layer := range w.edges.getLevel(slot) + 1 {
+	for layer := 0; layer <= w.edges.getLevel(slot) && w.slots.live.contains(slot); layer++ {
 		for _, target := range w.edges.getRow(slot, layer).loadTargets(&buffer) {
 			w.addEdges(target, layer, slot)
 		}

@@ -173,7 +173,7 @@ func BenchmarkSearch(b *testing.B) {
 		}
 		for b.Loop() {
 			config.Budget = memory.NewBudget("loaded index", config.Budget.Limit())
-			loaded, err := Load(config, bytes.NewReader(data))
+			loaded, err := Load(config, bytes.NewReader(data), bytes.NewReader(data))
 			require.NoError(b, err)
 			loaded.Close()
 		}

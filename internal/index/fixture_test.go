@@ -78,7 +78,7 @@ func writeCheckpoint(x *Index, maxBytes int, betweenSlices func()) []byte {
 
 func loadCheckpoint(t testing.TB, config Config, data []byte) *Index {
 	config.Budget = memory.NewBudget("loaded index", config.Budget.Limit())
-	x, err := Load(config, bytes.NewReader(data))
+	x, err := Load(config, bytes.NewReader(data), bytes.NewReader(data))
 	require.NoError(t, err)
 	t.Cleanup(x.Close)
 	return x

@@ -244,7 +244,7 @@ func FuzzLoad(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		config := newConfig(t, 4, 16<<20)
-		if loaded, err := Load(config, bytes.NewReader(data)); err == nil {
+		if loaded, err := Load(config, bytes.NewReader(data), bytes.NewReader(data)); err == nil {
 			requireValidStructure(t, loaded)
 			_, err = loaded.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: make([]float32, 4), Limit: 3})
 			require.NoError(t, err)

@@ -1,15 +1,14 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/record"
@@ -28,23 +27,29 @@ type loader struct {
 	buffer []byte
 }
 
-// Load reads the concatenated slices of a CheckpointWriter, and nothing after
-// them. The index has the checkpoint's fields, not those of config.Schema.
-func Load(config Config, reader io.Reader) (*Index, error) {
+// Load reads the concatenated slices of a CheckpointWriter from reader, and nothing
+// after them. rowReader yields the same bytes, and is read up to the graph, so that
+// the rows and the graph load concurrently. The index has the checkpoint's fields,
+// not those of config.Schema.
+func Load(config Config, reader, rowReader io.Reader) (*Index, error) {
 	x, err := newWithoutGraph(config)
 	if err != nil {
 		return nil, err
 	}
-	l := loader{index: x, reader: reader, buffer: make([]byte, 0, loadBufferBytes)}
-	if err = l.readTable(); err == nil {
-		// A key that was deleted and created again may occur twice. The replay
-		// corrects whichever row is kept.
-		var fieldIndexes errgroup.Group
-		fieldIndexes.Go(func() error { return x.table.BuildIndexes(config.Workers) })
-		x.graph, err = hnsw.Load(x.getGraphConfig(), reader)
-		err = errors.Join(err, fieldIndexes.Wait())
-	}
-	if err == nil {
+	l := loader{index: x, reader: rowReader, buffer: make([]byte, 0, loadBufferBytes)}
+	var tableErr, graphErr error
+	concurrent.RunParallelForwardingPanic(2, func(task int) {
+		if task == 0 {
+			if graphErr = skipTable(reader); graphErr == nil {
+				x.graph, graphErr = hnsw.Load(x.getGraphConfig(), reader)
+			}
+		} else if tableErr = l.readTable(); tableErr == nil {
+			// A key that was deleted and created again may occur twice. The replay
+			// corrects whichever row is kept.
+			tableErr = x.table.BuildIndexes(config.Workers)
+		}
+	})
+	if err = cmp.Or(tableErr, graphErr); err == nil {
 		err = l.linkRows()
 	}
 	if err != nil {
@@ -52,6 +57,18 @@ func Load(config Config, reader io.Reader) (*Index, error) {
 		return nil, fmt.Errorf("load index checkpoint: %w", err)
 	}
 	return x, nil
+}
+
+// skipTable reads everything before the graph, which follows the block after the empty one.
+func skipTable(reader io.Reader) error {
+	l := loader{reader: reader, buffer: make([]byte, 0, maxBlockBytes)}
+	for isTrailer := false; ; l.buffer = l.buffer[:0] {
+		block, err := l.readBlock()
+		if err != nil || isTrailer {
+			return err
+		}
+		isTrailer = !block.HasMore()
+	}
 }
 
 // readBlock appends a block to the buffer, which has room for it.

@@ -88,7 +88,7 @@ func (f *workloadFixture) buildCheckpoint(b *testing.B) []byte {
 func (f *workloadFixture) loadIndex(b *testing.B) *Index {
 	config := f.config
 	config.Budget = memory.NewBudget("loaded index", config.Budget.Limit())
-	x, err := Load(config, bytes.NewReader(f.checkpoint))
+	x, err := Load(config, bytes.NewReader(f.checkpoint), bytes.NewReader(f.checkpoint))
 	require.NoError(b, err)
 	return x
 }

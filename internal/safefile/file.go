@@ -1,6 +1,7 @@
 package safefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,16 @@ func Read(fs vfs.FS, path string, format Format, decode func(io.Reader) error) e
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	return nil
+}
+
+// ReadPrefix is Read for a decode function that may stop before the end.
+func ReadPrefix(fs vfs.FS, path string, format Format, decode func(io.Reader) error) error {
+	errStopped := errors.New("stopped before the end")
+	err := Read(fs, path, format, func(reader io.Reader) error { return cmp.Or(decode(reader), errStopped) })
+	if errors.Is(err, errStopped) {
+		return nil
+	}
+	return err
 }
 
 // WriteBytes is Write for content that is already in memory.
