@@ -3,6 +3,7 @@ package dataservice
 import (
 	"context"
 
+	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
@@ -21,7 +22,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 		search.After = &index.Candidate{Key: record.Key(request.GetAfterKey()), Distance: request.GetAfterDistance()}
 	}
 	var candidates []index.Candidate
-	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), func(current *index.Index, scope index.Scope) (err error) {
+	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), nil, func(current *index.Index, scope index.Scope) (err error) {
 		search.Scope = scope
 		candidates, err = current.Search(ctx, search)
 		return err
@@ -50,8 +51,14 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 			return nil, newMalformedError("after", decoder.Err())
 		}
 	}
+	// A purge reads in key order, and relies on the index itself having reached the barrier.
+	var unindexed *builder.UnindexedChanges
+	if query.Order.HasField {
+		unindexed = s.unindexed.NewChanges()
+		query.Unindexed = unindexed.All()
+	}
 	response := &peerpb.QueryResponse{}
-	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), func(current *index.Index, scope index.Scope) error {
+	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), unindexed, func(current *index.Index, scope index.Scope) error {
 		query.Scope = scope
 		return s.data.Load().Builder.ReadIndex(query.Order.GetFieldSet(), func(*index.Index) error {
 			positions, err := current.Query(ctx, query)
@@ -72,7 +79,7 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 // reach a barrier at either consistency level.
 func (s *Service) Count(ctx context.Context, request *peerpb.CountRequest) (*peerpb.CountResponse, error) {
 	var count int
-	outcome, err := s.scanIndex(ctx, request.GetScope(), true, func(current *index.Index, scope index.Scope) (err error) {
+	outcome, err := s.scanIndex(ctx, request.GetScope(), true, nil, func(current *index.Index, scope index.Scope) (err error) {
 		count, err = current.Count(ctx, scope)
 		return err
 	})

@@ -35,14 +35,17 @@ type scanOutcome struct {
 
 // scanIndex calls scan with the requested ranges for which the index is fresh
 // enough, unless there are none. If it returns an error, the scan's result is invalid.
-func (s *Service) scanIndex(ctx context.Context, request *peerpb.Scope, strong bool, scan func(*index.Index, index.Scope) error) (scanOutcome, error) {
+// If unindexed is not nil, it may receive changes that the index lacks, which scan must merge.
+func (s *Service) scanIndex(
+	ctx context.Context, request *peerpb.Scope, strong bool, unindexed *builder.UnindexedChanges, scan func(*index.Index, index.Scope) error,
+) (scanOutcome, error) {
 	filter, err := record.DecodeFilter(request.GetFilter())
 	if err != nil {
 		return scanOutcome{}, newMalformedError("filter", err)
 	}
 	refusals := make([]*peerpb.Refusal, len(request.GetRanges()))
 	parts := s.resolveScope(request, refusals)
-	waitForParts(ctx, parts, strong)
+	waitForParts(ctx, parts, strong, unindexed)
 	for _, part := range parts {
 		if part.err != nil {
 			refusals[part.rangeIndex] = s.refuse(request.GetRanges()[part.rangeIndex].ToRange(), part.err)
@@ -109,7 +112,7 @@ func newBarrierRequest(ctx context.Context) shard.BarrierRequest {
 
 // waitForParts waits for the index of each part. A bounded scan for this node's
 // own coordinator starts the barriers that the read of its candidates will need.
-func waitForParts(ctx context.Context, parts []scopePart, strong bool) {
+func waitForParts(ctx context.Context, parts []scopePart, strong bool, unindexed *builder.UnindexedChanges) {
 	replicas := make([]*shard.Replica, len(parts))
 	for i := range parts {
 		replicas[i] = parts[i].replica
@@ -123,9 +126,25 @@ func waitForParts(ctx context.Context, parts []scopePart, strong bool) {
 	}
 	for i := range parts {
 		if part := &parts[i]; part.err == nil {
-			part.minSequence, part.err = part.replica.WaitForIndex(ctx, false, part.minSequence)
+			part.err = part.waitForIndex(ctx, unindexed)
 		}
 	}
+}
+
+// waitForIndex returns once the index is within the lag bound, and holds the changes up
+// to minSequence that unindexed does not.
+func (p *scopePart) waitForIndex(ctx context.Context, unindexed *builder.UnindexedChanges) error {
+	awaited := p.minSequence
+	if unindexed != nil {
+		if isIncluded, err := unindexed.Include(p.replica.GetFeed(), awaited); err != nil {
+			return err
+		} else if isIncluded {
+			awaited = 0
+		}
+	}
+	reached, err := p.replica.WaitForIndex(ctx, false, awaited)
+	p.minSequence = max(p.minSequence, reached)
+	return err
 }
 
 func (s *Service) runScan(ctx context.Context, scope index.Scope, scan func(*index.Index, index.Scope) error) error {

@@ -29,6 +29,8 @@ type Config struct {
 	MemoryLimit int64
 	// Requests is charged for large responses while they are assembled.
 	Requests *memory.Budget
+	// UnindexedBytes bounds the changes that sorted queries merge instead of waiting for the index.
+	UnindexedBytes int64
 	// IsDiskFull reports whether too little disk is left for new data.
 	IsDiskFull func() bool
 	// CompleteReport, if set, adds to the result of GetReport.
@@ -51,6 +53,7 @@ type Service struct {
 	// scans bounds the concurrent index queries, and so their scratch memory. It
 	// leaves processors to Raft, whose heartbeats must not queue behind scans.
 	scans            *semaphore.Weighted
+	unindexed        *builder.UnindexedCache
 	sample           atomic.Pointer[nodeSample]
 	exchange         *reportExchange
 	unansweringNodes atomic.Pointer[[]uint64]
@@ -62,6 +65,7 @@ type Service struct {
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
 	s := &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), tasks: concurrent.NewGroup()}
+	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes), runtime.GOMAXPROCS(0))
 	s.exchange = newReportExchange(s)
 	return s
 }

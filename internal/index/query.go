@@ -3,6 +3,8 @@ package index
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/record"
@@ -22,6 +24,8 @@ type QueryRequest struct {
 	// After is nil for the first page.
 	After *record.Position
 	Limit int
+	// Unindexed, if not nil, yields further versions of records to consider.
+	Unindexed iter.Seq2[record.Key, record.Fields]
 }
 
 // query is the state of one call of Query.
@@ -63,7 +67,22 @@ func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Posit
 	if err != nil {
 		return nil, err
 	}
+	if request.Unindexed != nil {
+		q.offerUnindexed(&request)
+	}
 	return q.results.compact(), nil
+}
+
+func (q *query) offerUnindexed(request *QueryRequest) {
+	for key, fields := range request.Unindexed {
+		if !request.Filter.Matches(fields) {
+			continue
+		}
+		position := request.Order.GetPosition(key, fields)
+		if q.results.accepts(position) && slices.ContainsFunc(request.Ranges, func(keyRange record.Range) bool { return keyRange.Contains(key.Hash()) }) {
+			q.results.add(position)
+		}
+	}
 }
 
 func (q *query) plan(request *QueryRequest) (err error) {

@@ -33,6 +33,8 @@ type Plan struct {
 	Requests int64
 	// Proposals holds admitted writes until they are applied.
 	Proposals int64
+	// Unindexed holds the fields of changes that the index does not have yet.
+	Unindexed int64
 }
 
 // NewPlan divides limit. The records get all that the fixed parts leave: three
@@ -56,6 +58,7 @@ func NewPlan(limit int64) (Plan, error) {
 		Raft:       min(runtime/6, 256*mebibyte),
 		Requests:   runtime / 3,
 		Proposals:  min(runtime/12, 64*mebibyte),
+		Unindexed:  min(runtime/20, 16*mebibyte),
 	}
 	if isPebbleOffHeap {
 		// A third memtable is kept for reuse, and covers the allocator's overhead.

@@ -140,7 +140,7 @@ func (n *node) openStorage() (err error) {
 	storeDuration := time.Since(start)
 	n.service = dataservice.New(dataservice.Config{
 		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
-		CompleteReport: n.completeReport,
+		UnindexedBytes: n.plan.Unindexed, CompleteReport: n.completeReport,
 	})
 	peerpb.RegisterDataServer(n.transport, n.service)
 	peerpb.RegisterChangeLogServer(n.transport, dataservice.NewChangeLogServer(n.service))
