@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -101,13 +102,11 @@ func (c *testCluster) corruptLog() {
 	})
 }
 
-// corruptTable damages blocks throughout the base store. The node counts as failed
-// until Verify has read them all.
-func (c *testCluster) corruptTable() {
-	victim, fraction := c.chooseVictim(), c.random.Float64()
-	require.NoError(c.t, victim.stop())
+// corruptBlocks flips a bit in every 2 KiB of the first three quarters of each file
+// that matches pattern. fraction selects the offset within them.
+func (c *testCluster) corruptBlocks(pattern string, fraction float64) {
 	const stride = 2048
-	for _, path := range c.listFiles(victim.getPath("store", "log", "*.segment")) {
+	for _, path := range c.listFiles(pattern) {
 		c.editFile(path, func(content []byte) []byte {
 			for offset := selectOffset(fraction, stride); offset < len(content)*3/4; offset += stride {
 				content[offset] ^= 0x10
@@ -115,6 +114,14 @@ func (c *testCluster) corruptTable() {
 			return content
 		})
 	}
+}
+
+// corruptTable damages blocks throughout the base store. The node counts as failed
+// until Verify has read them all.
+func (c *testCluster) corruptTable() {
+	victim, fraction := c.chooseVictim(), c.random.Float64()
+	require.NoError(c.t, victim.stop())
+	c.corruptBlocks(victim.getPath("store", "log", "*.segment"), fraction)
 	victim.start()
 	c.waitUntil("verify is consistent", func(context.Context) error {
 		response, err := c.verify()
@@ -195,4 +202,53 @@ func (c *testCluster) restoreLiveCopy() {
 	copyDirectory := victim.copyData()
 	victim.resume()
 	victim.restoreData(copyDirectory)
+}
+
+// createResultTables writes until the saved results of node's idempotency keys are in
+// Pebble's tables. The node moves them there from memory when they reach a size limit.
+func (c *testCluster) createResultTables(node *testNode) {
+	const maxRoundCount, batchesPerRound = 20, 500
+	for range maxRoundCount {
+		for range batchesPerRound {
+			c.write(c.getNodes(), generateDeletes(generateToken(), generateToken(), generateToken(), generateToken(), generateToken())...)
+		}
+		// Pebble turns its log into tables when it opens.
+		require.NoError(c.t, node.stop())
+		node.start()
+		c.waitUntilRepaired()
+		paths, err := filepath.Glob(node.getPath("store", "results", "*.sst"))
+		require.NoError(c.t, err)
+		if len(paths) > 0 {
+			return
+		}
+	}
+	c.t.Fatalf("%s has no table of saved results after %d batches", node, maxRoundCount*batchesPerRound)
+}
+
+// TestCorruptFilesChangeNoAnswer damages each kind of file that the catalog's faults leave intact.
+// Every replica then looks up the saved results of a retry, which must not re-create its records.
+func TestCorruptFilesChangeNoAnswer(t *testing.T) {
+	requireLong(t)
+	t.Parallel()
+	for i, pattern := range []string{
+		"store/results/*.sst", "store/results/*.blob", "store/results/MANIFEST-*",
+		"store/directory.checkpoint", "store/log/manifest", "identity", "cluster/*",
+	} {
+		t.Run(pattern, func(t *testing.T) {
+			c, nodes := startScenario(t, clusterConfig{seed: uint64(6000 + i)})
+			puts := batch{generateToken(), generatePuts(1, maxBatchSize)}
+			c.settle(nodes, puts)
+			c.write(nodes, generateDeletes(listWriteIDs(puts.writes[1:])...)...)
+			victim := c.findLeader()
+			c.createResultTables(victim)
+			require.NoError(t, victim.stop())
+			c.corruptBlocks(victim.getPath(pattern), 0.01)
+			victim.start()
+			c.waitUntilRepaired()
+			runWithTimeout(recoveryTimeout, func(ctx context.Context) { victim.client.Write(ctx, puts.key, puts.writes) })
+			c.settle(nodes, puts)
+			require.Equal(t, []string{puts.writes[0].ID}, listIDs(c.query(victim, newSearch(1, 10, true))))
+			c.converge()
+		})
+	}
 }
