@@ -88,18 +88,14 @@ func (t *CodeTable) prepareComponents(code *Code) []byte {
 }
 
 func (t *CodeTable) setFactors(code *Code, largest float32) {
-	var (
-		firstSlot   [1]uint32
-		squaredNorm [1]int32
-	)
-	multiplyCodes(code.components, code.components, firstSlot[:], squaredNorm[:])
+	squaredNorm := multiplyPair(code.components, code.components)
 	switch {
 	case t.metric != Cosine:
-		code.scale, code.squaredNorm = largest, uint32(squaredNorm[0])
-	case squaredNorm[0] == 0:
+		code.scale, code.squaredNorm = largest, uint32(squaredNorm)
+	case squaredNorm == 0:
 		code.scale = 0
 	default:
-		code.scale = 1 / float32(math.Sqrt(float64(squaredNorm[0])))
+		code.scale = 1 / float32(math.Sqrt(float64(squaredNorm)))
 	}
 }
 
