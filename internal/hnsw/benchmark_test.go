@@ -57,9 +57,6 @@ func newBenchmarkFixture(b *testing.B) *fixture {
 	config.MaxSlots, config.Workers = *benchmarkSlots*5/4, *benchmarkWorkers
 	f := newFixture(b, config)
 	f.generator = newGenerator(config.Dimensions, 1000)
-	if *symmetricRepair != "" {
-		f.symmetric = &symmetricGraph{worker: f.workers[0], repair: *symmetricRepair}
-	}
 	return f
 }
 
@@ -127,9 +124,6 @@ func BenchmarkChurn(b *testing.B) {
 	}
 	logSearches(b, rebuilt, "rebuilt", queries)
 
-	if f.symmetric != nil {
-		return
-	}
 	checkpoint := f.writeCheckpoint(1<<20, func() {})
 	start := time.Now()
 	loaded, err := Load(f.config, bytes.NewReader(checkpoint))

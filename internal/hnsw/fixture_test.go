@@ -72,8 +72,6 @@ type fixture struct {
 	liveSlots  []uint32    // oldest first
 	// clientEf, unless it is 0, limits the effort of the searches of measureRecall.
 	clientEf int
-	// symmetric, unless it is nil, replaces the inserts and deletes of the graph.
-	symmetric *symmetricGraph
 }
 
 func newConfig(metric vector.Metric, dimensions int) Config {
@@ -93,11 +91,7 @@ func (f *fixture) insertEmbeddings(embeddings [][]float32) []uint32 {
 
 func (f *fixture) insertHinted(embeddings [][]float32, hints []Hint) []uint32 {
 	slots := make([]uint32, len(embeddings))
-	if f.symmetric != nil {
-		require.NoError(f.t, f.symmetric.insertBatch(embeddings, slots))
-	} else {
-		require.NoError(f.t, f.InsertBatch(embeddings, hints, slots))
-	}
+	require.NoError(f.t, f.InsertBatch(embeddings, hints, slots))
 	f.embeddings = append(f.embeddings, make([][]float32, f.Stats().SlotCount-len(f.embeddings))...)
 	for i, slot := range slots {
 		if f.embeddings[slot] == nil {
@@ -115,9 +109,6 @@ func (f *fixture) insertGenerated(count int) {
 }
 
 func (f *fixture) deleteSlots(slots []uint32) {
-	if f.symmetric != nil {
-		f.symmetric.deleteSlots(slots)
-	}
 	for _, slot := range slots {
 		f.Delete(slot)
 		f.embeddings[slot] = nil

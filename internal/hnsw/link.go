@@ -37,9 +37,9 @@ func (w *worker) linkSlot(slot uint32, lowestLayer int) {
 	w.linkGroup(w.linkers[:1], lowestLayer)
 }
 
-// findNeighbors runs the prepared searches down to lowestLayer. The last layer's
-// candidates remain in each beam.
-func (w *worker) findNeighbors(linkers []linker, lowestLayer int) {
+// linkGroup runs the prepared searches down to lowestLayer, and adds edges in
+// both directions. The last layer's candidates remain in each beam.
+func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
 	topLayer := w.getTopLayer()
 	for i := range linkers {
 		topLayer = max(topLayer, linkers[i].targetLayer)
@@ -63,11 +63,6 @@ func (w *worker) findNeighbors(linkers []linker, lowestLayer int) {
 			}
 		}
 	}
-}
-
-// linkGroup finds the neighbors of linkers, and adds edges in both directions.
-func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
-	w.findNeighbors(linkers, lowestLayer)
 	for i := range linkers {
 		l := &linkers[i]
 		// Lower layers come first, so that a search that finds the slot on one

@@ -26,10 +26,9 @@ type Neighbor struct {
 // Searcher reads the graph for one query, on one goroutine. It never blocks the
 // writer, but no slot that it sees is reused until Release.
 type Searcher struct {
-	traversal  traversal
-	query      vector.Query
-	epoch      uint32
-	shortCodes *vector.ShortCodes
+	traversal traversal
+	query     vector.Query
+	epoch     uint32
 	// effort is at most 1: see LimitEffort.
 	effort float32
 	// widthIndex selects one of searchWidths.
@@ -62,7 +61,7 @@ func (g *Graph) getPooledSearcher() *Searcher {
 func (s *Searcher) Release() {
 	g := s.traversal.graph
 	g.readers.leave(s.epoch)
-	s.traversal.accept, s.shortCodes = nil, nil
+	s.traversal.accept = nil
 	s.traversal.releaseLargeBuffers()
 	if s.traversal.isLarge {
 		s.traversal.isLarge = false
@@ -88,7 +87,6 @@ func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32
 	if maxVisits != 0 {
 		plan.remainingTombstones = maxDeletedRegion + 4*plan.width
 	}
-	plan.shortCodes = s.shortCodes
 	t.begin(plan)
 	t.searchDownTo(0)
 	for _, item := range t.beam.items[:min(ef, len(t.beam.items))] {

@@ -56,8 +56,6 @@ type searchPlan struct {
 	// nearest hintExpansionWidth items of its beam. A slot that is nearer than all
 	// of them shows that the hint is out of date, and lifts that limit.
 	hintSeeds []uint32
-	// shortCodes, if not nil, replaces the codes of the graph, and holds the query.
-	shortCodes *vector.ShortCodes
 }
 
 // traversal is the state of a best-first search, reused between searches.
@@ -68,10 +66,6 @@ type traversal struct {
 	// isAlone is set if no other traversal overlaps this one's cache misses. It
 	// then loads the row of every candidate that it may expand.
 	isAlone bool
-
-	// probe is the query or the source, if the graph has sketches and hasProbe is set.
-	probe    vector.Probe
-	hasProbe bool
 
 	beam     beam
 	rejected candidateHeap // to be traversed, but not admitted to the beam
@@ -96,14 +90,13 @@ type traversal struct {
 		gathered   [groupSize*maxBatchSize + 1]uint32
 		offered    [maxBatchSize]uint32
 		distances  [maxBatchSize]float32
-		products   [maxBatchSize]int32
 		candidates [maxBatchSize]candidate
 	}
 }
 
 // begin starts a search. A remainingVisits or remainingTombstones of 0 means no limit.
 func (t *traversal) begin(plan searchPlan) {
-	t.searchPlan, t.hasProbe = plan, false
+	t.searchPlan = plan
 	if plan.remainingVisits <= 0 {
 		t.remainingVisits = math.MaxInt
 	}
@@ -154,17 +147,7 @@ func searchLayer(group []*traversal, layer int) {
 		for _, t := range group {
 			slots = t.gatherNeighbors(slots)
 		}
-		if codes := group[0].shortCodes; codes != nil {
-			codes.Prefetch(slots)
-		} else if g.codes.HasSketches() && layer <= maxScreenedLayer {
-			g.codes.PrefetchSketches(slots)
-			for _, t := range group {
-				t.screenPending()
-				g.codes.Prefetch(t.measuring)
-			}
-		} else {
-			g.codes.Prefetch(slots)
-		}
+		g.codes.Prefetch(slots)
 		for _, t := range group {
 			t.measurePending()
 		}
@@ -259,27 +242,6 @@ func (t *traversal) gatherNeighbors(slots []uint32) []uint32 {
 	return slots
 }
 
-// screenPending drops the gathered slots whose sketches are too far for the beam.
-func (t *traversal) screenPending() {
-	codes, threshold, count := t.graph.codes, t.beam.getThreshold(), len(t.measuring)
-	if threshold == noCandidate || count == 0 {
-		return
-	}
-	if !t.hasProbe {
-		if t.hasProbe = true; t.query != nil {
-			codes.PrepareProbe(&t.probe, t.query)
-		} else {
-			code := codes.GetCode(t.source)
-			codes.PrepareProbe(&t.probe, &code)
-		}
-	}
-	t.measuring = codes.Screen(&t.probe, threshold.getDistance(), t.measuring, t.scratch.products[:])
-	t.remainingVisits -= count - len(t.measuring)
-}
-
-// maxScreenedLayer is the highest layer that uses sketches. The codes of higher ones stay cached.
-var maxScreenedLayer = 1
-
 // measurePending queues the gathered slots that are near enough.
 func (t *traversal) measurePending() {
 	slots, candidates := t.measuring, t.scratch.candidates[:]
@@ -307,9 +269,7 @@ func (t *traversal) measurePending() {
 // computeDistances returns the distances to slots, valid until the next call.
 func (t *traversal) computeDistances(slots []uint32) []float32 {
 	distances := t.scratch.distances[:len(slots)]
-	if t.shortCodes != nil {
-		t.shortCodes.ComputeDistances(slots, distances)
-	} else if t.query != nil {
+	if t.query != nil {
 		t.graph.codes.ComputeDistances(t.query, slots, distances)
 	} else {
 		t.graph.codes.ComputeLinkDistances(t.source, slots, distances)

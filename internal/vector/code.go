@@ -88,14 +88,18 @@ func (t *CodeTable) prepareComponents(code *Code) []byte {
 }
 
 func (t *CodeTable) setFactors(code *Code, largest float32) {
-	squaredNorm := multiplyPair(code.components, code.components)
+	var (
+		firstSlot   [1]uint32
+		squaredNorm [1]int32
+	)
+	multiplyCodes(code.components, code.components, firstSlot[:], squaredNorm[:])
 	switch {
 	case t.metric != Cosine:
-		code.scale, code.squaredNorm = largest, uint32(squaredNorm)
-	case squaredNorm == 0:
+		code.scale, code.squaredNorm = largest, uint32(squaredNorm[0])
+	case squaredNorm[0] == 0:
 		code.scale = 0
 	default:
-		code.scale = 1 / float32(math.Sqrt(float64(squaredNorm)))
+		code.scale = 1 / float32(math.Sqrt(float64(squaredNorm[0])))
 	}
 }
 

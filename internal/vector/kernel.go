@@ -15,12 +15,3 @@ func multiplyCodesPortable(query, table []byte, slots []uint32, products []int32
 		products[i] = even + odd
 	}
 }
-
-func multiplyPair(a, b []byte) int32 {
-	var (
-		firstSlot [1]uint32
-		product   [1]int32
-	)
-	multiplyCodes(a, b, firstSlot[:], product[:])
-	return product[0]
-}

@@ -43,21 +43,3 @@ func finishEuclideanAVX512(scale float32, squaredNorm uint32, scales []float32, 
 
 //go:noescape
 func prefetchRows(table unsafe.Pointer, rowBytes int, rows []uint32)
-
-// multiplySketchesVNNI stores, for each of slots, 255 times the sum of the
-// components of probe whose bits are set in its sketch.
-//
-//go:noescape
-func multiplySketchesVNNI(probe, table []byte, slots []uint32, products []int32)
-
-// rotateCodeAVX512 multiplies components by signs into the start of rotated, and applies
-// the Hadamard transform to rotated, whose length is a power of two and at least 64.
-//
-//go:noescape
-func rotateCodeAVX512(components []byte, signs *[MaxDimensions]float32, rotated []float32)
-
-// multiplyNibblesVNNI stores the product of query and the unsigned 4-bit values of each
-// of slots. A block of a row holds 64 values in its low and the next 64 in its high nibbles.
-//
-//go:noescape
-func multiplyNibblesVNNI(query, table []byte, slots []uint32, products []int32)

@@ -41,24 +41,6 @@
 	IMULQ DX, row \
 	ADDQ  DI, row
 
-#define LOCATE_FOUR_ROWS \
-	LOCATE_ROW(0, AX) \
-	LOCATE_ROW(4, R11) \
-	LOCATE_ROW(8, R12) \
-	LOCATE_ROW(12, R13) \
-	XORQ BX, BX
-
-// STORE_FOUR_SUMS stores the sums of Z0 to Z3, advances by four slots and compares the remainder with 0.
-#define STORE_FOUR_SUMS \
-	INTERLEAVE_SUMS(Z0, Z1) \
-	INTERLEAVE_SUMS(Z2, Z3) \
-	FOLD_PAIR(Z0, Z2, Y0, X0) \
-	SELECT_LANES(4) \
-	VMOVUPS X0, K1, (R9) \
-	ADDQ    $16, R8 \
-	ADDQ    $16, R9 \
-	SUBQ    $4, CX
-
 #define MULTIPLY_BLOCK(row, sums) \
 	VPXORD   (row)(BX*1), Z13, Z4 \
 	VPDPBUSD Z12, Z4, sums
@@ -90,11 +72,15 @@ sumQuery:
 	VPSUBD   Z0, Z14, Z14
 
 nextFour:
-	LOCATE_FOUR_ROWS
+	LOCATE_ROW(0, AX)
+	LOCATE_ROW(4, R11)
+	LOCATE_ROW(8, R12)
+	LOCATE_ROW(12, R13)
 	VMOVDQA64 Z14, Z0
 	VMOVDQA64 Z14, Z1
 	VMOVDQA64 Z14, Z2
 	VMOVDQA64 Z14, Z3
+	XORQ      BX, BX
 
 nextBlock:
 	VMOVDQU64 (SI)(BX*1), Z12
@@ -106,7 +92,14 @@ nextBlock:
 	CMPQ BX, DX
 	JB   nextBlock
 
-	STORE_FOUR_SUMS
+	INTERLEAVE_SUMS(Z0, Z1)
+	INTERLEAVE_SUMS(Z2, Z3)
+	FOLD_PAIR(Z0, Z2, Y0, X0)
+	SELECT_LANES(4)
+	VMOVUPS X0, K1, (R9)
+	ADDQ    $16, R8
+	ADDQ    $16, R9
+	SUBQ    $4, CX
 	JG      nextFour
 	VZEROUPPER
 
@@ -329,158 +322,6 @@ nextEight:
 	ADDQ        $32, R9
 	SUBQ        $8, CX
 	JG          nextEight
-	VZEROUPPER
-
-done:
-	RET
-
-#define MULTIPLY_SIGNS(row, sums) \
-	KMOVQ    (row)(BX*1), K2 \
-	VPMOVM2B K2, Z4 \
-	VPDPBUSD Z12, Z4, sums
-
-TEXT ·multiplySketchesVNNI(SB), NOSPLIT, $0-96
-	MOVQ  probe_base+0(FP), SI
-	MOVQ  probe_len+8(FP), DX
-	MOVQ  table_base+24(FP), DI
-	MOVQ  slots_base+48(FP), R8
-	MOVQ  slots_len+56(FP), CX
-	MOVQ  products_base+72(FP), R9
-	TESTQ CX, CX
-	JZ    done
-	LEAQ  -4(R8)(CX*4), R10
-	SHRQ  $3, DX
-
-nextFour:
-	LOCATE_FOUR_ROWS
-	VPXOR X0, X0, X0
-	VPXOR X1, X1, X1
-	VPXOR X2, X2, X2
-	VPXOR X3, X3, X3
-
-nextBlock:
-	VMOVDQU64 (SI)(BX*8), Z12
-	MULTIPLY_SIGNS(AX, Z0)
-	MULTIPLY_SIGNS(R11, Z1)
-	MULTIPLY_SIGNS(R12, Z2)
-	MULTIPLY_SIGNS(R13, Z3)
-	ADDQ $8, BX
-	CMPQ BX, DX
-	JB   nextBlock
-	STORE_FOUR_SUMS
-	JG   nextFour
-	VZEROUPPER
-
-done:
-	RET
-
-// BUTTERFLY replaces each lane of Z0 and its partner in Z1 by their sum, or in the lanes of mask by their difference.
-#define BUTTERFLY(mask) \
-	VSUBPS Z0, Z1, Z2 \
-	VADDPS Z0, Z1, Z0 \
-	VMOVAPS Z2, mask, Z0
-
-#define SET_MASK(pattern, mask) \
-	MOVL  $pattern, AX \
-	KMOVW AX, mask
-
-TEXT ·rotateCodeAVX512(SB), NOSPLIT, $0-56
-	MOVQ components_base+0(FP), SI
-	MOVQ components_len+8(FP), CX
-	MOVQ signs+24(FP), R8
-	MOVQ rotated_base+32(FP), DI
-	MOVQ rotated_len+40(FP), DX
-	SET_MASK(0xaaaa, K1)
-	SET_MASK(0xcccc, K2)
-	SET_MASK(0xf0f0, K3)
-	SET_MASK(0xff00, K4)
-	XORQ BX, BX
-
-nextSixteen:
-	VPMOVSXBD  (SI)(BX*1), Z0
-	VCVTDQ2PS  Z0, Z0
-	VMULPS     (R8)(BX*4), Z0, Z0
-	VPERMILPS  $0xb1, Z0, Z1
-	BUTTERFLY(K1)
-	VPERMILPS  $0x4e, Z0, Z1
-	BUTTERFLY(K2)
-	VSHUFF32X4 $0xb1, Z0, Z0, Z1
-	BUTTERFLY(K3)
-	VSHUFF32X4 $0x4e, Z0, Z0, Z1
-	BUTTERFLY(K4)
-	VMOVUPS    Z0, (DI)(BX*4)
-	ADDQ       $16, BX
-	CMPQ       BX, CX
-	JB         nextSixteen
-
-	// CX is the distance in bytes between partners. BX takes each offset without that bit.
-	SHLQ $2, DX
-	MOVQ $64, CX
-
-nextDistance:
-	LEAQ (DI)(CX*1), SI
-	XORQ BX, BX
-
-nextPair:
-	VMOVUPS (DI)(BX*1), Z0
-	VMOVUPS (SI)(BX*1), Z1
-	VADDPS  Z1, Z0, Z2
-	VSUBPS  Z1, Z0, Z3
-	VMOVUPS Z2, (DI)(BX*1)
-	VMOVUPS Z3, (SI)(BX*1)
-	ADDQ    $64, BX
-	MOVQ    BX, AX
-	ANDQ    CX, AX
-	ADDQ    AX, BX
-	CMPQ    BX, DX
-	JB      nextPair
-	SHLQ    $1, CX
-	CMPQ    CX, DX
-	JB      nextDistance
-	VZEROUPPER
-	RET
-
-#define MULTIPLY_NIBBLES(row, sums) \
-	VMOVDQU64 (row)(BX*1), Z4 \
-	VPSRLW    $4, Z4, Z5 \
-	VPANDD    Z13, Z4, Z4 \
-	VPANDD    Z13, Z5, Z5 \
-	VPDPBUSD  Z11, Z4, sums \
-	VPDPBUSD  Z12, Z5, sums
-
-TEXT ·multiplyNibblesVNNI(SB), NOSPLIT, $0-96
-	MOVQ  query_base+0(FP), SI
-	MOVQ  query_len+8(FP), DX
-	MOVQ  table_base+24(FP), DI
-	MOVQ  slots_base+48(FP), R8
-	MOVQ  slots_len+56(FP), CX
-	MOVQ  products_base+72(FP), R9
-	TESTQ CX, CX
-	JZ    done
-	LEAQ  -4(R8)(CX*4), R10
-	SHRQ  $1, DX
-	MOVL  $0x0f0f0f0f, AX
-	VPBROADCASTD AX, Z13
-
-nextFour:
-	LOCATE_FOUR_ROWS
-	VPXOR X0, X0, X0
-	VPXOR X1, X1, X1
-	VPXOR X2, X2, X2
-	VPXOR X3, X3, X3
-
-nextBlock:
-	VMOVDQU64 (SI)(BX*2), Z11
-	VMOVDQU64 64(SI)(BX*2), Z12
-	MULTIPLY_NIBBLES(AX, Z0)
-	MULTIPLY_NIBBLES(R11, Z1)
-	MULTIPLY_NIBBLES(R12, Z2)
-	MULTIPLY_NIBBLES(R13, Z3)
-	ADDQ $64, BX
-	CMPQ BX, DX
-	JB   nextBlock
-	STORE_FOUR_SUMS
-	JG   nextFour
 	VZEROUPPER
 
 done:

@@ -19,15 +19,3 @@ func multiplyCodes(query, table []byte, slots []uint32, products []int32) {
 }
 
 func prefetchRows(unsafe.Pointer, int, []uint32) {}
-
-func multiplySketchesVNNI(_, _ []byte, _ []uint32, _ []int32) {
-	panic("AVX-512 is not available on this architecture")
-}
-
-func multiplyNibblesVNNI(_, _ []byte, _ []uint32, _ []int32) {
-	panic("AVX-512 is not available on this architecture")
-}
-
-func rotateCodeAVX512([]byte, *[MaxDimensions]float32, []float32) {
-	panic("AVX-512 is not available on this architecture")
-}

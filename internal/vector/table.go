@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/memory"
@@ -22,10 +21,6 @@ type CodeTable struct {
 	components   *memory.Array[byte]
 	scales       *memory.Array[float32]
 	squaredNorms *memory.Array[uint32] // empty for Cosine
-
-	sketchBytes int
-	sketches    *memory.Array[byte]
-	probes      sync.Pool
 }
 
 // EstimateTableBytes returns the bytes that a table charges for slotCount codes.
@@ -34,8 +29,7 @@ func EstimateTableBytes(metric Metric, dimensions, slotCount int) int64 {
 	if metric != Cosine {
 		factorBytes *= 2
 	}
-	return memory.EstimateArrayBytes(int64(slotCount)*int64(getStride(dimensions))) + factorBytes +
-		memory.EstimateArrayBytes(int64(slotCount)*int64(getSketchBytes(metric, dimensions)))
+	return memory.EstimateArrayBytes(int64(slotCount)*int64(getStride(dimensions))) + factorBytes
 }
 
 func getStride(dimensions int) int {
@@ -52,12 +46,10 @@ func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int
 	}
 	t := &CodeTable{metric: metric, dimensions: dimensions, stride: getStride(dimensions)}
 	t.derivesScales = hasVNNI && metric == Cosine && t.stride == blockBytes
-	t.sketchBytes, t.probes.New = getSketchBytes(metric, dimensions), func() any { return new(Probe) }
-	var errs [4]error
+	var errs [3]error
 	t.components, errs[0] = memory.NewArray[byte](budget, maxSlots*t.stride)
 	t.scales, errs[1] = memory.NewArray[float32](budget, maxSlots)
 	t.squaredNorms, errs[2] = memory.NewArray[uint32](budget, maxSlots)
-	t.sketches, errs[3] = memory.NewArray[byte](budget, max(1, maxSlots*t.sketchBytes))
 	if err := errors.Join(errs[:]...); err != nil {
 		t.Close()
 		return nil, err
@@ -75,9 +67,6 @@ func (t *CodeTable) Grow(slotCount int) error {
 			return err
 		}
 	}
-	if err := t.sketches.Grow(slotCount * t.sketchBytes); err != nil {
-		return err
-	}
 	return t.components.Grow(slotCount * t.stride)
 }
 
@@ -85,7 +74,6 @@ func (t *CodeTable) Grow(slotCount int) error {
 func (t *CodeTable) Close() {
 	t.components.Close()
 	t.scales.Close()
-	t.sketches.Close()
 	t.squaredNorms.Close()
 }
 
@@ -104,9 +92,6 @@ func (t *CodeTable) SetCode(slot uint32, code *Code) {
 	t.scales.Items[slot] = code.scale
 	if t.metric != Cosine {
 		t.squaredNorms.Items[slot] = code.squaredNorm
-	}
-	if t.HasSketches() {
-		t.setSketch(slot, code)
 	}
 }
 
