@@ -18,6 +18,9 @@ import (
 const (
 	// hedgeDelay is how long an attempt runs before another endpoint gets the same request.
 	hedgeDelay = 750 * time.Millisecond
+	// readProbeDelay is how long a read runs before its endpoint is probed, and the
+	// least time that the probe gets before the read is hedged.
+	readProbeDelay = 50 * time.Millisecond
 	// hedgeInterval separates a failed hedge from the next.
 	hedgeInterval = 100 * time.Millisecond
 	// probeInterval is how often the endpoint of an unhedged attempt is probed.
@@ -108,7 +111,13 @@ func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointP
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	hedged := make(chan outcome[Response], 1)
-	timer := time.AfterFunc(hedgeDelay, func() {
+	// A write usually waits for its leader whichever node receives it.
+	delay := readProbeDelay
+	if r.isMutation {
+		delay = hedgeDelay
+	}
+	timer := time.AfterFunc(delay, func() {
+		target.waitWhileResponsive(ctx, hedgeDelay-delay)
 		result := r.runHedges(ctx, pool, target)
 		if result.failure == nil || !result.failure.IsRetryable() {
 			cancel(errHedgeWon)
@@ -133,7 +142,7 @@ func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointP
 // a retryable failure once ctx ends.
 func (r *rpc[Request, Response]) runHedges(ctx context.Context, pool *endpointPool, slow *endpoint) outcome[Response] {
 	isDuplicated := false
-	for {
+	for ctx.Err() == nil {
 		delay := hedgeInterval
 		if target := pool.findHealthy(slow); target != nil {
 			isDuplicated = true
@@ -148,8 +157,7 @@ func (r *rpc[Request, Response]) runHedges(ctx context.Context, pool *endpointPo
 			}
 			delay = max(delay, failure.RetryAfter)
 		}
-		if !concurrent.Sleep(ctx, addJitter(delay)) {
-			return outcome[Response]{failure: newError(Unavailable, "hedging was canceled"), isDuplicated: isDuplicated}
-		}
+		concurrent.Sleep(ctx, addJitter(delay))
 	}
+	return outcome[Response]{failure: newError(Unavailable, "hedging was canceled"), isDuplicated: isDuplicated}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	// DisableRetries sends each request once, without retries or hedging. Load
 	// generators and history checkers use it to observe every failure.
 	DisableRetries bool
+	// HedgeReads keeps the hedging of reads on despite DisableRetries.
+	HedgeReads bool
 	// DisableRouting sends requests only to Endpoints, never directly to other
 	// nodes. Use it when the nodes are behind a proxy.
 	DisableRouting bool

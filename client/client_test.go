@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,32 @@ func TestCallsBypassPausedEndpoint(t *testing.T) {
 			require.True(t, client.pool.configured[0].isDown.Load())
 		})
 	}
+}
+
+func TestWaitBeforeHedgeEndsOnlyForSilentEndpoint(t *testing.T) {
+	proxy := startProxy(t, (&fakeNode{store: newFakeStore()}).start(t).address)
+	target := newTestClient(t, Config{}, proxy.address).pool.configured[0]
+	// A response from the future stands for one in every interval, however loaded the machine is.
+	target.lastResponse.Store(math.MaxInt64)
+	proxy.isPaused.Store(true)
+	start := time.Now()
+	target.waitWhileResponsive(t.Context(), 4*readProbeDelay)
+	require.GreaterOrEqual(t, time.Since(start), 4*readProbeDelay)
+
+	target.lastResponse.Store(0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	target.waitWhileResponsive(ctx, time.Hour)
+	require.NoError(t, ctx.Err())
+}
+
+func TestHedgeReadsBypassesPausedEndpointWithoutRetries(t *testing.T) {
+	node := (&fakeNode{store: newFakeStore()}).start(t)
+	proxy := startProxy(t, node.address)
+	proxy.isPaused.Store(true)
+	client := newTestClient(t, Config{DisableRetries: true, HedgeReads: true}, proxy.address, node.address)
+	_, err := client.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+	require.Equal(t, NotFound, GetCode(err))
 }
 
 func TestSlowVerifyOutlivesTimeout(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
@@ -46,6 +47,8 @@ type endpoint struct {
 	nextProbe    atomic.Int64
 	lastResponse atomic.Int64
 	lastRouted   atomic.Int64
+	// minProbeDuration estimates the round-trip time. It is 0 until a probe succeeds.
+	minProbeDuration atomic.Int64
 }
 
 func (e *endpoint) markDown() {
@@ -74,14 +77,34 @@ func (e *endpoint) startProbe() {
 		defer e.isProbing.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
+		start := readClock()
 		_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
 			e.markDown()
 			return
 		}
-		e.lastResponse.Store(readClock())
+		end := readClock()
+		if shortest := e.minProbeDuration.Load(); shortest == 0 || end-start < shortest {
+			e.minProbeDuration.Store(end - start)
+		}
+		e.lastResponse.Store(end)
 		e.isDown.Store(false)
 	}()
+}
+
+// waitWhileResponsive returns after timeout, or earlier if ctx ends, e is down or
+// e responds to nothing, a probe included, for readProbeDelay and two round trips.
+func (e *endpoint) waitWhileResponsive(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil && !e.isDown.Load() {
+		start := readClock()
+		e.startProbe()
+		concurrent.Sleep(ctx, readProbeDelay+2*time.Duration(e.minProbeDuration.Load()))
+		if e.lastResponse.Load() < start {
+			return
+		}
+	}
 }
 
 // endpointPool owns the configured endpoints and those that routes name.

@@ -80,7 +80,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 	for {
 		target = c.pool.selectEndpoint(target)
 		var result outcome[Response]
-		if policy.isLongRunning || policy.isMutation || c.config.DisableRetries {
+		if policy.isLongRunning || policy.isMutation || c.config.DisableRetries && !c.config.HedgeReads {
 			attemptStart := time.Now()
 			result = remote.sendMonitored(ctx, target, silenceTimeout)
 			if time.Since(attemptStart) >= silenceTimeout {

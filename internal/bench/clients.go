@@ -46,7 +46,7 @@ func openClients(config client.Config) (*clients, error) {
 		c.close()
 		return nil, err
 	}
-	config.DisableRouting = true
+	config.DisableRouting, config.HedgeReads = true, false
 	for _, endpoint := range config.Endpoints {
 		config.Endpoints = []string{endpoint}
 		single, err := client.New(config)

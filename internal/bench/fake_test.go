@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ const (
 	skipsNearest       defect = "skips nearest"
 	exceedsMemoryLimit defect = "exceeds memory limit"
 	failsVerify        defect = "fails verify"
+	miscountsPrices    defect = "miscounts prices"
+	skipsAfterCursor   defect = "skips after cursor"
 )
 
 // fakeCluster is a linearizable store in memory. It refuses some writes, and
@@ -40,6 +43,8 @@ type fakeCluster struct {
 	lagboundv1.UnimplementedLagboundServer
 	defect   defect
 	endpoint string
+	// httpAddress is set by startHTTP.
+	httpAddress string
 
 	mutex        sync.Mutex
 	records      map[string]*lagboundv1.Record
@@ -146,7 +151,11 @@ func (f *fakeCluster) findMatches(filter map[string]*lagboundv1.Condition) []*la
 }
 
 func (f *fakeCluster) Count(_ context.Context, request *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
-	return &lagboundv1.CountResponse{Count: uint64(len(f.findMatches(request.GetFilter())))}, nil
+	count := len(f.findMatches(request.GetFilter()))
+	if f.defect == miscountsPrices && request.GetFilter()["price"] != nil {
+		count++
+	}
+	return &lagboundv1.CountResponse{Count: uint64(count)}, nil
 }
 
 func (f *fakeCluster) Query(_ context.Context, request *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
@@ -155,9 +164,19 @@ func (f *fakeCluster) Query(_ context.Context, request *lagboundv1.QueryRequest)
 	}
 	matches := f.findMatches(request.GetFilter())
 	slices.SortFunc(matches, func(a, b *lagboundv1.Record) int {
-		return cmp.Compare(a.GetFields()["price"].GetInt64(), b.GetFields()["price"].GetInt64())
+		return cmp.Or(cmp.Compare(a.GetFields()["price"].GetInt64(), b.GetFields()["price"].GetInt64()), cmp.Compare(a.GetId(), b.GetId()))
 	})
-	return &lagboundv1.QueryResponse{Records: matches[:min(len(matches), int(request.GetLimit()))]}, nil
+	// The length of a cursor is its offset.
+	first := len(request.GetCursor())
+	if f.defect == skipsAfterCursor && first > 0 {
+		first++
+	}
+	end := min(len(matches), first+int(request.GetLimit()))
+	response := &lagboundv1.QueryResponse{Records: matches[first:end]}
+	if end < len(matches) {
+		response.NextCursor = strings.Repeat("x", end)
+	}
+	return response, nil
 }
 
 func (f *fakeCluster) Search(_ context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
@@ -192,7 +211,7 @@ func (f *fakeCluster) Verify(context.Context, *lagboundv1.VerifyRequest) (*lagbo
 
 // Status reports one microsecond of CPU time per applied operation.
 func (f *fakeCluster) Status(context.Context, *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
-	node := &lagboundv1.NodeStatus{Name: "n1", CpuSeconds: 1 + float64(f.lastVersion)/1e6, PeakMemoryBytes: 100, MemoryLimitBytes: 100}
+	node := &lagboundv1.NodeStatus{Name: "n1", HttpAddress: f.httpAddress, CpuSeconds: 1 + float64(f.lastVersion)/1e6, PeakMemoryBytes: 100, MemoryLimitBytes: 100}
 	if f.defect == exceedsMemoryLimit {
 		node.PeakMemoryBytes++
 	}
