@@ -52,6 +52,9 @@ func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataC
 		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
 		Limit: uint32(plan.limit), Ef: uint32(r.computeEf(plan)), Exact: r.Exact || plan.continued,
 	}
+	if r.Ef > 0 {
+		message.ClientEf = uint32(max(r.Ef, r.K))
+	}
 	if plan.after != nil {
 		message.AfterDistance, message.AfterKey = plan.after.distance, plan.after.Key[:]
 	}

@@ -20,6 +20,8 @@ type SearchRequest struct {
 	Embedding []float32
 	// Ef is the beam width of a graph traversal. 0 selects a default.
 	Limit, Ef int
+	// ClientEf is the ef that the client chose for all nodes together, or 0.
+	ClientEf int
 	// Exact considers every match, and makes each Distance a lower bound.
 	Exact bool
 	// After, which requires Exact, is the last candidate of the previous page.

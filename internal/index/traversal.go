@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	defaultEf = 64
 	// dotEfFactor widens a search by dot product, which no graph follows as well as a metric.
 	dotEfFactor = 4
 	// A traversal computes about baseVisits + visitsPerEf*ef/selectivity^visitExponent distances.
@@ -52,10 +51,10 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 	ef := max(s.request.Ef, s.request.Limit)
 	if s.request.Ef == 0 {
 		// A selective filter widens the explored region by itself.
-		ef = max(int(defaultEf*max(0.5, math.Sqrt(selectivity))), ef+min(ef/2, defaultEf), ef)
+		ef = max(int(hnsw.DefaultEf*max(0.5, math.Sqrt(selectivity))), ef+min(ef/2, hnsw.DefaultEf), ef)
 	}
 	if s.index.config.Schema.Metric == vector.Dot {
-		ef += (dotEfFactor - 1) * min(ef, 2*defaultEf)
+		ef += (dotEfFactor - 1) * min(ef, 2*hnsw.DefaultEf)
 	}
 	expectedVisits := baseVisits + visitsPerEf*float64(ef)/math.Pow(selectivity, visitExponent)
 	isFiltered, scanTests := !s.matcher.MatchesAll(), scanCost/testCost
@@ -74,6 +73,9 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 func (s *search) traverseGraph() (complete bool, err error) {
 	searcher := s.index.graph.AcquireSearcher(s.request.Embedding)
 	defer searcher.Release()
+	if s.request.ClientEf > 0 {
+		searcher.LimitEffort(s.request.ClientEf)
+	}
 	acceptedCount := 0
 	acceptSlots := func(slots []uint32) (accepted []uint32) {
 		if err == nil {

@@ -904,6 +904,8 @@ type SearchRequest struct {
 	// With exact, skips candidates up to this distance and key.
 	AfterDistance float32 `protobuf:"fixed32,6,opt,name=after_distance,json=afterDistance,proto3" json:"after_distance,omitempty"`
 	AfterKey      []byte  `protobuf:"bytes,7,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	// The ef that the client chose, or 0. It limits how far the node widens a search.
+	ClientEf      uint32 `protobuf:"varint,8,opt,name=client_ef,json=clientEf,proto3" json:"client_ef,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +987,13 @@ func (x *SearchRequest) GetAfterKey() []byte {
 		return x.AfterKey
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetClientEf() uint32 {
+	if x != nil {
+		return x.ClientEf
+	}
+	return 0
 }
 
 type SearchResponse struct {
@@ -2208,7 +2217,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0emin_watermarks\x18\x04 \x03(\v2\x1b.lagbound.peer.v1.WatermarkR\rminWatermarks\"V\n" +
 	"\tWatermark\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdc\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf9\x01\n" +
 	"\rSearchRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12\x1c\n" +
 	"\tembedding\x18\x02 \x01(\fR\tembedding\x12\x14\n" +
@@ -2216,7 +2225,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x02ef\x18\x04 \x01(\rR\x02ef\x12\x14\n" +
 	"\x05exact\x18\x05 \x01(\bR\x05exact\x12%\n" +
 	"\x0eafter_distance\x18\x06 \x01(\x02R\rafterDistance\x12\x1b\n" +
-	"\tafter_key\x18\a \x01(\fR\bafterKey\"y\n" +
+	"\tafter_key\x18\a \x01(\fR\bafterKey\x12\x1b\n" +
+	"\tclient_ef\x18\b \x01(\rR\bclientEf\"y\n" +
 	"\x0eSearchResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x1c\n" +
 	"\tdistances\x18\x02 \x03(\x02R\tdistances\x125\n" +
