@@ -1,6 +1,10 @@
 package hnsw
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+	"unsafe"
+)
 
 // A row's lock serializes the workers' writes to it. It is a bit of the row, so that
 // taking it costs no further cache miss. A worker holds at most one, and readers
@@ -36,13 +40,12 @@ func (t *edgeTable) loadStableTargets(slot uint32, layer int, buffer *edgeBuffer
 	for i := range row {
 		words[i] = row[i].Load()
 	}
-	targets := row.loadTargets(buffer)
 	differences := row[lockWordIndex].Load() & lockBit
 	for i := range row {
 		differences |= words[i] ^ row[i].Load()
 	}
 	if differences == 0 {
-		return targets
+		return edgeRow(unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&words)), len(row))).loadTargets(buffer)
 	}
 	defer t.lockRow(slot, layer).unlock()
 	return row.loadTargets(buffer)
