@@ -9,10 +9,11 @@ const (
 	// A live slot left with fewer than minRepairedDegree edges by a repair that
 	// found no replacement is linked again by a search.
 	minRepairedDegree = 4
-	// upperRepairsPerSearch is the mean number of local repairs on layer 1 after
-	// which a search links the slot's upper layers again. Local repair alone slowly
-	// disconnects clusters.
-	upperRepairsPerSearch = 32
+	// Local repair alone slowly disconnects clusters, so a search links a slot again
+	// after a mean of upperRepairsPerSearch repairs on layer 1, and of
+	// topRepairsPerSearch on a higher layer.
+	upperRepairsPerSearch = 96
+	topRepairsPerSearch   = 2
 )
 
 // repairQueue holds the layer-0 edges of one bitset word that lead to retired
@@ -88,20 +89,31 @@ func (w *worker) appendRetiredTargets(targets []uint32, slot uint32, layer int) 
 }
 
 func (w *worker) repairUpperLayers(slot uint32) {
-	repairedCount := 0
+	lowestLayer := 0
 	for layer := w.edges.getLevel(slot); layer > 0; layer-- {
 		var buffer [maxDegree]uint32
-		for _, target := range w.appendRetiredTargets(buffer[:0], slot, layer) {
+		targets := w.appendRetiredTargets(buffer[:0], slot, layer)
+		for _, target := range targets {
 			w.neighborhood.collectMembers(target, layer)
 			w.repairEdge(slot)
-			// The few slots above layer 1 are always linked again.
-			repairedCount += 1 + (layer-1)*upperRepairsPerSearch
+		}
+		if w.drawSearch(slot, layer, len(targets)) {
+			lowestLayer = layer
 		}
 	}
-	if repairedCount > 0 && w.slots.live.contains(slot) &&
-		int(mixBits(w.sweep.number<<32|uint64(slot))>>32%upperRepairsPerSearch) < repairedCount {
-		w.linkSlot(slot, 1)
+	if lowestLayer > 0 && w.slots.live.contains(slot) {
+		w.linkSlot(slot, lowestLayer)
 	}
+}
+
+// drawSearch decides pseudo-randomly whether a search links slot on an upper layer
+// again, after repairCount local repairs in this sweep.
+func (w *worker) drawSearch(slot uint32, layer, repairCount int) bool {
+	repairsPerSearch := uint64(topRepairsPerSearch)
+	if layer == 1 {
+		repairsPerSearch = upperRepairsPerSearch
+	}
+	return mixBits((w.sweep.number*layerCount+uint64(layer))<<32|uint64(slot))>>32%repairsPerSearch < uint64(repairCount)
 }
 
 // repairEdge redirects the edge from slot to the retired slot of the worker's
