@@ -1,9 +1,15 @@
 package hnsw
 
+import "slices"
+
 const (
 	// hintExpansionWidth is the number of nearest candidates that a hinted search
 	// expands, to find the near slots that the hint's graph did not have yet.
 	hintExpansionWidth = 3
+	// A hint of at least minFinalHintLength neighbors needs no search at all, unless
+	// more than one in finalHintDivisor of them is missing or recent.
+	minFinalHintLength = 4
+	finalHintDivisor   = 8
 	// hintSpeedup is about how many hinted inserts cost as much as one search.
 	hintSpeedup = 3
 	// MaxHintLength is the largest useful length of a Hint.
@@ -49,14 +55,16 @@ func (r *recentSlots) countMembers(slots []uint32) (count int) {
 // applyHint starts the prepared search from the slots of hint. It ignores a hint
 // that is for another embedding, or of which over a third is missing here. If
 // over a third is recent, the region is changing so fast that the other graph
-// has probably not seen all of it.
+// has probably not seen all of it. A hint with hardly any of either is final.
 func (l *linker) applyHint(hint Hint) {
 	g, neighbors := l.graph, hint[1:]
 	if hint[0] != g.codes.ComputeSlotHash(l.source) {
 		return
 	}
 	seeds := g.duplicates.appendFound(l.hintBuffer[:0], neighbors)
-	if 3*len(seeds) >= 2*len(neighbors) && 3*g.batch.recent.countMembers(seeds) <= len(seeds) {
+	if recentCount := g.batch.recent.countMembers(seeds); 3*len(seeds) >= 2*len(neighbors) && 3*recentCount <= len(seeds) {
 		l.hintSeeds = seeds
+		l.isHintFinal = len(seeds) >= minFinalHintLength && !slices.Contains(seeds, l.source) &&
+			finalHintDivisor*(len(neighbors)-len(seeds)+recentCount) <= len(seeds)
 	}
 }

@@ -62,6 +62,12 @@ func TestHintedInsertsKeepRecall(t *testing.T) {
 			l.prepareLink(f.liveSlots[0], admitLive, nil)
 			l.applyHint(f.AppendHint(nil, l.source))
 			require.ElementsMatch(t, f.edges.getRow(l.source, 0).loadTargets(new(edgeBuffer)), l.hintSeeds)
+			require.True(t, l.isHintFinal)
+			for _, slot := range l.hintSeeds[:len(l.hintSeeds)/4] {
+				f.batch.recent.add(slot)
+			}
+			l.applyHint(f.AppendHint(nil, l.source))
+			require.False(t, l.isHintFinal)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // minGroupsPerWorker makes a worker's share outweigh the cost of waking it.
-const minGroupsPerWorker = 8
+const minGroupsPerWorker = 3
 
 // insertBatch is the scratch memory of InsertBatch.
 type insertBatch struct {
@@ -116,7 +116,7 @@ func (g *Graph) linkNewSlots() {
 			g.workers[0].linkSlot(slot, 0)
 			g.workers[0].attachBelow(slot, root)
 			g.setEntries(slot, retiredRoot)
-		case len(b.hints[i]) > 0 && g.edges.getLevel(slot) == 0:
+		case len(b.hints[i]) > 0:
 			b.hints[len(b.hinted)] = b.hints[i]
 			b.hinted = append(b.hinted, slot)
 		default:

@@ -20,15 +20,37 @@ type linker struct {
 	traversal
 	neighbors  [layerCount][]uint32
 	hintBuffer edgeBuffer
+	// isHintFinal says that hintSeeds are the neighbors on layer 0.
+	isHintFinal bool
 }
 
 // prepareLink starts the search for the neighbors of slot on its layers.
 func (l *linker) prepareLink(slot uint32, admission admission, baseSeeds []uint32) {
 	level := l.graph.edges.getLevel(slot)
+	l.isHintFinal = false
 	l.begin(searchPlan{
 		source: slot, targetLayer: level, upperWidth: upperBeamWidth, width: constructionWidth,
 		admission: admission, remainingVisits: maxLinkVisits * (level + 1), baseSeeds: baseSeeds,
 	})
+}
+
+// needsSearch is false on the layers that a hint makes unnecessary.
+func (l *linker) needsSearch(layer int) bool {
+	if layer == 0 {
+		return !l.isHintFinal
+	}
+	return len(l.hintSeeds) == 0 || l.targetLayer > 0
+}
+
+// chooseNeighbors sets the linker's neighbors on layer, after the search of that layer.
+func (w *worker) chooseNeighbors(l *linker, layer int) {
+	if layer == 0 && l.isHintFinal {
+		l.beam.items = append(l.beam.items[:0], w.rankTargets(l.source, l.hintSeeds)...)
+		l.neighbors[0] = append(l.neighbors[0][:0], l.hintSeeds...)
+		return
+	}
+	l.beam.items = slices.DeleteFunc(l.beam.items, func(item candidate) bool { return item.getSlot() == l.source })
+	l.neighbors[layer] = w.selectNeighbors(l.neighbors[layer][:0], l.beam.items)
 }
 
 // linkSlot links one slot on its layers down to lowestLayer.
@@ -48,7 +70,7 @@ func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
 		var buffer [groupSize]*traversal
 		group := buffer[:0]
 		for i := range linkers {
-			if layer == 0 || len(linkers[i].hintSeeds) == 0 {
+			if linkers[i].needsSearch(layer) {
 				group = append(group, &linkers[i].traversal)
 			}
 		}
@@ -57,8 +79,7 @@ func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
 		}
 		for i := range linkers {
 			if l := &linkers[i]; layer <= l.targetLayer {
-				l.beam.items = slices.DeleteFunc(l.beam.items, func(item candidate) bool { return item.getSlot() == l.source })
-				l.neighbors[layer] = w.selectNeighbors(l.neighbors[layer][:0], l.beam.items)
+				w.chooseNeighbors(l, layer)
 				w.edges.prefetch(l.neighbors[layer], layer)
 			}
 		}
