@@ -21,6 +21,8 @@ type column struct {
 	// in minimumRows, where it is math.MinInt64.
 	codes       *memory.Array[uint64]
 	minimumRows bitset
+	// usesMinimumRows is false if minimumRows has always been empty, which saves reading it.
+	usesMinimumRows bool
 	// A Keyword column holds dictionary IDs.
 	keywordIDs *memory.Array[uint32]
 	dictionary *dictionary
@@ -83,7 +85,7 @@ func (c *column) get(row uint32) storedValue {
 		return storedValue{code: uint64(id), isPresent: id != noKeyword}
 	}
 	code := c.codes.Items[row]
-	return storedValue{code: code, isPresent: code != 0 || c.minimumRows.contains(row)}
+	return storedValue{code: code, isPresent: code != 0 || c.usesMinimumRows && c.minimumRows.contains(row)}
 }
 
 // gatherCodes loads the codes of rows in a loop whose cache misses overlap.
@@ -167,8 +169,9 @@ func (c *column) store(row uint32, value storedValue) {
 		c.keywordIDs.Items[row] = uint32(value.code)
 		return
 	}
-	if c.codes.Items[row] == 0 || value.code == 0 {
-		c.minimumRows.set(row, value.isPresent && value.code == 0)
+	if isMinimum := value.isPresent && value.code == 0; isMinimum || c.usesMinimumRows {
+		c.minimumRows.set(row, isMinimum)
+		c.usesMinimumRows = true
 	}
 	c.codes.Items[row] = value.code
 }

@@ -45,6 +45,14 @@ func (p *pool[T]) allocate() uint32 {
 	return id
 }
 
+// appendNextFree appends the free blocks that the next count calls of allocate return.
+func (p *pool[T]) appendNextFree(ids []uint32, count int) []uint32 {
+	for i, id := 0, p.firstFree; i < min(count, p.freeCount); i, id = i+1, *p.getFreeLink(id) {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
 func (p *pool[T]) release(id uint32) {
 	*p.getFreeLink(id), p.firstFree = p.firstFree, id
 	p.freeCount++

@@ -45,6 +45,8 @@ func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 			keys = append(keys, splitKey(writes[i].Key))
 		}
 	}
+	oldRowCount := len(rows)
+	rows = t.rows.appendNextFree(rows, len(writes)-oldRowCount)
 	vector.PrefetchRows(t.rows.array.Items, 1, rows)
 	vector.PrefetchRows(t.versions.Items, 1, rows)
 	for _, c := range t.columns {
@@ -60,7 +62,7 @@ func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 	}
 	for columnIndex, c := range t.columns {
 		if c.dictionary != nil {
-			t.prefetchKeywords(columnIndex, rows)
+			t.prefetchKeywords(columnIndex, rows[:oldRowCount])
 		}
 		keys = keys[:0]
 		for i := range writes {
