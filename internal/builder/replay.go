@@ -134,7 +134,11 @@ func (r *run) readBatch(steps []replayStep) (weight uint64, err error) {
 // applyChanges applies changes, reclaiming tombstones if it needs their slots.
 // It returns memory.ErrExhausted only if live rows fill the index.
 func (r *run) applyChanges(changes []index.Change) error {
-	err := r.index.Apply(changes)
+	apply := r.index.Apply
+	if r.sweep.isDue(time.Now(), r.index.GetStats()) {
+		apply = r.index.ApplyAndReclaim
+	}
+	err := apply(changes)
 	for errors.Is(err, memory.ErrExhausted) && r.index.GetStats().TombstoneCount > 0 && r.ctx.Err() == nil {
 		if r.index.Reclaim(100 * time.Millisecond) {
 			err = r.index.Apply(changes)

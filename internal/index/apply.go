@@ -58,7 +58,13 @@ type batch struct {
 // harmless. It retains no part of changes. After memory.ErrExhausted the index
 // is consistent, the deletes have taken effect, each other key has either its
 // old or its new state, and the same changes may be applied again.
-func (x *Index) Apply(changes []Change) error {
+func (x *Index) Apply(changes []Change) error { return x.apply(changes, false) }
+
+// ApplyAndReclaim is like Apply. While the graph's workers would only wait for the
+// rows of a large batch to be written, they run the sweep, as in Reclaim.
+func (x *Index) ApplyAndReclaim(changes []Change) error { return x.apply(changes, true) }
+
+func (x *Index) apply(changes []Change, mayReclaim bool) error {
 	if x.isClosed.Load() {
 		return ErrClosed
 	}
@@ -70,7 +76,7 @@ func (x *Index) Apply(changes []Change) error {
 	x.classifyChanges()
 	var err error
 	for rest := b.inserts; err == nil && len(rest) > 0; {
-		rest, err = x.insertEmbeddings(rest)
+		rest, err = x.insertEmbeddings(rest, mayReclaim)
 	}
 	err = errors.Join(err, x.writeOtherRows())
 	x.deleteVacatedSlots()

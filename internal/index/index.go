@@ -1,9 +1,9 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
 // vector graph, and the planners that answer searches, queries and counts.
 //
-// Apply, VisitHints, Reclaim, SetFields, CheckStructure and the checkpoint methods
-// are writer methods: one goroutine calls them at a time. All other methods may run
-// on any goroutine, concurrently with the writer.
+// Apply, ApplyAndReclaim, VisitHints, Reclaim, SetFields, CheckStructure and the
+// checkpoint methods are writer methods: one goroutine calls them at a time. All other
+// methods may run on any goroutine, concurrently with the writer.
 //
 // The writer and the readers share one lock, which each holds for a short slice
 // of work. A row that is edited during a read is still returned exactly once if

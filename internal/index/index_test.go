@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/memory"
@@ -167,6 +168,26 @@ func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
 	}
 	require.Greater(t, failureCount, 5)
 	m.requireSameRows(t, x)
+}
+
+func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
+	config := newConfig(t, 8, 32<<20)
+	x, m := newIndex(t, config), newModel(4, config.Schema, 6000)
+	require.NoError(t, x.Apply(m.generateChanges(6000, 10)))
+	for range 3 {
+		require.NoError(t, x.Apply(m.generateChanges(2000, 10)))
+		changes, applied := m.generateChanges(4000, 10), make(chan error)
+		// A reader holds up the row writer until the sweep has started.
+		x.mutex.RLock()
+		require.Positive(t, x.graph.Stats().TombstoneCount)
+		go func() { applied <- x.ApplyAndReclaim(changes) }()
+		assert.Eventually(t, func() bool { stats := x.graph.Stats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
+		x.mutex.RUnlock()
+		require.NoError(t, <-applied)
+		requireValidStructure(t, x)
+	}
+	m.requireSameRows(t, x)
+	m.requireSameAnswers(t, x, 20)
 }
 
 func TestRecordCapacityOfDefaultBudget(t *testing.T) {

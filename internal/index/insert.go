@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
@@ -17,6 +18,8 @@ const (
 	maxInsertCount = 512
 	// maxDecodedBytes bounds the embeddings of one graph insertion.
 	maxDecodedBytes = 1 << 20
+	// maxOverlappedReclaim bounds a slice of the sweep beside a row writer that is blocked.
+	maxOverlappedReclaim = 50 * time.Millisecond
 )
 
 func (x *Index) getSpareSlotCount() int {
@@ -26,7 +29,7 @@ func (x *Index) getSpareSlotCount() int {
 
 // insertEmbeddings applies as many of changes as there are spare slots, and the
 // batch's changes that need no slot. It returns the rest.
-func (x *Index) insertEmbeddings(changes []netChange) ([]netChange, error) {
+func (x *Index) insertEmbeddings(changes []netChange, mayReclaim bool) ([]netChange, error) {
 	b := &x.batch
 	isOverlapped := x.config.Workers > 1 && (len(b.deletes)+len(b.writes) >= minOverlappedChanges || len(changes) > x.getChunkLength())
 	if !isOverlapped {
@@ -41,7 +44,7 @@ func (x *Index) insertEmbeddings(changes []netChange) ([]netChange, error) {
 			memory.ErrExhausted, len(changes), stats.SlotCount, stats.LiveCount, stats.TombstoneCount)
 	}
 	if isOverlapped {
-		return changes[count:], x.linkAndWriteRows(changes[:count])
+		return changes[count:], x.linkAndWriteRows(changes[:count], mayReclaim && count > x.getChunkLength())
 	}
 	count = min(count, x.getChunkLength())
 	if err := x.linkEmbeddings(changes[:count]); err != nil {
@@ -58,8 +61,9 @@ func (x *Index) getChunkLength() int {
 
 // linkAndWriteRows is a pipeline. One goroutine links the chunks of changes in the
 // graph. The calling one, which touches no part of the graph, writes the rows that
-// need no slot, and then those of each linked chunk.
-func (x *Index) linkAndWriteRows(changes []netChange) error {
+// need no slot, and then those of each linked chunk. With mayReclaim, the first
+// goroutine then sweeps until the rows are written.
+func (x *Index) linkAndWriteRows(changes []netChange, mayReclaim bool) error {
 	var (
 		linkErr, writeErr error
 		isWriterDone      atomic.Bool
@@ -86,7 +90,12 @@ func (x *Index) linkAndWriteRows(changes []netChange) error {
 			isWriterDone.Store(writeErr != nil)
 		}
 	}
-	stages := [...]func(){writeChunks, linkChunks}
+	updateGraph := func() {
+		if linkChunks(); mayReclaim && !isWriterDone.Load() {
+			x.graph.ReclaimUntil(maxOverlappedReclaim, isWriterDone.Load)
+		}
+	}
+	stages := [...]func(){writeChunks, updateGraph}
 	concurrent.RunParallelForwardingPanic(len(stages), func(index int) { stages[index]() })
 	return errors.Join(writeErr, linkErr)
 }

@@ -1,0 +1,30 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/hnsw"
+)
+
+func TestVisitHintsVisitsEachPresentEmbeddingInOrder(t *testing.T) {
+	config := newConfig(t, 8, 32<<20)
+	x, changes := newIndex(t, config), newModel(3, config.Schema, 300).generateChanges(1000, 10)
+	require.NoError(t, x.Apply(changes))
+	type visit struct {
+		changeIndex int
+		hint        hnsw.Hint
+	}
+	var expected, actual []visit
+	for i, change := range changes {
+		if row := x.table.FindRow(change.Key); len(change.getEmbedding()) > 0 && row != noRow && x.links.getSlot(row) != noSlot {
+			expected = append(expected, visit{i, x.graph.AppendHint(nil, x.links.getSlot(row))})
+		}
+	}
+	x.VisitHints(changes, func(changeIndex int, hint hnsw.Hint) {
+		actual = append(actual, visit{changeIndex, append(hnsw.Hint(nil), hint...)})
+	})
+	require.Greater(t, len(expected), 2*hintsPerGroup)
+	require.Equal(t, expected, actual)
+}
