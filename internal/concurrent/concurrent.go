@@ -23,6 +23,23 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// WaitForTick sleeps until the wall clock is at a multiple of interval, and reports
+// false if ctx has ended. Periodic tasks that use it, with multiples of 100 ms, share
+// one wake-up of an idle process, which costs more than their work. A clock error
+// only moves one tick.
+func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, GetTickDelay(interval))
+}
+
+// GetTickDelay returns how long WaitForTick would sleep.
+func GetTickDelay(interval time.Duration) time.Duration {
+	delay := interval - time.Duration(time.Now().UnixNano())%interval
+	if delay < min(interval/16, time.Millisecond) { // The previous tick's timer fired early.
+		delay += interval
+	}
+	return delay
+}
+
 // RunParallel calls task with each index below count, and waits for all calls.
 // One of them runs on the calling goroutine.
 func RunParallel(count int, task func(index int)) {

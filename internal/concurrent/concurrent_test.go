@@ -12,6 +12,17 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
+func TestWaitForTickAlignsToTheWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		for i, offset := range []time.Duration{300 * time.Millisecond, 0, 900 * time.Millisecond} {
+			time.Sleep(offset)
+			require.True(t, WaitForTick(t.Context(), time.Second))
+			require.Equal(t, time.Duration(i+1)*time.Second, time.Since(start))
+		}
+	})
+}
+
 func TestSleepEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -66,7 +66,7 @@ type Config struct {
 	Transport *transport.Transport
 	Logger    *slog.Logger
 	// Budget covers the entry cache, unsynced entries and send queues of all
-	// groups. Nil means 16 MiB.
+	// groups. Inbound frames may take half as much again. Nil means 16 MiB.
 	Budget *memory.Budget
 	// StageSnapshot consumes a snapshot stream into temporary storage. An error
 	// refuses the snapshot, and the leader retries later.

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/transport"
 	"github.com/lagbound/lagbound/internal/wal"
 )
@@ -35,14 +36,19 @@ type Host struct {
 	tick   atomic.Int64
 
 	// ctx ends when the host closes or fails.
-	ctx           context.Context
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
-	closeOnce     func() error
-	isDraining    atomic.Bool
-	isUnreachable atomic.Bool
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  func() error
+	// isIdle means that every group has a leader and no recent write.
+	isIdle     atomic.Bool
+	isDraining atomic.Bool
+	// unreachableTick is when a peer last flagged its calls to this node as unanswered.
+	unreachableTick atomic.Int64
 
 	cacheQuota, unsyncedQuota, sendQuota quota
+	// inboundFrames is shared by the large frames of all peers, while they are read.
+	inboundFrames *memory.Budget
 
 	startup   startupCheck
 	peers     peerTable
@@ -65,6 +71,7 @@ func Open(config Config) (*Host, error) {
 		groups:        map[GroupID]*Group{},
 		peers:         peerTable{outbound: map[transport.NodeID]*peer{}, inbound: map[transport.NodeID]*inboundStream{}},
 		snapshots:     snapshotSlots{receiving: map[GroupID]bool{}, creating: map[GroupID]chan struct{}{}},
+		inboundFrames: memory.NewBudget("inbound Raft frames", budget.Limit()/2),
 		cacheQuota:    quota{budget: budget, limit: budget.Limit() / 4},
 		unsyncedQuota: quota{budget: budget, limit: budget.Limit() * 3 / 8},
 		sendQuota:     quota{budget: budget, limit: budget.Limit() * 3 / 8},
@@ -230,31 +237,3 @@ func (h *Host) spawn(function func()) bool {
 	h.goroutines.Go(function)
 	return true
 }
-
-func (h *Host) runTicker() {
-	ticker := time.NewTicker(h.config.TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		tick := h.tick.Add(1)
-		if tick == firstTick+startupCheckTicks {
-			h.completeStartupCheck()
-		}
-		if h.startup.isComplete() {
-			for _, g := range h.listGroups() {
-				g.step(func() { g.handleTick(tick) })
-			}
-		}
-		h.tickPeers(tick)
-		h.startRound()
-		h.log.FlushStamps()
-	}
-}
-
-// SetUnreachable says whether other nodes' calls to this one go unanswered. While
-// they do, its replicas count as behind: they hand over leadership and get none.
-func (h *Host) SetUnreachable(isUnreachable bool) { h.isUnreachable.Store(isUnreachable) }

@@ -17,6 +17,9 @@ var errFenced = fmt.Errorf("%w: it is fenced, because a leader contradicted its 
 // dispatchMessage delivers a decoded message. It never waits for memory or a
 // sync, because that would delay the heartbeats of other groups.
 func (h *Host) dispatchMessage(sender transport.NodeID, incoming message) {
+	if incoming.isRecipientUnreachable {
+		h.unreachableTick.Store(h.tick.Load())
+	}
 	m, g := incoming.raft, h.findGroup(incoming.group)
 	if g != nil && g.replicaID == m.GetTo() {
 		g.step(func() { g.handleMessage(sender, incoming) })

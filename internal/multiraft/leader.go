@@ -47,9 +47,9 @@ type leadershipState struct {
 // follower outlives a term, because a snapshot transfer does.
 type follower struct {
 	// match and next mirror Raft's progress as of the last refreshProgress.
-	match, next  uint64
-	responseTick int64
-	isDraining   bool
+	match, next               uint64
+	responseTick              int64
+	isDraining, isUnreachable bool
 	// behindTick is when the follower last said that its Apply is behind.
 	behindTick int64
 	// The node answered "no replica" from firstMissingTick to lastMissingTick.
@@ -91,7 +91,7 @@ func (g *Group) getFollower(replicaID uint64) *follower {
 
 func (g *Group) noteFollowerMessage(incoming message) {
 	f, tick := g.getFollower(incoming.raft.GetFrom()), g.host.tick.Load()
-	f.isDraining = incoming.isDraining
+	f.isDraining, f.isUnreachable = incoming.isDraining, incoming.isUnreachable
 	if incoming.isApplyBehind {
 		f.behindTick = tick
 	}
@@ -143,15 +143,23 @@ func (g *Group) tickLeader(tick int64) {
 	g.startTransfers(tick)
 	if g.host.isDraining.Load() || (g.writes.pendingCount > 0 && tick-g.writes.progressTick > stalledWriteTicks) {
 		g.handOverLeadership()
-	} else if successor := g.findFasterSuccessor(); successor != raft.None {
-		g.takeStep(step{transferee: successor}, tick)
-	} else if g.applied.Index >= state.membershipIndex {
-		g.takeStep(g.newPlanner().planStep(), tick)
+	} else if !g.handOverIfUnreachable() {
+		g.takeStep(g.chooseStep(), tick)
 	}
 	state.earlierCommits = [2]uint64{state.earlierCommits[1], g.hardState.Commit}
 	for range heartbeatTicks {
 		g.node.Tick()
 	}
+}
+
+func (g *Group) chooseStep() step {
+	if successor := g.findFasterSuccessor(); successor != raft.None {
+		return step{transferee: successor}
+	}
+	if g.applied.Index < g.leadership.membershipIndex {
+		return step{}
+	}
+	return g.newPlanner().planStep()
 }
 
 // findFasterSuccessor returns a caught-up voter if this leader has often been
@@ -209,7 +217,7 @@ func (g *Group) newPlanner() planner {
 			return caughtUp
 		case f == nil || f.isDraining || !g.isResponsive(f):
 			return unresponsive
-		case f.behindTick > 0 && tick-f.behindTick <= 2*applyBehindTicks, f.match < max(g.leadership.earlierCommits[0], g.leadership.firstIndex):
+		case f.isUnreachable, f.behindTick > 0 && tick-f.behindTick <= 2*applyBehindTicks, f.match < max(g.leadership.earlierCommits[0], g.leadership.firstIndex):
 			return lagging
 		}
 		return caughtUp
@@ -241,7 +249,11 @@ func (g *Group) handOverLeadership() bool {
 		return false
 	}
 	g.refreshProgress()
-	successor := g.newPlanner().chooseSuccessor()
+	return g.transferToSuccessor(g.newPlanner())
+}
+
+func (g *Group) transferToSuccessor(p planner) bool {
+	successor := p.chooseSuccessor()
 	if successor.ReplicaID != 0 && g.node.BasicStatus().LeadTransferee == raft.None {
 		g.node.TransferLeader(successor.ReplicaID)
 	}

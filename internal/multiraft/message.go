@@ -30,6 +30,8 @@ const (
 	flagReject = 1 << iota
 	flagDraining
 	flagApplyBehind
+	flagUnreachable
+	flagRecipientUnreachable
 )
 
 // A frame is the sender's wal.Stamp followed by any number of messages.
@@ -46,7 +48,10 @@ type message struct {
 	isDraining bool
 	// isApplyBehind means that the sender would be slow to answer as the leader.
 	isApplyBehind bool
-	raft          *raftpb.Message
+	// isRecipientUnreachable means that the sender's calls to the recipient go
+	// unanswered, and isUnreachable that a peer has said so of the sender.
+	isRecipientUnreachable, isUnreachable bool
+	raft                                  *raftpb.Message
 }
 
 func putStamp(frame []byte, stamp wal.Stamp) {
@@ -54,17 +59,17 @@ func putStamp(frame []byte, stamp wal.Stamp) {
 	binary.LittleEndian.PutUint64(frame[8:], stamp.Counter)
 }
 
+func encodeFlag(flag uint64, isSet bool) uint64 {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
 func (e message) appendTo(frame []byte) []byte {
-	m, flags := e.raft, uint64(0)
-	if m.GetReject() {
-		flags |= flagReject
-	}
-	if e.isDraining {
-		flags |= flagDraining
-	}
-	if e.isApplyBehind {
-		flags |= flagApplyBehind
-	}
+	m := e.raft
+	flags := encodeFlag(flagReject, m.GetReject()) | encodeFlag(flagDraining, e.isDraining) | encodeFlag(flagApplyBehind, e.isApplyBehind) |
+		encodeFlag(flagUnreachable, e.isUnreachable) | encodeFlag(flagRecipientUnreachable, e.isRecipientUnreachable)
 	frame = wire.AppendUvarints(frame, uint64(e.kind), uint64(e.group), flags, uint64(m.GetType()),
 		m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
 	frame = wire.AppendUvarints(wire.AppendBytes(frame, m.GetContext()), uint64(len(m.GetEntries())))
@@ -123,6 +128,7 @@ func readMessage(reader *wire.Decoder) message {
 		m.Entries[i] = wal.NewEntry(id, raftpb.EntryType(reader.ReadUvarint()), bytes.Clone(reader.ReadBytes()))
 	}
 	incoming.raft, incoming.isDraining, incoming.isApplyBehind = m, flags&flagDraining != 0, flags&flagApplyBehind != 0
+	incoming.isUnreachable, incoming.isRecipientUnreachable = flags&flagUnreachable != 0, flags&flagRecipientUnreachable != 0
 	return incoming
 }
 

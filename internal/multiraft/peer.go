@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,6 +46,8 @@ type inboundStream struct {
 	mutex      sync.Mutex
 	generation uint64
 	abort      func()
+	// hasNewFrame is cleared by peer.checkCalls.
+	hasNewFrame atomic.Bool
 }
 
 func (t *peerTable) getInbound(node transport.NodeID) *inboundStream {
@@ -72,6 +75,8 @@ type peer struct {
 	stop context.CancelFunc
 	// wakeup tells the peer's goroutine that the stream has a backlog.
 	wakeup chan struct{}
+	// silentCount is compared with maxSilentCount.
+	silentCount atomic.Int64
 
 	// sendMutex orders frames, guards the next four fields, and is taken before mutex.
 	sendMutex sync.Mutex
@@ -115,8 +120,9 @@ func (h *Host) send(node transport.NodeID, outgoing message, isDeferred bool) bo
 	if node == 0 {
 		return false
 	}
-	outgoing.isDraining = h.isDraining.Load()
 	p := h.getPeer(node)
+	outgoing.isDraining, outgoing.isUnreachable = h.isDraining.Load(), h.isUnreachable()
+	outgoing.isRecipientUnreachable = p.silentCount.Load() >= maxSilentCount
 	isQueued := p.enqueue(outgoing)
 	if isQueued && !isDeferred {
 		h.peers.markDue(p)
@@ -305,6 +311,9 @@ func (h *Host) tickPeers(tick int64) {
 	h.peers.mutex.Lock()
 	defer h.peers.mutex.Unlock()
 	for node, p := range h.peers.outbound {
+		if tick%heartbeatTicks == 0 {
+			p.checkCalls(h.peers.inbound[node])
+		}
 		if idleTicks := p.handleTick(tick); members != nil && !members[node] && idleTicks > idlePeerTicks {
 			p.stop()
 			delete(h.peers.outbound, node)

@@ -102,6 +102,7 @@ func (g *Group) queueWrite(m *raftpb.Message, mustSync bool) {
 		g.completeWrite(responses)
 	}
 	if g.writes.pendingCount++; g.writes.pendingCount == 1 {
+		g.host.isIdle.Store(false)
 		g.writes.progressTick = g.host.tick.Load()
 	}
 	g.host.log.Append(write)
@@ -155,6 +156,9 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		if isDeferred = len(m.GetContext()) == 0; !isDeferred {
 			g.leadership.lastReadSequence = binary.LittleEndian.Uint64(m.GetContext())
 		}
+	case raftpb.MsgHeartbeatResp:
+		// An idle host answers a periodic heartbeat in the frame of its own.
+		isDeferred = len(m.GetContext()) == 0 && g.host.isIdle.Load()
 	case raftpb.MsgPreVote:
 		if g.host.isDraining.Load() || g.isBelowVoteFloor(wal.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
 			return

@@ -122,6 +122,7 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 		if inbound.generation != generation {
 			return errHostStopped
 		}
+		inbound.hasNewFrame.Store(true)
 		err := decodeFrame(frame, visitStamp, visit)
 		if err != nil {
 			h.config.Logger.Warn("closing a peer's Raft stream", "peer", sender, "error", err)
@@ -129,7 +130,7 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 		return err
 	}
 	for err == nil {
-		err = stream.Receive(consume)
+		err = stream.ReceiveOrSkip(h.inboundFrames, consume) // Raft repeats what is lost.
 	}
 	inbound.mutex.Lock()
 	defer inbound.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,6 +32,9 @@ type callClient struct {
 	// stream is readable once dialed is closed, and is nil if the attempt failed.
 	dialed chan struct{}
 	stream *Stream
+	// isAwaited is set by each attempted call, and cleared by each response.
+	// hasNewResponse is set by each response, and cleared by ProbeIfSilent.
+	isAwaited, hasNewResponse atomic.Bool
 
 	mutex    sync.Mutex
 	lastID   uint64
@@ -116,6 +120,7 @@ func (c *client) connect(ctx context.Context) (*callClient, error) {
 	if err != nil {
 		return nil, err
 	}
+	calls.isAwaited.Store(true)
 	if !calls.isDialed() {
 		var timeout <-chan time.Time
 		if calls.previousErr != nil {
@@ -190,6 +195,7 @@ func (c *callClient) run(ctx context.Context, t *Transport, address string) {
 		close(c.dialed)
 		return
 	}
+	c.stream.socket.setBudgets(t.backlogs)
 	close(c.dialed)
 	context.AfterFunc(ctx, c.stream.Close)
 	for err == nil {
@@ -203,6 +209,8 @@ func (c *callClient) readResponse() error {
 	if err != nil {
 		return err
 	}
+	c.isAwaited.Store(false)
+	c.hasNewResponse.Store(true)
 	c.mutex.Lock()
 	responses := c.pending[id]
 	c.mutex.Unlock()

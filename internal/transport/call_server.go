@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
@@ -30,8 +31,8 @@ const (
 	// A request up to smallRequestBytes is not charged to the budget, so that
 	// reports and membership calls pass during an overload.
 	smallRequestBytes = 1 << 10
-	// requestCopies counts a request's frame and its decoded message.
-	requestCopies = 2
+	// frameCopies counts a frame and its decoded message.
+	frameCopies = 2
 	// maxBacklogBytes is the backlog at which a stream takes no further call.
 	maxBacklogBytes    = 4 << 20
 	overloadRetryDelay = 50 * time.Millisecond
@@ -62,6 +63,7 @@ type callServer struct {
 func (t *Transport) serveCalls(ctx context.Context, sender NodeID, stream *Stream) (err error) {
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, senderKey{}, sender))
 	defer cancel()
+	stream.socket.setBudgets(t.backlogs)
 	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
 	for err == nil {
 		err = server.readRequest(ctx)
@@ -124,7 +126,7 @@ func (t *Transport) admitCall(size int) (err error) {
 	if t.inboundCount.Add(1) > maxInboundCalls {
 		err = fmt.Errorf("the limit of %d peer calls in progress is reached", maxInboundCalls)
 	} else if size > smallRequestBytes {
-		err = t.config.Budget.TryReserve(t.computeCharge(size))
+		err = t.config.Budget.TryReserve(computeCharge(t.config.Budget, size))
 	}
 	if err != nil {
 		t.inboundCount.Add(-1)
@@ -134,14 +136,14 @@ func (t *Transport) admitCall(size int) (err error) {
 
 func (t *Transport) releaseCall(size int) {
 	if size > smallRequestBytes {
-		t.config.Budget.Release(t.computeCharge(size))
+		t.config.Budget.Release(computeCharge(t.config.Budget, size))
 	}
 	t.inboundCount.Add(-1)
 }
 
 // computeCharge is capped, so that any valid message fits an unused budget.
-func (t *Transport) computeCharge(size int) int64 {
-	return min(int64(requestCopies*size), t.config.Budget.Limit()/2)
+func computeCharge(budget *memory.Budget, size int) int64 {
+	return min(int64(frameCopies*size), budget.Limit()/2)
 }
 
 func (s *callServer) addCall(ctx context.Context, id uint64, timeout time.Duration) context.Context {

@@ -18,7 +18,7 @@ const (
 
 // socket is a connection whose Write never blocks. Usually the caller's own
 // system call sends everything, which saves waking a writer goroutine. What the
-// kernel does not accept is the backlog, which a goroutine sends. Callers bound it.
+// kernel does not accept is the backlog, which a goroutine sends. Its budgets or its callers bound it.
 type socket struct {
 	net.Conn
 	// raw is nil if the connection has no file descriptor.
@@ -26,10 +26,18 @@ type socket struct {
 	backlogBytes atomic.Int64
 
 	mutex sync.Mutex
-	queue [][]byte
+	// budgets is nil if the caller accounts for the backlog.
+	budgets *backlogBudgets
+	queue   []queuedData
 	// drained is nil without a backlog, and is closed when the backlog ends.
 	drained chan struct{}
 	err     error
+}
+
+// queuedData is a part of the backlog.
+type queuedData struct {
+	data []byte
+	reservation
 }
 
 func newSocket(connection net.Conn) *socket {
@@ -52,18 +60,34 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.err == nil && s.drained == nil && s.raw != nil {
 		sentBytes, s.err = s.writeWithoutBlocking(data)
 	}
+	if s.err == nil && sentBytes < len(data) {
+		s.err = s.enqueueLocked(data[sentBytes:])
+	}
 	if s.err != nil {
 		return 0, errors.Join(s.err, s.Close())
 	}
-	if sentBytes < len(data) {
-		s.queue = append(s.queue, slices.Clone(data[sentBytes:]))
-		s.backlogBytes.Add(int64(len(data) - sentBytes))
-		if s.drained == nil {
-			s.drained = make(chan struct{})
-			go s.drainBacklog()
-		}
-	}
 	return len(data), nil
+}
+
+func (s *socket) enqueueLocked(data []byte) error {
+	reserved, err := s.budgets.tryReserve(len(data))
+	if err != nil {
+		return err
+	}
+	s.queue = append(s.queue, queuedData{slices.Clone(data), reserved})
+	s.backlogBytes.Add(int64(len(data)))
+	if s.drained == nil {
+		s.drained = make(chan struct{})
+		go s.drainBacklog()
+	}
+	return nil
+}
+
+// setBudgets charges every later backlog to budgets.
+func (s *socket) setBudgets(budgets *backlogBudgets) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.budgets = budgets
 }
 
 func (s *socket) writeWithoutBlocking(data []byte) (sentBytes int, err error) {
@@ -81,33 +105,32 @@ func (s *socket) writeWithoutBlocking(data []byte) (sentBytes int, err error) {
 func (s *socket) drainBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.queue) > 0 && s.err == nil {
-		queue := s.queue
-		s.queue = nil
-		s.mutex.Unlock()
-		err := s.writeQueue(queue)
-		s.mutex.Lock()
-		if err != nil {
-			s.err = errors.Join(err, s.Close())
+	for len(s.queue) > 0 {
+		next := s.queue[0]
+		s.queue[0], s.queue = queuedData{}, s.queue[1:]
+		if s.err == nil {
+			s.mutex.Unlock()
+			err := s.writeChunks(next.data)
+			s.mutex.Lock()
+			if err != nil && s.err == nil {
+				s.err = errors.Join(err, s.Close())
+			}
 		}
+		s.backlogBytes.Add(-int64(len(next.data)))
+		next.release()
 	}
 	close(s.drained)
 	s.queue, s.drained = nil, nil
-	s.backlogBytes.Store(0)
 }
 
-func (s *socket) writeQueue(queue [][]byte) error {
-	for i, data := range queue {
-		for chunk := range slices.Chunk(data, drainChunkBytes) {
-			if err := s.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
-				return err
-			}
-			if _, err := s.Conn.Write(chunk); err != nil {
-				return err
-			}
+func (s *socket) writeChunks(data []byte) error {
+	for chunk := range slices.Chunk(data, drainChunkBytes) {
+		if err := s.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+			return err
 		}
-		queue[i] = nil
-		s.backlogBytes.Add(-int64(len(data)))
+		if _, err := s.Conn.Write(chunk); err != nil {
+			return err
+		}
 	}
 	return s.SetWriteDeadline(time.Time{})
 }

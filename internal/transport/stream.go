@@ -9,11 +9,13 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
+	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
@@ -26,6 +28,10 @@ const (
 	// maxCopiedBytes is the largest frame that is copied to be sent in one write.
 	maxCopiedBytes = 256<<10 - lengthBytes
 	maxHelloBytes  = 4 << 10
+	// A frame up to maxUnchargedFrameBytes is not charged to a budget. A larger one
+	// waits at most frameBudgetTimeout for it.
+	maxUnchargedFrameBytes = 32 << 10
+	frameBudgetTimeout     = 50 * time.Millisecond
 )
 
 // BufferPool has finer size classes than gRPC's default pool, which takes 1 MiB
@@ -85,6 +91,29 @@ func (s *Stream) Receive(consume func(frame []byte) error) error {
 	if err != nil {
 		return err
 	}
+	return s.readBody(size, consume)
+}
+
+// ReceiveOrSkip is Receive with a large frame charged to budget, which several
+// streams share. It skips a frame that does not fit in time, so that a peer that
+// stops inside a frame cannot block the small frames of others.
+func (s *Stream) ReceiveOrSkip(budget *memory.Budget, consume func(frame []byte) error) error {
+	size, err := s.readLength(MaxMessageBytes)
+	if err != nil {
+		return err
+	}
+	if size <= maxUnchargedFrameBytes {
+		return s.readBody(size, consume)
+	}
+	charge := computeCharge(budget, size)
+	ctx, cancel := context.WithTimeout(context.Background(), frameBudgetTimeout)
+	defer cancel()
+	if budget.Reserve(ctx, charge) != nil {
+		return s.skipBytes(size)
+	}
+	defer budget.Release(charge)
+	// The timeout frees the reservation of a peer that stops, and allows 1 MiB/s.
+	defer time.AfterFunc(stallTimeout+time.Duration(size>>20)*time.Second, s.Close).Stop()
 	return s.readBody(size, consume)
 }
 

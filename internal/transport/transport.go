@@ -60,7 +60,8 @@ type Config struct {
 	// ServerTLS and ClientTLS are nil for plaintext.
 	ServerTLS, ClientTLS *tls.Config
 	Logger               *slog.Logger
-	// Budget is charged for the requests of all peers. Nil means 32 MiB.
+	// Budget is charged for the requests of all peers, and for the requests and
+	// responses that wait for a slow one. Nil means 32 MiB.
 	Budget *memory.Budget
 	// Dial replaces the TCP dialer, so that tests can inject network faults.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -72,6 +73,7 @@ type Transport struct {
 	config    Config
 	server    *grpc.Server
 	clusterID atomic.Uint64
+	backlogs  *backlogBudgets
 	// methods and streamHandlers are immutable after Serve.
 	methods        map[string]unaryMethod
 	streamHandlers map[string]StreamHandler
@@ -109,6 +111,7 @@ func New(config Config) *Transport {
 		tasks:       make(chan func()),
 		callClients: map[string]*callClient{},
 		config:      config,
+		backlogs:    newBacklogBudgets(config.Budget),
 		addresses:   map[NodeID]string{config.NodeID: config.AdvertiseAddress},
 		connections: map[string]*grpc.ClientConn{},
 	}

@@ -174,9 +174,7 @@ func TestInboundRequestsShareOneBudget(t *testing.T) {
 }
 
 func TestSendDoesNotBlockAndKeepsOrder(t *testing.T) {
-	client, server := net.Pipe()
-	base := newSocket(client)
-	sender, receiver := newStream(base, base), newStream(newSocket(server), server)
+	sender, receiver := newStreamPair(t)
 	sizes := []int{0, 1, maxCopiedBytes, maxCopiedBytes + 1, 5}
 	for i, size := range sizes {
 		require.NoError(t, sender.Send([]byte{byte(i)}, make([]byte, size)))

@@ -78,6 +78,9 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 			cutLinks([]*testNode{leader}, others, faultinject.Stall)
 			cutLinks(others, []*testNode{leader}, faultinject.Stall)
 		}, func(leader *testNode) { forEach(leader.cluster.getNodes(), (*testNode).heal) }},
+		{"unable to respond", func(leader *testNode) {
+			cutLinks(leader.cluster.getNodes(leader), []*testNode{leader}, faultinject.StallResponses)
+		}, func(leader *testNode) { forEach(leader.cluster.getNodes(), (*testNode).heal) }},
 	} {
 		t.Run(failure.name, func(t *testing.T) {
 			c, _ := startScenario(t, clusterConfig{})

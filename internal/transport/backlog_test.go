@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/memory"
+)
+
+func newStreamPair(t *testing.T) (sender, receiver *Stream) {
+	client, server := net.Pipe()
+	base := newSocket(client)
+	sender, receiver = newStream(base, base), newStream(newSocket(server), server)
+	t.Cleanup(sender.Close)
+	return sender, receiver
+}
+
+func TestBacklogsOfAllConnectionsShareOneBudget(t *testing.T) {
+	const frameBytes = 64 << 10
+	budgets := newBacklogBudgets(memory.NewBudget("requests", backlogReserveDivisor*frameBytes))
+	var senders []*Stream
+	for i := range backlogReserveDivisor + 2 {
+		sender, receiver := newStreamPair(t)
+		sender.socket.setBudgets(budgets)
+		senders = append(senders, sender)
+		if err := sender.Send(nil, make([]byte, frameBytes-lengthBytes)); i <= backlogReserveDivisor {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, memory.ErrExhausted)
+			require.ErrorIs(t, receiver.Receive(nil), io.EOF)
+		}
+	}
+	for _, sender := range senders {
+		sender.Close()
+		sender.WaitUntilDrained()
+	}
+	require.Zero(t, budgets.shared.Used()+budgets.reserve.Used())
+}
+
+func TestStalledFramesDoNotBlockOtherStreams(t *testing.T) {
+	budget, largeFrame := memory.NewBudget("frames", 2*maxUnchargedFrameBytes), make([]byte, 1<<20)
+	stalledErrors := make(chan error, 2)
+	var stalled []*Stream
+	for range cap(stalledErrors) {
+		sender, receiver := newStreamPair(t)
+		_, err := sender.socket.Write([]byte{0, 0, 0, 1}) // The length of a 16 MiB frame.
+		require.NoError(t, err)
+		stalled = append(stalled, sender)
+		go func() { stalledErrors <- receiver.ReceiveOrSkip(budget, nil) }()
+	}
+	require.Eventually(t, func() bool { return budget.Used() == budget.Limit() }, 20*time.Second, time.Millisecond)
+
+	sender, receiver := newStreamPair(t)
+	var sizes []int
+	transferFrame := func(frame []byte) {
+		require.NoError(t, sender.Send(nil, frame))
+		require.NoError(t, receiver.ReceiveOrSkip(budget, func(received []byte) error {
+			sizes = append(sizes, len(received))
+			return nil
+		}))
+	}
+	transferFrame(largeFrame)
+	transferFrame(largeFrame[:5])
+	for _, stream := range stalled {
+		stream.Close()
+		require.Error(t, <-stalledErrors)
+	}
+	transferFrame(largeFrame)
+	require.Equal(t, []int{5, len(largeFrame)}, sizes)
+	require.Zero(t, budget.Used())
+}
+
+func TestSlowCallIsNotSilence(t *testing.T) {
+	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
+	a.SetAddress(2, b.config.AdvertiseAddress)
+	require.False(t, a.ProbeIfSilent(2, time.Minute))
+	entered, released, result := make(chan struct{}), make(chan struct{}), make(chan error)
+	b.handle.Store(new(func(context.Context) error {
+		close(entered)
+		<-released
+		return nil
+	}))
+	go func() { result <- callCheck(a.GetConnection(2)) }()
+	<-entered
+	require.True(t, a.ProbeIfSilent(2, time.Minute))
+	require.Eventually(t, func() bool { return !a.ProbeIfSilent(2, time.Minute) }, 20*time.Second, time.Millisecond)
+	close(released)
+	require.NoError(t, <-result)
+}
