@@ -26,11 +26,11 @@ type barrier struct {
 }
 
 // barrierState holds a barrier at each stage. A call joins next, which is not
-// sent yet, or latest if that was sent after the call's request began.
+// sent yet, or the most advanced one that was sent after the call's request began.
 type barrierState struct {
 	next, inFlight *barrier
-	// latest is the last barrier to be sent, or nil if that was abandoned.
-	latest *barrier
+	// completed is the last barrier to succeed.
+	completed *barrier
 	// confirmed have a read index and wait for Apply.
 	confirmed []*barrier
 	sentTick  int64
@@ -67,9 +67,9 @@ func (g *Group) JoinBarrier(since time.Time) (joined Barrier, isSent bool) {
 		return Barrier{err: g.stopErr}, true
 	}
 	state := &g.barriers
-	if state.latest != nil && state.latest.sentAt.After(since) {
-		state.latest.waiterCount++
-		return Barrier{group: g, shared: state.latest}, true
+	if sent := state.findSentAfter(since); sent != nil {
+		sent.waiterCount++
+		return Barrier{group: g, shared: sent}, true
 	}
 	if state.next == nil {
 		state.lastID++
@@ -80,6 +80,20 @@ func (g *Group) JoinBarrier(since time.Time) (joined Barrier, isSent bool) {
 	}
 	state.next.waiterCount++
 	return Barrier{group: g, shared: state.next}, false
+}
+
+func (s *barrierState) findSentAfter(since time.Time) *barrier {
+	isUsable := func(b *barrier) bool { return b != nil && b.sentAt.After(since) }
+	if isUsable(s.completed) {
+		return s.completed
+	}
+	if index := slices.IndexFunc(s.confirmed, isUsable); index >= 0 {
+		return s.confirmed[index]
+	}
+	if isUsable(s.inFlight) {
+		return s.inFlight
+	}
+	return nil
 }
 
 // IsDone reports whether Wait would return at once.
@@ -131,7 +145,7 @@ func (g *Group) resendBarrier() {
 	state := &g.barriers
 	if state.inFlight == nil && state.next != nil {
 		state.next.sentAt = time.Now()
-		state.inFlight, state.latest, state.next = state.next, state.next, nil
+		state.inFlight, state.next = state.next, nil
 	}
 	if state.inFlight != nil {
 		state.sentTick = g.host.tick.Load()
@@ -178,14 +192,20 @@ func (g *Group) answerReadIndex(request *raftpb.Message) bool {
 }
 
 // releaseBarriers completes the barriers that are applied, and drops the abandoned
-// ones that no call can join again.
+// ones except the latest, which a call may still join.
 func (g *Group) releaseBarriers() {
-	g.barriers.confirmed = slices.DeleteFunc(g.barriers.confirmed, func(b *barrier) bool {
+	state := &g.barriers
+	if len(state.confirmed) == 0 {
+		return
+	}
+	latest := state.confirmed[len(state.confirmed)-1]
+	state.confirmed = slices.DeleteFunc(state.confirmed, func(b *barrier) bool {
 		if b.index <= g.applied.Index {
 			close(b.done)
+			state.completed = b
 			return true
 		}
-		return b.waiterCount == 0 && b != g.barriers.latest
+		return b.waiterCount == 0 && b != latest
 	})
 }
 
@@ -196,7 +216,7 @@ func (g *Group) tickBarriers(tick int64) {
 		return
 	}
 	if state.inFlight != nil && state.inFlight.waiterCount == 0 {
-		state.inFlight, state.latest = nil, nil
+		state.inFlight = nil
 	}
 	g.resendBarrier()
 }
