@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/transport"
@@ -68,7 +69,7 @@ func (m *Manager) runControlLoop() {
 				interval /= busyPollFactor
 			}
 		}
-		if !waitForEvent(m.lifetime, nil, interval) {
+		if !concurrent.WaitForTick(m.lifetime, interval) {
 			return
 		}
 	}

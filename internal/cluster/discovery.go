@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -169,7 +170,7 @@ func (m *Manager) runDiscoveryLoop() {
 			}
 			m.discoverNodes(m.lifetime, append(m.selectSeeds(round), sampleAddresses(others)...))
 		}
-		if !waitForEvent(m.lifetime, nil, interval) {
+		if !concurrent.WaitForTick(m.lifetime, interval) {
 			return
 		}
 		interval = min(interval*5/4, m.config.PollInterval)

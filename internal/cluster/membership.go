@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -186,7 +187,7 @@ func (m *Manager) runDescriptorLoop() {
 		if state := m.GetState(); state != nil && isOutdated(state) {
 			m.updateInBackground("record this node's addresses", recordSelf)
 		}
-		if !waitForEvent(m.lifetime, nil, m.config.PollInterval) {
+		if !concurrent.WaitForTick(m.lifetime, m.config.PollInterval) {
 			return
 		}
 	}

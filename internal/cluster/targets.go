@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/multiraft"
 )
 
@@ -17,7 +18,7 @@ func (m *Manager) runTargetLoop() {
 				m.config.Logger.Warn("cannot remove a leftover replica", "error", err)
 			}
 		}
-		if !waitForEvent(m.lifetime, changed, m.config.PollInterval/2) {
+		if !waitForEvent(m.lifetime, changed, concurrent.GetTickDelay(m.config.PollInterval/2)) {
 			return
 		}
 	}

@@ -47,14 +47,8 @@ func New(peers *transport.Transport, logger *slog.Logger) *Exchange {
 func (e *Exchange) Start(indexBuilder *builder.Builder, replicas *shard.Set) {
 	e.builder.Store(indexBuilder)
 	e.tasks.Start(func(ctx context.Context) {
-		ticker := time.NewTicker(routeInterval)
-		defer ticker.Stop()
-		for senders := map[transport.NodeID]*sender{}; ctx.Err() == nil; {
+		for senders := map[transport.NodeID]*sender{}; ctx.Err() == nil; concurrent.WaitForTick(ctx, routeInterval) {
 			senders = e.updateRoutes(ctx, replicas.List(), senders)
-			select {
-			case <-ticker.C:
-			case <-ctx.Done():
-			}
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	expiryPollInterval = 250 * time.Millisecond
+	expiryPollInterval = 200 * time.Millisecond
 	maxExpiryInterval  = 366 * 24 * 60 * 60
 	secondsPerDay      = 24 * 60 * 60
 )
@@ -70,7 +70,7 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 
 // superviseExpiry starts the scheduled purges while this node leads.
 func (m *Manager) superviseExpiry(ctx context.Context) {
-	for concurrent.Sleep(ctx, expiryPollInterval) {
+	for concurrent.WaitForTick(ctx, expiryPollInterval) {
 		if state := m.cluster.GetState(); state == nil || !isExpiryDue(state, time.Now()) || !m.cluster.IsLeader() {
 			continue
 		}

@@ -28,7 +28,7 @@ type jobPhase struct {
 // superviseJobs keeps one goroutine for each active job while this node leads.
 func (m *Manager) superviseJobs(ctx context.Context) {
 	runs := map[jobPhase]context.CancelFunc{}
-	for concurrent.Sleep(ctx, pollInterval) {
+	for concurrent.WaitForTick(ctx, pollInterval) {
 		active := map[jobPhase]cluster.Purge{}
 		if state := m.cluster.GetState(); state != nil && m.cluster.IsLeader() {
 			for _, job := range state.Purges {

@@ -65,7 +65,7 @@ func (r reports) findCompleteFields(state *cluster.State) record.FieldSet {
 }
 
 func (m *Manager) superviseBackfills(ctx context.Context) {
-	for concurrent.Sleep(ctx, pollInterval) {
+	for concurrent.WaitForTick(ctx, pollInterval) {
 		polled := m.cluster.GetState()
 		if polled == nil || polled.Schema.Building == 0 || !m.cluster.IsLeader() {
 			continue
