@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/statemachine"
@@ -18,9 +19,7 @@ const (
 	// Other replicas poll slowly, so that a new leader has reports at once.
 	activePollInterval = 100 * time.Millisecond
 	idlePollInterval   = time.Second
-	// A peer counts as not answering after unansweredPollCount failed polls.
-	unansweredPollCount = 2
-	pollTimeout         = time.Second
+	pollTimeout        = time.Second
 )
 
 // peerReport is the latest report of a node that shares a shard with this one.
@@ -29,8 +28,6 @@ type peerReport struct {
 	receivedAt        time.Time
 	polledAt          time.Time
 	isPolling, isUsed bool
-	// failureCount counts the consecutive polls that failed.
-	failureCount int
 }
 
 // reportExchange turns the reports of each shard's members into its admission policy.
@@ -50,15 +47,8 @@ func newReportExchange(service *Service) *reportExchange {
 
 func (e *reportExchange) run(ctx context.Context) {
 	defer e.polls.Wait()
-	ticker := time.NewTicker(activePollInterval)
-	defer ticker.Stop()
-	for {
+	for isRunning := true; isRunning; isRunning = concurrent.WaitForTick(ctx, activePollInterval) {
 		e.updatePolicies(func(node transport.NodeID, peer *peerReport, isActive bool) { e.pollIfDue(ctx, node, peer, isActive) })
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 
@@ -101,31 +91,20 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 		}
 		peer.isUsed = false
 	}
-	e.updateReachability(own.report)
+	e.updateRecovery(own.report)
 }
 
-// updateReachability publishes the peers that do not answer this node, and makes
-// it give up leadership if it answers none of the peers that it hears from. Raft's
-// streams can outlive such a fault, and the node would then lead without being
-// able to take their writes. After a restart it also leaves leadership to a peer
-// that serves, because its catch-up takes all processors and yields no hints.
-func (e *reportExchange) updateReachability(own *peerpb.NodeReport) {
-	var unanswering []uint64
-	heardCount, complaintCount, hasServingPeer := 0, 0, false
-	for node, peer := range e.peers {
-		if peer.failureCount >= unansweredPollCount {
-			unanswering = append(unanswering, uint64(node))
-		}
+// updateRecovery makes a restarted node leave leadership to a peer that serves,
+// because its catch-up takes all processors and yields no hints.
+func (e *reportExchange) updateRecovery(own *peerpb.NodeReport) {
+	hasServingPeer := false
+	for _, peer := range e.peers {
 		if time.Since(peer.receivedAt) < admission.ReportLifetime {
-			heardCount, hasServingPeer = heardCount+1, hasServingPeer || slices.ContainsFunc(peer.report.GetReplicas(), (*peerpb.ReplicaReport).GetServing)
-			if slices.Contains(peer.report.GetUnansweringNodes(), uint64(e.service.config.Transport.NodeID())) {
-				complaintCount++
-			}
+			hasServingPeer = hasServingPeer || slices.ContainsFunc(peer.report.GetReplicas(), (*peerpb.ReplicaReport).GetServing)
 		}
 	}
 	e.hasRecovered = e.hasRecovered || len(own.GetReplicas()) == 0 || slices.ContainsFunc(own.GetReplicas(), hasRecovered)
-	e.service.unansweringNodes.Store(&unanswering)
-	e.service.data.Load().Replicas.SetUnreachable(complaintCount > 0 && complaintCount == heardCount || hasServingPeer && !e.hasRecovered)
+	e.service.data.Load().Replicas.SetRecovering(hasServingPeer && !e.hasRecovered)
 }
 
 func hasRecovered(replica *peerpb.ReplicaReport) bool {
@@ -152,9 +131,8 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 		e.mutex.Lock()
 		isFirst := err == nil && peer.report == nil
 		// After a failure the previous report stays, and its age makes it count less.
-		peer.isPolling = false
-		if peer.failureCount++; err == nil {
-			peer.report, peer.receivedAt, peer.failureCount = report, time.Now(), 0
+		if peer.isPolling = false; err == nil {
+			peer.report, peer.receivedAt = report, time.Now()
 		}
 		e.mutex.Unlock()
 		if isFirst {

@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -23,15 +24,16 @@ const (
 // nodeSample holds the measurements that are too costly to take for each report.
 type nodeSample struct {
 	time     time.Time
-	usage    process.Usage
 	load     store.Load
 	diskFull bool
+	// getUsage measures on first use, because admission does not need it.
+	getUsage func() process.Usage
 }
 
 func (s *Service) getSample() *nodeSample {
 	sample := s.sample.Load()
 	if sample == nil || time.Since(sample.time) > sampleLifetime {
-		sample = &nodeSample{time.Now(), process.GetUsage(), s.config.Store.GetLoad(), s.config.IsDiskFull()}
+		sample = &nodeSample{time.Now(), s.config.Store.GetLoad(), s.config.IsDiskFull(), sync.OnceValue(process.GetUsage)}
 		s.sample.Store(sample)
 	}
 	return sample
@@ -39,7 +41,8 @@ func (s *Service) getSample() *nodeSample {
 
 // GetReport implements peerpb.DataServer.
 func (s *Service) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
-	report := s.newReport()
+	report, usage := s.newReport(), s.getSample().getUsage()
+	report.MemoryBytes, report.PeakMemoryBytes = usage.ResidentBytes, usage.PeakResidentBytes
 	if s.config.CompleteReport != nil {
 		s.config.CompleteReport(report)
 	}
@@ -49,13 +52,10 @@ func (s *Service) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.
 func (s *Service) newReport() *peerpb.NodeReport {
 	sample := s.getSample()
 	report := &peerpb.NodeReport{
-		Node:        uint64(s.config.Transport.NodeID()),
-		MemoryBytes: sample.usage.ResidentBytes, PeakMemoryBytes: sample.usage.PeakResidentBytes, MemoryLimitBytes: uint64(s.config.MemoryLimit),
-		CpuSeconds: process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
+		Node:             uint64(s.config.Transport.NodeID()),
+		MemoryLimitBytes: uint64(s.config.MemoryLimit),
+		CpuSeconds:       process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
 		UnixSeconds: time.Now().Unix(),
-	}
-	if nodes := s.unansweringNodes.Load(); nodes != nil {
-		report.UnansweringNodes = *nodes
 	}
 	data := s.data.Load()
 	if data == nil {

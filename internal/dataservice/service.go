@@ -52,11 +52,10 @@ type Service struct {
 	data   atomic.Pointer[Data]
 	// scans bounds the concurrent index queries, and so their scratch memory. It
 	// leaves processors to Raft, whose heartbeats must not queue behind scans.
-	scans            *semaphore.Weighted
-	unindexed        *builder.UnindexedCache
-	sample           atomic.Pointer[nodeSample]
-	exchange         *reportExchange
-	unansweringNodes atomic.Pointer[[]uint64]
+	scans     *semaphore.Weighted
+	sample    atomic.Pointer[nodeSample]
+	exchange  *reportExchange
+	unindexed *builder.UnindexedCache
 	// purgeMutex makes all purges of the node share one duty cycle.
 	purgeMutex sync.Mutex
 	tasks      *concurrent.Group

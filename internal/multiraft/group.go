@@ -257,6 +257,7 @@ func (g *Group) findRoute(replicaID uint64) transport.NodeID {
 
 func (g *Group) handleTick(tick int64) {
 	g.applier.progress.update(tick, g.applied.Index, g.hardState.Commit)
+	g.applier.progress.isBehind = g.applier.progress.isBehind || g.host.isRecovering.Load()
 	if g.isLeader() {
 		g.tickLeader(tick)
 	} else {

@@ -41,8 +41,9 @@ type Host struct {
 	goroutines sync.WaitGroup
 	closeOnce  func() error
 	// isIdle means that every group has a leader and no recent write.
-	isIdle     atomic.Bool
-	isDraining atomic.Bool
+	isIdle       atomic.Bool
+	isRecovering atomic.Bool
+	isDraining   atomic.Bool
 	// unreachableTick is when a peer last flagged its calls to this node as unanswered.
 	unreachableTick atomic.Int64
 
@@ -237,3 +238,7 @@ func (h *Host) spawn(function func()) bool {
 	h.goroutines.Go(function)
 	return true
 }
+
+// SetRecovering says whether the node is catching up after a restart. While it is,
+// its replicas count as behind: they hand over leadership and get none.
+func (h *Host) SetRecovering(isRecovering bool) { h.isRecovering.Store(isRecovering) }

@@ -42,10 +42,3 @@ func (g *Group) handOverIfUnreachable() bool {
 	}
 	return g.transferToSuccessor(p)
 }
-
-// SetUnreachable reports that other nodes' calls to this one go unanswered.
-func (h *Host) SetUnreachable(isUnreachable bool) {
-	if isUnreachable {
-		h.unreachableTick.Store(h.tick.Load())
-	}
-}

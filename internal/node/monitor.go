@@ -5,10 +5,12 @@ import (
 	"errors"
 	"maps"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 const (
-	monitorInterval = 250 * time.Millisecond
+	monitorInterval = 200 * time.Millisecond
 	// A node that stays not ready, or keeps refusing writes, logs it once per reminderInterval.
 	reminderInterval = 10 * time.Second
 )
@@ -24,20 +26,14 @@ type monitor struct {
 
 func (n *node) runMonitor(ctx context.Context) {
 	m := &monitor{node: n, notReadySince: n.createdAt, nextReminder: time.Now().Add(reminderInterval)}
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticker.C:
-			isReminderDue := now.After(m.nextReminder)
-			if isReminderDue {
-				m.nextReminder = now.Add(reminderInterval)
-				m.logRefusals()
-			}
-			m.logReadiness(now, isReminderDue)
+	for concurrent.WaitForTick(ctx, monitorInterval) {
+		now := time.Now()
+		isReminderDue := now.After(m.nextReminder)
+		if isReminderDue {
+			m.nextReminder = now.Add(reminderInterval)
+			m.logRefusals()
 		}
+		m.logReadiness(now, isReminderDue)
 	}
 }
 

@@ -588,7 +588,10 @@ type ReadRequest struct {
 	DistanceFrom []byte `protobuf:"bytes,3,opt,name=distance_from,json=distanceFrom,proto3" json:"distance_from,omitempty"`
 	// The response stops before the record that would take it past this size, but
 	// holds at least one element.
-	MaxBytes      uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// From a response to an earlier call for the same client request. Its node may
+	// reuse any read barrier that it sent after that call arrived.
+	StartToken    []byte `protobuf:"bytes,5,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +652,13 @@ func (x *ReadRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetStartToken() []byte {
+	if x != nil {
+		return x.StartToken
+	}
+	return nil
 }
 
 type StoredRecord struct {
@@ -1000,9 +1010,11 @@ type SearchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated 16-byte keys, ordered by distance. Fewer than limit means that
 	// no other row matches.
-	Keys          []byte     `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
-	Distances     []float32  `protobuf:"fixed32,2,rep,packed,name=distances,proto3" json:"distances,omitempty"`
-	Refusals      []*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Keys      []byte     `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	Distances []float32  `protobuf:"fixed32,2,rep,packed,name=distances,proto3" json:"distances,omitempty"`
+	Refusals  []*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// For ReadRequest.
+	StartToken    []byte `protobuf:"bytes,4,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1066,13 @@ func (x *SearchResponse) GetDistances() []float32 {
 func (x *SearchResponse) GetRefusals() []*Refusal {
 	if x != nil {
 		return x.Refusals
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetStartToken() []byte {
+	if x != nil {
+		return x.StartToken
 	}
 	return nil
 }
@@ -1141,8 +1160,10 @@ type QueryResponse struct {
 	// Concatenated positions. Fewer than limit means that no other row matches.
 	Positions []byte `protobuf:"bytes,1,opt,name=positions,proto3" json:"positions,omitempty"`
 	// The required watermarks, which the index had reached before the scan.
-	Watermarks    []*Watermark `protobuf:"bytes,2,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
-	Refusals      []*Refusal   `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Watermarks []*Watermark `protobuf:"bytes,2,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Refusals   []*Refusal   `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// For ReadRequest.
+	StartToken    []byte `protobuf:"bytes,4,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1215,13 @@ func (x *QueryResponse) GetWatermarks() []*Watermark {
 func (x *QueryResponse) GetRefusals() []*Refusal {
 	if x != nil {
 		return x.Refusals
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetStartToken() []byte {
+	if x != nil {
+		return x.StartToken
 	}
 	return nil
 }
@@ -2011,11 +2039,9 @@ type NodeReport struct {
 	// The Raft groups whose replica on this node is fenced.
 	FencedGroups []uint64 `protobuf:"varint,17,rep,packed,name=fenced_groups,json=fencedGroups,proto3" json:"fenced_groups,omitempty"`
 	// The node's wall clock.
-	UnixSeconds int64 `protobuf:"varint,18,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
-	// The nodes that share a shard with this one and do not answer its calls.
-	UnansweringNodes []uint64 `protobuf:"fixed64,19,rep,packed,name=unanswering_nodes,json=unansweringNodes,proto3" json:"unanswering_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	UnixSeconds   int64 `protobuf:"varint,18,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2146,13 +2172,6 @@ func (x *NodeReport) GetUnixSeconds() int64 {
 	return 0
 }
 
-func (x *NodeReport) GetUnansweringNodes() []uint64 {
-	if x != nil {
-		return x.UnansweringNodes
-	}
-	return nil
-}
-
 var File_lagbound_peer_v1_data_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_data_proto_rawDesc = "" +
@@ -2197,12 +2216,14 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x05found\x18\x03 \x03(\bR\x05found\x128\n" +
 	"\x06errors\x18\x04 \x03(\v2 .lagbound.peer.v1.OperationErrorR\x06errors\"M\n" +
 	"\rWriteResponse\x12<\n" +
-	"\aresults\x18\x01 \x03(\v2\".lagbound.peer.v1.ShardWriteResultR\aresults\"\x8a\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\".lagbound.peer.v1.ShardWriteResultR\aresults\"\xab\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12%\n" +
 	"\x0ewith_embedding\x18\x02 \x01(\bR\rwithEmbedding\x12#\n" +
 	"\rdistance_from\x18\x03 \x01(\fR\fdistanceFrom\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"`\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x1f\n" +
+	"\vstart_token\x18\x05 \x01(\fR\n" +
+	"startToken\"`\n" +
 	"\fStoredRecord\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1c\n" +
 	"\tembedding\x18\x02 \x01(\fR\tembedding\x12\x1a\n" +
@@ -2226,11 +2247,13 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x05exact\x18\x05 \x01(\bR\x05exact\x12%\n" +
 	"\x0eafter_distance\x18\x06 \x01(\x02R\rafterDistance\x12\x1b\n" +
 	"\tafter_key\x18\a \x01(\fR\bafterKey\x12\x1b\n" +
-	"\tclient_ef\x18\b \x01(\rR\bclientEf\"y\n" +
+	"\tclient_ef\x18\b \x01(\rR\bclientEf\"\x9a\x01\n" +
 	"\x0eSearchResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x1c\n" +
 	"\tdistances\x18\x02 \x03(\x02R\tdistances\x125\n" +
-	"\brefusals\x18\x03 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\"\xbf\x01\n" +
+	"\brefusals\x18\x03 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\x12\x1f\n" +
+	"\vstart_token\x18\x04 \x01(\fR\n" +
+	"startToken\"\xbf\x01\n" +
 	"\fQueryRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12$\n" +
 	"\vorder_field\x18\x02 \x01(\rH\x00R\n" +
@@ -2240,13 +2263,15 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"descending\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limitB\x0e\n" +
-	"\f_order_field\"\xa1\x01\n" +
+	"\f_order_field\"\xc2\x01\n" +
 	"\rQueryResponse\x12\x1c\n" +
 	"\tpositions\x18\x01 \x01(\fR\tpositions\x12;\n" +
 	"\n" +
 	"watermarks\x18\x02 \x03(\v2\x1b.lagbound.peer.v1.WatermarkR\n" +
 	"watermarks\x125\n" +
-	"\brefusals\x18\x03 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\"=\n" +
+	"\brefusals\x18\x03 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\x12\x1f\n" +
+	"\vstart_token\x18\x04 \x01(\fR\n" +
+	"startToken\"=\n" +
 	"\fCountRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\"\\\n" +
 	"\rCountResponse\x12\x14\n" +
@@ -2305,7 +2330,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"index_full\x18\n" +
 	" \x01(\bR\tindexFull\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xbd\x05\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x96\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2324,11 +2349,10 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
 	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12!\n" +
-	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x12+\n" +
-	"\x11unanswering_nodes\x18\x13 \x03(\x06R\x10unansweringNodes\x1a@\n" +
+	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x96\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x13\x10\x142\x96\x06\n" +
 	"\x04Data\x12H\n" +
 	"\x05Write\x12\x1e.lagbound.peer.v1.WriteRequest\x1a\x1f.lagbound.peer.v1.WriteResponse\x12E\n" +
 	"\x04Read\x12\x1d.lagbound.peer.v1.ReadRequest\x1a\x1e.lagbound.peer.v1.ReadResponse\x12K\n" +

@@ -1,7 +1,10 @@
 package peerpb
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"time"
 )
 
@@ -19,4 +22,25 @@ func GetStartTime(ctx context.Context) (start time.Time, isRecorded bool) {
 		start = time.Now()
 	}
 	return start, isRecorded
+}
+
+// A start token is tokenPrefix, which identifies this process, followed by a
+// reading of its monotonic clock in nanoseconds since tokenOrigin.
+var tokenPrefix, tokenOrigin = []byte(rand.Text()[:16]), time.Now()
+
+// NewStartToken encodes the current time, which only this process can decode.
+func NewStartToken() []byte {
+	token := append(make([]byte, 0, len(tokenPrefix)+8), tokenPrefix...)
+	return binary.LittleEndian.AppendUint64(token, uint64(time.Since(tokenOrigin)))
+}
+
+// ApplyStartToken returns the earlier of start and the time in token. It ignores
+// a token of another process.
+func ApplyStartToken(start time.Time, token []byte) time.Time {
+	if reading, isOwn := bytes.CutPrefix(token, tokenPrefix); isOwn && len(reading) == 8 {
+		if issuedAt := tokenOrigin.Add(time.Duration(binary.LittleEndian.Uint64(reading))); issuedAt.Before(start) {
+			return issuedAt
+		}
+	}
+	return start
 }

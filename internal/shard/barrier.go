@@ -89,7 +89,11 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 			continue
 		}
 		result.Sequence = replica.GetState().Sequence
-		replica.freshness.add(barrier{request.Since, result.Sequence}, replica.getBarrierInterval()/2)
+		spacing := replica.getBarrierInterval() / 2
+		if request.isProbe {
+			spacing = 0
+		}
+		replica.freshness.add(barrier{request.Since, result.Sequence}, spacing)
 	}
 	return results
 }

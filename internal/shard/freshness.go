@@ -67,16 +67,15 @@ func (f *freshness) getTimes(watermark uint64) (coveredAt, latestAt time.Time) {
 
 func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBound / barriersPerBound }
 
-// runBarriers takes a barrier whenever requests have not taken one lately.
+// runBarriers takes a barrier in every interval, and retries one that fails.
 func (r *Replica) runBarriers() {
 	for {
-		r.checksums.expire(time.Now())
-		_, latestAt := r.freshness.getTimes(0)
-		delay := r.getBarrierInterval() - time.Since(latestAt)
-		if delay <= 0 || !r.freshness.isConnected.Load() {
+		now, delay := time.Now(), concurrent.GetTickDelay(r.getBarrierInterval())
+		r.checksums.expire(now)
+		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
+		r.freshness.isConnected.Store(err == nil)
+		if delay -= time.Since(now); err != nil {
 			delay = barrierRetryDelay
-			err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: time.Now(), IsDeferrable: true, isProbe: true})[0].Err
-			r.freshness.isConnected.Store(err == nil)
 		}
 		if !concurrent.Sleep(r.ctx, delay) {
 			return

@@ -16,7 +16,8 @@ import (
 const (
 	// An entry costs a sync and two frames on each replica, whatever its size. So
 	// while one is uncommitted or unapplied, commands wait and then share the next,
-	// unless they amount to pipelinedBytes.
+	// unless they amount to pipelinedBytes or its commit outlasts pipelineDelay.
+	pipelineDelay      = 3 * time.Millisecond
 	pipelinedBytes     = 32 << 10
 	maxEntriesInFlight = 3
 	// After an entry of several commands, the next waits for a multiple of
@@ -60,10 +61,9 @@ type proposer struct {
 	pendingWeight uint64
 	inFlightCount int
 	queuedBytes   int
-	// nextEntryAt is when a small entry may be proposed. timer fires then, if isScheduled.
+	// nextEntryAt is when a small entry may be proposed. timer fires then.
 	nextEntryAt time.Time
 	timer       *time.Timer
-	isScheduled bool
 	// lastTerm and lastTime are those of the previous entry.
 	lastTerm uint64
 	lastTime time.Time
@@ -160,29 +160,22 @@ func (r *Replica) proposeQueued() {
 // the completion of an entry proposes the queued commands later.
 func (r *Replica) scheduleEntryLocked() bool {
 	p := &r.proposer
-	if p.queuedBytes >= pipelinedBytes {
-		return p.inFlightCount < maxEntriesInFlight
-	}
-	if len(p.queue) == 0 || p.inFlightCount > 0 || p.isScheduled {
+	if len(p.queue) == 0 || p.inFlightCount >= maxEntriesInFlight {
 		return false
 	}
 	delay := time.Until(p.nextEntryAt)
-	if delay <= 0 {
+	if p.inFlightCount > 0 {
+		delay = max(delay, pipelineDelay-time.Since(p.lastTime))
+	}
+	if delay <= 0 || p.queuedBytes >= pipelinedBytes {
 		return true
 	}
-	if p.isScheduled = true; p.timer == nil {
-		p.timer = time.AfterFunc(delay, r.proposeScheduled)
+	if p.timer == nil {
+		p.timer = time.AfterFunc(delay, r.proposeQueued)
 	} else {
 		p.timer.Reset(delay)
 	}
 	return false
-}
-
-func (r *Replica) proposeScheduled() {
-	r.proposer.mutex.Lock()
-	r.proposer.isScheduled = false
-	r.proposer.mutex.Unlock()
-	r.proposeQueued()
 }
 
 func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Proposal) {

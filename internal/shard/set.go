@@ -111,8 +111,8 @@ func (s *Set) createEmptyReplica(id uint64, keyRange record.Range, initial multi
 	return s.addReplica(state, s.config.Builder.Attach(state)), nil
 }
 
-// SetUnreachable makes the node's replicas avoid leadership, or ends that.
-func (s *Set) SetUnreachable(isUnreachable bool) { s.config.Host.SetUnreachable(isUnreachable) }
+// SetRecovering makes the node's replicas avoid leadership, or ends that.
+func (s *Set) SetRecovering(isRecovering bool) { s.config.Host.SetRecovering(isRecovering) }
 
 // List returns the replicas in order of range. The caller must not modify it.
 func (s *Set) List() []*Replica { return *s.replicas.Load() }
