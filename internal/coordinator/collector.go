@@ -131,8 +131,9 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) error {
 	read := c.read
 	read.keys, read.assignments = keys, make([]routing.Assignment, len(c.sources))
+	read.startTokens = make([][]byte, len(c.sources))
 	for i := range c.sources {
-		read.assignments[i] = c.sources[i].Assignment
+		read.assignments[i], read.startTokens[i] = c.sources[i].Assignment, c.sources[i].startToken
 	}
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {

@@ -40,7 +40,7 @@ func (r queryRanking) fetchCandidates(ctx context.Context, client peerpb.DataCli
 	if err != nil {
 		return scanReply{}, nil, err
 	}
-	reply := scanReply{scan: plan, watermarks: response.Watermarks}
+	reply := scanReply{scan: plan, watermarks: response.Watermarks, startToken: response.StartToken}
 	reply.candidates = make([]rank, 0, min(plan.limit, len(response.Positions)/record.KeySize))
 	decoder := wire.NewDecoder(response.Positions)
 	for decoder.HasMore() {

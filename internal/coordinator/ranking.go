@@ -30,6 +30,7 @@ type scanReply struct {
 	scan
 	candidates []rank
 	watermarks []*peerpb.Watermark
+	startToken []byte
 }
 
 // ranking is what differs between a search and a query.

@@ -30,6 +30,18 @@ type baseRead struct {
 	// assignments are the nodes to ask first, and cover all keys. Nil lets the
 	// router choose.
 	assignments []routing.Assignment
+	// startTokens holds the token of each assignment's node.
+	startTokens [][]byte
+}
+
+// findStartToken returns the token of the node that key is assigned to, or nil.
+func (r *baseRead) findStartToken(key record.Key) []byte {
+	for i, token := range r.startTokens {
+		if routing.ContainsKey(r.assignments[i].Ranges, key) {
+			return token
+		}
+	}
+	return nil
 }
 
 // readReply is one node's records, with the indexes in baseRead.keys that it was asked for.
@@ -104,6 +116,7 @@ func (s *session) readRound(ctx context.Context, read baseRead, pending []int, r
 			message := &peerpb.ReadRequest{
 				Keys:          make([]byte, 0, len(reply.indexes)*record.KeySize),
 				WithEmbedding: read.withEmbedding, DistanceFrom: read.distanceFrom, MaxBytes: uint32(recordBytes * len(reply.indexes)),
+				StartToken: read.findStartToken(read.keys[reply.indexes[0]]),
 			}
 			for _, index := range reply.indexes {
 				message.Keys = append(message.Keys, read.keys[index][:]...)

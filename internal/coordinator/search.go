@@ -65,7 +65,7 @@ func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataC
 	if len(response.Keys) != record.KeySize*len(response.Distances) {
 		return scanReply{}, nil, newMalformedResponseError("search candidates")
 	}
-	reply := scanReply{scan: plan, candidates: make([]rank, len(response.Distances))}
+	reply := scanReply{scan: plan, startToken: response.StartToken, candidates: make([]rank, len(response.Distances))}
 	for i, distance := range response.Distances {
 		reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), distance
 	}

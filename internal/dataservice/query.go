@@ -12,6 +12,7 @@ import (
 
 // Search implements peerpb.DataServer.
 func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
+	startToken := peerpb.NewStartToken()
 	search := index.SearchRequest{
 		Embedding: record.Embedding(request.GetEmbedding()).Decode(nil),
 		Limit:     int(min(request.GetLimit(), peerpb.MaxCandidateCount)),
@@ -33,6 +34,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 	}
 	response := &peerpb.SearchResponse{
 		Keys: make([]byte, 0, len(candidates)*record.KeySize), Distances: make([]float32, len(candidates)), Refusals: outcome.refusals,
+		StartToken: startToken,
 	}
 	for i := range candidates {
 		response.Keys, response.Distances[i] = append(response.Keys, candidates[i].Key[:]...), candidates[i].Distance
@@ -58,7 +60,7 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 		unindexed = s.unindexed.NewChanges()
 		query.Unindexed = unindexed.All()
 	}
-	response := &peerpb.QueryResponse{}
+	response := &peerpb.QueryResponse{StartToken: peerpb.NewStartToken()}
 	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), unindexed, func(current *index.Index, scope index.Scope) error {
 		query.Scope = scope
 		return s.data.Load().Builder.ReadIndex(query.Order.GetFieldSet(), func(*index.Index) error {

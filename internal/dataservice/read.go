@@ -67,7 +67,9 @@ func (r *recordReader) passBarriers(ctx context.Context, replicas []*shard.Repli
 			owners = append(owners, owner)
 		}
 	}
-	barriers := shard.PassBarriers(ctx, owners, newBarrierRequest(ctx))
+	request := newBarrierRequest(ctx)
+	request.Since = peerpb.ApplyStartToken(request.Since, r.request.GetStartToken())
+	barriers := shard.PassBarriers(ctx, owners, request)
 	for i, owner := range owners {
 		if barriers[i].Err == nil {
 			r.replicas = append(r.replicas, owner)

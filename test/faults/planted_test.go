@@ -30,7 +30,7 @@ type plantedBug struct {
 func listPlantedBugs(t *testing.T) []plantedBug {
 	return []plantedBug{
 		{checker.P1, "read-without-barrier", findFault(t, "partition-symmetric"), []patch{
-			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, newBarrierRequest(ctx))", "make([]shard.BarrierResult, len(owners))"},
+			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)", "make([]shard.BarrierResult, len(owners))"},
 		}},
 		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
 			{"internal/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
@@ -42,8 +42,8 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
 		}},
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-symmetric"), []patch{
-			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, newBarrierRequest(ctx))",
-				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, newBarrierRequest(ctx)) }"},
+			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
+				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
 		}},
 		{checker.P4, "builder-ignores-memory-budget", findFault(t, "kill-minority"), []patch{
 			{"internal/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
