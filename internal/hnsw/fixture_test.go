@@ -183,13 +183,16 @@ func (f *fixture) computeLimits(queries [][]float32) []float32 {
 
 // measureRecall returns recall@10 after an exact rerank of rerankCount results, accepting ties.
 func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) float64 {
-	hitCount := 0
+	hitCount, candidateCount := 0, rerankCount
+	if *skipsRerank {
+		candidateCount = resultCount
+	}
 	for i, query := range queries {
 		neighbors := appendNeighbors(nil, f.Graph, query, ef, cmp.Or(f.clientEf, DefaultEf))
 		require.True(f.t, slices.IsSortedFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) }))
 		require.Len(f.t, neighbors, min(ef, len(f.liveSlots)))
 		queryHits := 0
-		for _, neighbor := range neighbors[:min(rerankCount, len(neighbors))] {
+		for _, neighbor := range neighbors[:min(candidateCount, len(neighbors))] {
 			require.NotNil(f.t, f.embeddings[neighbor.Slot], "slot %d is deleted", neighbor.Slot)
 			queryHits += convertToInt(f.computeDistance(query, neighbor.Slot) <= limits[i])
 		}

@@ -18,6 +18,7 @@ import (
 var (
 	vectorsPath = flag.String("graph.vectors", "", "the .fvecs file that BenchmarkFvecs inserts")
 	queriesPath = flag.String("graph.queries", "", "the .fvecs file that BenchmarkFvecs searches for")
+	skipsRerank = flag.Bool("graph.skip-rerank", false, "take the nearest codes as the results, as a quantized index without a rerank does")
 )
 
 // readFvecs reads vectors that are each a little-endian int32 length and that many float32 values.
@@ -96,7 +97,9 @@ func BenchmarkFvecs(b *testing.B) {
 		searches.measure(len(queries), func() {
 			for _, query := range queries {
 				neighbors = appendNeighbors(neighbors[:0], f.Graph, query, ef, ef)
-				table.rerankNeighbors(query, neighbors[:min(rerankCount, len(neighbors))])
+				if !*skipsRerank {
+					table.rerankNeighbors(query, neighbors[:min(rerankCount, len(neighbors))])
+				}
 			}
 		})
 	}
