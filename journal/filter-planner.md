@@ -180,3 +180,11 @@ deleted embeddings and random directions. The second search repeated the first o
 and for 33% to 48% of the latter. A settled outlier has a ratio of at most 0.4 and repeated results. Alternated
 runs took 311, 362 and 290 us per unfiltered search before, and 148, 159 and 180 us after. The second search and
 the contrast rule still repeat about three in ten of those searches.
+
+## A small ef
+
+The rules for widening were tuned at the default ef of 64. At ef 10 on Fashion-MNIST, 39% of the queries repeated for low
+contrast and 7% took the widest search, so a query computed 894 distances where 332 gave the same recall. A client's ef below
+64 now scales the upper beams, the widest beam and the contrast thresholds by ef/64, and an outlier is settled without a
+second search. That leaves 291 distances. The price is lower recall for difficult queries at a small ef. The narrower beam that the
+coordinator gives one of many nodes is not the client's choice, and keeps the full widening.

@@ -22,7 +22,7 @@ without ever disconnecting a live slot.
 | pgvector | A new search for each affected node takes hours. Slots are freed after scans drain, and carry versions. | Repair is local. Reader epochs and slot generations are adopted. |
 | hnswlib | Reusing a deleted slot strands live points. | A slot is freed only after all its in-edges are gone, and a spanning tree is protected. |
 | Lucene | Small repeated losses erode recall. | Each rule is judged after several turnovers, against a rebuild of the same data. |
-| Vespa | Symmetric links make repair immediate and local. | Links stay asymmetric, but the first phase visits a deleted slot's own neighbors. Vespa's design was not built or measured. |
+| Vespa | Symmetric links make repair immediate and local. | Links stay asymmetric, but the first phase visits a deleted slot's own neighbors. See "Symmetric links" below. |
 
 ## Design
 
@@ -115,3 +115,48 @@ turnovers, simultaneous runs, ef 40:
 
 With both, 1,000,000 slots and five turnovers gave a recall of 0.953, 0.977 and 0.990 at ef 24, 40 and 64
 (the default), against 0.950, 0.977 and 0.988 when fresh. No slot was unreachable.
+
+## Inserts that miss their cluster
+
+Up to 1% of new records were not found by a search for their own embedding. The upper beam of 8 ends in a wrong
+cluster for 1% to 3% of all searches. A query notices that and widens, but an insert did not: it linked the slot only
+to the wrong cluster. Later inserts that made the same mistake found that slot, and built a detached part of their cluster.
+
+An insert now applies the query's test (the spacing ratio of filter-planner.md), and searches again with an upper beam of
+48 and then 384. It keeps the first search's edges. Misses among 5,000 slots at ef 128, one run each at 200,000 x 768:
+
+| rule | newest slots | all slots | recall at ef 64 | ef for recall 0.95 | repeated searches |
+|---|---|---|---|---|---|
+| none | 30 | 69 | 0.979 | 21 | |
+| test the nearest slot, one repetition | 2 | 7 | 0.994 | 16 | 1.5% |
+| two repetitions | 1 | 4 | 0.996 | 16 | 1.5%, 0.3% |
+| test the fifth nearest, one repetition | 0 | 4 | 0.997 | 16 | 3.2% |
+| **two repetitions** | 0 | 1 | 0.997 | 15 | 3.1%, 1.9% |
+
+At 1,000,000 x 64 the misses went from 7 and 22 to 0 and 0, and recall from 0.990 to 0.995. On Fashion-MNIST, 15% of
+the inserts are outliers that took both repetitions for nothing, which doubled the mean cost. So a slot whose neighbors
+are far nearer than the median slot does not repeat. Hinted inserts and the dot product do not repeat either.
+
+## Symmetric links
+
+If every edge has its reverse, a delete knows all in-edges and can repair them at once, without a sweep. Commit 6ad93a6
+has that design for one thread, and b6fe272 removes it. Pruning an edge removes its reverse, and there is no spanning
+tree. It repairs either by linking the nearest pairs of former neighbors, or by giving each of them one replacement edge
+with the sweep's rule. Add `-graph.workers 1 -graph.symmetric replacement` to the command above.
+
+One core, at a load average of 70 to 90, one run each. The two large runs were simultaneous. Five turnovers, ef 40:
+
+| slots | design | us per delete: purge, churn | us per insert | recall: fresh, churned, rebuilt | unreachable: fresh, churned, rebuilt |
+|---|---|---|---|---|---|
+| 100,000 | sweep | 13.3, 13.3 | 19.2 | 0.996, 0.996, 0.995 | 0, 0, 0 |
+| | symmetric, pairs | 11.5, 10.3 | 19.8 | 0.997, 0.994, 0.995 | 3, 2, 1 |
+| | symmetric, replacement | 6.6, 8.1 | 17.9 | 0.997, 0.995, 0.995 | 3, 1, 1 |
+| 1,000,000 | **sweep** | 11.4, 18.3 | 28.9 | 0.986, 0.985, 0.986 | 0, 0, 0 |
+| | symmetric, replacement | 14.4, 12.9 | 33.5 | 0.987, 0.982, 0.986 | 9, 0, 14 |
+
+Both have the same rows, so both were charged 146.7 bytes per slot. Symmetric links need no tombstones, which saves the
+slots that wait for a sweep: up to 8% here. They also make a few deletes cheap, where a sweep reads every row.
+
+The sweep stays. At 1,000,000 slots an insert plus a delete costs the same (47.2 against 46.4 us), and the symmetric
+graph loses 0.3 points of recall and leaves live slots unreachable. Its figures also leave out what the product needs:
+two row locks per edge, and repair inside the builder's batch, where a purge would add to the lag.

@@ -97,3 +97,26 @@ up to four times the ef.
 | The float64 end of eight L2 distances at once | Together with a batched slot lookup, a scan of 950,000 rows went from 27.9 to 21.8 ms (one pair of runs). Kept. |
 
 Near-duplicates now get a deeper rerank: see query-validation.md.
+
+## Queries against the libraries
+
+Queries were 2.0, 1.5 and 0.35 times as fast as the best library (peer-comparison.md). CPU us per query at a recall of
+0.95, on one core at a load average of 20 to 90:
+
+| change | 1,000,000 x 64 | 200,000 x 768 | Fashion-MNIST | how compared |
+|---|---|---|---|---|
+| The exact distance and the encoding use AVX2, and a query's error terms wait until a lower bound needs them. In the same step, the benchmark reranks 14 results, as the coordinator does, from one flat array, as the libraries do. | 44, 25 | 91, 56 | 200, 95 | single runs |
+| The product kernel reads four codes at a time. | not used | 53, 49 | 40, 35 | alternated, no rerank |
+| Inserts that miss their cluster search again (graph-repair.md). | 25, 23 | ef 21, 15 | | single runs |
+| An upper beam of 2, not 8, at a small ef. | 19.2, 16.8 | 52.7, 51.5 | 23.5, 21.2 | alternated, no rerank |
+| Widening in proportion to the client's ef (filter-planner.md). | | | 894, 291 distances | with the row above |
+
+At 64 dimensions, most of the first row's gain is the benchmark's: 43% of its time was cache misses on separately allocated
+embeddings. The exact distance sums in eight float64 lanes in a fixed order, with or without SIMD, so every CPU gives the same result.
+
+Tried without a gain beyond the noise, on Fashion-MNIST: prefetching 0, 1, 2 or 4 lines of each code, every second line, in
+column order, or with `PREFETCHT1`; prefetching the scales first; expanding 1 or 2 candidates per step; an upper beam of 1.
+See also short-codes.md and interleaving.md.
+
+What remains on Fashion-MNIST is memory traffic: 291 codes are 242 KB, and the rerank reads 44 KB more and takes a
+quarter to a third of the time. At 768 dimensions, one core loaded codes at 9 to 12 GB/s, and eight interleaved queries were only 16% faster.
