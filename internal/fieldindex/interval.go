@@ -126,14 +126,31 @@ func (x *orderedIndex) appendRows(rows []uint32, at location, v *interval) []uin
 
 // countRows returns the number of rows in v. It reads at most two leaves.
 func (x *orderedIndex) countRows(v *interval) int {
+	var buffer leaf
+	return x.countInterval(v, func(at location) int { return len(x.appendRows(buffer[:0], at, v)) })
+}
+
+// countKeywordRows is countRows for the interval of one keyword. It compares IDs,
+// and so reads neither the rows' keys nor the dictionary's text.
+func (x *orderedIndex) countKeywordRows(v *interval) int {
+	id, ids, rowMask := x.dictionary.find(v.lower.keyword), x.column.keywordIDs.Items, x.table.rowMask
+	return x.countInterval(v, func(at location) (count int) {
+		for _, entry := range x.getEntries(at) {
+			count += convertToInt(ids[entry&rowMask] == id)
+		}
+		return count
+	})
+}
+
+// countInterval calls countInLeaf for the first and the last leaf of v.
+func (x *orderedIndex) countInterval(v *interval, countInLeaf func(location) int) int {
 	if v.isEmpty() {
 		return 0
 	}
-	var buffer leaf
 	first, last := x.locateLower(&v.lower), x.locateUpper(&v.upper)
-	count := len(x.appendRows(buffer[:0], first, v))
+	count := countInLeaf(first)
 	if first != last {
-		count += x.countEntries(first, last) - len(x.getEntries(first)) + len(x.appendRows(buffer[:0], last, v))
+		count += x.countEntries(first, last) - len(x.getEntries(first)) + countInLeaf(last)
 	}
 	return count
 }

@@ -159,8 +159,12 @@ func (m *Matcher) CountByRank() (count int, ok bool) {
 		return m.table.GetRowCount(), true
 	}
 	only := m.buildTerms()[0]
+	countRows := only.index.countRows
+	if only.index.dictionary != nil && only.predicate.condition.HasIn {
+		countRows = only.index.countKeywordRows
+	}
 	for i := range only.intervals {
-		count += only.index.countRows(&only.intervals[i])
+		count += countRows(&only.intervals[i])
 	}
 	return count + only.countMatchingAbsentRows(), true
 }

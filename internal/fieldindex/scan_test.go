@@ -110,5 +110,8 @@ func TestScanAgreesWithFilter(t *testing.T) {
 			found = matcher.AppendMatches(found, start)
 		}
 		require.True(t, slices.Equal(expected, found), "filter %+v matches %d rows, expected %d", filter, len(found), len(expected))
+		if count, ok := matcher.CountByRank(); ok {
+			require.Equal(t, len(expected), count, "filter %+v", filter)
+		}
 	}
 }
