@@ -20,25 +20,33 @@ type Findings struct {
 	DuplicateCount, UnreachableCount uint64
 }
 
-// maxComparisonCount bounds the comparisons beside the structure check, each of
-// which may hold a batch of differences.
-const maxComparisonCount = 4
+// maxVerifyWorkers bounds the memory of Verify, whose workers may each hold a batch of differences.
+const maxVerifyWorkers = 6
 
 // Verify compares the index with the base store in the ranges of feeds, and
-// checks the index's structure at the same time, while writes continue.
-func (b *Builder) Verify(ctx context.Context, feeds []*Feed) (findings Findings, err error) {
-	// Half of the workers stay free for writes.
-	partCount := min(max(b.config.Index.Workers/2, 1), maxComparisonCount)
-	parts := make([]Findings, len(feeds)*partCount)
+// checks the index's structure, while writes continue. Its workers also run
+// otherTasks, until anything fails.
+func (b *Builder) Verify(ctx context.Context, feeds []*Feed, otherTasks ...func() error) (findings Findings, err error) {
+	// About half of the processors stay free for requests: see journal/latency-matrix.md.
+	workerCount := min(b.config.Index.Workers/2+1, maxVerifyWorkers)
+	parts := make([]Findings, len(feeds)*workerCount)
 	err = b.withRun(ctx, func(ctx context.Context, r *run) error {
 		return r.withStableFields(func() error {
 			group, ctx := errgroup.WithContext(ctx)
-			group.SetLimit(1 + partCount)
+			group.SetLimit(workerCount)
 			group.Go(func() error { return r.checkStructure(&findings) })
+			for _, task := range otherTasks {
+				group.Go(func() error {
+					if err := ctx.Err(); err != nil {
+						return err
+					}
+					return task()
+				})
+			}
 			for i, feed := range feeds {
 				first := feed.getPosition()
-				for j, keyRange := range first.state.Range.Divide(partCount) {
-					group.Go(func() error { return r.verifyRange(ctx, feed, first, keyRange, &parts[i*partCount+j]) })
+				for j, keyRange := range first.state.Range.Divide(workerCount) {
+					group.Go(func() error { return r.verifyRange(ctx, feed, first, keyRange, &parts[i*workerCount+j]) })
 				}
 			}
 			return group.Wait()

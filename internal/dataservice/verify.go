@@ -2,11 +2,12 @@ package dataservice
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"errors"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/statemachine"
@@ -35,49 +36,40 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 	if data == nil {
 		return nil, apierror.New(apierror.Unavailable, "this node holds no replica yet")
 	}
-	var replicas []*shard.Replica
-	var feeds []*builder.Feed
-	for _, id := range request.GetShardIds() {
-		replica := data.Replicas.Get(id)
-		if replica == nil {
+	replicas := make([]*shard.Replica, len(request.GetShardIds()))
+	for i, id := range request.GetShardIds() {
+		if replicas[i] = data.Replicas.Get(id); replicas[i] == nil {
 			return nil, apierror.New(apierror.Unavailable, "this node has no replica of shard %d", id)
 		}
-		replicas, feeds = append(replicas, replica), append(feeds, replica.GetFeed())
 	}
-	response := &peerpb.VerifyResponse{Checksums: make([]*peerpb.ShardChecksum, len(replicas))}
-	// A failure cancels nothing, so that each checksum releases its snapshot.
-	var group errgroup.Group
-	var findings builder.Findings
+	errs := make([]error, len(replicas))
+	concurrent.RunParallel(len(replicas), func(i int) { _, errs[i] = replicas[i].WaitForIndex(ctx, true, 0) })
+	if err := errors.Join(errs...); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	response := &peerpb.VerifyResponse{}
+	var feeds []*builder.Feed
+	var checksumTasks []func() error
 	for i, replica := range replicas {
-		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i]}
-		response.Checksums[i] = checksum
-		group.Go(func() (err error) {
-			if err = waitForIndexes(ctx, replica); err == nil {
-				checksum.Checksum, checksum.RecordCount, err = replica.ComputeChecksum(request.GetChecksumId())
-			}
-			return err
+		// The snapshot would expire while its task waits for a worker.
+		snapshot, err := replica.TakeChecksumSnapshot(request.GetChecksumId())
+		if err != nil {
+			return nil, apierror.From(err, apierror.Unavailable)
+		}
+		closeSnapshot := sync.OnceValue(snapshot.Close)
+		defer func() { _ = closeSnapshot() }() // For a task that does not run, because Verify has failed.
+		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i], RecordCount: snapshot.State.RecordCount}
+		feeds, response.Checksums = append(feeds, replica.GetFeed()), append(response.Checksums, checksum)
+		checksumTasks = append(checksumTasks, func() (err error) {
+			checksum.Checksum, err = snapshot.ComputeChecksum()
+			return errors.Join(err, closeSnapshot())
 		})
 	}
-	group.Go(func() (err error) {
-		if err = waitForIndexes(ctx, replicas...); err == nil {
-			findings, err = data.Builder.Verify(ctx, feeds)
-		}
-		return err
-	})
-	if err := group.Wait(); err != nil {
+	findings, err := data.Builder.Verify(ctx, feeds, checksumTasks...)
+	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
 	response.MissingCount, response.StaleCount = findings.MissingCount, findings.StaleCount
 	response.DuplicateCount, response.UnreachableCount = findings.DuplicateCount, findings.UnreachableCount
 	return response, nil
-}
-
-// waitForIndexes returns when each replica has indexed every acknowledged change.
-func waitForIndexes(ctx context.Context, replicas ...*shard.Replica) error {
-	for _, replica := range replicas {
-		if _, err := replica.WaitForIndex(ctx, true, 0); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -50,19 +49,16 @@ func (r *Replica) keepChecksumSnapshot(id uint64) error {
 	return nil
 }
 
-// ComputeChecksum hashes the replica as it was at the Checksum command id, and
-// returns its record count then. It can be called once per command.
-func (r *Replica) ComputeChecksum(id uint64) (checksum []byte, recordCount uint64, err error) {
-	var snapshot *store.Snapshot
+// TakeChecksumSnapshot returns the replica as it was at the Checksum command id. It
+// can be called once per command, and the caller must close the snapshot.
+func (r *Replica) TakeChecksumSnapshot(id uint64) (*store.Snapshot, error) {
 	r.checksums.mutex.Lock()
-	if i := slices.IndexFunc(r.checksums.held, func(held checksumSnapshot) bool { return held.id == id }); i >= 0 {
-		snapshot = r.checksums.held[i].snapshot
-		r.checksums.held = slices.Delete(r.checksums.held, i, i+1)
+	defer r.checksums.mutex.Unlock()
+	i := slices.IndexFunc(r.checksums.held, func(held checksumSnapshot) bool { return held.id == id })
+	if i < 0 {
+		return nil, fmt.Errorf("the replica of shard %d has no snapshot for checksum %x", r.id, id)
 	}
-	r.checksums.mutex.Unlock()
-	if snapshot == nil {
-		return nil, 0, fmt.Errorf("the replica of shard %d has no snapshot for checksum %x", r.id, id)
-	}
-	checksum, err = snapshot.ComputeChecksum()
-	return checksum, snapshot.State.RecordCount, errors.Join(err, snapshot.Close())
+	snapshot := r.checksums.held[i].snapshot
+	r.checksums.held = slices.Delete(r.checksums.held, i, i+1)
+	return snapshot, nil
 }
