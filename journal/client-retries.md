@@ -51,3 +51,12 @@ only above 8 leaders with fewer than 4 ids each, where the client's cost is almo
 
 So an RPC costs about as much as 19 operations, and is over 80% of a request of 4. The thresholds themselves are
 estimates: they have not been compared on a large cluster.
+
+## Reads past a paused endpoint
+
+A read waited 750 ms for a paused node, or 1 s under `DisableRetries`, against a target of 200 ms. A fixed hedge after 100 ms
+would double every slow search, and the load in an overload. Instead, a read that has run for 50 ms probes its endpoint, and
+is hedged early only if that sends nothing for another 50 ms plus two round trips. `bench` sets `HedgeReads` when it injects faults.
+
+With `bench --nodes 3 --cpus-per-node 4 --shards 1 --pause follower@1s`, in three alternated runs on a 32-core AMD EPYC VM, the
+slowest key read took 1,033, 1,047 and 1,056 ms before (without hedging), and 103 ms in each run after.

@@ -147,7 +147,8 @@ Recall@10 is 0.996 for the mix. On equal queries it changed by at most 0.002 in 
 classes, of which the lowest is 0.989. One of many nodes finds 0.963 to 0.996 of its two nearest.
 
 - **Bitmaps.** A condition becomes up to 64 ranges of stored codes, and one AVX-512 pass per range marks 2,048
-  rows. Without AVX-512 the limit is two ranges. Longer lists and keyword bounds are tested row by row. A walk
+  rows. Without AVX-512 the limit was two ranges, and longer lists were tested row by row, until the kernels in
+  [latency-matrix.md](latency-matrix.md). Keyword bounds still are. A walk
   no longer tests the condition whose index it reads, which made no measurable difference to field queries.
 - **Trust.** Many nearer rejected slots do no harm while the results are in the query's cluster, which the
   traversal explores completely. The test is a spacing ratio of at most 3 for the last result. That threshold
