@@ -1,6 +1,8 @@
 package index
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/fieldindex"
@@ -8,6 +10,10 @@ import (
 
 // changesPerSlice keeps the lock for under 0.1 ms at a time.
 const changesPerSlice = fieldindex.MaxPrefetchCount
+
+// ErrRowWrite accompanies an error of Apply that is not from the graph, so that
+// reclaiming tombstones does not help.
+var ErrRowWrite = errors.New("could not write a row")
 
 // writeOtherRows applies the changes that need no new slot, unless they are applied already.
 func (x *Index) writeOtherRows() error {
@@ -33,7 +39,7 @@ func (x *Index) writeRows(changes []netChange) error {
 			return nil
 		})
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrRowWrite, err)
 		}
 	}
 	return nil
