@@ -61,7 +61,7 @@ a second. The Python client spends 0.2 to 0.4 ms of CPU on a single request, 17 
 
 ## Verify
 
-The work per record and replica is two reads from the page cache at 1.5 us each, and about 15 cache misses. It
+The work per record and replica is two reads from the page cache at 1.5 us each, and an estimated 15 cache misses. It
 took 12 us of CPU. The checksums ran first, then the comparison with the base store and the structure check, one
 after the other on one core.
 
@@ -75,7 +75,7 @@ Three nodes of 4 cores, three runs each. The first two rows alternated.
 
 **Wrong guess:** that a short burst on every processor is harmless. Go polls the network promptly only while a
 processor is idle. The last row also contains other changes that landed between the runs. At 4,000,000 records in
-one shard, the second version took 14 and 17 s, which is about one serial checksum.
+one shard, the second version took 14 and 17 s. A shard's checksum is serial, which is the likely limit there.
 
 Not built: proving that every row is in each ordered index by comparing counts instead of by lookups. Pages can
 move between slices, so that would check less. A single pass for the checksum and the comparison would save one
@@ -94,7 +94,7 @@ read, but they read at different log positions.
 - Without AVX-512, scans used the portable kernel. AVX2 kernels account for the first two rows on the right.
 - A list that needs many range passes is now a bitmap of keyword IDs, read with a gather: the last row. The
   AVX-512 figures of the first two rows run the same kernels before and after, so they show the noise.
-- The scan reads 12 bytes a row, at about 10 GB/s in the first row, which is near what one core got here.
+- The scan reads 12 bytes a row, at about 10 GB/s in the first row.
 
 A count of one `in` list uses ranks, and read two leaves of keys and keyword text per value. Comparing keyword IDs
 took 100 values from 820, 902 and 654 us to 168, 199 and 178 us.
