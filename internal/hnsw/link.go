@@ -46,7 +46,11 @@ func (l *linker) needsSearch(layer int) bool {
 func (w *worker) chooseNeighbors(l *linker, layer int) {
 	if layer == 0 && l.isHintFinal {
 		l.beam.items = append(l.beam.items[:0], w.rankTargets(l.source, l.hintSeeds)...)
-		l.neighbors[0] = append(l.neighbors[0][:0], l.hintSeeds...)
+		// A hint may name a slot twice.
+		l.beam.items, l.neighbors[0] = slices.Compact(l.beam.items), l.neighbors[0][:0]
+		for _, item := range l.beam.items {
+			l.neighbors[0] = append(l.neighbors[0], item.getSlot())
+		}
 		return
 	}
 	l.beam.items = slices.DeleteFunc(l.beam.items, func(item candidate) bool { return item.getSlot() == l.source })

@@ -33,6 +33,8 @@ type edgeBuffer [maxDegree + 1]uint32
 
 func (r edgeRow) isNarrow() bool { return len(r) == narrowWordCount }
 
+func (r edgeRow) isEmpty() bool { return r[0].Load() == 0 }
+
 func (r edgeRow) getCapacity() int {
 	if r.isNarrow() {
 		return 3 * narrowWordCount

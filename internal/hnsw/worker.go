@@ -96,9 +96,15 @@ func (w *worker) selectNeighbors(selected []uint32, candidates []candidate) []ui
 	return selected
 }
 
-// addEdges adds edges to the row of slot, pruning it whenever it is full.
+// addEdges adds edges, whose targets differ, to the row of slot, pruning it whenever it is full.
 func (w *worker) addEdges(slot uint32, layer int, edges ...uint32) {
-	defer w.edges.lockRow(slot, layer).unlock()
+	row := w.edges.lockRow(slot, layer)
+	defer row.unlock()
+	// A new slot's row is empty, unless a concurrent insert has linked to it.
+	if row.isEmpty() && len(edges) <= row.getCapacity() {
+		row.setEdges(edges)
+		return
+	}
 	for _, edge := range edges {
 		w.addEdgeLocked(slot, layer, edge)
 	}
