@@ -5,12 +5,17 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
-// maxRetainedChanges bounds the scratch memory that outlives a call of Apply.
-const maxRetainedChanges = 8192
+const (
+	// maxRetainedChanges bounds the scratch memory that outlives a call of Apply.
+	maxRetainedChanges = 8192
+	// minLookupsPerWorker makes a worker's share outweigh the cost of waking it.
+	minLookupsPerWorker = 768
+)
 
 // Change is the new state of one record.
 type Change struct {
@@ -125,11 +130,21 @@ func (c *Change) getEmbedding() record.Embedding {
 	return c.Embedding
 }
 
+// findRows sets the row of each of the batch's keys.
+func (x *Index) findRows() {
+	b := &x.batch
+	b.rows = slices.Grow(b.rows[:0], len(b.keys))[:len(b.keys)]
+	partCount := max(1, min(x.config.Workers, len(b.keys)/minLookupsPerWorker))
+	concurrent.RunParallelForwardingPanic(partCount, func(part int) {
+		start, end := part*len(b.keys)/partCount, (part+1)*len(b.keys)/partCount
+		x.table.FindRows(b.keys[start:end], b.rows[start:end])
+	})
+}
+
 // classifyChanges finds each key's row and assigns its change to a list.
 func (x *Index) classifyChanges() {
 	b := &x.batch
-	b.rows = slices.Grow(b.rows[:0], len(b.keys))[:len(b.keys)]
-	x.table.FindRows(b.keys, b.rows)
+	x.findRows()
 	// The graph finds an unchanged embedding's slot too, but only if it has spare slots.
 	needsComparison := len(b.all) > x.getSpareSlotCount()
 	for i, net := range b.all {
