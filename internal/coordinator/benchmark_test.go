@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -32,6 +33,8 @@ type cannedNode struct {
 func (*cannedNode) NodeID() transport.NodeID { return 1 }
 
 func (*cannedNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
+
+func (*cannedNode) GetSilence() time.Duration { return 0 }
 
 func (*cannedNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 

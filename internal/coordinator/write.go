@@ -102,6 +102,11 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
 		return nil, err
 	}
+	ctx, stop, err := c.router.GuardIsolation(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
 	// The charge is capped, so that it fits beside the largest request.
 	bufferBytes := min(int64(encodedCopies*size+operationBytes*len(messages)), c.budget.Limit()/4)
 	if err := c.budget.TryReserve(bufferBytes); err != nil {

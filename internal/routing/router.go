@@ -20,6 +20,7 @@ type Transport interface {
 	NodeID() transport.NodeID
 	GetConnection(transport.NodeID) grpc.ClientConnInterface
 	GetRelayedConnection(relay, node transport.NodeID) grpc.ClientConnInterface
+	GetSilence() time.Duration
 }
 
 // Router holds a node's routing table and its view of other nodes' health. It
@@ -41,6 +42,8 @@ type Router struct {
 	// healthVersion rises whenever a node becomes or stops being a suspect.
 	healthVersion atomic.Uint64
 	probes        *concurrent.Group
+	// lastIsolation is when a request last found this node isolated.
+	lastIsolation timestamp
 }
 
 // NewRouter returns a router over the metadata that getState returns. Calls to

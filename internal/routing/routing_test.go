@@ -3,6 +3,7 @@ package routing
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -22,6 +23,8 @@ type firstNode struct{}
 func (firstNode) NodeID() transport.NodeID { return 1 }
 
 func (firstNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
+
+func (firstNode) GetSilence() time.Duration { return 0 }
 
 func (firstNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 

@@ -15,7 +15,7 @@ import (
 func newStreamPair(t *testing.T) (sender, receiver *Stream) {
 	client, server := net.Pipe()
 	base := newSocket(client)
-	sender, receiver = newStream(base, base), newStream(newSocket(server), server)
+	sender, receiver = newStream(base, base, &frameClock{}), newStream(newSocket(server), server, &frameClock{})
 	t.Cleanup(sender.Close)
 	return sender, receiver
 }

@@ -93,7 +93,7 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 	if t.config.ServerTLS != nil {
 		secured = tls.Server(base, t.config.ServerTLS)
 	}
-	stream := newStream(base, secured)
+	stream := newStream(base, secured, &t.frames)
 	size, err := stream.readLength(maxHelloBytes)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,4 +25,18 @@ func (t *Transport) ProbeIfSilent(node NodeID, timeout time.Duration) bool {
 		_ = t.GetConnection(node).Invoke(ctx, probeMethod, new(encodedMessage), new(encodedMessage)) // readResponse records any response.
 	})
 	return true
+}
+
+// frameClock records when any of a transport's streams last received a frame.
+type frameClock struct {
+	origin time.Time
+	// lastFrame is in nanoseconds since origin.
+	lastFrame atomic.Int64
+}
+
+func (c *frameClock) recordFrame() { c.lastFrame.Store(int64(time.Since(c.origin))) }
+
+// GetSilence returns the time since a frame last arrived from any peer, or since New.
+func (t *Transport) GetSilence() time.Duration {
+	return time.Since(t.frames.origin) - time.Duration(t.frames.lastFrame.Load())
 }

@@ -46,13 +46,14 @@ type Stream struct {
 	writer    io.Writer
 	reader    *bufio.Reader
 	sendMutex sync.Mutex
+	frames    *frameClock
 }
 
 // StreamHandler serves a Stream, which is closed when it returns or ctx ends.
 type StreamHandler func(ctx context.Context, sender NodeID, stream *Stream) error
 
-func newStream(base *socket, secured net.Conn) *Stream {
-	return &Stream{socket: base, writer: secured, reader: bufio.NewReaderSize(secured, readBufferBytes)}
+func newStream(base *socket, secured net.Conn, frames *frameClock) *Stream {
+	return &Stream{socket: base, writer: secured, reader: bufio.NewReaderSize(secured, readBufferBytes), frames: frames}
 }
 
 // Send sends header and body as one frame. It never blocks, and retains neither.
@@ -122,6 +123,7 @@ func (s *Stream) readLength(limit int) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	s.frames.recordFrame()
 	size := int(binary.LittleEndian.Uint32(header))
 	if size > limit {
 		return 0, fmt.Errorf("a frame has %d bytes, expected at most %d", size, limit)
@@ -161,7 +163,7 @@ func (t *Transport) dialStream(ctx context.Context, address string, recipient No
 		return nil, err
 	}
 	base := newSocket(connection)
-	stream := newStream(base, t.wrapClientTLS(base, address))
+	stream := newStream(base, t.wrapClientTLS(base, address), &t.frames)
 	stop := context.AfterFunc(ctx, stream.Close)
 	err = t.sendHello(stream, recipient, name)
 	if !stop() {

@@ -73,6 +73,7 @@ type Transport struct {
 	config    Config
 	server    *grpc.Server
 	clusterID atomic.Uint64
+	frames    frameClock
 	backlogs  *backlogBudgets
 	// methods and streamHandlers are immutable after Serve.
 	methods        map[string]unaryMethod
@@ -111,6 +112,7 @@ func New(config Config) *Transport {
 		tasks:       make(chan func()),
 		callClients: map[string]*callClient{},
 		config:      config,
+		frames:      frameClock{origin: time.Now()},
 		backlogs:    newBacklogBudgets(config.Budget),
 		addresses:   map[NodeID]string{config.NodeID: config.AdvertiseAddress},
 		connections: map[string]*grpc.ClientConn{},

@@ -65,6 +65,12 @@ func (c *testCluster) measureWriteOutage(healthy []*testNode) time.Duration {
 	}
 }
 
+func isolateNode(node *testNode) {
+	others := node.cluster.getNodes(node)
+	cutLinks([]*testNode{node}, others, faultinject.Stall)
+	cutLinks(others, []*testNode{node}, faultinject.Stall)
+}
+
 func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 	t.Parallel()
 	for _, failure := range []struct {
@@ -73,11 +79,7 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 	}{
 		{"killed", (*testNode).kill, (*testNode).start},
 		{"paused", (*testNode).pause, (*testNode).resume},
-		{"partitioned", func(leader *testNode) {
-			others := leader.cluster.getNodes(leader)
-			cutLinks([]*testNode{leader}, others, faultinject.Stall)
-			cutLinks(others, []*testNode{leader}, faultinject.Stall)
-		}, func(leader *testNode) { forEach(leader.cluster.getNodes(), (*testNode).heal) }},
+		{"partitioned", isolateNode, func(leader *testNode) { forEach(leader.cluster.getNodes(), (*testNode).heal) }},
 		{"unable to respond", func(leader *testNode) {
 			cutLinks(leader.cluster.getNodes(leader), []*testNode{leader}, faultinject.StallResponses)
 		}, func(leader *testNode) { forEach(leader.cluster.getNodes(), (*testNode).heal) }},
