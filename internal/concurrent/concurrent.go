@@ -43,6 +43,10 @@ func GetTickDelay(interval time.Duration) time.Duration {
 // RunParallel calls task with each index below count, and waits for all calls.
 // One of them runs on the calling goroutine.
 func RunParallel(count int, task func(index int)) {
+	runParallel(func(function func()) { go function() }, count, task)
+}
+
+func runParallel(start func(func()), count int, task func(index int)) {
 	if count <= 1 {
 		if count == 1 {
 			task(0)
@@ -50,8 +54,12 @@ func RunParallel(count int, task func(index int)) {
 		return
 	}
 	var running sync.WaitGroup
+	running.Add(count - 1)
 	for i := 1; i < count; i++ {
-		running.Go(func() { task(i) })
+		start(func() {
+			defer running.Done()
+			task(i)
+		})
 	}
 	task(0)
 	running.Wait()

@@ -99,10 +99,10 @@ func (g *Gather[T]) Run(ctx context.Context, assignments []Assignment) ([]Part[T
 // already asked for these ranges, and cause is the last one's error.
 func (g *Gather[T]) callNodes(ctx context.Context, assignments []Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
 	if len(assignments) == 1 {
-		return g.callNode(ctx, assignments[0], excluded, cause)
+		return g.callNode(ctx, assignments[0], excluded, cause, nil)
 	}
-	outcomes := make([]outcome[T], len(assignments))
-	concurrent.RunParallel(len(assignments), func(i int) { outcomes[i] = g.callNode(ctx, assignments[i], excluded, cause) })
+	outcomes, siblings := make([]outcome[T], len(assignments)), newFanOut(len(assignments))
+	g.Router.callers.RunParallel(len(assignments), func(i int) { outcomes[i] = g.callNode(ctx, assignments[i], excluded, cause, siblings) })
 	result := outcome[T]{parts: make([]Part[T], 0, len(assignments))}
 	for _, other := range outcomes {
 		result.merge(other)
@@ -122,7 +122,7 @@ func (g *Gather[T]) callOthers(ctx context.Context, failed Assignment, excluded 
 // callNode makes the call on the calling goroutine. Only a slow call costs a
 // goroutine, for its hedge. Either the call's response is used or the hedge's
 // outcome, never both, so no range is served twice.
-func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
+func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, excluded []transport.NodeID, cause *apierror.Error, siblings *fanOut) outcome[T] {
 	if assignment.Node == 0 {
 		if cause == nil {
 			cause = apierror.New(apierror.Unavailable, "no replica is known")
@@ -131,17 +131,19 @@ func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, exclude
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	g.Router.hedges.recordCall()
+	g.Router.earlyHedges.recordCall()
+	start := time.Now()
 	var hedged atomic.Pointer[outcome[T]]
 	timer := time.AfterFunc(hedgeDelay, func() {
-		if result := g.runHedge(callContext, assignment, excluded); callContext.Err() == nil {
+		if result := g.runHedge(callContext, assignment, excluded, start); callContext.Err() == nil {
 			hedged.Store(&result)
 			cancel()
 		}
 	})
-	start := time.Now()
+	siblings.addCall(timer)
 	response, refusals, err := g.Call(callContext, g.Router.GetClient(assignment.Node), assignment.Ranges)
 	g.Router.getHealth(assignment.Node).recordLatency(time.Since(start))
-	timer.Stop()
+	siblings.finishCall(timer)
 	cancel()
 	if err == nil && len(refusals) == 0 {
 		if g.PassesBarrier {
@@ -150,7 +152,11 @@ func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, exclude
 		return outcome[T]{parts: []Part[T]{{assignment, response}}}
 	}
 	if result := hedged.Load(); result != nil {
-		g.Router.markSuspect(assignment.Node)
+		if time.Since(start) >= hedgeDelay {
+			g.Router.markSuspect(assignment.Node)
+		} else {
+			g.Router.getHealth(assignment.Node).recordLatency(hedgeDelay) // The true latency is unknown.
+		}
 		return *result
 	}
 	if err != nil {
@@ -193,18 +199,11 @@ func (g *Gather[T]) handleRefusals(ctx context.Context, part Part[T], refusals [
 // runHedge returns the outcome that should replace a slow call. If other
 // replicas cannot serve its ranges either, the call keeps its chance for as long
 // as its node responds, up to CallTimeout.
-func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []transport.NodeID) outcome[T] {
-	ctx, cancel := context.WithTimeout(ctx, g.CallTimeout-hedgeDelay)
+func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []transport.NodeID, start time.Time) outcome[T] {
+	ctx, cancel := context.WithDeadline(ctx, start.Add(g.CallTimeout))
 	defer cancel()
 	health := g.Router.getHealth(slow.Node)
-	for waited := hedgeDelay; waited < busyHedgeDelay; waited += silenceInterval {
-		if health.lastBarrier.getAge() > silenceInterval || !concurrent.Sleep(ctx, silenceInterval) {
-			break
-		}
-	}
-	for start := time.Now(); time.Since(start) < unbudgetedHedgeDelay && ctx.Err() == nil && !g.Router.hedges.trySpend(); {
-		concurrent.Sleep(ctx, silenceInterval)
-	}
+	g.Router.waitUntilHedgeIsDue(ctx, health, start)
 	cause := apierror.New(apierror.Unavailable, "node %s did not answer in time", g.Router.GetTable().GetNodeName(slow.Node))
 	if g.Budget != nil {
 		for g.Budget.TryReserve(g.HedgeBytes) != nil {
@@ -219,6 +218,22 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []tr
 		g.Router.WaitUntilUnresponsive(ctx, slow.Node, 1)
 	}
 	return result
+}
+
+// waitUntilHedgeIsDue applies the hedge budgets to a call that began at callStart.
+func (r *Router) waitUntilHedgeIsDue(ctx context.Context, health *nodeHealth, callStart time.Time) {
+	remaining := hedgeDelay - time.Since(callStart)
+	if remaining > 0 && r.earlyHedges.trySpend() || !concurrent.Sleep(ctx, remaining) {
+		return
+	}
+	for waited := hedgeDelay; waited < busyHedgeDelay; waited += silenceInterval {
+		if health.lastBarrier.getAge() > silenceInterval || !concurrent.Sleep(ctx, silenceInterval) {
+			break
+		}
+	}
+	for start := time.Now(); time.Since(start) < unbudgetedHedgeDelay && ctx.Err() == nil && !r.hedges.trySpend(); {
+		concurrent.Sleep(ctx, silenceInterval)
+	}
 }
 
 // GetRefusalError returns the error of refusal.

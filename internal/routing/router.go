@@ -26,11 +26,12 @@ type Transport interface {
 // Router holds a node's routing table and its view of other nodes' health. It
 // is safe for concurrent use.
 type Router struct {
-	hedges    hedgeBudget
-	getState  func() *cluster.State
-	transport Transport
-	self      transport.NodeID
-	local     peerpb.DataClient
+	// earlyHedges is for stragglers, which must not use up the hedges around a failed node.
+	hedges, earlyHedges hedgeBudget
+	getState            func() *cluster.State
+	transport           Transport
+	self                transport.NodeID
+	local               peerpb.DataClient
 
 	// tableMutex serializes replacements of table.
 	tableMutex sync.Mutex
@@ -42,6 +43,9 @@ type Router struct {
 	// healthVersion rises whenever a node becomes or stops being a suspect.
 	healthVersion atomic.Uint64
 	probes        *concurrent.Group
+	// callers make the calls of a Gather, and stopCallers ends the idle ones.
+	callers     *concurrent.Pool
+	stopCallers context.CancelFunc
 	// lastIsolation is when a request last found this node isolated.
 	lastIsolation timestamp
 }
@@ -49,14 +53,19 @@ type Router struct {
 // NewRouter returns a router over the metadata that getState returns. Calls to
 // the node itself go to localData without serialization.
 func NewRouter(getState func() *cluster.State, peers Transport, localData peerpb.DataServer) *Router {
+	ctx, cancel := context.WithCancel(context.Background())
 	return &Router{
+		callers: concurrent.NewPool(ctx), stopCallers: cancel,
 		getState: getState, transport: peers, self: peers.NodeID(),
 		local: localClient{localData}, probes: concurrent.NewGroup(),
 	}
 }
 
 // Close stops the router's background probes.
-func (r *Router) Close() { r.probes.Stop() }
+func (r *Router) Close() {
+	r.stopCallers()
+	r.probes.Stop()
+}
 
 // GetTable returns the current table, or nil before the cluster is initialized.
 func (r *Router) GetTable() *Table {

@@ -112,7 +112,7 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	}
 	decoder := wire.NewDecoder(*buffer)
 	ctx = s.addCall(ctx, id, time.Duration(decoder.ReadUvarint())*time.Microsecond)
-	t.runOnWorker(func() {
+	t.workers.Go(func() {
 		defer t.releaseCall(size)
 		defer BufferPool.Put(buffer)
 		defer s.cancelCall(id)
@@ -164,31 +164,6 @@ func (s *callServer) cancelCall(id uint64) {
 		delete(s.cancels, id)
 		cancel()
 	}
-}
-
-// runOnWorker prefers an idle worker, whose stack has already grown.
-func (t *Transport) runOnWorker(task func()) {
-	select {
-	case t.tasks <- task:
-		return
-	default:
-	}
-	// The calling goroutine is counted in t.goroutines, so Close is still waiting.
-	t.goroutines.Go(func() {
-		task()
-		defer t.workerCount.Add(-1)
-		if t.workerCount.Add(1) > maxIdleWorkers {
-			return
-		}
-		for {
-			select {
-			case next := <-t.tasks:
-				next()
-			case <-t.ctx.Done():
-				return
-			}
-		}
-	})
 }
 
 func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (any, error) {

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
 )
 
@@ -32,7 +33,6 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 	maxStreamsPerPeer     = 1024
-	maxIdleWorkers        = 32
 	defaultBudgetBytes    = 32 << 20
 
 	// keepaliveInterval is the smallest interval that gRPC allows a client.
@@ -83,9 +83,9 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// tasks is received from by idle workers.
-	tasks                     chan func()
-	workerCount, inboundCount atomic.Int64
+	// workers run handlers. Only members of goroutines start them.
+	workers      *concurrent.Pool
+	inboundCount atomic.Int64
 
 	mutex       sync.RWMutex
 	addresses   map[NodeID]string
@@ -109,7 +109,6 @@ func New(config Config) *Transport {
 	}
 	t := &Transport{
 		methods:     map[string]unaryMethod{},
-		tasks:       make(chan func()),
 		callClients: map[string]*callClient{},
 		config:      config,
 		frames:      frameClock{origin: time.Now()},
@@ -118,6 +117,7 @@ func New(config Config) *Transport {
 		connections: map[string]*grpc.ClientConn{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.workers = concurrent.NewPool(t.ctx)
 	t.streamHandlers = map[string]StreamHandler{callStreamName: t.serveCalls}
 	t.server = grpc.NewServer(
 		grpc.Creds(newCredentials(config.ServerTLS)),
@@ -176,6 +176,7 @@ func (t *Transport) Close() {
 	}
 	t.mutex.Unlock()
 	t.server.Stop()
+	defer t.workers.Wait()
 	defer t.goroutines.Wait()
 	// Stop has closed the listener already unless Serve was never called.
 	if err := t.config.Listener.Close(); err != nil && !errors.Is(err, net.ErrClosed) {
