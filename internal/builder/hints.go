@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/record"
@@ -24,6 +25,8 @@ const (
 	// that mean number of embeddings per batch, and resumes at twice as many.
 	minHintsPerBatch = 16
 	hintRateWindow   = 500 * time.Millisecond
+	// minHintChangesPerWorker makes a worker's share of sendHints outweigh the cost of waking it.
+	minHintChangesPerWorker = 256
 	// maxInboxBytes bounds the received hints of all feeds.
 	maxInboxBytes = 3 << 20
 	// hintsOverheadBytes is the size of a Hints value beside its encoding.
@@ -198,12 +201,21 @@ func (r *run) sendHints(step *replayStep) {
 		}
 		return
 	}
-	hints := Hints{ShardID: step.from.state.ID, LastSequence: step.to}
-	r.index.VisitHints(r.batch.changes[step.firstChange:step.endChange], func(changeIndex int, hint hnsw.Hint) {
-		hints.Encoded = append(binary.AppendUvarint(hints.Encoded, r.batch.sequences[step.firstChange+changeIndex]), byte(len(hint)))
+	changes, sequences := r.batch.changes[step.firstChange:step.endChange], r.batch.sequences[step.firstChange:]
+	parts := make([][]byte, concurrent.CountParts(len(changes), minHintChangesPerWorker, r.builder.config.Index.Workers))
+	concurrent.RunParts(len(changes), len(parts), func(part, start, end int) {
+		parts[part] = r.encodeHints(changes[start:end], sequences[start:])
+	})
+	step.from.hintSink(Hints{ShardID: step.from.state.ID, LastSequence: step.to, Encoded: slices.Concat(parts...)})
+}
+
+// encodeHints returns Hints.Encoded for applied changes with the given sequences.
+func (r *run) encodeHints(changes []index.Change, sequences []uint64) (encoded []byte) {
+	r.index.VisitHints(changes, func(changeIndex int, hint hnsw.Hint) {
+		encoded = append(binary.AppendUvarint(encoded, sequences[changeIndex]), byte(len(hint)))
 		for _, value := range hint {
-			hints.Encoded = binary.LittleEndian.AppendUint32(hints.Encoded, value)
+			encoded = binary.LittleEndian.AppendUint32(encoded, value)
 		}
 	})
-	step.from.hintSink(hints)
+	return encoded
 }

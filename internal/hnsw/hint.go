@@ -24,10 +24,10 @@ type Hint []uint32
 // PrefetchHints starts loading what AppendHint reads for slots.
 func (g *Graph) PrefetchHints(slots []uint32) {
 	g.codes.Prefetch(slots)
-	g.workers[0].prefetchNeighborhoods(slots, false)
+	g.prefetchNeighborhoods(slots, false)
 }
 
-// AppendHint appends the hint of a live slot.
+// AppendHint appends the hint of a live slot. Calls may overlap each other.
 func (g *Graph) AppendHint(hint Hint, slot uint32) Hint {
 	var buffer edgeBuffer
 	targets := g.edges.getRow(slot, 0).loadTargets(&buffer)

@@ -66,14 +66,14 @@ func (w *worker) scanWord(wordIndex int) {
 
 // prefetchNeighborhoods loads the codes of the out-neighbors of slots, and
 // optionally their rows.
-func (w *worker) prefetchNeighborhoods(slots []uint32, includeRows bool) {
-	w.edges.prefetch(slots, 0)
+func (g *Graph) prefetchNeighborhoods(slots []uint32, includeRows bool) {
+	g.edges.prefetch(slots, 0)
 	var buffer edgeBuffer
 	for _, slot := range slots {
-		neighbors := w.edges.getRow(slot, 0).loadTargets(&buffer)
-		w.codes.Prefetch(neighbors)
+		neighbors := g.edges.getRow(slot, 0).loadTargets(&buffer)
+		g.codes.Prefetch(neighbors)
 		if includeRows {
-			w.edges.prefetch(neighbors, 0)
+			g.edges.prefetch(neighbors, 0)
 		}
 	}
 }

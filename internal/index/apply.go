@@ -134,9 +134,7 @@ func (c *Change) getEmbedding() record.Embedding {
 func (x *Index) findRows() {
 	b := &x.batch
 	b.rows = slices.Grow(b.rows[:0], len(b.keys))[:len(b.keys)]
-	partCount := max(1, min(x.config.Workers, len(b.keys)/minLookupsPerWorker))
-	concurrent.RunParallelForwardingPanic(partCount, func(part int) {
-		start, end := part*len(b.keys)/partCount, (part+1)*len(b.keys)/partCount
+	concurrent.RunParts(len(b.keys), concurrent.CountParts(len(b.keys), minLookupsPerWorker, x.config.Workers), func(_, start, end int) {
 		x.table.FindRows(b.keys[start:end], b.rows[start:end])
 	})
 }

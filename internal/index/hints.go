@@ -10,7 +10,7 @@ const hintsPerGroup = 32
 
 // VisitHints calls visit, in order, with the index of each of changes that sets an
 // embedding, and the hint for its key's present embedding, if it has one. A hint is
-// valid only during its visit.
+// valid only during its visit. Calls may overlap each other, but no other writer method.
 func (x *Index) VisitHints(changes []Change, visit func(changeIndex int, hint hnsw.Hint)) {
 	var (
 		indexes     [hintsPerGroup]int
