@@ -5,7 +5,7 @@ import "time"
 const (
 	// catchUpDelay lets a restarted replica catch up by itself, as it usually does,
 	// before CatchUpRate applies.
-	catchUpDelay = 15 * time.Second
+	catchUpDelay = 5 * time.Second
 	// recoveryGrace is the time for a replica that serves again to clear its backlog.
 	recoveryGrace = 5 * time.Second
 	// rateHorizon bounds both the credit and the debt of a limited rate.

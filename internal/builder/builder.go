@@ -42,12 +42,14 @@ type Config struct {
 	Index          index.Config
 	Logger         *slog.Logger
 	Retention      Retention
-	// CatchUpWorkers, if higher, replaces Index.Workers until the replicas are ready.
+	// CatchUpWorkers, if higher, replaces Index.Workers until the replicas are ready
+	// and their lag has fallen to CatchUpLag.
 	CatchUpWorkers int
+	CatchUpLag     time.Duration
 	// Preload, if not nil, is from StartPreload with the same file and Index.
 	Preload *Preload
-	// MinCheckpointInterval overrides the default of 10 s.
-	MinCheckpointInterval time.Duration
+	// CheckpointInterval overrides the default of 10 s.
+	CheckpointInterval time.Duration
 }
 
 // Builder is safe for concurrent use.
@@ -79,8 +81,8 @@ type Builder struct {
 
 // New returns a builder. Attach the stored replicas, then call Start.
 func New(config Config) *Builder {
-	if config.MinCheckpointInterval == 0 {
-		config.MinCheckpointInterval = 10 * time.Second
+	if config.CheckpointInterval == 0 {
+		config.CheckpointInterval = 10 * time.Second
 	}
 	history := logHistory{retention: config.Retention}
 	b := &Builder{config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}

@@ -20,10 +20,13 @@ const (
 	checkpointSliceBytes = 1 << 20
 	maxWatermarkCount    = 1 << 16
 
-	// A checkpoint is due when a restart would repeat maxReplayTime of work, or
-	// any work after idleCheckpointFactor times the minimum interval.
-	maxReplayTime        = 1500 * time.Millisecond
+	// A checkpoint is due after Config.CheckpointInterval if a restart would repeat
+	// dueBusyShare of that time, at once if it would repeat urgentBusyShare, and
+	// after idleCheckpointFactor intervals if it would repeat anything.
+	dueBusyShare         = 0.15
+	urgentBusyShare      = 0.4
 	idleCheckpointFactor = 6
+	checksPerInterval    = 40
 	// A busy builder yields this part of each turn's time to a checkpoint in progress.
 	checkpointShareDivisor = 3
 	maxCheckpointYield     = 40 * time.Millisecond
@@ -95,16 +98,12 @@ func (c *loadedCheckpoint) readHeader(reader io.Reader) error {
 func (r *run) saveCheckpoints() error {
 	config := r.builder.config
 	previous := time.Now()
-	for delay := config.MinCheckpointInterval; ; {
-		if !concurrent.Sleep(r.ctx, delay) {
-			return nil
-		}
-		delay = config.MinCheckpointInterval / 10
+	for delay := time.Duration(0); concurrent.Sleep(r.ctx, max(delay, config.CheckpointInterval/checksPerInterval)); {
 		r.turn.Lock()
-		busyTime := r.busyTime
+		busyTime, isCatchingUp := r.busyTime, r.catchUp.isActive
 		r.turn.Unlock()
 		start := time.Now()
-		if busyTime == 0 || busyTime < maxReplayTime && start.Sub(previous) < idleCheckpointFactor*config.MinCheckpointInterval {
+		if delay = 0; !isCheckpointDue(config.CheckpointInterval, start.Sub(previous), busyTime, isCatchingUp) {
 			continue
 		}
 		// The change log is kept until a checkpoint succeeds, so a failure, such as
@@ -112,8 +111,18 @@ func (r *run) saveCheckpoints() error {
 		if err := r.saveCheckpoint(r.ctx); err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
 			config.Logger.Warn("could not write the index checkpoint", "error", err)
 		}
-		previous, delay = time.Now(), max(config.MinCheckpointInterval, checkpointRestFactor*time.Since(start))
+		previous, delay = time.Now(), checkpointRestFactor*time.Since(start)
 	}
+	return nil
+}
+
+// isCheckpointDue takes the time since the previous checkpoint, and the builder's
+// time that a restart from it would repeat. See journal/restart.md.
+func isCheckpointDue(interval, elapsed, busyTime time.Duration, isCatchingUp bool) bool {
+	busyShare := float64(busyTime) / float64(interval)
+	return busyShare >= urgentBusyShare && !isCatchingUp ||
+		busyShare >= dueBusyShare && elapsed >= interval ||
+		busyTime > 0 && elapsed >= idleCheckpointFactor*interval
 }
 
 // listWatermarks returns the watermarks of the feeds that have one, and the

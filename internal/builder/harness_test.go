@@ -46,7 +46,7 @@ func startNodeWithBudget(t *testing.T, fs vfs.FS, retention builder.Retention, b
 	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
 	n.state = machinetest.LoadState(t, n.store)
 	n.builder = builder.New(builder.Config{
-		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: slog.New(slog.DiscardHandler), MinCheckpointInterval: time.Hour,
+		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: slog.New(slog.DiscardHandler), CheckpointInterval: time.Hour,
 		Retention: retention,
 		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: 2},
 	})

@@ -200,7 +200,7 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err := r.updateCatchUp(isBacklogged); err != nil {
+	if err := r.updateCatchUp(); err != nil {
 		return false, err
 	}
 	hasSwept := r.advanceSweep(time.Since(start), isBacklogged || r.catchUp.isActive)

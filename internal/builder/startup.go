@@ -7,9 +7,6 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 )
 
-// maxCatchUpOverrun bounds how long ready feeds with a backlog prolong a catch-up.
-const maxCatchUpOverrun = 2 * time.Second
-
 // loadedCheckpoint is the content of a checkpoint.
 type loadedCheckpoint struct {
 	index      *index.Index
@@ -65,44 +62,43 @@ func (r *run) prefetchChanges() {
 	}
 }
 
-// catchUp lasts from a moment at which no feed is ready until all are. The node
-// then answers few queries or none, so the index gets every processor and defers sweeps.
+// catchUp lasts from a moment at which no feed is ready until all are, and lag by at
+// most Config.CatchUpLag. The node answers few queries meanwhile, so the index gets
+// every processor and defers sweeps.
 type catchUp struct {
-	isActive       bool
-	start, readyAt time.Time
+	isActive bool
+	start    time.Time
 }
 
-// updateCatchUp is called in each turn. isBacklogged refers to the ready feeds.
-func (r *run) updateCatchUp(isBacklogged bool) error {
-	readyCount, recoveringCount := r.builder.countFeeds()
+func (r *run) updateCatchUp() error {
 	c, config := &r.catchUp, &r.builder.config
-	if recoveringCount > 0 && (c.isActive || readyCount == 0) {
-		if c.readyAt = time.Now(); c.isActive {
-			return nil
-		}
-		c.isActive, c.start = true, c.readyAt
+	readyCount, recoveringCount, maxLag := r.builder.summarizeFeeds()
+	switch {
+	case !c.isActive && readyCount == 0 && recoveringCount > 0:
+		*c = catchUp{isActive: true, start: time.Now()}
 		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
-	}
-	if !c.isActive || isBacklogged && time.Since(c.readyAt) < maxCatchUpOverrun {
+	case c.isActive && recoveringCount == 0 && maxLag <= config.CatchUpLag:
+		c.isActive = false
+		config.Logger.Info("the index caught up with the store", "duration", time.Since(c.start))
+		return r.index.SetWorkerCount(config.Index.Workers)
+	default:
 		return nil
 	}
-	config.Logger.Info("the index caught up with the store", "ready_after", c.readyAt.Sub(c.start), "duration", time.Since(c.start))
-	c.isActive = false
-	return r.index.SetWorkerCount(config.Index.Workers)
 }
 
-// countFeeds omits the feeds that wait for deletes, which may take any time.
-func (b *Builder) countFeeds() (readyCount, recoveringCount int) {
+// summarizeFeeds omits the feeds that wait for deletes, which may take any time.
+// maxLag is that of the ready feeds.
+func (b *Builder) summarizeFeeds() (readyCount, recoveringCount int, maxLag time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, feed := range b.feeds {
 		if feed.isReadyLocked() {
-			readyCount++
+			readyCount, maxLag = readyCount+1, max(maxLag, feed.getLagLocked())
 		} else if !feed.isIndexFull {
 			recoveringCount++
 		}
 	}
-	return readyCount, recoveringCount
+	return readyCount, recoveringCount, maxLag
 }
 
 func (c *Config) getCatchUpWorkerCount() int { return max(c.CatchUpWorkers, c.Index.Workers) }

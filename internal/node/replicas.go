@@ -29,12 +29,12 @@ func getIndexWorkerCount() int {
 	return max(min(count-2, count*3/4, maxIndexWorkers), 1)
 }
 
-func (n *node) getBuilderConfig(schema *record.Schema) builder.Config {
+func (n *node) getBuilderConfig(state *cluster.State) builder.Config {
 	return builder.Config{
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
 		Retention:      builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.directory.limitRetention(n.config.ChangeRetentionBytes), IsDiskLow: n.directory.isLow},
-		CatchUpWorkers: min(runtime.GOMAXPROCS(0), maxIndexWorkers), Preload: n.preload,
-		Index: index.Config{Schema: schema, Budget: n.indexBudget, Workers: getIndexWorkerCount(), ReservedBytesPerRecord: keydir.BytesPerEntry},
+		CatchUpWorkers: min(runtime.GOMAXPROCS(0), maxIndexWorkers), CatchUpLag: state.LagBound / 2, Preload: n.preload,
+		Index: index.Config{Schema: state.Schema, Budget: n.indexBudget, Workers: getIndexWorkerCount(), ReservedBytesPerRecord: keydir.BytesPerEntry},
 	}
 }
 
@@ -42,7 +42,7 @@ func (n *node) getBuilderConfig(schema *record.Schema) builder.Config {
 func (n *node) preloadIndex() {
 	// Opening the cluster's files reports any error.
 	if state, _ := n.directory.readClusterState(); state != nil {
-		n.preload = builder.StartPreload(n.getBuilderConfig(state.Schema))
+		n.preload = builder.StartPreload(n.getBuilderConfig(state))
 		n.closers = append(n.closers, n.preload.Close)
 	}
 }
@@ -55,7 +55,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 		return nil
 	}
 	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
-	data.Builder = builder.New(n.getBuilderConfig(state.Schema))
+	data.Builder = builder.New(n.getBuilderConfig(state))
 	var err error
 	data.Replicas, err = shard.Open(shard.Config{
 		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
