@@ -7,12 +7,14 @@
 package resultstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -32,6 +34,9 @@ const (
 	stopSublevelCount = 40
 
 	bufferedResultBytes = 100
+
+	// compactionTimeout ends CompactDeleted on a full disk, where Pebble retries forever.
+	compactionTimeout = 5 * time.Second
 )
 
 // Group identifies results that are scanned and deleted together.
@@ -75,6 +80,8 @@ type Store struct {
 	activeBytes, sealedBytes int
 	// writeCount changes after results are written to Pebble.
 	writeCount uint64
+	// deleted holds the groups that await CompactDeleted.
+	deleted []Group
 }
 
 // Open opens or creates the store in config.Directory, and locks it.
@@ -169,7 +176,30 @@ func (s *Store) DeleteGroups(groups []Group) (err error) {
 		start, end := group.getBounds()
 		err = errors.Join(err, s.db.DeleteRange(start, end, pebble.NoSync))
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deleted = append(s.deleted, groups...)
 	return err
+}
+
+// CompactDeleted frees the disk space of the deleted groups. Pebble would leave it
+// until later writes cause a compaction, which takes minutes under load.
+func (s *Store) CompactDeleted(ctx context.Context) error {
+	s.mutex.Lock()
+	groups := s.deleted
+	s.deleted = nil
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
+	defer cancel()
+	for _, group := range groups {
+		start, end := group.getBounds()
+		if err := s.db.Compact(ctx, start, end, false); ctx.Err() != nil {
+			break // A later compaction frees the rest.
+		} else if err != nil {
+			return classifyError(err)
+		}
+	}
+	return nil
 }
 
 // ListGroups returns the groups that have persisted results.

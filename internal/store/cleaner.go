@@ -78,7 +78,7 @@ func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
 	if hasCleaned {
 		cleanError = s.cleanSegment(segment)
 	}
-	return hasCleaned, errors.Join(err, cleanError, s.log.RemoveRetired(s.isSegmentPinned))
+	return hasCleaned, errors.Join(err, cleanError, s.log.RemoveRetired(s.isSegmentPinned), s.results.CompactDeleted(s.ctx))
 }
 
 func (s *Store) isSegmentPinned(segment datalog.Segment) bool {
