@@ -43,9 +43,9 @@ type Config struct {
 	Logger         *slog.Logger
 	Retention      Retention
 	// CatchUpWorkers, if higher, replaces Index.Workers until the replicas are ready
-	// and their lag has fallen to CatchUpLag.
+	// and IsCaughtUp, unless it is nil, reports true.
 	CatchUpWorkers int
-	CatchUpLag     time.Duration
+	IsCaughtUp     func() bool
 	// Preload, if not nil, is from StartPreload with the same file and Index.
 	Preload *Preload
 	// CheckpointInterval overrides the default of 10 s.

@@ -62,9 +62,9 @@ func (r *run) prefetchChanges() {
 	}
 }
 
-// catchUp lasts from a moment at which no feed is ready until all are, and lag by at
-// most Config.CatchUpLag. The node answers few queries meanwhile, so the index gets
-// every processor and defers sweeps.
+// catchUp lasts from a moment at which no feed is ready until all are, and
+// Config.IsCaughtUp agrees. The node answers few queries meanwhile, so the index
+// gets every processor and defers sweeps.
 type catchUp struct {
 	isActive bool
 	start    time.Time
@@ -72,33 +72,32 @@ type catchUp struct {
 
 func (r *run) updateCatchUp() error {
 	c, config := &r.catchUp, &r.builder.config
-	readyCount, recoveringCount, maxLag := r.builder.summarizeFeeds()
+	readyCount, recoveringCount := r.builder.countFeeds()
 	switch {
 	case !c.isActive && readyCount == 0 && recoveringCount > 0:
 		*c = catchUp{isActive: true, start: time.Now()}
 		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
-	case c.isActive && recoveringCount == 0 && maxLag <= config.CatchUpLag:
+	case c.isActive && recoveringCount == 0 && (config.IsCaughtUp == nil || config.IsCaughtUp()):
 		c.isActive = false
-		config.Logger.Info("the index caught up with the store", "duration", time.Since(c.start))
+		config.Logger.Info("the index caught up", "duration", time.Since(c.start))
 		return r.index.SetWorkerCount(config.Index.Workers)
 	default:
 		return nil
 	}
 }
 
-// summarizeFeeds omits the feeds that wait for deletes, which may take any time.
-// maxLag is that of the ready feeds.
-func (b *Builder) summarizeFeeds() (readyCount, recoveringCount int, maxLag time.Duration) {
+// countFeeds omits the feeds that wait for deletes, which may take any time.
+func (b *Builder) countFeeds() (readyCount, recoveringCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, feed := range b.feeds {
 		if feed.isReadyLocked() {
-			readyCount, maxLag = readyCount+1, max(maxLag, feed.getLagLocked())
+			readyCount++
 		} else if !feed.isIndexFull {
 			recoveringCount++
 		}
 	}
-	return readyCount, recoveringCount, maxLag
+	return readyCount, recoveringCount
 }
 
 func (c *Config) getCatchUpWorkerCount() int { return max(c.CatchUpWorkers, c.Index.Workers) }

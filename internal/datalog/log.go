@@ -167,6 +167,13 @@ func (l *Log) Prefetch(slot Slot, offset uint32, size int) {
 	}
 }
 
+// PrefetchSegment is like Prefetch, for all of a segment from offset on.
+func (l *Log) PrefetchSegment(segment Segment, offset uint64) {
+	if file := (*l.files.Load())[GetSlot(segment.Number)]; file != nil {
+		safefile.Prefetch(file, int64(offset), int64(segment.Size))
+	}
+}
+
 // AppendLocation appends the bytes at location, which the caller must verify.
 func (l *Log) AppendLocation(buffer []byte, location Location) ([]byte, error) {
 	return l.appendRead(buffer, location.GetSlot(), location.GetOffset(), location.GetSize())

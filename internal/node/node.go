@@ -21,7 +21,6 @@ import (
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/metrics"
 	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/spill"
 	"github.com/lagbound/lagbound/internal/store"
 	"github.com/lagbound/lagbound/internal/transport"
@@ -123,42 +122,6 @@ func (n *node) start(sockets listeners) error {
 	go n.runMonitor(monitorContext)
 	n.config.Logger.Info("started", "version", n.config.Version, "name", n.config.Name, "node_id", nodeID, "memory_limit_bytes", n.plan.Limit,
 		"http", self.http, "grpc", self.grpc, "peer", self.peer, "tls", n.credentials.identity != nil, "tokens", n.credentials.tokens != nil)
-	return nil
-}
-
-func (n *node) openStorage() (err error) {
-	start := time.Now()
-	n.store, err = store.Open(store.Config{
-		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
-		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.directory.isFull,
-		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
-	})
-	if err != nil {
-		return err
-	}
-	n.registerCloser("store", n.store.Close)
-	storeDuration := time.Since(start)
-	n.service = dataservice.New(dataservice.Config{
-		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
-		UnindexedBytes: n.plan.Unindexed, CompleteReport: n.completeReport,
-	})
-	peerpb.RegisterDataServer(n.transport, n.service)
-	peerpb.RegisterChangeLogServer(n.transport, dataservice.NewChangeLogServer(n.service))
-	peerpb.RegisterBackfillServer(n.transport, dataservice.NewBackfillServer(n.service))
-	backups := dataservice.NewBackupServer(n.service)
-	peerpb.RegisterBackupServer(n.transport, backups)
-	n.registerCloser("backup snapshots", backups.Close)
-	n.hints = hints.New(n.transport, n.config.Logger)
-	n.closers = append(n.closers, n.closeData, n.transport.Close)
-	n.host, err = multiraft.Open(multiraft.Config{
-		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
-		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
-	})
-	if err != nil {
-		return err
-	}
-	n.registerCloser("Raft host", n.host.Close)
-	n.config.Logger.Info("opened the storage", "store_duration", storeDuration, "raft_log_duration", time.Since(start)-storeDuration)
 	return nil
 }
 

@@ -33,9 +33,19 @@ func (n *node) getBuilderConfig(state *cluster.State) builder.Config {
 	return builder.Config{
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
 		Retention:      builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.directory.limitRetention(n.config.ChangeRetentionBytes), IsDiskLow: n.directory.isLow},
-		CatchUpWorkers: min(runtime.GOMAXPROCS(0), maxIndexWorkers), CatchUpLag: state.LagBound / 2, Preload: n.preload,
+		CatchUpWorkers: min(runtime.GOMAXPROCS(0), maxIndexWorkers), IsCaughtUp: n.isCaughtUp, Preload: n.preload,
 		Index: index.Config{Schema: state.Schema, Budget: n.indexBudget, Workers: getIndexWorkerCount(), ReservedBytesPerRecord: keydir.BytesPerEntry},
 	}
+}
+
+// isCaughtUp reports whether every replica that can serve does, with half the lag
+// bound to spare.
+func (n *node) isCaughtUp() bool {
+	data := n.data.Load()
+	return data != nil && !slices.ContainsFunc(data.Replicas.List(), func(replica *shard.Replica) bool {
+		status := replica.GetIndexStatus()
+		return !status.IndexFull && (!status.Serving || status.Lag > data.LagBound/2)
+	})
 }
 
 // preloadIndex lets the index checkpoint load while the store and the Raft log open.

@@ -105,3 +105,13 @@ func CreateDirectory(fs vfs.FS, path string) error {
 	}
 	return SyncDirectory(fs, parent)
 }
+
+// Prefetch starts to read a part of file into the page cache. A scan that follows
+// then waits for many concurrent reads instead of one at a time.
+func Prefetch(file vfs.File, offset, end int64) {
+	// Linux may shorten a longer request.
+	const stepBytes = 128 << 10
+	for ; offset < end; offset += stepBytes {
+		_ = file.Prefetch(offset, min(stepBytes, end-offset)) // The read that follows reports any error.
+	}
+}

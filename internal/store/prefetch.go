@@ -17,9 +17,8 @@ const (
 	minSlowReadCount = 2
 	// scanPrefetchCount is the number of items that a scan prefetches at a time.
 	scanPrefetchCount = 128
-	// PrefetchChanges works in steps, because Linux may shorten a longer request.
-	changePrefetchStepBytes = 128 << 10
-	maxChangePrefetchBytes  = 256 << 20
+	// maxChangePrefetchSegments keeps PrefetchChanges from evicting what it has read.
+	maxChangePrefetchSegments = 8
 )
 
 // clockOrigin lets time.Since read only the monotonic clock, unlike time.Now.
@@ -122,11 +121,9 @@ func (s *Store) PrefetchChanges(ctx context.Context, state *ShardState, after ui
 	if !exists || first < 0 {
 		return
 	}
-	remainingBytes := maxChangePrefetchBytes
-	for _, segment := range segments[first:] {
-		for offset := uint64(0); offset < segment.Size && remainingBytes > 0 && ctx.Err() == nil; offset += changePrefetchStepBytes {
-			s.log.Prefetch(datalog.GetSlot(segment.Number), uint32(offset), changePrefetchStepBytes)
-			remainingBytes -= changePrefetchStepBytes
+	for _, segment := range segments[first:min(first+maxChangePrefetchSegments, len(segments))] {
+		if ctx.Err() == nil {
+			s.log.PrefetchSegment(segment, 0)
 		}
 	}
 }

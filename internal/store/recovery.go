@@ -88,6 +88,7 @@ func (s *Store) replayLog() error {
 		if segment.Number == start.Segment {
 			offset = start.Offset
 		}
+		s.log.PrefetchSegment(segment, offset)
 		if err := s.log.ScanFrames(segment, offset, func(frame *datalog.Frame) error { return s.replayFrame(frame, &replayed) }); err != nil {
 			return err
 		}

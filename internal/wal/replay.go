@@ -122,6 +122,7 @@ func (l *Log) locateEntries(older *segment, entryCounts map[*GroupLog]uint64) er
 		}
 		return nil
 	}
+	safefile.Prefetch(older.file, 0, older.size)
 	reader, err := newFrameReader(older)
 	for err == nil && reader.offset < older.size {
 		if err = reader.readSyncedFrame(); err == nil {

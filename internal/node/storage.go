@@ -1,0 +1,69 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/dataservice"
+	"github.com/lagbound/lagbound/internal/hints"
+	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/store"
+)
+
+// openStorage opens the store and the Raft log concurrently, since both wait for
+// the disk, and registers the services that depend on them.
+func (n *node) openStorage() error {
+	start := time.Now()
+	var errs [2]error
+	var durations [2]time.Duration
+	concurrent.RunParallel(2, func(i int) {
+		errs[i] = []func() error{n.openStore, n.openRaftHost}[i]()
+		durations[i] = time.Since(start)
+	})
+	if n.store != nil {
+		n.registerCloser("store", n.store.Close)
+		n.registerServices()
+	}
+	if n.host != nil {
+		n.registerCloser("Raft host", n.host.Close)
+	}
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	n.config.Logger.Info("opened the storage", "store_duration", durations[0], "raft_log_duration", durations[1])
+	return nil
+}
+
+func (n *node) openStore() (err error) {
+	n.store, err = store.Open(store.Config{
+		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
+		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.directory.isFull,
+		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
+	})
+	return err
+}
+
+func (n *node) openRaftHost() (err error) {
+	n.host, err = multiraft.Open(multiraft.Config{
+		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
+		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
+	})
+	return err
+}
+
+func (n *node) registerServices() {
+	n.service = dataservice.New(dataservice.Config{
+		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
+		UnindexedBytes: n.plan.Unindexed, CompleteReport: n.completeReport,
+	})
+	peerpb.RegisterDataServer(n.transport, n.service)
+	peerpb.RegisterChangeLogServer(n.transport, dataservice.NewChangeLogServer(n.service))
+	peerpb.RegisterBackfillServer(n.transport, dataservice.NewBackfillServer(n.service))
+	backups := dataservice.NewBackupServer(n.service)
+	peerpb.RegisterBackupServer(n.transport, backups)
+	n.registerCloser("backup snapshots", backups.Close)
+	n.hints = hints.New(n.transport, n.config.Logger)
+	n.closers = append(n.closers, n.closeData, n.transport.Close)
+}
