@@ -17,6 +17,8 @@ import (
 const (
 	// sliceKeyCount bounds the base records and index rows of one comparison.
 	sliceKeyCount = 1024
+	// During a catch-up, larger slices let row writes overlap more of the graph's work.
+	catchUpSliceKeyCount = maxBatchChanges
 	// exhaustedRetryDelay separates passes over a range that does not fit.
 	exhaustedRetryDelay = 5 * time.Second
 )
@@ -46,15 +48,15 @@ type comparison struct {
 }
 
 // compareSlice adds to differences the changes that would make the index equal
-// to the base store, for a bounded number of keys above after.
-func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, differences *batch) (comparison, error) {
+// to the base store, for up to keyCount keys above after.
+func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, keyCount int, differences *batch) (comparison, error) {
 	rows, err := r.index.Query(ctx, index.QueryRequest{
-		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: sliceKeyCount,
+		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: keyCount,
 	})
 	if err != nil {
 		return comparison{}, err
 	}
-	result := comparison{isFinal: len(rows) < sliceKeyCount}
+	result := comparison{isFinal: len(rows) < keyCount}
 	if !result.isFinal {
 		result.last = rows[len(rows)-1].Key
 	}
@@ -75,7 +77,7 @@ func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after rec
 		if outcome != index.Equal {
 			differences.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding})
 		}
-		if recordCount++; recordCount == sliceKeyCount || !differences.hasRoom(1, 1) {
+		if recordCount++; recordCount == keyCount || !differences.hasRoom(1, 1) {
 			result.last, result.isFinal, rows = key, false, nil
 			return false, err
 		}
@@ -92,7 +94,11 @@ func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after rec
 // A pass that ends without enough memory starts again at its retryAt.
 func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err error) {
 	r.batch.reset()
-	result, err := r.compareSlice(r.ctx, pass.keyRange, pass.cursor, &r.batch)
+	keyCount := sliceKeyCount
+	if r.catchUp.isActive {
+		keyCount = catchUpSliceKeyCount
+	}
+	result, err := r.compareSlice(r.ctx, pass.keyRange, pass.cursor, keyCount, &r.batch)
 	if err != nil {
 		return false, err
 	}
