@@ -189,3 +189,31 @@ contrast and 7% took the widest search, so a query computed 894 distances where 
 64 now scales the upper beams, the widest beam and the contrast thresholds by ef/64, and an outlier is settled without a
 second search. That leaves 291 distances. The price is lower recall for difficult queries at a small ef. The narrower beam that the
 coordinator gives one of many nodes is not the client's choice, and keeps the full widening.
+
+## Excluded neighborhoods on a large node
+
+The scan for an excluded neighborhood is linear in the matches. The wide beams that serve a query outside the data reached
+only 0.965 with a beam of 1,024, so wider ones were compared on `BenchmarkSearch`'s data at 4,000,000 rows. CPU time and
+recall over 40 queries, at a load average above 70, for the filter "all but the query's category" (95%):
+
+| beams above layer 0 and on it | scan | 384, 1,024 | 2,048, 256 | 2,048, 1,024 | 6,000, 512 |
+|---|---|---|---|---|---|
+| ms, recall | 58, 1.0 | 6.6, 0.993 | 8.4, 0.938 | 9.9, 0.993 | 16.8, 0.980 |
+
+Only the beam on layer 0 matters. The choice is 384 and 1,536, or 64 per candidate if that is more, where the expected cost is
+at most a quarter of the scan's. It still passes through rejected slots, so it finds scattered matches near the query.
+At 10,000,000 rows, over 100 queries:
+
+| filter | scan | chosen plan |
+|---|---|---|
+| all but the query's category, 95% | 111 ms | 7.4 ms, recall 0.989 |
+| other clusters only, 45% | 80 ms | 30 ms, recall 0.985 |
+| other clusters only, 10% and 1% | 29 and 6 ms | the scan |
+| all but the query's category, and price 5% | 39 ms | the scan |
+
+**Wrong guess:** that the filter's selectivity predicts the cost. In the benchmark's 50% category class, only miscategorized
+listings match near the query, and the class was slower in a first version. The estimate now uses the share that the
+first traversal accepted beyond its nearest match, and at 3,000,000 rows that class never takes the wide traversal.
+
+What remains: selective filters still scan, and so does an excluded region too large for the first traversal to cross.
+Wide traversals run one at a time on a node once they remember more than 16,000 slots.

@@ -56,7 +56,7 @@ dependent cache miss to each step.
 
 int8 stays.
 
-- One more cold read costs 110 to 130 us of wall time, over twice the whole traversal. **1 bit** needs 10 to 50 more.
+- One more cold read costs about 120 us of wall time, over twice the whole traversal. **1 bit** needs 10 to 50 more.
 - The **screen** costs 17% more code memory, and wins about 8 us on one dataset of three.
 - **4 bits** is close. It saves about 10 us on the clustered data and half the memory, and costs four more reads on the
   only real data. Its quantization step is about 13 times as large (computed, not measured), so the lower bounds of an

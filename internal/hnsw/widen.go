@@ -76,6 +76,12 @@ func (s *Searcher) Widen() bool {
 	return s.minEf > t.width
 }
 
+// WidenFully selects the widest upper beams, whatever the limit on the effort, and
+// a beam of at least minEf on layer 0. It is for results that lie in many clusters.
+func (s *Searcher) WidenFully(minEf int) {
+	s.effort, s.widthIndex, s.minEf = 1, len(searchWidths)-1, minEf
+}
+
 func (s *Searcher) computeEfFactor() int {
 	items := s.traversal.beam.items
 	if s.traversal.nearestLive == noCandidate || len(items) < s.traversal.width {

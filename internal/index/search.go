@@ -73,20 +73,9 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	if err := request.validate(x.config.Schema.Dimensions); err != nil {
 		return nil, err
 	}
-	s := search{reader: x.newReader(ctx), request: &request, results: topN[Candidate]{
-		limit: request.Limit, compare: compareCandidates, getRank: getCandidateRank, after: request.After,
-		getKey: func(candidate Candidate) record.Key { return candidate.Key },
-	}}
+	s := x.newSearch(ctx, &request)
 	defer s.close()
-	s.maxMatchesPerSlice = min(s.maxMatchesPerSlice, scanBytesPerSlice/len(request.Embedding))
-	err := s.begin(request.Scope, func() error {
-		matchCount := s.matcher.Estimate()
-		s.collection = s.planCollection()
-		if !request.Exact {
-			s.traversal = s.planTraversal(matchCount)
-		}
-		return nil
-	})
+	err := s.makePlans()
 	complete := false
 	if err == nil && s.traversal.ef > 0 {
 		complete, err = s.traverseGraph()
@@ -98,6 +87,25 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 		return nil, err
 	}
 	return s.results.compact(), nil
+}
+
+func (x *Index) newSearch(ctx context.Context, request *SearchRequest) search {
+	return search{reader: x.newReader(ctx), request: request, results: topN[Candidate]{
+		limit: request.Limit, compare: compareCandidates, getRank: getCandidateRank, after: request.After,
+		getKey: func(candidate Candidate) record.Key { return candidate.Key },
+	}}
+}
+
+func (s *search) makePlans() error {
+	s.maxMatchesPerSlice = min(s.maxMatchesPerSlice, scanBytesPerSlice/len(s.request.Embedding))
+	return s.begin(s.request.Scope, func() error {
+		matchCount := s.matcher.Estimate()
+		s.collection = s.planCollection()
+		if !s.request.Exact {
+			s.traversal = s.planTraversal(matchCount)
+		}
+		return nil
+	})
 }
 
 func (r *SearchRequest) validate(dimensions int) error {

@@ -22,6 +22,9 @@ const (
 	maxVisitCount = 128 << 10
 	// maxExcludedSlots is the size of an excluded neighborhood that a traversal tolerates.
 	maxExcludedSlots = 48
+	// A traversal around an excluded neighborhood needs a beam of wideEfPerResult per
+	// candidate, and at least minWideEf. It replaces a scan that costs wideSpeedup times as much.
+	wideEfPerResult, minWideEf, wideSpeedup = 64, 1536, 4
 	// maxSharedRows bounds the rows that one slice reads from the lists of shared slots.
 	maxSharedRows = 16 << 10
 	// sharedRowsPerBatch is the number of a slot's rows that are filtered at a time.
@@ -37,6 +40,8 @@ type traversalPlan struct {
 	isFiltered    bool
 	// scanTests is the number of slots that a filtered traversal tests in the time of a scan.
 	scanTests float64
+	// isWide is set by planWideTraversal.
+	isWide bool
 }
 
 // planTraversal compares a traversal with a scan of the matches' codes. Costs
@@ -56,7 +61,7 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 	if s.index.config.Schema.Metric == vector.Dot {
 		ef += (dotEfFactor - 1) * min(ef, 2*hnsw.DefaultEf)
 	}
-	expectedVisits := baseVisits + visitsPerEf*float64(ef)/math.Pow(selectivity, visitExponent)
+	expectedVisits := estimateVisits(ef, selectivity)
 	isFiltered, scanTests := !s.matcher.MatchesAll(), scanCost/testCost
 	if expectedVisits > min(scanVisits, maxVisitCount) || isFiltered && acceptedPerEf*float64(ef)/selectivity > scanTests {
 		return traversalPlan{}
@@ -66,6 +71,26 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 		ef: ef, maxVisits: int(min(maxVisits, maxVisitCount)), maxWideVisits: int(min(scanVisits, maxVisitCount)),
 		selectivity: selectivity, isFiltered: isFiltered, scanTests: scanTests,
 	}
+}
+
+func estimateVisits(ef int, selectivity float64) float64 {
+	return baseVisits + visitsPerEf*float64(ef)/math.Pow(selectivity, visitExponent)
+}
+
+// planWideTraversal follows a traversal that met an excluded neighborhood. It reports
+// whether one that is wide enough to enter all near clusters costs far less than a scan.
+func (s *search) planWideTraversal(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor, acceptedCount int) bool {
+	plan, ef := &s.traversal, max(minWideEf, wideEfPerResult*s.request.Limit)
+	// Beyond the nearest match, the filter may accept far less than its selectivity.
+	fartherCount := len(s.rejectedSlots) - s.countNearerRejected(neighbors[0].Distance)
+	selectivity := min(plan.selectivity, float64(acceptedCount)/float64(acceptedCount+fartherCount))
+	testCount := float64(len(s.rejectedSlots)) + acceptedPerEf*float64(ef)/selectivity
+	if s.index.config.Schema.Metric == vector.Dot || wideSpeedup*testCount > plan.scanTests || estimateVisits(ef, selectivity) > maxVisitCount {
+		return false
+	}
+	plan.isWide, plan.maxVisits = true, plan.maxWideVisits
+	searcher.WidenFully(ef)
+	return true
 }
 
 // traverseGraph offers the rows of the nearest slots. It reports false if the
@@ -96,8 +121,14 @@ func (s *search) traverseGraph() (complete bool, err error) {
 		}
 		s.rejectedSlots, acceptedCount = s.rejectedSlots[:0], 0
 		neighbors, complete = searcher.Search(neighbors[:0], s.traversal.ef, accept, s.traversal.maxVisits)
-		if err != nil || !complete || s.isNeighborhoodExcluded(searcher, neighbors) {
+		if err != nil || !complete {
 			return false, err
+		}
+		if !s.traversal.isWide && s.isNeighborhoodExcluded(searcher, neighbors) {
+			if !s.planWideTraversal(searcher, neighbors, acceptedCount) {
+				return false, nil
+			}
+			continue
 		}
 		if searcher.Widen() {
 			s.traversal.maxVisits = max(s.traversal.maxVisits, s.traversal.maxWideVisits)
@@ -116,6 +147,10 @@ func (s *search) traverseGraph() (complete bool, err error) {
 // its selectivity. Two imaginary accepted slots keep a small sample from ending it.
 func (s *search) isScanCheaper(beamWidth, acceptedCount int) bool {
 	testCount := float64(len(s.rejectedSlots) + acceptedCount)
+	if s.traversal.isWide {
+		// It starts in the excluded neighborhood, where the share says nothing.
+		return testCount > s.traversal.scanTests
+	}
 	remainingTests := float64(acceptedPerEf*beamWidth-acceptedCount) * testCount / float64(acceptedCount+2)
 	return max(remainingTests, testCount/2) > s.traversal.scanTests
 }
@@ -133,13 +168,17 @@ func (s *search) isNeighborhoodExcluded(searcher *hnsw.Searcher, neighbors []hns
 	}
 	s.distances = slices.Grow(s.distances[:0], len(s.rejectedSlots))[:len(s.rejectedSlots)]
 	searcher.ComputeDistances(s.rejectedSlots, s.distances)
-	nearerCount := 0
+	return s.countNearerRejected(neighbors[resultCount-1].Distance) > maxNearerCount && !searcher.IsAdjacent(neighbors[:resultCount])
+}
+
+// countNearerRejected reads the distances that isNeighborhoodExcluded has computed.
+func (s *search) countNearerRejected(limit float32) (count int) {
 	for _, distance := range s.distances {
-		if distance < neighbors[resultCount-1].Distance {
-			nearerCount++
+		if distance < limit {
+			count++
 		}
 	}
-	return nearerCount > maxNearerCount && !searcher.IsAdjacent(neighbors[:resultCount])
+	return count
 }
 
 // filterSlots compacts slots to those that have a matching row. When the lists
