@@ -121,3 +121,20 @@ func TestSearchByLikeID(t *testing.T) {
 	_, err = f.Search(t.Context(), &lagboundv1.SearchRequest{LikeId: "bare"})
 	requireCode(t, apierror.InvalidArgument, err)
 }
+
+func TestOnlyTheClientsEfLimitsWidening(t *testing.T) {
+	f := newFixture(t, 12)
+	f.loadListings(100)
+	for ef, expected := range map[uint32]uint32{0: 0, 4: 10, 30: 30} {
+		message := &lagboundv1.SearchRequest{}
+		if ef > 0 {
+			message.Ef = &ef
+		}
+		f.searchOrigin(message)
+		calls := takeCalls[*peerpb.SearchRequest](f)
+		require.NotEmpty(t, calls)
+		for _, requests := range calls {
+			require.Equal(t, expected, requests[0].ClientEf)
+		}
+	}
+}
