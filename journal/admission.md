@@ -47,7 +47,7 @@ estimate. On three virtual machines of unequal speed at saturation, the slowest 
 like the others', above a floor of half the majority's rate, so no estimate is involved.
 
 A recovering replica at first capped the rate at once. After a power loss at 12,000 changes/s that
-refused 44% of writes for seconds, because a restarted node's estimate starts low. The cap now waits 15 s.
+refused 44% of writes for seconds, because a restarted node's estimate starts low. The cap then waited 15 s, and now 5 s: see restart.md.
 
 ## Refusing is not free
 
