@@ -73,12 +73,12 @@ func (b *beam) getThreshold() candidate {
 
 // merge inserts the candidates that are near enough and not yet present.
 func (b *beam) merge(candidates []candidate) {
-	if !hasAVX512 || b.width > registerBeamWidth {
+	if !hasAVX2 || b.width > registerBeamWidth {
 		for _, item := range candidates {
 			b.insert(item)
 		}
 	} else if len(candidates) > 0 {
-		insertedCount, unexpanded := mergeCandidatesAVX512((*[registerBeamWidth]candidate)(b.items[:registerBeamWidth]), candidates)
+		insertedCount, unexpanded := mergeCandidates((*[registerBeamWidth]candidate)(b.items[:registerBeamWidth]), b.width, candidates)
 		b.items, b.cursor = b.items[:min(b.width, len(b.items)+insertedCount)], bits.TrailingZeros64(unexpanded)
 	}
 }

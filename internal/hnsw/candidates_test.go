@@ -21,7 +21,7 @@ func TestCandidateOrderIsDistanceOrder(t *testing.T) {
 	})
 }
 
-// The widths cover both the AVX-512 merge and the portable insert.
+// The widths cover both the vector merge and the portable insert.
 func TestBeamKeepsNearestDistinctCandidates(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var nearest beam

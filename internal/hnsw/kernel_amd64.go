@@ -2,7 +2,20 @@ package hnsw
 
 import "golang.org/x/sys/cpu"
 
-var hasAVX512 = cpu.X86.HasAVX512F
+var hasAVX512, hasAVX2 = cpu.X86.HasAVX512F, cpu.X86.HasAVX2
+
+// mergeCandidates requires hasAVX2. It is like mergeCandidatesAVX512, but the items
+// from index width on may be left as they are.
+func mergeCandidates(items *[registerBeamWidth]candidate, width int, candidates []candidate) (insertedCount int, unexpanded uint64) {
+	if hasAVX512 {
+		return mergeCandidatesAVX512(items, candidates)
+	}
+	const itemsPerRegister = 4
+	return mergeCandidatesAVX2(items[:(width+itemsPerRegister-1)/itemsPerRegister*itemsPerRegister], candidates)
+}
+
+//go:noescape
+func mergeCandidatesAVX2(items, candidates []candidate) (insertedCount int, unexpanded uint64)
 
 // mergeCandidatesAVX512 inserts each of candidates that is not yet present into
 // the sorted items, which are padded with noCandidate. It returns the number

@@ -2,8 +2,8 @@
 
 package hnsw
 
-const hasAVX512 = false
+const hasAVX2 = false
 
-func mergeCandidatesAVX512(*[registerBeamWidth]candidate, []candidate) (insertedCount int, unexpanded uint64) {
-	panic("AVX-512 is not available on this architecture")
+func mergeCandidates(*[registerBeamWidth]candidate, int, []candidate) (insertedCount int, unexpanded uint64) {
+	panic("AVX2 is not available on this architecture")
 }

@@ -29,9 +29,19 @@ func multiplyCodesVNNI(query, table []byte, slots []uint32, products []int32)
 //go:noescape
 func multiplyCodesAVX2(query, table []byte, slots []uint32, products []int32)
 
-// computeCosinesVNNI stores the cosine distances for codes of one block. It
-// derives each scale from the code, which saves a cache miss per slot.
-//
+// computeCosines stores the cosine distances for codes of one block. It derives each
+// scale from the code, which saves a cache miss per slot. It requires hasAVX2.
+func computeCosines(query *[blockBytes]byte, table []byte, slots []uint32, distances []float32) {
+	if hasVNNI {
+		computeCosinesVNNI(query, table, slots, distances)
+	} else {
+		computeCosinesAVX2(query, table, slots, distances)
+	}
+}
+
+//go:noescape
+func computeCosinesAVX2(query *[blockBytes]byte, table []byte, slots []uint32, distances []float32)
+
 //go:noescape
 func computeCosinesVNNI(query *[blockBytes]byte, table []byte, slots []uint32, distances []float32)
 

@@ -55,7 +55,7 @@ func TestKernelsMatchPortable(t *testing.T) {
 }
 
 func TestDerivedScalesMatchStoredScales(t *testing.T) {
-	if !hasVNNI {
+	if !hasAVX2 {
 		t.Skip("the CPU does not support this kernel")
 	}
 	table, slots := newKernelTable(t, rand.New(rand.NewPCG(1, 2)), 64)
@@ -67,6 +67,9 @@ func TestDerivedScalesMatchStoredScales(t *testing.T) {
 			table.derivesScales = true
 			table.ComputeLinkDistances(source, slots[:count], actual[:])
 			require.InDeltaSlice(t, expected[:], actual[:], 2e-7)
+			var fromAVX2 [20]float32
+			computeCosinesAVX2((*[blockBytes]byte)(table.GetCode(source).components), table.components.Items, slots[:count], fromAVX2[:])
+			require.Equal(t, actual, fromAVX2)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int
 		return nil, fmt.Errorf("metric is %d, expected cosine, l2 or dot", metric)
 	}
 	t := &CodeTable{metric: metric, dimensions: dimensions, stride: getStride(dimensions)}
-	t.derivesScales = hasVNNI && metric == Cosine && t.stride == blockBytes
+	t.derivesScales = hasAVX2 && metric == Cosine && t.stride == blockBytes
 	var errs [3]error
 	t.components, errs[0] = memory.NewArray[byte](budget, maxSlots*t.stride)
 	t.scales, errs[1] = memory.NewArray[float32](budget, maxSlots)
@@ -118,7 +118,7 @@ func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
 func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []float32) {
 	distances = distances[:len(slots)]
 	if t.derivesScales {
-		computeCosinesVNNI((*[blockBytes]byte)(code.components), t.components.Items, slots, distances)
+		computeCosines((*[blockBytes]byte)(code.components), t.components.Items, slots, distances)
 		return
 	}
 	products := t.computeProducts(code, slots, distances)[:len(slots)]
@@ -156,7 +156,7 @@ func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []flo
 func (t *CodeTable) ComputeLinkDistances(source uint32, slots []uint32, distances []float32) {
 	if t.derivesScales {
 		table := t.components.Items
-		computeCosinesVNNI((*[blockBytes]byte)(table[int(source)*blockBytes:]), table, slots, distances[:len(slots)])
+		computeCosines((*[blockBytes]byte)(table[int(source)*blockBytes:]), table, slots, distances[:len(slots)])
 		return
 	}
 	code := t.GetCode(source)
