@@ -2,6 +2,7 @@ package memory
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -24,6 +25,9 @@ const (
 	minPressureShare = 0.8
 	maxWithheldShare = 0.85
 	withholdingStep  = 256 << 10
+	// The live heap is known only from a collection, and refused requests allocate too
+	// little to start one. So the governor starts one after maxLiveAge of withholding.
+	maxLiveAge = 500 * time.Millisecond
 
 	// A reservation of largeReservationBytes or more waits for a collection if the
 	// runtime is more than maxExcessBytes above its limit.
@@ -39,8 +43,9 @@ type reading struct {
 	resident int64
 	// runtime is what the Go runtime holds, of which live survived the last
 	// collection or is not heap.
-	runtime, live int64
-	runtimeLimit  int64
+	runtime, live   int64
+	runtimeLimit    int64
+	collectionCount int64
 }
 
 // getMargin is the part of the limit that is kept free for sudden growth.
@@ -62,7 +67,8 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 	debug.SetGCPercent(gcPercent)
 	requests.isGoverned.Store(true)
 	defer requests.isGoverned.Store(false)
-	var appliedLimit, held int64
+	var appliedLimit, held, collectionCount int64
+	var collectedAt time.Time
 	defer func() { requests.Release(held) }()
 	for {
 		current := readRuntime()
@@ -78,6 +84,11 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 		}
 		for ; held > withheld; held -= withholdingStep {
 			requests.Release(withholdingStep)
+		}
+		if current.collectionCount != collectionCount {
+			collectionCount, collectedAt = current.collectionCount, time.Now()
+		} else if held > 0 && time.Since(collectedAt) > maxLiveAge {
+			runtime.GC()
 		}
 		interval := farInterval
 		if withheld > 0 || current.resident > p.Limit-4*p.getMargin() {
@@ -105,9 +116,10 @@ func readRuntime() reading {
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"},
 	}
 	metrics.Read(samples)
 	get := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	held := get(0) - get(1)
-	return reading{runtime: held, live: held - get(2) - get(3) - get(4) + get(5), runtimeLimit: get(6)}
+	return reading{runtime: held, live: held - get(2) - get(3) - get(4) + get(5), runtimeLimit: get(6), collectionCount: get(7)}
 }

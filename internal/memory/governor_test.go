@@ -1,9 +1,12 @@
 package memory
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -45,4 +48,22 @@ func TestLargeReservationCollectsExcessGarbage(t *testing.T) {
 	require.Zero(t, countCollections(budget, largeReservationBytes-1))
 	require.Zero(t, countCollections(NewBudget("index", 64*mebibyte), largeReservationBytes))
 	require.EqualValues(t, 1, countCollections(budget, largeReservationBytes))
+}
+
+func TestWithheldMemoryReturnsWithoutAllocation(t *testing.T) {
+	plan, err := NewPlan(MinLimit)
+	require.NoError(t, err)
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	liveBuffer := make([]byte, plan.GoRuntime*17/20)
+	runtime.GC()
+	requests := NewBudget("request", plan.Requests)
+	ctx, cancel := context.WithCancel(t.Context())
+	var governor sync.WaitGroup
+	defer governor.Wait()
+	defer cancel()
+	governor.Go(func() { plan.RunGovernor(ctx, requests, func() int64 { return 0 }) })
+	require.Eventually(t, func() bool { return requests.Used() > 0 }, time.Minute, 100*time.Millisecond)
+	runtime.KeepAlive(liveBuffer)
+	require.Eventually(t, func() bool { return requests.Used() == 0 }, 20*time.Second, 100*time.Millisecond)
 }
