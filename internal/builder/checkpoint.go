@@ -157,7 +157,7 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = safefile.Write(b.config.FS, b.config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
+	err = safefile.WriteRecycling(b.config.FS, b.config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
 		if err := r.writeCheckpoint(ctx, writer, watermarks, position, source); err != nil {
 			return err
 		}

@@ -24,13 +24,14 @@ const (
 	currentName   = "current"
 	retiredPrefix = "retired-"
 
-	identityName   = "identity"
-	retirementName = "retirement"
-	raftName       = "raft"
-	storeName      = "store"
-	clusterName    = "cluster"
-	checkpointName = "checkpoint"
-	spillName      = "spill"
+	identityName        = "identity"
+	retirementName      = "retirement"
+	raftName            = "raft"
+	storeName           = "store"
+	clusterName         = "cluster"
+	checkpointName      = "checkpoint"
+	spareCheckpointName = checkpointName + safefile.SpareSuffix
+	spillName           = "spill"
 
 	// Below the smaller of minFreeBytes and 1/minFreeDivisor of the disk, only
 	// deletes are accepted, which leaves room for compactions and a checkpoint.
@@ -176,7 +177,9 @@ func (d *dataDirectory) pruneRetired(state *cluster.State) error {
 		if i < len(names)-1 {
 			err = errors.Join(err, d.fs.RemoveAll(path))
 		} else {
-			err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(path, storeName)), d.fs.RemoveAll(d.fs.PathJoin(path, checkpointName)))
+			for _, pruned := range []string{storeName, checkpointName, spareCheckpointName} {
+				err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(path, pruned)))
+			}
 		}
 	}
 	return err
@@ -206,7 +209,7 @@ func (d *dataDirectory) isBelowReserve(factor uint64) bool {
 // measureLogAndCheckpoint returns their size in bytes. It skips the files that
 // cannot be read, since they are deleted and replaced meanwhile.
 func (d *dataDirectory) measureLogAndCheckpoint() (byteCount uint64) {
-	paths := []string{d.getPath(checkpointName)}
+	paths := []string{d.getPath(checkpointName), d.getPath(spareCheckpointName)}
 	names, _ := d.fs.List(d.getPath(raftName))
 	for _, name := range names {
 		paths = append(paths, d.fs.PathJoin(d.getPath(raftName), name))

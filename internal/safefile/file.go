@@ -13,7 +13,9 @@ import (
 
 // syncIntervalBytes spreads a large file's writeback over its creation, so
 // that its final sync does not delay the Raft log's.
-const syncIntervalBytes = 4 << 20
+const syncIntervalBytes = 256 << 10
+
+const temporarySuffix = ".tmp"
 
 // Write replaces the file at path atomically and durably. If encode fails, the
 // previous file stays in place.
@@ -23,11 +25,16 @@ func Write(fs vfs.FS, path string, format Format, encode func(io.Writer) error) 
 
 // Replace is Write for a file with its own format. name prefixes its failpoints.
 func Replace(fs vfs.FS, path, name string, write func(io.Writer) error) error {
-	temporaryPath := path + ".tmp"
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	return replaceWithFile(fs, file, path, name, write)
+}
+
+// replaceWithFile writes, closes and renames file, which has the temporary name for path.
+func replaceWithFile(fs vfs.FS, file vfs.File, path, name string, write func(io.Writer) error) (err error) {
+	temporaryPath := path + temporarySuffix
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes})
 	if err = write(file); err == nil {
 		err = file.Sync()
