@@ -126,6 +126,7 @@ func (g *Graph) linkNewSlots() {
 	searchedCount, hintedCount := countGroups(b.searched), countGroups(b.hinted)
 	workerCount := max(1, min(len(g.workers), (searchedCount+hintedCount/hintSpeedup)/minGroupsPerWorker))
 	g.runForEach(searchedCount+hintedCount, workerCount, func(w *worker, groupIndex int) {
+		w.yielder.YieldIfDue()
 		if groupIndex < searchedCount {
 			w.insertGroup(b.searched, nil, groupIndex*groupSize, workerCount*groupSize)
 		} else {

@@ -115,6 +115,7 @@ func (g *Graph) runPhase(deadline time.Time, shouldStop func() bool, processWord
 				return
 			}
 			processWord(w, wordIndex)
+			w.yielder.YieldIfDue()
 			if time.Until(deadline) <= 0 || shouldStop() {
 				return
 			}

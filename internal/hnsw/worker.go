@@ -13,6 +13,7 @@ const maxRankedCount = max(upperConstructionWidth, 2*maxDegree)
 // worker holds the scratch memory of one goroutine of a writer method.
 type worker struct {
 	*Graph
+	yielder      concurrent.Yielder
 	linkers      [groupSize]linker
 	neighborhood neighborhood
 	repairQueue  repairQueue

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/memory"
@@ -65,6 +66,7 @@ type Index struct {
 	fieldEpochs map[record.FieldID]int
 	fieldEpoch  int
 	batch       batch
+	yielder     concurrent.Yielder
 }
 
 // New returns an empty index.

@@ -29,6 +29,7 @@ func (x *Index) writeOtherRows() error {
 // writeRows applies changes to the table and the links, a slice at a time.
 func (x *Index) writeRows(changes []netChange) error {
 	for slice := range slices.Chunk(changes, changesPerSlice) {
+		x.yielder.YieldIfDue()
 		x.prefetchWrites(slice)
 		err := x.runExclusive(func() error {
 			for _, net := range slice {

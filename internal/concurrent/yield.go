@@ -1,0 +1,86 @@
+package concurrent
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// yieldInterval is how long background work keeps a processor from requests.
+	yieldInterval = 300 * time.Microsecond
+	// maxYieldCredit bounds both the waiting that past work has earned and its debt.
+	maxYieldCredit = 10 * time.Millisecond
+)
+
+// Yielder gives CPU-bound background work a lower priority than other goroutines,
+// for at most half of its time. Its zero value is ready for use by one goroutine.
+//
+// The Go scheduler has no priorities. While every processor is busy, it preempts and
+// polls the network only every 10 ms, and runtime.Gosched does not poll. A goroutine
+// that waits in the poller, however, resumes only when a processor has nothing else to
+// run, and that poll also delivers the pending requests. See journal/tail-latency.md.
+type Yielder struct {
+	resumedAt time.Time
+	// credit is the time worked minus the time waited.
+	credit time.Duration
+}
+
+// YieldIfDue lets all runnable goroutines run, if the caller has worked for long enough.
+// The caller must hold no lock that a request needs.
+func (y *Yielder) YieldIfDue() {
+	worked := time.Since(y.resumedAt)
+	if worked < yieldInterval {
+		return
+	}
+	start := time.Now()
+	// A longer gap between calls was probably idle time.
+	if y.credit = min(y.credit+min(worked, 4*yieldInterval), maxYieldCredit); y.credit > 0 && waitInPoller() != nil {
+		runtime.Gosched()
+	}
+	y.resumedAt = time.Now()
+	y.credit = max(y.credit-y.resumedAt.Sub(start), -maxYieldCredit)
+}
+
+// pollerPipe is an empty pipe. Its files close when it is garbage collected.
+type pollerPipe struct {
+	reader syscall.RawConn
+	writer *os.File
+}
+
+var pollerPipes sync.Pool
+
+// waitInPoller returns once the network poller has run.
+func waitInPoller() error {
+	pipe, isPooled := pollerPipes.Get().(*pollerPipe)
+	if !isPooled {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		pipe = &pollerPipe{writer: writer}
+		if pipe.reader, err = reader.SyscallConn(); err != nil {
+			return err
+		}
+	}
+	var buffer [1]byte
+	var transferErr error
+	isWritten := false
+	// Read waits in the poller after a call that returns false.
+	err := pipe.reader.Read(func(descriptor uintptr) (isDone bool) {
+		if isWritten {
+			_, transferErr = syscall.Read(int(descriptor), buffer[:])
+			return true
+		}
+		_, transferErr = pipe.writer.Write(buffer[:])
+		isWritten = true
+		return transferErr != nil
+	})
+	if err = errors.Join(err, transferErr); err == nil {
+		pollerPipes.Put(pipe)
+	}
+	return err
+}

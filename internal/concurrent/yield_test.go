@@ -1,0 +1,56 @@
+package concurrent
+
+import (
+	"io"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWaitInPollerDeliversPendingInput(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	var receivedCount atomic.Int64
+	go func() {
+		for buffer := make([]byte, 1); ; receivedCount.Add(1) {
+			if _, err := io.ReadFull(reader, buffer); err != nil {
+				return
+			}
+		}
+	}()
+	// The count of waits is checked rather than their duration. With runtime.Gosched
+	// instead, each byte takes thousands.
+	const byteCount = 200
+	waitCount := 0
+	for sentCount := int64(1); sentCount <= byteCount; sentCount++ {
+		_, err := writer.Write([]byte{0})
+		require.NoError(t, err)
+		for ; receivedCount.Load() < sentCount; waitCount++ {
+			require.NoError(t, waitInPoller())
+		}
+	}
+	require.Less(t, waitCount, 10*byteCount)
+}
+
+func TestYielderInDebtEarnsCreditByWorking(t *testing.T) {
+	yielder := Yielder{credit: -maxYieldCredit}
+	for yielder.credit < -maxYieldCredit/2 && t.Context().Err() == nil {
+		previous := yielder.credit
+		yielder.resumedAt = time.Now().Add(-time.Hour)
+		yielder.YieldIfDue()
+		require.LessOrEqual(t, yielder.credit, previous+4*yieldInterval, "idle time earns no credit")
+	}
+}
+
+func BenchmarkWaitInPoller(b *testing.B) {
+	for b.Loop() {
+		require.NoError(b, waitInPoller())
+	}
+}
