@@ -51,6 +51,9 @@ type Gate struct {
 	lastElastic time.Time
 	// lastForeground is when a write that is not elastic last asked for admission.
 	lastForeground time.Time
+	// lastInteractive is the same for a write that is no bulk delete either.
+	lastInteractive, nextBulkDelete time.Time
+	pacer                           windowPacer
 	// A replica was recovering from recoveryStart until recoveryEnd.
 	recoveryStart, recoveryEnd time.Time
 }
@@ -70,6 +73,9 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 	}
 	if !request.Elastic {
 		g.lastForeground = now
+		if !request.IsDeleteOnly || !IsBulkDelete(request.Weight) {
+			g.lastInteractive = now
+		}
 	}
 	limit, reason := policy.Limit, IndexLag
 	if request.Elastic && now.Sub(g.lastElastic) < elasticFloorInterval {
@@ -91,6 +97,9 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 	if isLimited && debt > 0 {
 		return CatchUp, min(max(debt, minRetryDelay), maxRetryDelay)
 	}
+	if !request.Elastic && !g.pacer.admitWrite(now, request.Weight, g.getRoom(now, request.AdmittedWeight), policy.Window) {
+		return IndexLag, minRetryDelay
+	}
 	// Every write is charged, so that the limited rate includes those that the
 	// windows admit.
 	g.paidUntil = now.Add(min(max(debt, -rateHorizon), rateHorizon) + convertToDuration(request.Weight, rate))
@@ -103,16 +112,30 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 // getLimitedRate returns the rate that a minority allows, and whether it applies.
 func (g *Gate) getLimitedRate(now time.Time, admittedWeight uint64) (rate float64, isLimited bool) {
 	policy := &g.Policy
-	wasRecovering := now.Sub(g.recoveryEnd) < recoveryGrace
 	if policy.CatchUpRate == 0 {
-		isExcused := wasRecovering && now.Sub(g.recoveryStart) < catchUpDelay
-		return floorShare * policy.DrainRate, admittedWeight >= policy.MinorityLimit && !isExcused
+		return floorShare * policy.DrainRate, admittedWeight >= policy.MinorityLimit && !g.isMinorityExcused(now)
 	}
-	if !wasRecovering {
+	if now.Sub(g.recoveryEnd) >= recoveryGrace {
 		g.recoveryStart = now
 	}
 	g.recoveryEnd = now
 	return policy.CatchUpRate, now.Sub(g.recoveryStart) >= catchUpDelay
+}
+
+// isMinorityExcused reports whether a replica is clearing the backlog of a short recovery.
+func (g *Gate) isMinorityExcused(now time.Time) bool {
+	return now.Sub(g.recoveryEnd) < recoveryGrace && now.Sub(g.recoveryStart) < catchUpDelay
+}
+
+// getRoom returns the unused weight of the windows, for an admittedWeight below Limit.
+func (g *Gate) getRoom(now time.Time, admittedWeight uint64) uint64 {
+	policy := &g.Policy
+	if policy.CatchUpRate > 0 || g.isMinorityExcused(now) {
+		return policy.Limit - admittedWeight
+	}
+	// The pace must not be below the floor that a minority's window leaves.
+	floor := admittedWeight + uint64(floorShare*policy.DrainRate*paceHorizon.Seconds())
+	return min(policy.Limit, max(policy.MinorityLimit, floor)) - admittedWeight
 }
 
 func convertToDuration(weight uint64, rate float64) time.Duration {

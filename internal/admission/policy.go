@@ -55,7 +55,8 @@ type Policy struct {
 	// Limit and ElasticLimit bound the shard's cumulative weight. Beyond
 	// MinorityLimit, which all serving replicas allow, only a floor rate passes.
 	Limit, ElasticLimit, MinorityLimit uint64
-	// DrainRate is the weight per second of the replica that sets Limit.
+	// Window and DrainRate, in weight per second, are those of the replica that sets Limit.
+	Window    uint64
 	DrainRate float64
 	// CatchUpRate is the weight per second that lets every recovering replica
 	// catch up, or 0 if there is none.
@@ -99,7 +100,7 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 	slices.SortFunc(serving, func(a, b Report) int { return cmp.Compare(b.getLimit(), a.getLimit()) })
 	slowest := serving[min(majority, len(serving))-1]
 	policy.HasServingReplica = true
-	policy.Limit = slowest.getLimit()
+	policy.Limit, policy.Window = slowest.getLimit(), slowest.Window
 	policy.ElasticLimit, policy.MinorityLimit = slowest.getElasticLimit(), policy.Limit
 	policy.KeywordWindow = slowest.KeywordWindow
 	for _, report := range serving {

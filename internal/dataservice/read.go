@@ -23,6 +23,7 @@ const (
 
 // Read implements peerpb.DataServer.
 func (s *Service) Read(ctx context.Context, request *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
+	s.recordRead()
 	if size := len(request.GetKeys()); size%record.KeySize != 0 {
 		return nil, newMalformedError("keys", fmt.Errorf("%d bytes are not a multiple of %d", size, record.KeySize))
 	}

@@ -56,6 +56,7 @@ type Service struct {
 	sample    atomic.Pointer[nodeSample]
 	exchange  *reportExchange
 	unindexed *builder.UnindexedCache
+	lastRead  atomic.Pointer[time.Time]
 	// purgeMutex makes all purges of the node share one duty cycle.
 	purgeMutex sync.Mutex
 	tasks      *concurrent.Group
@@ -65,6 +66,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), tasks: concurrent.NewGroup()}
 	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes), runtime.GOMAXPROCS(0))
+	s.lastRead.Store(&time.Time{})
 	s.exchange = newReportExchange(s)
 	return s
 }

@@ -3,7 +3,10 @@ package dataservice
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -22,6 +25,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 			return nil, newMalformedError("operations", err)
 		}
 	}
+	s.delayBulkDeletes(ctx, writes)
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))
 	for i, write := range writes {
@@ -45,6 +49,29 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		}
 	}
 	return response, nil
+}
+
+// recordRead notes that bulk deletes have a reader to leave room for.
+func (s *Service) recordRead() {
+	const resolution = 100 * time.Millisecond
+	if time.Since(*s.lastRead.Load()) > resolution {
+		s.lastRead.Store(new(time.Now()))
+	}
+}
+
+// delayBulkDeletes waits until every one of writes is due. If ctx ends first, they are
+// still proposed, like any write whose caller has left.
+func (s *Service) delayBulkDeletes(ctx context.Context, writes []*statemachine.Write) {
+	if slices.ContainsFunc(writes, func(write *statemachine.Write) bool { return !statemachine.IsDeleteOnly(write) }) {
+		return
+	}
+	var delay time.Duration
+	for _, write := range writes {
+		if replica, _ := s.findReplica(write.GetRange()); replica != nil {
+			delay = max(delay, replica.ScheduleDeletes(write.GetWeight(), *s.lastRead.Load()))
+		}
+	}
+	concurrent.Sleep(ctx, delay)
 }
 
 func (s *Service) propose(replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) (*shard.Proposal, *peerpb.Refusal) {
