@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -138,6 +139,7 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.R
 }
 
 func (p *purgeStep) executeThrottled(ctx context.Context, command *statemachine.Purge) *peerpb.Refusal {
+	concurrent.Sleep(ctx, p.replica.ScheduleDeletes(command.GetWeight(), *p.service.lastRead.Load()))
 	p.service.purgeMutex.Lock()
 	defer p.service.purgeMutex.Unlock()
 	start := time.Now()

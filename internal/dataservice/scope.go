@@ -43,7 +43,6 @@ func (s *Service) scanIndex(
 	if err != nil {
 		return scanOutcome{}, newMalformedError("filter", err)
 	}
-	s.recordRead()
 	refusals := make([]*peerpb.Refusal, len(request.GetRanges()))
 	parts := s.resolveScope(request, refusals)
 	waitForParts(ctx, parts, strong, unindexed)
