@@ -60,6 +60,8 @@ type Index struct {
 	// lifetime is held for the whole of each read, so that Close can wait for it.
 	lifetime sync.RWMutex
 	isClosed atomic.Bool
+	// scanHelperCount counts the goroutines that searches have added for their scans.
+	scanHelperCount atomic.Int64
 
 	// fieldEpochs holds, for each indexed field, the value of fieldEpoch at which
 	// it was added. fieldEpoch counts the calls of SetFields.

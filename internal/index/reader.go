@@ -47,11 +47,21 @@ type rowConsumer func(rows []uint32)
 // newReader returns a reader that delays Close until it is closed.
 func (x *Index) newReader(ctx context.Context) *reader {
 	x.lifetime.RLock()
+	return x.newUnlockedReader(ctx)
+}
+
+// newUnlockedReader returns a reader for use while another is open. Taking lifetime
+// again could deadlock with Close. Call releaseRows instead of close.
+func (x *Index) newUnlockedReader(ctx context.Context) *reader {
 	return &reader{index: x, ctx: ctx, maxMatchesPerSlice: walkRowsPerSlice / 2, rows: rowBuffers.Get().(*[]uint32)}
 }
 
 func (r *reader) close() {
 	r.index.lifetime.RUnlock()
+	r.releaseRows()
+}
+
+func (r *reader) releaseRows() {
 	if cap(*r.rows) <= maxRetainedRows {
 		rowBuffers.Put(r.rows)
 	}
@@ -103,11 +113,15 @@ func (r *reader) consumeEdits(consume rowConsumer) bool {
 }
 
 // scanRows passes on every match exactly once, in row order, which no edit changes.
-func (r *reader) scanRows(consume rowConsumer) error {
-	for next := 0; next < r.rowLimit; {
+func (r *reader) scanRows(consume rowConsumer) error { return r.scanRowRange(0, r.rowLimit, consume) }
+
+// scanRowRange is scanRows from row next up to rowLimit. Both are multiples of
+// fieldindex.ScanBatchSize, unless rowLimit is the reader's.
+func (r *reader) scanRowRange(next, rowLimit int, consume rowConsumer) error {
+	for next < rowLimit {
 		err := r.runSlice(func() {
 			rows := (*r.rows)[:0]
-			for end := min(r.rowLimit, next+scanRowsPerSlice); next < end && len(rows) < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
+			for end := min(rowLimit, next+scanRowsPerSlice); next < end && len(rows) < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
 				rows = r.matcher.AppendMatches(rows, next)
 			}
 			*r.rows = rows

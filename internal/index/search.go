@@ -58,6 +58,8 @@ type search struct {
 	request *SearchRequest
 	results topN[Candidate]
 
+	// matchCount is an estimate.
+	matchCount int
 	collection collectionPlan
 	traversal  traversalPlan
 
@@ -73,14 +75,16 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	if err := request.validate(x.config.Schema.Dimensions); err != nil {
 		return nil, err
 	}
-	s := x.newSearch(ctx, &request)
+	s := newSearch(x.newReader(ctx), &request)
 	defer s.close()
 	err := s.makePlans()
 	complete := false
 	if err == nil && s.traversal.ef > 0 {
 		complete, err = s.traverseGraph()
 	}
-	if err == nil && !complete {
+	if err == nil && !complete && s.collection.walk == nil {
+		err = s.scanInParallel()
+	} else if err == nil && !complete {
 		err = s.collectRows(s.collection, s.offerRows)
 	}
 	if err != nil {
@@ -89,8 +93,8 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	return s.results.compact(), nil
 }
 
-func (x *Index) newSearch(ctx context.Context, request *SearchRequest) search {
-	return search{reader: x.newReader(ctx), request: request, results: topN[Candidate]{
+func newSearch(source *reader, request *SearchRequest) *search {
+	return &search{reader: source, request: request, results: topN[Candidate]{
 		limit: request.Limit, compare: compareCandidates, getRank: getCandidateRank, after: request.After,
 		getKey: func(candidate Candidate) record.Key { return candidate.Key },
 	}}
@@ -99,10 +103,10 @@ func (x *Index) newSearch(ctx context.Context, request *SearchRequest) search {
 func (s *search) makePlans() error {
 	s.maxMatchesPerSlice = min(s.maxMatchesPerSlice, scanBytesPerSlice/len(s.request.Embedding))
 	return s.begin(s.request.Scope, func() error {
-		matchCount := s.matcher.Estimate()
+		s.matchCount = s.matcher.Estimate()
 		s.collection = s.planCollection()
 		if !s.request.Exact {
-			s.traversal = s.planTraversal(matchCount)
+			s.traversal = s.planTraversal(s.matchCount)
 		}
 		return nil
 	})
