@@ -15,8 +15,8 @@ import (
 const (
 	// unindexedChunkOverheadBytes is the size of an unindexedChunk beside its data.
 	unindexedChunkOverheadBytes = 64
-	// Each processor lets queries filter this much a second, which takes about a
-	// twentieth of its time. Beyond that they wait for the builder, which costs no CPU.
+	// Each processor lets queries filter this much a second, which takes up to a
+	// tenth of its time. Beyond that they wait for the builder, which costs no CPU.
 	unindexedBytesPerProcessorSecond = 80 << 20
 	unindexedCreditHorizon           = 200 * time.Millisecond
 )

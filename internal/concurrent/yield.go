@@ -49,37 +49,47 @@ func (y *Yielder) YieldIfDue() {
 type pollerPipe struct {
 	reader syscall.RawConn
 	writer *os.File
+	// transfer is transferByte, bound once so that a wait does not allocate.
+	transfer  func(descriptor uintptr) bool
+	buffer    [1]byte
+	isWritten bool
+	err       error
 }
 
 var pollerPipes sync.Pool
 
+func newPollerPipe() (*pollerPipe, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	pipe := &pollerPipe{writer: writer}
+	pipe.transfer = pipe.transferByte
+	pipe.reader, err = reader.SyscallConn()
+	return pipe, err
+}
+
+// transferByte writes a byte and reports false, which makes RawConn.Read wait in the
+// poller. Its next call reads that byte.
+func (p *pollerPipe) transferByte(descriptor uintptr) (isDone bool) {
+	if p.isWritten = !p.isWritten; p.isWritten {
+		_, p.err = p.writer.Write(p.buffer[:])
+		return p.err != nil
+	}
+	_, p.err = syscall.Read(int(descriptor), p.buffer[:])
+	return true
+}
+
 // waitInPoller returns once the network poller has run.
-func waitInPoller() error {
+func waitInPoller() (err error) {
 	pipe, isPooled := pollerPipes.Get().(*pollerPipe)
 	if !isPooled {
-		reader, writer, err := os.Pipe()
-		if err != nil {
-			return err
-		}
-		pipe = &pollerPipe{writer: writer}
-		if pipe.reader, err = reader.SyscallConn(); err != nil {
+		if pipe, err = newPollerPipe(); err != nil {
 			return err
 		}
 	}
-	var buffer [1]byte
-	var transferErr error
-	isWritten := false
-	// Read waits in the poller after a call that returns false.
-	err := pipe.reader.Read(func(descriptor uintptr) (isDone bool) {
-		if isWritten {
-			_, transferErr = syscall.Read(int(descriptor), buffer[:])
-			return true
-		}
-		_, transferErr = pipe.writer.Write(buffer[:])
-		isWritten = true
-		return transferErr != nil
-	})
-	if err = errors.Join(err, transferErr); err == nil {
+	err = pipe.reader.Read(pipe.transfer)
+	if err = errors.Join(err, pipe.err); err == nil {
 		pollerPipes.Put(pipe)
 	}
 	return err
