@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
 )
@@ -87,18 +88,12 @@ func (r *run) expireChanges() error {
 		<-r.ctx.Done() // A task that returns ends the run.
 		return nil
 	}
-	ticker := time.NewTicker(min(max(retention.Duration/8, minRetentionCheck), maxRetentionCheck))
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-r.ctx.Done():
-			return nil
-		}
+	for concurrent.WaitForTick(r.ctx, min(max(retention.Duration/8, minRetentionCheck), maxRetentionCheck)) {
 		if err := r.checkRetention(); err != nil {
 			b.config.Logger.Warn("could not truncate the change logs", "error", err)
 		}
 	}
+	return nil
 }
 
 func (r *run) checkRetention() error {

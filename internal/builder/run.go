@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
@@ -163,7 +164,7 @@ func (r *run) build() error {
 			time.Sleep(min(time.Since(start)/checkpointShareDivisor, maxCheckpointYield))
 		}
 		if !hasMoreWork && !r.waitForSignal(timer, batchInterval-time.Since(start), nil) {
-			timeout := idleInterval
+			timeout := concurrent.GetTickDelay(idleInterval)
 			if r.index.GetStats().SweepInProgress || slices.ContainsFunc(r.builder.listFeeds(), func(feed *Feed) bool { return feed.GetProgress().Lag > 0 }) {
 				timeout = batchInterval
 			}

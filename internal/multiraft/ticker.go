@@ -45,5 +45,5 @@ func (h *Host) advanceTick() {
 }
 
 func (g *Group) isIdle(tick int64) bool {
-	return g.softState.Lead != raft.None && g.writes.pendingCount == 0 && tick-g.writes.progressTick > 2*electionTicks
+	return g.softState.Lead != raft.None && g.writes.pendingCount == 0 && tick-g.writes.progressTick > responsiveTicks
 }

@@ -51,8 +51,6 @@ func (m *maintenance) getDebt() float64 {
 }
 
 func (s *Store) runMaintenance() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
 	for cmp.Or(s.ctx.Err(), s.getFailure()) == nil {
 		hasCleaned, err := s.runMaintenanceStep()
 		if s.checkError(err) != nil && s.ctx.Err() == nil {
@@ -61,7 +59,7 @@ func (s *Store) runMaintenance() {
 		} else if !hasCleaned {
 			select {
 			case <-s.maintenance.wakeups:
-			case <-ticker.C:
+			case <-time.After(concurrent.GetTickDelay(maintenanceInterval)):
 			case <-s.ctx.Done():
 			}
 		}

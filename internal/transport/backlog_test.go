@@ -80,10 +80,10 @@ func TestSlowCallIsNotSilence(t *testing.T) {
 	a.SetAddress(2, b.config.AdvertiseAddress)
 	require.False(t, a.ProbeIfSilent(2, time.Minute))
 	entered, released, result := make(chan struct{}), make(chan struct{}), make(chan error)
-	b.handle.Store(new(func(context.Context) error {
+	b.handle.Store(new(func(ctx context.Context) error {
 		close(entered)
 		<-released
-		return nil
+		return ctx.Err()
 	}))
 	go func() { result <- callCheck(a.GetConnection(2)) }()
 	<-entered
