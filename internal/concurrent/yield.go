@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -56,9 +55,15 @@ type pollerPipe struct {
 	err       error
 }
 
-var pollerPipes sync.Pool
+// idlePipes is not a sync.Pool, whose evictions would each cost two new files.
+var idlePipes = make(chan *pollerPipe, 64)
 
-func newPollerPipe() (*pollerPipe, error) {
+func acquirePollerPipe() (*pollerPipe, error) {
+	select {
+	case pipe := <-idlePipes:
+		return pipe, nil
+	default:
+	}
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -81,16 +86,18 @@ func (p *pollerPipe) transferByte(descriptor uintptr) (isDone bool) {
 }
 
 // waitInPoller returns once the network poller has run.
-func waitInPoller() (err error) {
-	pipe, isPooled := pollerPipes.Get().(*pollerPipe)
-	if !isPooled {
-		if pipe, err = newPollerPipe(); err != nil {
-			return err
-		}
+func waitInPoller() error {
+	pipe, err := acquirePollerPipe()
+	if err != nil {
+		return err
 	}
 	err = pipe.reader.Read(pipe.transfer)
-	if err = errors.Join(err, pipe.err); err == nil {
-		pollerPipes.Put(pipe)
+	if err = errors.Join(err, pipe.err); err != nil {
+		return err
 	}
-	return err
+	select {
+	case idlePipes <- pipe:
+	default:
+	}
+	return nil
 }
