@@ -91,6 +91,9 @@ func TestLimitedEffortStillWidensDistantQueries(t *testing.T) {
 
 // Most clusters of this dataset are too small to be found by a usual search.
 func TestSearchFindsEachInsertedEmbedding(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("this test has one goroutine, and is slow under the race detector")
+	}
 	config := newConfig(vector.Cosine, 256)
 	config.Workers = 1
 	f := newFixture(t, config)
