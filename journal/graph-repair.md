@@ -137,6 +137,9 @@ At 1,000,000 x 64 the misses went from 7 and 22 to 0 and 0, and recall from 0.99
 the inserts are outliers that took both repetitions for nothing, which doubled the mean cost. So a slot whose neighbors
 are far nearer than the median slot does not repeat. Hinted inserts and the dot product do not repeat either.
 
+With four workers, and two graphs of 300,000 x 64 that gave each other hints, the misses among the 20,000 newest slots went
+from 45 to 0, and from 117 to 0 after one turnover.
+
 ## Symmetric links
 
 If every edge has its reverse, a delete knows all in-edges and can repair them at once, without a sweep. Commit 6ad93a6

@@ -28,18 +28,20 @@ samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseli
 Graph alone, per CPU-second at recall 0.95, against the fastest library and efConstruction for each
 row. The requirement is 2x and the goal 4x.
 
-| work | fastest peer | peer | Lagbound | ratio | worst |
-|---|---|---|---|---|---|
-| 1,000,000 x 64, inserts | hnswlib, 64 | 9,004 (8,037-9,033; 3) | 39,236 (33,444-44,323; 3) | **4.4x** | 3.7x |
-| 1,000,000 x 64, queries | hnswlib, 128 | 13,643 (11,087-15,920; 3) | 27,796 (19,746-28,306; 3) | **2x** | 1.2x |
-| 200,000 x 768, inserts | faiss flat, 64 | 4,713 (3,945-4,772; 3) | 15,717 (13,564-16,301; 3) | **3.3x** | 2.8x |
-| 200,000 x 768, queries | faiss SQ8, 128 | 7,581 (6,181-8,124; 3) | 11,188 (10,319-12,372; 3) | **1.5x** | 1.3x |
-| Fashion-MNIST, inserts | faiss flat, 64 | 6,530 (5,811-6,685; 3) | 22,393 (20,702-23,790; 3) | **3.4x** | 3.1x |
-| Fashion-MNIST, queries | faiss flat, 64 | 20,071 (17,538-20,243; 3) | 7,040 (6,351-7,078; 3) | **0.35x** | 0.31x |
+| work | fastest peer | peer | `19d16eb` | Lagbound | ratio | worst |
+|---|---|---|---|---|---|---|
+| 1,000,000 x 64, inserts | hnswlib, 64 | 6,434 (5,553-7,412; 4) | 36,059 | 35,745 (34,699-43,550; 3) | **5.6x** | 4.7x |
+| 1,000,000 x 64, queries | hnswlib, 128 | 9,437 (8,449-12,434; 3) | 20,010 | 44,187 (41,909-47,115; 3) | **4.7x** | 3.4x |
+| 200,000 x 768, inserts | faiss flat, 64 | 2,698 (2,578-2,981; 3) | 9,688 | 11,287 (10,625-14,129; 3) | **4.2x** | 3.6x |
+| 200,000 x 768, queries | faiss SQ8, 128 | 3,953 (3,401-4,712; 3) | 6,671 | 17,345 (14,580-18,686; 3) | **4.4x** | 3.1x |
+| Fashion-MNIST, inserts | faiss flat, 64 | 4,822 (3,694-5,104; 7) | 14,318 | 18,971 (14,176-22,827; 7) | **3.9x** | 2.8x |
+| Fashion-MNIST, queries | faiss flat, 64 | 13,126 (9,976-17,003; 7) | 4,678 | 21,826 (18,853-29,189; 7) | **1.7x** | 1.1x |
 
-- **Graph queries miss the requirement** at 768 dimensions and on Fashion-MNIST, and only reach it at
-  64. On Fashion-MNIST, `Searcher.Widen` takes more than half of the time; without it the ratio is 0.77x. It
-  widens searches that would already reach recall 0.95. The scalar float64 rerank is the next cost.
+- **Queries on Fashion-MNIST miss the requirement.** The exact rerank of 14 results is about a third of their time. Without it,
+  at the same recall, the ratio is 2.3x (four runs; worst 1.8x), but the product always reranks. [vector-kernels.md](vector-kernels.md) has each change.
+- **The graph's runs alternated on two reserved cores, while other jobs loaded the shared cache and memory** (load average 40 to 200).
+  The libraries were 1.4 to 1.9 times slower than in the survey below. Against the survey's medians, the query ratios are 3.2x, 2.3x and 1.1x.
+- The `19d16eb` column has the earlier benchmark, whose rerank read 16 separately allocated embeddings. At 64 dimensions, that explains most of the gain.
 - **The purge is just above its requirement**, with two Weaviate runs. About half of Lagbound's cost
   comes after the deletes are indexed, in the 15 s until the tombstones are gone.
 - **Search meets 3x at the median**, but not in the worst pairing against ids only. The graph takes 36 us of a search's 258 us.
@@ -53,7 +55,7 @@ row. The requirement is 2x and the goal 4x.
 | Lagbound `c3b9202`, `baseline` (`8a9ff08`) | Go 1.26.8, `CGO_ENABLED=0`, defaults: 512 MiB, 3 shards, cosine, fsync before the acknowledgement, bounded searches. |
 | Weaviate 1.38.11 | Go 1.26.8, `CGO_ENABLED=0`, in a loopback-only network namespace, telemetry and modules off, Prometheus on. One shard, QUORUM writes, searches at ONE, dot distance, `maxConnections` 16, `efConstruction` 64 (128 for the search rows), no quantization, `cleanupIntervalSeconds` 30, four filterable properties. `ASYNC_INDEXING=true`, `ASYNC_INDEXING_STALE_TIMEOUT=1ms`, `QUEUE_SCHEDULER_INTERVAL=100ms`, `ASYNC_REPLICATION_DISABLED=true`, `GOGC=400`, `GOMAXPROCS=4`, no memory limit. The purge runs add `TOMBSTONE_DELETION_MIN_PER_CYCLE=75000`, so that one cleanup cycle suffices. |
 | hnswlib 0.8.0, faiss 1.15.0 (`02dbb4e42`, AVX-512) | g++ 12.2, `-O3 -march=native`, one thread, M = 16, L2, `malloc` on transparent huge pages, as Lagbound's arrays are. |
-| Lagbound's graph, `9204e79` | `BenchmarkFvecs`, one thread, cosine (L2 on Fashion-MNIST), on the same `.fvecs` files. |
+| Lagbound's graph, `b6fe272` | `BenchmarkFvecs`, with the ef as a client's choice, one thread, cosine (L2 on Fashion-MNIST), on the same `.fvecs` files. |
 | PostgreSQL 18.6, pgvector 0.8.1 | conda-forge. One node, one connection, fsync, 2 GB of buffers, four B-trees, m = 16, `ef_construction` 64. |
 
 Each node has 3 pinned cores, and the driver 3 more. Batches hold 500 changes (100 at 768 dimensions),
@@ -115,7 +117,25 @@ at the selected ef, and varies because each replica has its own graph.
 | Lagbound, 768, 2 | 14:42 | 8-19 | 50-56 | 445 (10 s) |  |  |  |  |  | 198 |
 | Lagbound, 768, 3 | 14:45 | 8-19 | 81-81 | 410 (9 s) |  |  |  |  |  | 199 |
 
-Libraries, at a load average of 29 to 147. Inserts are averaged over the whole build.
+The graph alone, in order of time. Inserts are averaged over the whole build.
+
+| data | index, efConstruction | inserts per CPU-second | queries per CPU-second | ef (recall) |
+|---|---|---|---|---|
+| 1,000,000 x 64 | Lagbound | 34,699 / 35,745 / 43,550 | 41,909 / 44,187 / 47,115 | 22 (0.953) |
+| 1,000,000 x 64 | Lagbound `19d16eb` | 32,172 / 36,059 / 36,784 | 19,176 / 20,010 / 21,288 | 22 (0.951) |
+| 1,000,000 x 64 | hnswlib, 128 | 3,843 / 3,574 / 3,436 | 9,437 / 8,449 / 12,434 | 38 (0.954) |
+| 1,000,000 x 64 | hnswlib, 64 | 6,198 / 5,553 / 7,412 / 6,670 | 2,431 / 1,948 / 3,486 / 2,321 | 190 (0.951) |
+| 200,000 x 768 | Lagbound | 14,129 / 11,287 / 10,625 | 18,686 / 17,345 / 14,580 | 16 (0.951) |
+| 200,000 x 768 | Lagbound `19d16eb` | 9,124 / 9,688 / 12,897 | 5,730 / 6,671 / 7,846 | 22 (0.956) |
+| 200,000 x 768 | faiss SQ8, 128 | 1,563 / 1,598 / 1,594 | 3,953 / 3,401 / 4,712 | 47 (0.952) |
+| 200,000 x 768 | faiss flat, 64 | 2,698 / 2,578 / 2,981 | 1,561 / 1,644 / 1,908 | 138 (0.951) |
+| Fashion-MNIST | Lagbound | 18,971 / 14,176 / 18,968 / 22,286 / 15,255 / 22,306 / 22,827 | 18,853 / 21,350 / 29,189 / 24,616 / 20,582 / 21,826 / 22,173 | 16 (0.953) |
+| Fashion-MNIST | Lagbound `19d16eb` | 14,318 / 13,898 / 14,801 | 4,678 / 4,611 / 5,768 | 10 (0.958) |
+| Fashion-MNIST | Lagbound, no rerank | 19,656 / 20,288 / 16,251 / 20,184 | 32,819 / 33,304 / 31,451 / 32,273 | 18 (0.953) |
+| Fashion-MNIST | faiss SQ8, 64 | 4,009 / 4,233 / 4,234 | 11,658 / 9,688 / 10,840 | 18 (0.952) |
+| Fashion-MNIST | faiss flat, 64 | 3,694 / 4,599 / 4,907 / 4,822 / 3,942 / 5,104 / 5,036 | 13,126 / 9,976 / 11,498 / 14,305 / 12,539 / 14,004 / 17,003 | 14 (0.953) |
+
+The earlier survey that selected the libraries' settings, with Lagbound `9204e79`, at a load average of 29 to 147:
 
 | data | index, efConstruction | inserts per CPU-second | queries per CPU-second | ef (recall) |
 |---|---|---|---|---|
