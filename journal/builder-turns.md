@@ -8,7 +8,7 @@ goroutine spent half of each turn on row writes while the graph's workers were i
 Row writes now run while the graph links the next 512 embeddings, and a batch grew from 1,536 to 4,096 changes.
 Loading 1,000,000 listings on separate machines took about 20 s against 25 s (two runs against one, on machines that
 differ in speed). On one idle machine, 120,000 changes/s of `marketplace` went from 8% refused to none, together with
-that hour's cheaper filtered scans. The row writer is still the limit: the ordered indexes take most of it.
+that hour's cheaper filtered scans. The row writer was still the limit: see write-throughput.md.
 
 ## A larger batch starved the checkpoint
 

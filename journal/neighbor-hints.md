@@ -28,6 +28,8 @@ A hint is only a starting point, so no answer depends on it.
 | The nodes hold different key ranges | The recipient ends the stream. The nearest neighbors in one graph are not those in another, so such nodes do not use hints. |
 | A leader's batches average under 16 embeddings | It stops sending, and tells its followers. |
 
+Complete hints have since lost their search, and slots with upper layers use hints too: see write-throughput.md.
+
 ## Recall
 
 `go test -run '^$' -bench Hints -benchtime 1x -v ./internal/hnsw -graph.slots 300000 -graph.turnovers 1` has three

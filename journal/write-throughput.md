@@ -79,3 +79,44 @@ Batches grow with the backlog, so the saving is largest when it is needed.
 Sorting a batch's embeddings by the signs of their first 24 components lost in three pairs: 14.7, 13.1 and 14.5 µs against
 14.0, 12.2 and 14.4. The likely reason is that 2,000 inserts into 1,000,000 slots share few neighbors even within a cluster.
 It was a five-line trial, and is not in the history.
+
+## Without AVX-512
+
+Linking cost 46 µs per insert on the idle machine and 26 on the shared one. Wrong guess: contention between six workers. The
+idle machine has only AVX2. There, the loads of stored scales took 12% of an insert and the scalar beam insert 14%. Both now
+have AVX2 kernels. With `GODEBUG=cpu.avx512f=off`, Apply took 18.6 µs against 20.4, in one pair whose builds also differed
+in a few unrelated commits. The two kernels were not measured apart.
+
+## Not adopted
+
+- An insert's upper beam of 4 instead of 8 took Apply from 14.8 to 13.7 µs, and recall from 0.955 to 0.954 after 2,500,000
+  changes. It relies on the repeated search for a missed cluster, which the dot product and outliers do not get. A
+  construction beam of 32 as well gave 13.2 µs and 0.952.
+- Seven or eight workers instead of six, or chunks of 256 instead of 512, accepted 103,000 to 108,000 of 130,000 changes/s,
+  against 117,000. Each is one run, and the host withheld more CPU time in those three.
+
+## Result
+
+    lagbound bench --nodes 3 --cpus-per-node 8 --mix churn --batch-size 250 --concurrency 64 --rate 120000 --duration 25s
+
+On an idle 32-core AMD EPYC VM with AVX2 only, in alternating runs. The later version has other changes of the same day
+too, such as sorted queries that do not wait for the builder.
+
+| | 19d16eb, three runs | 2103ae9, two runs | 2103ae9, one run of 90 s |
+|---|---|---|---|
+| searchable changes/s | 82,900-87,000 | 116,700-119,800 | 119,000 |
+| refused | 25-29% | 0-0.008% | 0.81% |
+| CPU per change, three nodes, reads included | 171-179 µs | 148-151 µs | 158 µs |
+| highest lag | 2.1-2.3 s | 0.4-1.0 s | 1.4 s |
+| highest sample of tombstones per node | 180,000-186,000 | 83,000-85,000 | 93,000 |
+| write p99 | 16-20 ms | 27-29 ms | 41 ms |
+| search p99 | 32-34 ms | 31 ms | 38 ms |
+| peak RSS | 371 MiB | 364 MiB | 368 MiB |
+
+The long run replaces every embedding five times on average. The lowest recall@10 of any class was 0.994 before it and after
+it. The host withheld 20 s of CPU time in that run, and 1 to 7 s in the others.
+
+So 120,000 changes/s is the capacity, with no margin. A node then uses 50 of its 66 µs per change. The last profile, before
+the AVX2 kernels, had 58: linking 23, sweep 9, apply 7, row writes 4.5, and the rest RPC, Raft and reads. Under a backlog
+of a second, merging unindexed changes into 200 sorted queries a second took another 4 to 12 µs. The apply path is unchanged:
+a third of it is the read and the write system calls, and nothing else in it exceeds 0.8 µs.
