@@ -74,5 +74,5 @@ Two earlier runs of two failures each had maxima of 131, 669, 718 and 97 ms.
 
 Feature seeds 9123, 9139 and 9160 of 200 failed in the same way. Responses on connections to one node were stalled
 while its own connections worked. Its Raft streams survived, so it kept leading, and no write from another node
-reached it for 45 s. No answer was wrong. Reports now list the peers that do not answer, and a node that every peer it
-hears from lists gives up its leaderships. That takes several seconds, more than the 1.5 s of other failovers.
+reached it for 45 s. No answer was wrong. A first fix listed the unanswering peers in the reports, and took about 3 s.
+[peer-faults.md](peer-faults.md) describes its replacement.

@@ -86,5 +86,4 @@ entry is flat: syncs, Apply, the scheduler and sockets take 10-20% each.
 ## What remains
 
 - A client does not merge concurrent `Write` calls, because a request has one idempotency key. `Batcher` does merge operations.
-- Responses that wait for a slow peer are bounded per connection (4 MiB beyond the calls in progress, for 3 s), not per node.
-- A remote node is asked twice per search, for candidates and then for records, and takes its own barrier round.
+- A remote node is asked twice per search, for candidates and then for records. See [fan-out.md](fan-out.md).
