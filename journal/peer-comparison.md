@@ -5,24 +5,24 @@ could not support a ratio. Here one driver, `tools/peerbench`, sends the same li
 both systems and reads their CPU time from `/proc`.
 
 Hardware: one 32-core AMD EPYC VM (AVX-512, one shared 32 MiB L3, 125 GiB). **The machine was not
-quiet:** unpinned builds and tests ran on the same cores, and the load average was 18 to 93. Identical
+quiet:** unpinned builds and tests ran on the same cores, and the load average was 18 to 113. Identical
 Lagbound runs differ by up to 1.7x, and Weaviate's by up to 1.6x. Repeat on an idle machine before
 relying on a result that is near its threshold.
 
 ## Results
 
 3 nodes, 3 replicas, 1,000,000 x 64, CPU summed over the nodes. A cell is the median (range; number of
-samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseline` ran once.
+samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseline` ran once. Lagbound's samples are runs 4 to 6 below.
 
 | work | Weaviate | `baseline` | Lagbound | ratio | worst | required | goal |
 |---|---|---|---|---|---|---|---|
-| create until searchable, us | 2,547 (2,349-3,739; 5) | 265 | 125 (110-186; 3) | **20.4x** | 12.7x | 10x | 20x |
-| mixed writes until reclaimed, us | 4,863 (4,494-4,898; 3) | 295 | 177 (119-179; 3) | **27.5x** | 25.0x | 12x | 25x |
-| 8% purge until reclaimed, us per record | 6,369 (6,062-6,675; 2) | 272 | 219 (139-240; 3) | **29.1x** | 25.3x | 25x | 50x |
-| batched price edit, us | 414 (396-415; 3) | 114 | 35 (31-46; 3) | **11.8x** | 8.5x | 5x | 10x |
-| searches per CPU-second, both return fields | 788 (771-891; 3) | 805 | 3,878 (2,705-4,669; 6) | **4.9x** | 3.0x | 3x | 5x |
-| the same, Weaviate returns only ids | 959 (935-1,134; 3) | 805 | 3,878 (2,705-4,669; 6) | **4.0x** | 2.4x | 3x | 5x |
-| create at 768 dimensions (100,000), us | 2,715 (2,416-2,728; 3) | 639 | 410 (285-445; 3) | **6.6x** | 5.4x |  |  |
+| create until searchable, us | 2,600 (2,349-3,739; 6) | 265 | 136 (136-143; 3) | **19.1x** | 16.4x | 10x | 20x |
+| mixed writes until reclaimed, us | 4,863 (4,494-4,898; 3) | 295 | 138 (138-140; 3) | **35.2x** | 32.0x | 12x | 25x |
+| 8% purge until reclaimed, us per record | 6,062 (4,657-6,675; 3) | 272 | 146 (138-161; 3) | **41.4x** | 28.9x | 25x | 50x |
+| batched price edit, us | 414 (396-415; 3) | 114 | 42 (40-48; 3) | **9.9x** | 8.2x | 5x | 10x |
+| searches per CPU-second, both return fields | 788 (771-891; 3) | 805 | 2,403 (2,220-2,597; 6) | **3.0x** | 2.5x | 3x | 5x |
+| the same, Weaviate returns only ids | 959 (935-1,134; 3) | 805 | 2,403 (2,220-2,597; 6) | **2.5x** | 2.0x | 3x | 5x |
+| create at 768 dimensions (100,000), us | 2,715 (2,416-2,728; 3) | 639 | 330 (313-351; 3) | **8.2x** | 6.9x |  |  |
 | records in 512 MiB of peak RSS | 140,000 (1 run) | 1,000,000 (469 MiB) | 1,500,000 (453 MiB; 1 run) | 10.7x | | 1,000,000 | 1,500,000 |
 
 Graph alone, per CPU-second at recall 0.95, against the fastest library and efConstruction for each
@@ -42,17 +42,19 @@ row. The requirement is 2x and the goal 4x.
 - **The graph's runs alternated on two reserved cores, while other jobs loaded the shared cache and memory** (load average 40 to 200).
   The libraries were 1.4 to 1.9 times slower than in the survey below. Against the survey's medians, the query ratios are 3.2x, 2.3x and 1.1x.
 - The `19d16eb` column has the earlier benchmark, whose rerank read 16 separately allocated embeddings. At 64 dimensions, that explains most of the gain.
-- **The purge is just above its requirement**, with two Weaviate runs. About half of Lagbound's cost
-  comes after the deletes are indexed, in the 15 s until the tombstones are gone.
-- **Search meets 3x at the median**, but not in the worst pairing against ids only. The graph takes 36 us of a search's 258 us.
+- **The purge meets its requirement in every pairing, and misses the goal.** About 40% of Lagbound's cost
+  comes after the deletes are indexed, in the 14 s until the tombstones are gone.
+- **Search only reaches 3x in these runs, and misses it against ids only.** Other jobs took most of the time of Lagbound's cores, and it served
+  4,900 to 7,400 searches a second. On reserved cores, at 25,000 a second, the same build took 240 to 261 us (3,900 per CPU-second, which would be 5.0x and
+  4.1x), and `19d16eb` took 259 to 322 us, in two alternated runs each. Creates there took 115 and 128 us, against 131 and 147. Weaviate was not run on reserved cores.
 - **The mixed ratio depends on Weaviate's cleanup schedule** (see the caveats). Against the 3,010 us
-  measured earlier it is 17x: above the requirement and below the goal.
+  measured earlier it is 22x: above the requirement and below the goal.
 
 ## Versions and settings
 
 | system | settings |
 |---|---|
-| Lagbound `c3b9202`, `baseline` (`8a9ff08`) | Go 1.26.8, `CGO_ENABLED=0`, defaults: 512 MiB, 3 shards, cosine, fsync before the acknowledgement, bounded searches. |
+| Lagbound `3c4ba99` (`c3b9202` in runs 1 to 3 and the memory row), `baseline` (`8a9ff08`) | Go 1.26.8, `CGO_ENABLED=0`, defaults: 512 MiB, 3 shards, cosine, fsync before the acknowledgement, bounded searches. |
 | Weaviate 1.38.11 | Go 1.26.8, `CGO_ENABLED=0`, in a loopback-only network namespace, telemetry and modules off, Prometheus on. One shard, QUORUM writes, searches at ONE, dot distance, `maxConnections` 16, `efConstruction` 64 (128 for the search rows), no quantization, `cleanupIntervalSeconds` 30, four filterable properties. `ASYNC_INDEXING=true`, `ASYNC_INDEXING_STALE_TIMEOUT=1ms`, `QUEUE_SCHEDULER_INTERVAL=100ms`, `ASYNC_REPLICATION_DISABLED=true`, `GOGC=400`, `GOMAXPROCS=4`, no memory limit. The purge runs add `TOMBSTONE_DELETION_MIN_PER_CYCLE=75000`, so that one cleanup cycle suffices. |
 | hnswlib 0.8.0, faiss 1.15.0 (`02dbb4e42`, AVX-512) | g++ 12.2, `-O3 -march=native`, one thread, M = 16, L2, `malloc` on transparent huge pages, as Lagbound's arrays are. |
 | Lagbound's graph, `b6fe272` | `BenchmarkFvecs`, with the ef as a client's choice, one thread, cosine (L2 on Fashion-MNIST), on the same `.fvecs` files. |
@@ -104,11 +106,15 @@ at the selected ef, and varies because each replica has its own graph.
 | Weaviate 3 | 14:29 | 8-19 | 55-74 | 2,652 (312 s) | 414 | 2,907 / 4,494 |  | 2,171 / 2,180 | 135 (0.956) | 7,113 |
 | Weaviate 4 | 14:36 | 20-31 | 46-78 | 2,349 (276 s) |  |  | 527 / 6,062 |  |  | 5,968 |
 | Weaviate 5 | 14:42 | 20-31 | 21-83 | 3,739 (446 s) |  |  | 738 / 6,675 |  |  | 5,879 |
+| Weaviate 6 | 15:53 | 18-29 | 47-93 | 2,784 (656 s) |  |  | 408 / 4,657 |  |  | 5,123 |
 | Weaviate, efConstruction 128 | 14:25 | 20-31 | 57-76 | 4,257 (505 s) |  |  |  | 1,297 / 1,069 / 1,268 / 1,043 / 1,122 / 882 | 38 (0.946), 40 (0.954), 42 (0.948) | 5,380 |
 | `baseline` | 14:20 | 20-31 | 29-56 | 265 (45 s) | 114 | 277 / 295 | 165 / 272 | 1,291 / 1,197 | 20 (0.953) | 469 |
 | Lagbound 1 | 14:38 | 8-19 | 72-90 | 110 (28 s) | 31 | 88 / 119 | 71 / 139 | 225 / 214 | 22 (0.949) | 364 |
 | Lagbound 2 | 14:40 | 8-19 | 43-72 | 125 (31 s) | 35 | 131 / 179 | 116 / 240 | 271 / 246 | 22 (0.950) | 363 |
 | Lagbound 3 | 14:42 | 8-19 | 74-82 | 186 (45 s) | 46 | 127 / 177 | 110 / 219 | 366 / 370 | 22 (0.954) | 364 |
+| Lagbound 4 | 16:37 | 18-29 | 43-64 | 136 (41 s) | 42 | 106 / 138 | 79 / 138 | 405 / 385 | 22 (0.953) | 365 |
+| Lagbound 5 | 16:39 | 18-29 | 42-54 | 136 (43 s) | 40 | 106 / 140 | 89 / 146 | 451 / 417 | 22 (0.953) | 365 |
+| Lagbound 6 | 16:42 | 18-29 | 55-101 | 143 (46 s) | 48 | 103 / 138 | 110 / 161 | 431 / 416 | 24 (0.958) | 364 |
 | Weaviate, 768, 1 | 14:22 | 20-31 | 62-63 | 2,715 (35 s) |  |  |  |  |  | 1,987 |
 | Weaviate, 768, 2 | 14:23 | 20-31 | 60-68 | 2,416 (32 s) |  |  |  |  |  | 2,058 |
 | Weaviate, 768, 3 | 14:24 | 20-31 | 75-76 | 2,728 (34 s) |  |  |  |  |  | 1,830 |
@@ -116,6 +122,9 @@ at the selected ef, and varies because each replica has its own graph.
 | Lagbound, 768, 1 | 14:40 | 8-19 | 77-77 | 285 (7 s) |  |  |  |  |  | 198 |
 | Lagbound, 768, 2 | 14:42 | 8-19 | 50-56 | 445 (10 s) |  |  |  |  |  | 198 |
 | Lagbound, 768, 3 | 14:45 | 8-19 | 81-81 | 410 (9 s) |  |  |  |  |  | 199 |
+| Lagbound, 768, 4 | 16:39 | 18-29 | 43-44 | 313 (10 s) |  |  |  |  |  | 198 |
+| Lagbound, 768, 5 | 16:41 | 18-29 | 43-43 | 351 (11 s) |  |  |  |  |  | 201 |
+| Lagbound, 768, 6 | 16:44 | 18-29 | 112-113 | 330 (13 s) |  |  |  |  |  | 199 |
 
 The graph alone, in order of time. Inserts are averaged over the whole build.
 
@@ -205,7 +214,7 @@ In the peers' favor:
 - Each wait ends with three polls 0.5 s apart, and their CPU time weighs more on the cheaper system.
 - Lagbound's purge followed the mixed phase, and all of its runs had a load average above 40.
 
-A sixth Weaviate run was stopped for lack of time before it measured the purge.
+One more Weaviate run was stopped for lack of time before it measured the purge.
 
-Either way: the two systems ran at overlapping times, not in strict alternation; Weaviate's three search
+Either way: the two systems ran up to two and a half hours apart, not in alternation; Weaviate's three search
 samples share one build; and Lagbound's six come from three builds.
