@@ -1,0 +1,71 @@
+# Restart time
+
+Hardware: a 32-vCPU AMD EPYC virtual machine. Three nodes of 512 MiB and 1,000,000 x 64 have 4 pinned cores each. Other
+jobs ran on the remaining cores, and equal phases differ by up to 1.4x between runs. "Cold" means that the node's files
+were synced and evicted from the page cache while it was down. The host may still have cached them.
+
+## Problem
+
+A restarted node must serve index queries within 5 s. Under `churn` at 18,000 changes/s it took 7.4 s: about 1.4 s to open
+the store and the Raft log, then 2.7 s to load the index checkpoint on 2 workers, then 3.3 s to replay on 2 workers.
+
+## Roofline
+
+| part | work | limit on 4 cores |
+|---|---|---|
+| read and checksum | 200 MB of checkpoint, 16 MB of directory, up to 128 MB of data log, 380 MB of Raft log | 0.1 s warm; 0.7 s at 1 GB/s cold |
+| rebuild what the checkpoint omits: dictionaries, ordered indexes, edge checks | 2.4 CPU s | 0.6 s |
+| replay | (checkpoint age + downtime + load time) x rate / 2 inserts, at 35 us | 0.08 s per second of backlog at 18,000/s |
+
+So the bytes are not the limit. The replay is, and it grows with the age of the checkpoint.
+
+## Changes
+
+| change | effect |
+|---|---|
+| Load the checkpoint while the store and the Raft log open | Hides 0.45-0.6 s warm, and 1.0-1.6 s cold. |
+| Every processor for the load and the replay, with sweeps deferred | Load 2.2-2.7 s to 1.2-1.5 s. Replay of a 12 s old checkpoint took 1.8 s. With the row above, 7.4 s became 3.1-3.2 s. |
+| Rows and graph from two readers of the file; no reverse edges for tombstones | Alone on 4 cores, a median of 1.23 s (1.13-1.49) to 1.09 s (0.87-1.21), nine alternating loads each. The rows' single keyword goroutine is now the longest path. |
+| A checkpoint once a restart would repeat 4 s of work | After a bulk load, a 12 s old checkpoint had taken 6.1 s to replay. A saturated builder now starts one every 5-6 s instead of every 11-12 s. |
+| Open the store and the Raft log concurrently, and read their segments ahead | Cold, one node: 1.8 s to 0.7-0.9 s. Cold, all three: 2.3 s to 1.3-1.9 s. |
+| Read the change log ahead; leave leadership to peers; limit writes for a recovering replica after 5 s instead of 15 | Not measured by themselves. |
+
+A checkpoint takes 0.27 s of the builder's turns and writes 200 MB. The shorter period therefore takes about 5% of a
+saturated builder instead of 2.4%, and doubles those writes. That cost is computed, not measured as throughput.
+
+Wrong guess: that a catch-up can end when the index reaches the store. The Raft backlog arrives after that, and was indexed
+on two workers: one node reached its store after 2.2 s and served after 5.1 s. It now ends when the replicas serve.
+
+## Result
+
+`--mix churn --rate 18000 --kill n2@3s --kill all@17s --kill n3@31s`, with 2 s of downtime. Seconds from the process's start
+until it is ready, in alternating runs. The third kill is cold, and in the third pair the second too. The new build also has
+other changes to the builder.
+
+| | `19d16eb` | now |
+|---|---|---|
+| one node | 5.8, 5.8, 3.6 | 2.8, 2.6, 2.3 |
+| all three | 8.6, 9.4, 9.9 | 2.7, 3.7, 3.6 |
+| one node, cold | 13.2, 14.1, 7.7 | 3.3, 4.4, 3.5 |
+| longest write, with the downtime | 7.6, 7.6, 9.1 | 4.8, 5.2, 5.6 |
+| an emptied node, one run | 45 | 32 |
+
+An earlier cold restart, beside a peer that was rebuilding, took 5.1 s.
+
+An emptied node has its snapshots after 3-5 s, and spends the rest on 1,000,000 inserts and the changes meanwhile. A pass
+now starts its replay from its own beginning, and uses slices of 4,096 keys, so that row writes overlap the graph's work.
+
+## Missed: a restart at peak load
+
+With `--closed-loop --concurrency 32`, which offers all that the nodes take (45,000-70,000 changes/s), one node was ready after
+11.2 s in one run, and not within 20 s in another. After a crash of all three, the last was ready after 9.7 and 10.9 s. Before the
+shorter checkpoint period and the earlier write limit, those figures were over 20 s and 13.7 s, so the two help little here.
+Ten seconds of such a backlog is 250,000 inserts, on cores that also apply the continuing writes. The limit never goes below
+half of the majority's drain rate, which leaves the node little to gain with.
+
+## Not built
+
+- **Serving before the replayed embeddings are linked,** with a scan of the unlinked slots in each search. It is the only
+  option whose replay is short at peak load. But lag is defined to end when a change is linked.
+- **A table of entry positions for each Raft segment.** It would save reading 380 MB, but a start would no longer find damage
+  in those segments before the node votes. That read now overlaps the index's load.
