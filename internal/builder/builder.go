@@ -173,7 +173,7 @@ func (b *Builder) assignWatermarks(watermarks []watermark) {
 		feed.resetLocked()
 		for _, candidate := range watermarks {
 			if candidate.Range.Covers(state.Range) && candidate.Sequence <= state.Sequence {
-				feed.reconciliation, feed.watermark, feed.readyAt = nil, candidate.Sequence, state.Sequence
+				feed.reconciliation, feed.readyAt, feed.isIndexFull = nil, state.Sequence, false
 				feed.advanceLocked(candidate.Sequence)
 			}
 		}

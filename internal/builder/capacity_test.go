@@ -60,3 +60,36 @@ func (n *testNode) applyInBatches(operations []record.Operation) {
 		n.applyOperations(batch...)
 	}
 }
+
+// The replacement of a fragmented index loads the checkpoint, and has room for its replay.
+func TestFullIndexRecoversFromItsCheckpoint(t *testing.T) {
+	const budgetBytes, keywordCount, embeddingCount = 4 << 20, 6_000, 10_000
+	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, budgetBytes)
+	defer node.close()
+	var puts, deletes []record.Operation
+	for number := range keywordCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+		puts, deletes = append(puts, put), append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+	}
+	for _, operations := range [][]record.Operation{puts, deletes} {
+		node.applyInBatches(operations)
+		node.waitUntilIndexed()
+	}
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	fragmented, err := node.builder.GetIndex()
+	require.NoError(t, err)
+
+	puts = nil
+	for number := range embeddingCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Embedding = put.Embedding.AppendValues([]float32{100, float32(number % 100), float32(number / 100), 0, 0, 0, 0, 0})
+		puts = append(puts, put)
+	}
+	node.applyInBatches(puts)
+	node.requireConsistent()
+	replacement, err := node.builder.GetIndex()
+	require.NoError(t, err)
+	require.NotSame(t, fragmented, replacement)
+	require.False(t, node.feeds[0].GetProgress().IndexFull)
+}

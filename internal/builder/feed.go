@@ -42,7 +42,8 @@ type Feed struct {
 	// epoch rises whenever the index stops holding the range.
 	epoch      uint64
 	isDetached bool
-	// isIndexFull is set from a reconciliation that ran out of memory until one completes.
+	// isIndexFull is set from a reconciliation that ran out of memory until one completes
+	// or a checkpoint replaces it.
 	isIndexFull bool
 	// changed, if not nil, is closed when the watermark or the epoch changes.
 	changed chan struct{}
