@@ -106,12 +106,14 @@ func (r *run) saveCheckpoints() error {
 		if delay = 0; !isCheckpointDue(config.CheckpointInterval, start.Sub(previous), busyTime, isCatchingUp) {
 			continue
 		}
-		// The change log is kept until a checkpoint succeeds, so a failure, such as
-		// a full disk, loses nothing.
-		if err := r.saveCheckpoint(r.ctx); err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
-			config.Logger.Warn("could not write the index checkpoint", "error", err)
-		}
+		err := r.saveCheckpoint(r.ctx)
 		previous, delay = time.Now(), checkpointRestFactor*time.Since(start)
+		// The change log is kept until a checkpoint succeeds, so a failure loses nothing.
+		// The next attempt is never urgent, because it may fill the disk again.
+		if err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
+			config.Logger.Warn("could not write the index checkpoint", "error", err)
+			delay = max(delay, config.CheckpointInterval)
+		}
 	}
 	return nil
 }
