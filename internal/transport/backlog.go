@@ -10,12 +10,11 @@ import (
 const backlogReserveDivisor = 4
 
 // backlogBudgets bounds the unsent requests and responses of all connections
-// together. A connection whose backlog fits neither budget is closed, so a
-// sender never waits for memory.
+// together. A frame that fits neither budget is refused, so a sender never waits for memory.
 type backlogBudgets struct {
 	// shared is Config.Budget, so that backlogs slow the admission of requests.
 	shared *memory.Budget
-	// reserve keeps connections open while an overload exhausts shared.
+	// reserve keeps frames flowing while an overload exhausts shared.
 	reserve *memory.Budget
 }
 
@@ -35,12 +34,8 @@ func newBacklogBudgets(shared *memory.Budget) *backlogBudgets {
 	return &backlogBudgets{shared, memory.NewBudget("peer backlog reserve", shared.Limit()/backlogReserveDivisor)}
 }
 
-// tryReserve caps the charge, so that any valid message fits an unused budget. A
-// nil receiver reserves nothing.
+// tryReserve caps the charge, so that any valid message fits an unused budget.
 func (b *backlogBudgets) tryReserve(size int) (_ reservation, err error) {
-	if b == nil {
-		return reservation{}, nil
-	}
 	for _, budget := range []*memory.Budget{b.shared, b.reserve} {
 		charge := min(int64(size), budget.Limit())
 		if err = budget.TryReserve(charge); err == nil {

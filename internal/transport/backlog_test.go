@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,13 +27,17 @@ func TestBacklogsOfAllConnectionsShareOneBudget(t *testing.T) {
 	var senders []*Stream
 	for i := range backlogReserveDivisor + 2 {
 		sender, receiver := newStreamPair(t)
-		sender.socket.setBudgets(budgets)
+		sender.budgets = budgets
 		senders = append(senders, sender)
 		if err := sender.Send(nil, make([]byte, frameBytes-lengthBytes)); i <= backlogReserveDivisor {
 			require.NoError(t, err)
 		} else {
 			require.ErrorIs(t, err, memory.ErrExhausted)
-			require.ErrorIs(t, receiver.Receive(nil), io.EOF)
+			require.NoError(t, sender.Send(nil, []byte{1}))
+			require.NoError(t, receiver.Receive(func(frame []byte) error {
+				require.Equal(t, []byte{1}, frame)
+				return nil
+			}))
 		}
 	}
 	for _, sender := range senders {
@@ -91,4 +96,49 @@ func TestSlowCallIsNotSilence(t *testing.T) {
 	require.Eventually(t, func() bool { return !a.ProbeIfSilent(2, time.Minute) }, 20*time.Second, time.Millisecond)
 	close(released)
 	require.NoError(t, <-result)
+}
+
+// recordWriter divides each write as TLS does.
+type recordWriter struct{ io.Writer }
+
+func (w recordWriter) Write(data []byte) (int, error) {
+	for record := range slices.Chunk(data, 16<<10) {
+		if _, err := w.Writer.Write(record); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func TestLargestFrameFitsAnUnusedBudgetInRecords(t *testing.T) {
+	budgets := newBacklogBudgets(memory.NewBudget("requests", 1<<20))
+	sender, receiver := newStreamPair(t)
+	sender.writer = recordWriter{sender.writer}
+	sender.budgets = budgets
+	require.NoError(t, sender.Send(nil, make([]byte, MaxMessageBytes)))
+	require.NoError(t, receiver.Receive(func([]byte) error { return nil }))
+	sender.WaitUntilDrained()
+	require.Zero(t, budgets.shared.Used()+budgets.reserve.Used())
+}
+
+func TestRequestWithoutBacklogMemoryFailsNoOtherCall(t *testing.T) {
+	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
+	a.SetAddress(2, b.config.AdvertiseAddress)
+	for _, budget := range []*memory.Budget{a.backlogs.shared, a.backlogs.reserve} {
+		require.NoError(t, budget.TryReserve(budget.Limit()))
+	}
+	entered, released, result := make(chan struct{}), make(chan struct{}), make(chan error)
+	b.handle.Store(new(func(ctx context.Context) error {
+		close(entered)
+		<-released
+		return ctx.Err()
+	}))
+	go func() { result <- callCheck(a.GetConnection(2)) }()
+	<-entered
+	request := make(encodedMessage, MaxMessageBytes)
+	err := a.GetConnection(2).Invoke(t.Context(), probeMethod, &request, new(encodedMessage))
+	close(released)
+	require.NoError(t, <-result)
+	require.True(t, WasNotSent(err))
+	require.ErrorContains(t, err, "slow peer")
 }

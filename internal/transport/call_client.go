@@ -74,7 +74,7 @@ func (c *client) Invoke(ctx context.Context, method string, request, reply any, 
 		return decodeResponse(*response, reply)
 	case <-ctx.Done():
 		if calls.removeCall(id) != nil {
-			_ = calls.stream.Send(header[:callIDBytes], nil) // A failed stream cancels all its calls.
+			_ = calls.stream.Send(header[:callIDBytes], nil) // The call also ends at its deadline, or with the stream.
 		}
 		return status.FromContextError(ctx.Err()).Err()
 	}
@@ -195,7 +195,7 @@ func (c *callClient) run(ctx context.Context, t *Transport, address string) {
 		close(c.dialed)
 		return
 	}
-	c.stream.socket.setBudgets(t.backlogs)
+	c.stream.budgets = t.backlogs
 	close(c.dialed)
 	context.AfterFunc(ctx, c.stream.Close)
 	for err == nil {

@@ -63,7 +63,7 @@ type callServer struct {
 func (t *Transport) serveCalls(ctx context.Context, sender NodeID, stream *Stream) (err error) {
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, senderKey{}, sender))
 	defer cancel()
-	stream.socket.setBudgets(t.backlogs)
+	stream.budgets = t.backlogs
 	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
 	for err == nil {
 		err = server.readRequest(ctx)

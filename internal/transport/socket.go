@@ -18,7 +18,7 @@ const (
 
 // socket is a connection whose Write never blocks. Usually the caller's own
 // system call sends everything, which saves waking a writer goroutine. What the
-// kernel does not accept is the backlog, which a goroutine sends. Its budgets or its callers bound it.
+// kernel does not accept is the backlog, which a goroutine sends. Its callers bound it.
 type socket struct {
 	net.Conn
 	// raw is nil if the connection has no file descriptor.
@@ -26,15 +26,13 @@ type socket struct {
 	backlogBytes atomic.Int64
 
 	mutex sync.Mutex
-	// budgets is nil if the caller accounts for the backlog.
-	budgets *backlogBudgets
-	queue   []queuedData
+	queue []queuedData
 	// drained is nil without a backlog, and is closed when the backlog ends.
 	drained chan struct{}
 	err     error
 }
 
-// queuedData is a part of the backlog.
+// queuedData is a part of the backlog, or the reservation of the parts before it.
 type queuedData struct {
 	data []byte
 	reservation
@@ -60,34 +58,29 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.err == nil && s.drained == nil && s.raw != nil {
 		sentBytes, s.err = s.writeWithoutBlocking(data)
 	}
-	if s.err == nil && sentBytes < len(data) {
-		s.err = s.enqueueLocked(data[sentBytes:])
-	}
 	if s.err != nil {
 		return 0, errors.Join(s.err, s.Close())
+	}
+	if sentBytes < len(data) {
+		s.queue = append(s.queue, queuedData{data: slices.Clone(data[sentBytes:])})
+		s.backlogBytes.Add(int64(len(data) - sentBytes))
+		if s.drained == nil {
+			s.drained = make(chan struct{})
+			go s.drainBacklog()
+		}
 	}
 	return len(data), nil
 }
 
-func (s *socket) enqueueLocked(data []byte) error {
-	reserved, err := s.budgets.tryReserve(len(data))
-	if err != nil {
-		return err
-	}
-	s.queue = append(s.queue, queuedData{slices.Clone(data), reserved})
-	s.backlogBytes.Add(int64(len(data)))
-	if s.drained == nil {
-		s.drained = make(chan struct{})
-		go s.drainBacklog()
-	}
-	return nil
-}
-
-// setBudgets charges every later backlog to budgets.
-func (s *socket) setBudgets(budgets *backlogBudgets) {
+// releaseAfterBacklog releases reserved once the bytes written so far have left the backlog.
+func (s *socket) releaseAfterBacklog(reserved reservation) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.budgets = budgets
+	if s.drained == nil {
+		reserved.release()
+	} else {
+		s.queue = append(s.queue, queuedData{reservation: reserved})
+	}
 }
 
 func (s *socket) writeWithoutBlocking(data []byte) (sentBytes int, err error) {
@@ -108,7 +101,7 @@ func (s *socket) drainBacklog() {
 	for len(s.queue) > 0 {
 		next := s.queue[0]
 		s.queue[0], s.queue = queuedData{}, s.queue[1:]
-		if s.err == nil {
+		if s.err == nil && len(next.data) > 0 {
 			s.mutex.Unlock()
 			err := s.writeChunks(next.data)
 			s.mutex.Lock()

@@ -28,8 +28,8 @@ const (
 	// maxCopiedBytes is the largest frame that is copied to be sent in one write.
 	maxCopiedBytes = 256<<10 - lengthBytes
 	maxHelloBytes  = 4 << 10
-	// A frame up to maxUnchargedFrameBytes is not charged to a budget. A larger one
-	// waits at most frameBudgetTimeout for it.
+	// A frame up to maxUnchargedFrameBytes is not charged to a budget, unless it is sent
+	// behind a backlog. The receiver of a larger one waits at most frameBudgetTimeout for it.
 	maxUnchargedFrameBytes = 32 << 10
 	frameBudgetTimeout     = 50 * time.Millisecond
 )
@@ -46,7 +46,10 @@ type Stream struct {
 	writer    io.Writer
 	reader    *bufio.Reader
 	sendMutex sync.Mutex
-	frames    *frameClock
+	// budgets is nil if the caller accounts for the backlog. It is set before the
+	// stream is shared.
+	budgets *backlogBudgets
+	frames  *frameClock
 }
 
 // StreamHandler serves a Stream, which is closed when it returns or ctx ends.
@@ -57,7 +60,8 @@ func newStream(base *socket, secured net.Conn, frames *frameClock) *Stream {
 }
 
 // Send sends header and body as one frame. It never blocks, and retains neither.
-// The caller must stop sending while GetBacklogBytes is high.
+// The caller must stop sending while GetBacklogBytes is high. A frame that does not
+// fit the stream's budgets is refused whole, and the stream stays usable.
 func (s *Stream) Send(header, body []byte) error {
 	size, copiedBytes := len(header)+len(body), len(body)
 	if size > maxCopiedBytes {
@@ -68,6 +72,13 @@ func (s *Stream) Send(header, body []byte) error {
 	start := append(append(binary.LittleEndian.AppendUint32((*buffer)[:0], uint32(size)), header...), body[:copiedBytes]...)
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
+	if s.budgets != nil && (size > maxUnchargedFrameBytes || s.GetBacklogBytes() > 0) {
+		reserved, err := s.budgets.tryReserve(size)
+		if err != nil {
+			return err
+		}
+		defer s.socket.releaseAfterBacklog(reserved)
+	}
 	_, err := s.writer.Write(start)
 	if err == nil && copiedBytes < len(body) {
 		_, err = s.writer.Write(body)
