@@ -69,7 +69,7 @@ type Config struct {
 }
 
 // Store is safe for concurrent use, except that Seal and Persist must be called
-// by one goroutine at a time.
+// by one goroutine at a time, and so must CompactDeleted.
 type Store struct {
 	db *pebble.DB
 
@@ -185,21 +185,38 @@ func (s *Store) DeleteGroups(groups []Group) (err error) {
 // CompactDeleted frees the disk space of the deleted groups. Pebble would leave it
 // until later writes cause a compaction, which takes minutes under load.
 func (s *Store) CompactDeleted(ctx context.Context) error {
-	s.mutex.Lock()
-	groups := s.deleted
-	s.deleted = nil
-	s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
 	defer cancel()
-	for _, group := range groups {
+	for {
+		group, exists := s.takeDeletedGroup()
+		if !exists {
+			return nil
+		}
 		start, end := group.getBounds()
 		if err := s.db.Compact(ctx, start, end, false); ctx.Err() != nil {
-			break // A later compaction frees the rest.
+			return nil // A later compaction frees the rest.
 		} else if err != nil {
 			return classifyError(err)
 		}
 	}
-	return nil
+}
+
+// takeDeletedGroup returns no group while a flush is pending or Pebble is near a write
+// stall. Compact would wait for either, whatever its context, and block all writes.
+func (s *Store) takeDeletedGroup() (group Group, exists bool) {
+	s.mutex.Lock()
+	count := len(s.deleted)
+	s.mutex.Unlock()
+	if count == 0 {
+		return Group{}, false
+	}
+	if metrics := s.db.Metrics(); metrics.MemTable.Count > 1 || metrics.Levels[0].Sublevels >= slowSublevelCount {
+		return Group{}, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	group, s.deleted = s.deleted[0], s.deleted[1:]
+	return group, true
 }
 
 // ListGroups returns the groups that have persisted results.

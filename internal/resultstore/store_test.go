@@ -1,10 +1,17 @@
 package resultstore
 
 import (
+	"context"
+	"errors"
 	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -28,4 +35,39 @@ func TestCompactDeletedFreesOnlyTheDeletedGroups(t *testing.T) {
 	groups, err := s.ListGroups()
 	require.NoError(t, err)
 	require.Equal(t, []Group{{2}}, groups)
+}
+
+func TestCompactDeletedReturnsWhileFlushesFail(t *testing.T) {
+	var isDiskFull atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isDiskFull.Load() && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+			time.Sleep(time.Millisecond) // Pebble retries without a delay.
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	s, err := Open(Config{
+		FS: fs, Directory: "/results", MemtableBytes: 256 << 10, CacheBytes: 1 << 20,
+		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
+	})
+	require.NoError(t, err)
+	isDiskFull.Store(true)
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for group := range byte(3) {
+			ctx, cancel := context.WithTimeout(context.Background(), 50*time.Millisecond)
+			err = errors.Join(err, s.DeleteGroups([]Group{{group}}), s.CompactDeleted(ctx))
+			cancel()
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		require.NoError(t, err)
+	case <-time.After(10 * time.Second):
+		t.Fatal("CompactDeleted waits for a flush beyond its context")
+	}
+	isDiskFull.Store(false)
+	require.NoError(t, s.Close())
 }
