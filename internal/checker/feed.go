@@ -148,6 +148,8 @@ func (c *feedCheck) requireVersion(version uint64, seenAt time.Duration) error {
 // each change must also be the effect of a write or purge on the previous state.
 func (c *feedCheck) replayChanges() error {
 	var state register
+	// writtenAfter precedes the effect of the last acknowledged write that was replayed.
+	var writtenAfter time.Duration
 	isFromStart, unused := c.isFromStart(), slices.Clone(c.key.writes)
 	for _, change := range c.changes {
 		if change.Version <= state.version {
@@ -157,14 +159,16 @@ func (c *feedCheck) replayChanges() error {
 			deliveredAt := c.feed.Pages[c.pageIndexes[change.Version]].End
 			index := findCause(unused, state, change, deliveredAt)
 			isPurged := change.IsDeleted && state.exists && slices.ContainsFunc(c.key.purges, func(purge *Purge) bool {
-				return purge.Start <= deliveredAt && purge.Filter.Matches(&state.content)
+				return purge.Start <= deliveredAt && writtenAfter <= purge.getEnd() && purge.Filter.Matches(&state.content)
 			})
 			switch {
 			case isPurged && (index < 0 || unused[index].IsUnknown()):
 				// A delete with an unknown outcome may be the only cause of a later change.
 				state = register{}
 			case index >= 0:
-				state = state.store(unused[index])
+				if state = state.store(unused[index]); !unused[index].IsUnknown() {
+					writtenAfter = unused[index].getEarliestEffect()
+				}
 				unused = slices.Delete(unused, index, index+1)
 			default:
 				return fmt.Errorf("no write or purge turns %+v into %s", state, formatJSON(change))
