@@ -43,8 +43,7 @@ func TestLargestRequestsStayWithinMemory(t *testing.T) {
 		require.Equal(t, slices.Repeat([]string{"OK"}, batchSize), reply.listCodes())
 	}
 	// 1,000 of these records exceed the documented limit of a gRPC response. HTTP has none.
-	_, err := callWithRetries(c, connectGRPC(t, c.chooseNode()).Read, &v1.ReadRequest{Ids: ids, WithEmbedding: true})
-	require.ErrorContains(t, err, "fewer records")
+	c.requireOversizedResponsesAreRefused(ids)
 	c.checkLargeReads(listLargeReads(ids, random), ids, payload)
 	c.checkLargeReads(listLargeReads(ids[:batchSize], random), ids[:batchSize], payload)
 
@@ -61,6 +60,18 @@ func TestLargestRequestsStayWithinMemory(t *testing.T) {
 	require.Len(t, reply.Records, recordCount)
 	c.requireConsistent(recordCount)
 	c.requireMemoryWithin(512 << 20)
+}
+
+// requireOversizedResponsesAreRefused asks for all records over gRPC, with each type of request.
+func (c *testClient) requireOversizedResponsesAreRefused(ids []string) {
+	stub, count, strong := connectGRPC(c.t, c.chooseNode()), uint32(len(ids)), v1.Consistency_CONSISTENCY_STRONG
+	_, readError := callWithRetries(c, stub.Read, &v1.ReadRequest{Ids: ids, WithEmbedding: true})
+	_, queryError := callWithRetries(c, stub.Query, &v1.QueryRequest{Limit: &count, Consistency: strong, WithEmbedding: true})
+	_, searchError := callWithRetries(c, stub.Search, &v1.SearchRequest{LikeId: ids[0], K: &count, Consistency: strong, WithEmbedding: true})
+	for _, err := range []error{readError, queryError, searchError} {
+		require.ErrorContains(c.t, err, "fewer records")
+		require.Equal(c.t, v1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, getErrorCode(err))
+	}
 }
 
 // listLargeReads returns a request of each type for the records with ids.
