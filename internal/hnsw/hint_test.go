@@ -103,6 +103,27 @@ func TestUnusableHintsAreIgnored(t *testing.T) {
 	follower.requireHealthy(0.97)
 }
 
+// A hint describes layer 0, so it must not shorten the search of the layers above.
+func TestHintDoesNotChangeUpperNeighbors(t *testing.T) {
+	f := newFixture(t, newConfig(vector.Cosine, 32))
+	f.insertGenerated(5000)
+	f.batch.recent = recentSlots{}
+	l := &f.workers[0].linkers[0]
+	for _, slot := range f.liveSlots {
+		if f.edges.getLevel(slot) != 1 {
+			continue
+		}
+		l.prepareLink(slot, admitLive, nil)
+		l.searchDownTo(1)
+		expected := slices.Clone(l.beam.items)
+		l.prepareLink(slot, admitLive, nil)
+		l.applyHint(f.AppendHint(nil, slot))
+		require.NotEmpty(t, l.hintSeeds)
+		l.searchDownTo(1)
+		require.Equal(t, expected, l.beam.items)
+	}
+}
+
 // BenchmarkHints replaces every slot of three graphs that exchange hints.
 func BenchmarkHints(b *testing.B) {
 	const roundSize = 600

@@ -52,7 +52,7 @@ type searchPlan struct {
 	remainingTombstones int
 	// baseSeeds are additional starting points on layer 0.
 	baseSeeds []uint32
-	// With hintSeeds, the search starts from them on layer 0, and expands only the
+	// With hintSeeds, the search of layer 0 starts from them, and expands only the
 	// nearest hintExpansionWidth items of its beam. A slot that is nearer than all
 	// of them shows that the hint is out of date, and lifts that limit.
 	hintSeeds []uint32
@@ -218,7 +218,7 @@ func (t *traversal) selectExpansions(count int) {
 // threshold, or noCandidate.
 func (t *traversal) popNearest() candidate {
 	nearest, threshold := t.beam.peekUnexpanded(), t.beam.getThreshold()
-	if len(t.hintSeeds) > 0 && len(t.beam.items) > hintExpansionWidth && t.beam.items[0] >= t.nearestHinted {
+	if len(t.hintSeeds) > 0 && t.layer == 0 && len(t.beam.items) > hintExpansionWidth && t.beam.items[0] >= t.nearestHinted {
 		if threshold = t.beam.items[hintExpansionWidth]; nearest >= threshold {
 			nearest = noCandidate
 		}
