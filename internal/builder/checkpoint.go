@@ -50,7 +50,7 @@ type watermark struct {
 // loadCheckpoint returns a panic as an error.
 func loadCheckpoint(config Config) (loaded loadedCheckpoint, err error) {
 	start := time.Now()
-	err = convertPanic(func() error {
+	err = concurrent.CatchPanic(func() error {
 		return safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error {
 			return safefile.ReadPrefix(config.FS, config.CheckpointPath, checkpointFormat, func(rowReader io.Reader) error {
 				return loaded.read(config, reader, rowReader)

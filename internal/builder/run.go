@@ -3,9 +3,7 @@ package builder
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,7 +76,7 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 		return err
 	}
 	// A crash may have left records that belong to no replica.
-	if err := b.config.Store.DeleteGarbage(func(*store.ShardState) uint64 { return 0 }); err != nil {
+	if err := b.config.Store.DeleteGarbage(store.KeepAllChanges); err != nil {
 		r.index.Close()
 		return err
 	}
@@ -89,7 +87,7 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 	var tasks sync.WaitGroup
 	tasks.Go(r.prefetchChanges)
 	for _, task := range []func() error{r.build, r.saveCheckpoints, r.expireChanges} {
-		tasks.Go(func() { r.fail(convertPanic(task)) })
+		tasks.Go(func() { r.fail(concurrent.CatchPanic(task)) })
 	}
 	<-r.ctx.Done()
 	b.run.Store(nil)
@@ -99,17 +97,6 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 	defer r.users.Unlock()
 	r.index.Close()
 	return context.Cause(r.ctx)
-}
-
-var errPanic = errors.New("panic")
-
-func convertPanic(function func() error) (err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			err = fmt.Errorf("%w: %v\n%s", errPanic, value, debug.Stack())
-		}
-	}()
-	return function()
 }
 
 // withRun calls task with the current run, which stays open until task returns.
@@ -138,8 +125,8 @@ func (r *run) takeTurn(work func() error) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
-	err := convertPanic(work)
-	if errors.Is(err, errPanic) {
+	err := concurrent.CatchPanic(work)
+	if errors.Is(err, concurrent.ErrPanic) {
 		r.fail(err)
 	}
 	return err

@@ -1,6 +1,7 @@
 package concurrent
 
 import (
+	"io"
 	"sync/atomic"
 	"testing"
 
@@ -20,4 +21,12 @@ func TestPanicIsForwardedAfterAllTasksReturn(t *testing.T) {
 		})
 		require.EqualValues(t, 2, returnedCount.Load())
 	}
+}
+
+func TestCatchPanicReturnsTheValueAndTheStack(t *testing.T) {
+	require.Equal(t, io.EOF, CatchPanic(func() error { return io.EOF }))
+	err := CatchPanic(func() error { panic("planted failure") })
+	require.ErrorIs(t, err, ErrPanic)
+	require.ErrorContains(t, err, "planted failure")
+	require.ErrorContains(t, err, "panic_test.go")
 }

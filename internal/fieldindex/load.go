@@ -3,14 +3,13 @@ package fieldindex
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"math/bits"
-	"runtime/debug"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/record"
 )
@@ -36,12 +35,10 @@ type LoadedRow struct {
 // delete a row. After an error the table can only be closed.
 func (t *Table) AppendUnindexed(rows []LoadedRow, workerCount int) error {
 	firstRow := t.GetRowLimit()
-	rowLimit := firstRow + len(rows)
-	var group errgroup.Group
+	var group loadGroup
 	group.SetLimit(max(1, workerCount))
 	fillColumns := func(columns ...*column) {
-		group.Go(func() (err error) {
-			defer capturePanic(&err)
+		group.startTask(func() (err error) {
 			for i := 0; err == nil && i < len(columns); i++ {
 				err = columns[i].appendValues(firstRow, rows)
 			}
@@ -55,11 +52,18 @@ func (t *Table) AppendUnindexed(rows []LoadedRow, workerCount int) error {
 			fillColumns(c)
 		}
 	}
+	// The table must not be closed, even after a panic, while its columns are being filled.
+	err := concurrent.CatchPanic(func() error { return t.appendHeaders(rows) })
+	return errors.Join(err, group.Wait())
+}
+
+func (t *Table) appendHeaders(rows []LoadedRow) error {
+	rowLimit := t.GetRowLimit() + len(rows)
 	err := errors.Join(t.rows.reserve(len(rows)), t.liveRows.grow(rowLimit), t.versions.Grow(rowLimit))
 	for i := 0; err == nil && i < len(rows); i++ {
 		t.initializeRow(rows[i].Key, rows[i].VersionByte)
 	}
-	return errors.Join(err, group.Wait())
+	return err
 }
 
 func (c *column) appendValues(firstRow int, rows []LoadedRow) error {
@@ -78,9 +82,8 @@ func (c *column) appendValues(firstRow int, rows []LoadedRow) error {
 }
 
 // BuildIndexes ends a bulk load, on at most workerCount goroutines. Of several
-// rows with one key it keeps the first. It returns a panic as an error.
-func (t *Table) BuildIndexes(workerCount int) (err error) {
-	defer capturePanic(&err)
+// rows with one key it keeps the first.
+func (t *Table) BuildIndexes(workerCount int) error {
 	scratch, err := newScratchArray[uint32](t.GetRowLimit())
 	if err != nil {
 		return err
@@ -90,22 +93,19 @@ func (t *Table) BuildIndexes(workerCount int) (err error) {
 	if err != nil {
 		return err
 	}
-	var group errgroup.Group
+	var group loadGroup
 	group.SetLimit(max(1, min(workerCount, maxConcurrentSorts)))
 	for _, c := range t.columns {
-		group.Go(func() (err error) {
-			defer capturePanic(&err)
-			return c.buildIndex(entries)
-		})
+		group.startTask(func() error { return c.buildIndex(entries) })
 	}
 	return group.Wait()
 }
 
-// capturePanic, when deferred, turns a panic of a loading goroutine into *err.
-func capturePanic(err *error) {
-	if value := recover(); value != nil {
-		*err = fmt.Errorf("panic while building field indexes: %v\n%s", value, debug.Stack())
-	}
+// loadGroup is a group of goroutines whose panics become errors.
+type loadGroup struct{ errgroup.Group }
+
+func (g *loadGroup) startTask(task func() error) {
+	g.Go(func() error { return concurrent.CatchPanic(task) })
 }
 
 // newScratchArray returns off-heap memory, which Close returns to the system at

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/vector"
 )
@@ -112,6 +113,7 @@ func FuzzLoad(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		graph, err := Load(config, bytes.NewReader(data))
+		require.NotErrorIs(t, err, concurrent.ErrPanic)
 		if err != nil {
 			require.Zero(t, config.Budget.Used())
 			return

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
@@ -29,17 +30,24 @@ func Load(config Config, reader io.Reader) (*Graph, error) {
 	if err != nil {
 		return nil, err
 	}
-	// One large step gets huge pages at once, without copying small ones.
-	if err = g.growArrays(max(1, minSlotCount)); err == nil {
-		err = g.readBlocks(reader)
-	}
-	if err != nil {
+	if err := concurrent.CatchPanic(func() error { return g.readSlots(reader, minSlotCount) }); err != nil {
 		slotCount := g.slots.getCount()
 		g.Close()
 		return nil, fmt.Errorf("read graph checkpoint after %d slots: %w", slotCount, err)
 	}
-	g.restoreInvariants()
 	return g, nil
+}
+
+func (g *Graph) readSlots(reader io.Reader, minSlotCount int) error {
+	// One large step gets huge pages at once, without copying small ones.
+	if err := g.growArrays(max(1, minSlotCount)); err != nil {
+		return err
+	}
+	if err := g.readBlocks(reader); err != nil {
+		return err
+	}
+	g.restoreInvariants()
+	return nil
 }
 
 // FinishLoad deletes the live slots for which isReferenced reports false.

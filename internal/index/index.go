@@ -1,9 +1,9 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
 // vector graph, and the planners that answer searches, queries and counts.
 //
-// Apply, ApplyAndReclaim, VisitHints, Reclaim, SetFields, CheckStructure and the
-// checkpoint methods are writer methods: one goroutine calls them at a time. All other
-// methods may run on any goroutine, concurrently with the writer.
+// Apply, ApplyAndReclaim, VisitHints, Reclaim, SetFields, SetWorkerCount, CheckStructure
+// and the checkpoint methods are writer methods: one goroutine calls them at a time. All
+// other methods may run on any goroutine, concurrently with the writer.
 //
 // The writer and the readers share one lock, which each holds for a short slice
 // of work. A row that is edited during a read is still returned exactly once if
@@ -166,6 +166,15 @@ func (x *Index) Reclaim(maxDuration time.Duration) (done bool) {
 // several goroutines call, reports true.
 func (x *Index) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) (done bool) {
 	return x.isClosed.Load() || x.graph.ReclaimUntil(maxDuration, shouldStop)
+}
+
+// SetWorkerCount replaces Config.Workers. It is a writer method.
+func (x *Index) SetWorkerCount(count int) error {
+	return x.runExclusive(func() error {
+		x.config.Workers = count
+		x.graph.SetWorkerCount(count)
+		return nil
+	})
 }
 
 // SetFields sets the indexed fields. A new field is absent in every row until

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"context"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/record"
 )
@@ -251,6 +253,26 @@ func TestCheckStructureAllowsWritesDuringYield(t *testing.T) {
 	require.Zero(t, duplicateCount+unreachableCount+corruptCount)
 }
 
+// panickingReader stands for a bug that a checkpoint triggers in the middle of its load.
+type panickingReader struct{}
+
+func (panickingReader) Read([]byte) (int, error) { panic("planted failure") }
+
+// The rebuild that follows a failed load needs the whole budget.
+func TestPanicDuringLoadReleasesAllMemory(t *testing.T) {
+	config := newConfig(t, 4, 16<<20)
+	x := newIndex(t, config)
+	require.NoError(t, x.Apply(newModel(4, config.Schema, 100).generateChanges(100, 0)))
+	data := writeCheckpoint(x, 200, func() {})
+	for _, length := range []int{len(data) / 10, len(data) - 1} {
+		config := newConfig(t, 4, 16<<20)
+		newReader := func() io.Reader { return io.MultiReader(bytes.NewReader(data[:length]), panickingReader{}) }
+		_, err := Load(config, newReader(), newReader())
+		require.ErrorContains(t, err, "planted failure")
+		require.Zero(t, config.Budget.Used())
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	config := newConfig(f, 4, 16<<20)
 	x := newIndex(f, config)
@@ -265,7 +287,9 @@ func FuzzLoad(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		config := newConfig(t, 4, 16<<20)
-		if loaded, err := Load(config, bytes.NewReader(data), bytes.NewReader(data)); err == nil {
+		loaded, err := Load(config, bytes.NewReader(data), bytes.NewReader(data))
+		require.NotErrorIs(t, err, concurrent.ErrPanic)
+		if err == nil {
 			requireValidStructure(t, loaded)
 			_, err = loaded.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: make([]float32, 4), Limit: 3})
 			require.NoError(t, err)

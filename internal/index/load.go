@@ -30,12 +30,20 @@ type loader struct {
 // Load reads the concatenated slices of a CheckpointWriter from reader, and nothing
 // after them. rowReader yields the same bytes, and is read up to the graph, so that
 // the rows and the graph load concurrently. The index has the checkpoint's fields,
-// not those of config.Schema.
+// not those of config.Schema. A panic is returned as an error, with all memory released.
 func Load(config Config, reader, rowReader io.Reader) (*Index, error) {
 	x, err := newWithoutGraph(config)
 	if err != nil {
 		return nil, err
 	}
+	if err := concurrent.CatchPanic(func() error { return x.readCheckpoint(reader, rowReader) }); err != nil {
+		x.Close()
+		return nil, fmt.Errorf("load index checkpoint: %w", err)
+	}
+	return x, nil
+}
+
+func (x *Index) readCheckpoint(reader, rowReader io.Reader) error {
 	l := loader{index: x, reader: rowReader, buffer: make([]byte, 0, loadBufferBytes)}
 	var tableErr, graphErr error
 	concurrent.RunParallelForwardingPanic(2, func(task int) {
@@ -46,17 +54,13 @@ func Load(config Config, reader, rowReader io.Reader) (*Index, error) {
 		} else if tableErr = l.readTable(); tableErr == nil {
 			// A key that was deleted and created again may occur twice. The replay
 			// corrects whichever row is kept.
-			tableErr = x.table.BuildIndexes(config.Workers)
+			tableErr = x.table.BuildIndexes(x.config.Workers)
 		}
 	})
-	if err = cmp.Or(tableErr, graphErr); err == nil {
-		err = l.linkRows()
+	if err := cmp.Or(tableErr, graphErr); err != nil {
+		return err
 	}
-	if err != nil {
-		x.Close()
-		return nil, fmt.Errorf("load index checkpoint: %w", err)
-	}
-	return x, nil
+	return l.linkRows()
 }
 
 // skipTable reads everything before the graph, which follows the block after the empty one.
@@ -195,13 +199,4 @@ func (l *loader) linkRows() error {
 	}
 	x.graph.FinishLoad(func(slot uint32) bool { return links.getFirstRow(slot) != noRow })
 	return nil
-}
-
-// SetWorkerCount replaces Config.Workers. It is a writer method.
-func (x *Index) SetWorkerCount(count int) error {
-	return x.runExclusive(func() error {
-		x.config.Workers = count
-		x.graph.SetWorkerCount(count)
-		return nil
-	})
 }

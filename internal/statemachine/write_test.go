@@ -100,7 +100,7 @@ func TestSavedResultsLastTenMinutesFromAnyStart(t *testing.T) {
 				shard.header.ElapsedMillis = 0
 				earlier := max(minute-10, 0)
 				require.Equal(t, versions[earlier], write(earlier))
-				require.NoError(t, shard.store.DeleteGarbage(func(*store.ShardState) uint64 { return 0 }))
+				require.NoError(t, shard.store.DeleteGarbage(store.KeepAllChanges))
 				if expired := minute - test.expiryMinutes; expired >= 0 {
 					require.Greater(t, write(expired), versions[minute], "the result of minute %d is still saved", expired)
 				}

@@ -18,6 +18,9 @@ func (s *Store) DeleteGarbage(getTruncationPoint func(*ShardState) uint64) error
 	return s.deleteGarbageLocked(getTruncationPoint)
 }
 
+// KeepAllChanges is the getTruncationPoint with which DeleteGarbage truncates no change log.
+func KeepAllChanges(*ShardState) uint64 { return 0 }
+
 func (s *Store) deleteGarbageLocked(getTruncationPoint func(*ShardState) uint64) error {
 	batch := s.NewBatch()
 	var states []*ShardState

@@ -199,7 +199,7 @@ func (s *StagedSnapshot) Install() error {
 		return fmt.Errorf("install a snapshot of shard %d: %w", s.State.ID, err)
 	}
 	failpoint.Reach("snapshot/after-ingest")
-	return store.deleteGarbageLocked(func(*ShardState) uint64 { return 0 })
+	return store.deleteGarbageLocked(KeepAllChanges)
 }
 
 // loadInstalledResults replaces the saved results of a shard whose install is
