@@ -4,7 +4,6 @@ package concurrent
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,31 +37,6 @@ func GetTickDelay(interval time.Duration) time.Duration {
 		delay += interval
 	}
 	return delay
-}
-
-// RunParallel calls task with each index below count, and waits for all calls.
-// One of them runs on the calling goroutine.
-func RunParallel(count int, task func(index int)) {
-	runParallel(func(function func()) { go function() }, count, task)
-}
-
-func runParallel(start func(func()), count int, task func(index int)) {
-	if count <= 1 {
-		if count == 1 {
-			task(0)
-		}
-		return
-	}
-	var running sync.WaitGroup
-	running.Add(count - 1)
-	for i := 1; i < count; i++ {
-		start(func() {
-			defer running.Done()
-			task(i)
-		})
-	}
-	task(0)
-	running.Wait()
 }
 
 // AcquireWithin acquires weight from available, and reports false if timeout

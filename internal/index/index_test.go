@@ -172,6 +172,28 @@ func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
 	m.requireSameRows(t, x)
 }
 
+// The graph and the rows compete for the last bytes, in any chunk of the pipeline.
+func TestExhaustionInsideThePipelineGivesExactState(t *testing.T) {
+	config := newConfig(t, 8, 64<<20)
+	x, m, failureCount := newIndex(t, config), newModel(5, config.Schema, 40000), 0
+	for round := range 12 {
+		changes := m.generateChanges(3000, 10)
+		withheldBytes := config.Budget.Limit() - config.Budget.Used() - int64(round%4)<<16
+		require.NoError(t, config.Budget.TryReserve(withheldBytes))
+		err := x.ApplyAndReclaim(changes)
+		config.Budget.Release(withheldBytes)
+		requireValidStructure(t, x)
+		if err != nil {
+			failureCount++
+			require.ErrorIs(t, err, memory.ErrExhausted)
+			require.NoError(t, x.Apply(changes))
+		}
+	}
+	require.Greater(t, failureCount, 5)
+	m.requireSameRows(t, x)
+	m.requireSameAnswers(t, x, 20)
+}
+
 func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
 	config := newConfig(t, 8, 32<<20)
 	x, m := newIndex(t, config), newModel(4, config.Schema, 6000)

@@ -1,5 +1,32 @@
 package concurrent
 
+import "sync"
+
+// RunParallel calls task with each index below count, and waits for all calls.
+// One of them runs on the calling goroutine.
+func RunParallel(count int, task func(index int)) {
+	runParallel(func(function func()) { go function() }, count, task)
+}
+
+func runParallel(start func(func()), count int, task func(index int)) {
+	if count <= 1 {
+		if count == 1 {
+			task(0)
+		}
+		return
+	}
+	var running sync.WaitGroup
+	running.Add(count - 1)
+	for i := 1; i < count; i++ {
+		start(func() {
+			defer running.Done()
+			task(i)
+		})
+	}
+	task(0)
+	running.Wait()
+}
+
 // CountParts returns how many parts of at least minLength items there are in length
 // items, but at least 1 and at most maxCount.
 func CountParts(length, minLength, maxCount int) int { return max(1, min(maxCount, length/minLength)) }
