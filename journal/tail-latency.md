@@ -40,6 +40,20 @@ Waiting in the poller costs 3 us in a microbenchmark, and is portable. More Ps n
 would be throttled under a cgroup CPU quota. They were one call of `runtime.GOMAXPROCS`, and were never on main. Threads with a lower kernel
 priority were not built: an unprivileged process cannot raise the priority again, so the lag bound would have no floor.
 
+With everything on main, against commit 19d16eb, from 32,000 changes/s for a burst of 35 s:
+
+| offered | version | goodput | search p99 before, during | write p99 during | sorted query p99 during | highest lag | refusals afterwards |
+|---|---|---|---|---|---|---|---|
+| 138,000/s | old | 49,700 | 17, 29 | 24 | 2,175 | 2.2 s | under 2 s |
+| 138,000/s | new | 57,000 | 7.5, 15.5 | 20 | 23 | 2.2 s | under 2 s |
+| 458,000/s | old | 47,700 | 16, 70 | 166 | 2,202 | 2.8 s | over 4 s |
+| 458,000/s | new | 48,500 | 8.9, 23 | 64 | 30 | 1.9 s | under 2 s |
+
+The ratio still exceeds 2, partly because parallel scans halved its denominator. The slowest searches of the larger burst
+(169 ms) are in its first two seconds, before half of the window is used. On a machine that was busy with other work, a burst
+of 150,000/s took search p99 from 10 to 35 ms. Its goodput swung between 21,000 and 98,000/s as the sweep was deferred and
+then ran, and the slowest requests came with the peaks.
+
 ## Purges
 
 Two 8% purges beside `marketplace` at 6,000/s. Clients deleted 160,000 records a second. Bulk deletes now get a quarter of
