@@ -54,6 +54,10 @@ func (p *Proposal) Wait(ctx context.Context) (statemachine.Result, *apierror.Err
 
 // proposer is the leader's queue of admitted commands.
 type proposer struct {
+	// orderMutex logs entries in the order of their headers' times, and is taken before
+	// mutex. An idle period that is logged late would age the results of later entries.
+	orderMutex sync.Mutex
+
 	mutex sync.Mutex
 	gate  admission.Gate
 	queue []*Proposal
@@ -134,6 +138,8 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 
 // proposeQueued proposes entries while there is room in flight.
 func (r *Replica) proposeQueued() {
+	r.proposer.orderMutex.Lock()
+	defer r.proposer.orderMutex.Unlock()
 	for {
 		header, proposals := r.dequeueEntry()
 		if len(proposals) == 0 {
