@@ -55,11 +55,11 @@ type collector struct {
 	watermarks []*peerpb.Watermark
 }
 
-// collect fills hits with the best records in ranges.
-func (c *collector) collect(ctx context.Context, ranges []record.Range) error {
+// collect fills hits with the best records in the assigned ranges.
+func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) error {
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
 	c.distanceErrors = lowestErrors{math.Inf(1), math.Inf(1)}
-	if err := c.openSources(ctx, ranges); err != nil {
+	if err := c.openSources(ctx, assignments); err != nil {
 		return err
 	}
 	for batchSize := c.firstBatchSize; ; {

@@ -89,8 +89,8 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 		resultLimit: query.Limit, firstBatchSize: query.Limit, firstScanLimit: query.Limit + max(4, query.Limit/8),
 	}
 	response := &lagboundv1.QueryResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, &query.Selection, func(ranges []record.Range) error {
-		return collector.collect(ctx, ranges)
+	response.MissingShards, err = session.runOnAvailableShards(ctx, &query.Selection, func(assignments []routing.Assignment) error {
+		return collector.collect(ctx, assignments)
 	})
 	if err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	// has caught up counts no deleted record.
 	selection.Strong = true
 	var count uint64
-	missingShards, err := s.runOnAvailableShards(ctx, selection, func(ranges []record.Range) error {
+	missingShards, err := s.runOnAvailableShards(ctx, selection, func(assignments []routing.Assignment) error {
 		gather := routing.Gather[uint64]{
 			Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
 			Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (uint64, []*peerpb.Refusal, error) {
@@ -142,7 +142,7 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 				return response.GetCount(), response.GetRefusals(), err
 			},
 		}
-		parts, failures := gather.Run(ctx, s.router.Assign(ranges))
+		parts, failures := gather.Run(ctx, assignments)
 		count = 0
 		for _, part := range parts {
 			count += part.Response

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/routing"
 )
 
 const (
@@ -141,8 +142,8 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
 	}
 	response := &lagboundv1.SearchResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(ranges []record.Range) error {
-		return collector.collect(ctx, ranges)
+	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(assignments []routing.Assignment) error {
+		return collector.collect(ctx, assignments)
 	})
 	if err != nil {
 		return nil, err

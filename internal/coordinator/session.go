@@ -58,10 +58,10 @@ func (s *session) checkFailures(failures []routing.Failure) error {
 	return routing.NewShardError(s.router.GetTable().FindShard(failure.Range.First).ID, failure.Error)
 }
 
-// runOnAvailableShards calls run for all keys. With AllowPartial, it calls it
+// runOnAvailableShards calls run with a cover of all keys. With AllowPartial, it calls it
 // again without the shards that were unavailable, and returns their IDs. A shard
 // therefore contributes either all its matches or none.
-func (s *session) runOnAvailableShards(ctx context.Context, selection *request.Selection, run func([]record.Range) error) ([]uint64, error) {
+func (s *session) runOnAvailableShards(ctx context.Context, selection *request.Selection, run func([]routing.Assignment) error) ([]uint64, error) {
 	allowPartial, fanOut := selection.AllowPartial, s.fanOut.bounded
 	if selection.Strong {
 		fanOut = s.fanOut.strong
@@ -72,7 +72,8 @@ func (s *session) runOnAvailableShards(ctx context.Context, selection *request.S
 	var missingShards []uint64
 	for ranges := allRanges; ; {
 		s.failures, s.memory.usedBytes = nil, 0
-		err := fanOut.run(ctx, len(s.router.Assign(ranges)), func() error { return run(ranges) })
+		assignments := s.router.Assign(ranges)
+		err := fanOut.run(ctx, len(assignments), func() error { return run(assignments) })
 		if err == nil {
 			slices.Sort(missingShards)
 			return slices.Compact(missingShards), nil

@@ -39,9 +39,11 @@ func computeShareLimit(total int, share float64) int {
 	return min(total, int(mean+3*math.Sqrt(mean*(1-share)))+2)
 }
 
-func (c *collector) openSources(ctx context.Context, ranges []record.Range) error {
-	totalFraction, totalLimit := sumFractions(ranges), c.firstScanLimit
-	assignments := c.router.Assign(ranges)
+func (c *collector) openSources(ctx context.Context, assignments []routing.Assignment) error {
+	totalFraction, totalLimit := 0.0, c.firstScanLimit
+	for _, assignment := range assignments {
+		totalFraction += sumFractions(assignment.Ranges)
+	}
 	if err := c.memory.reserveHeadroom((totalLimit + 8*len(assignments)) * candidateBytes); err != nil {
 		return err
 	}
