@@ -8,7 +8,7 @@ import (
 // Group owns the background goroutines of one component. It is safe for
 // concurrent use, and a task may start others.
 type Group struct {
-	// mutex orders each Start before or after the cancellation in Stop.
+	// mutex orders each Start before or after Cancel.
 	mutex   sync.Mutex
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -21,19 +21,32 @@ func NewGroup() *Group {
 	return &Group{ctx: ctx, cancel: cancel}
 }
 
-// Start runs task with a context that Stop cancels. After Stop it does nothing.
-func (g *Group) Start(task func(context.Context)) {
+// Context returns the context of the tasks.
+func (g *Group) Context() context.Context { return g.ctx }
+
+// Start runs task with a context that Cancel ends. After that it does nothing, and
+// reports false.
+func (g *Group) Start(task func(context.Context)) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.ctx.Err() == nil {
-		g.running.Go(func() { task(g.ctx) })
+	if g.ctx.Err() != nil {
+		return false
 	}
+	g.running.Go(func() { task(g.ctx) })
+	return true
 }
 
-// Stop cancels the tasks' context, and waits until all of them have returned.
-func (g *Group) Stop() {
+// Cancel ends the tasks' context, and reports whether it is the first call to do so.
+// Unlike Stop, it may be called by a task.
+func (g *Group) Cancel() bool {
 	g.mutex.Lock()
-	g.cancel()
-	g.mutex.Unlock()
+	defer g.mutex.Unlock()
+	defer g.cancel()
+	return g.ctx.Err() == nil
+}
+
+// Stop calls Cancel, and waits until all tasks have returned.
+func (g *Group) Stop() {
+	g.Cancel()
 	g.running.Wait()
 }

@@ -234,7 +234,7 @@ func (c *cluster) copyDisk(node nodeID) *vfs.MemFS {
 // crash simulates a power loss: the nodes stop, and lose unsynced data.
 func (c *cluster) crash(nodes ...nodeID) {
 	for _, node := range nodes {
-		c.getProcess(node).host.stop()
+		c.getProcess(node).host.tasks.Cancel()
 	}
 	for _, node := range nodes {
 		p := c.getProcess(node)

@@ -29,7 +29,7 @@ func (c *cluster) crashAt(name string, trigger func()) {
 		once.Do(func() {
 			copies := map[nodeID]*vfs.MemFS{}
 			for _, node := range nodes {
-				c.getProcess(node).host.stop()
+				c.getProcess(node).host.tasks.Cancel()
 			}
 			for _, node := range nodes {
 				copies[node] = c.copyDisk(node)

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/transport"
 	"github.com/lagbound/lagbound/internal/wal"
@@ -35,11 +36,10 @@ type Host struct {
 	log    *wal.Log
 	tick   atomic.Int64
 
-	// ctx ends when the host closes or fails.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	closeOnce  func() error
+	// ctx is that of tasks, and ends when the host closes or fails.
+	ctx       context.Context
+	tasks     *concurrent.Group
+	closeOnce func() error
 	// isIdle means that every group has a leader and no recent write.
 	isIdle       atomic.Bool
 	isRecovering atomic.Bool
@@ -91,7 +91,8 @@ func Open(config Config) (*Host, error) {
 	}
 	h.startup.isLogNew, h.startup.confirmed = h.log.GetStamp().Counter == 1, map[transport.NodeID]bool{}
 	h.tick.Store(firstTick)
-	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.tasks = concurrent.NewGroup()
+	h.ctx = h.tasks.Context()
 	h.closeOnce = sync.OnceValue(h.close)
 	config.Transport.RegisterService(&serviceDescription, h)
 	config.Transport.RegisterStream(messageStreamName, h.serveMessageStream)
@@ -102,7 +103,7 @@ func Open(config Config) (*Host, error) {
 // every stored replica.
 func (h *Host) Start() {
 	h.beginStartupCheck()
-	h.spawn(h.runTicker)
+	h.tasks.Start(h.runTicker)
 }
 
 // StartGroup runs a stored, bootstrapped or split-off replica whose state is
@@ -128,7 +129,7 @@ func (h *Host) startGroupLocked(id GroupID, machine StateMachine, state AppliedS
 	h.mutex.Lock()
 	h.groups[id] = g
 	h.mutex.Unlock()
-	if !h.spawn(func() { g.runApplier(applyGate) }) {
+	if !h.tasks.Start(func(context.Context) { g.runApplier(applyGate) }) {
 		return nil, fmt.Errorf("start group %d: %w", id, ErrStopped)
 	}
 	if h.startup.isComplete() {
@@ -196,8 +197,7 @@ func (h *Host) HandOverLeadership(ctx context.Context) {
 func (h *Host) Close() error { return h.closeOnce() }
 
 func (h *Host) close() error {
-	h.stop()
-	h.goroutines.Wait()
+	h.tasks.Stop()
 	defer h.releaseQuotas()
 	return h.log.Close()
 }
@@ -208,35 +208,15 @@ func (h *Host) releaseQuotas() {
 	}
 }
 
-// stop reports whether the host was running.
-func (h *Host) stop() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	defer h.cancel()
-	return h.ctx.Err() == nil
-}
-
 // fail stops the host and reports err, unless it has stopped already.
 func (h *Host) fail(err error) {
-	if errors.Is(err, wal.ErrClosed) || !h.stop() {
+	if errors.Is(err, wal.ErrClosed) || !h.tasks.Cancel() {
 		return // The log reports its own failure.
 	}
 	h.config.Logger.Error("Raft has stopped on this node", "error", err)
 	if h.config.OnFailure != nil {
 		go h.config.OnFailure(err)
 	}
-}
-
-// spawn runs function on a goroutine that Close waits for, unless the host has
-// stopped.
-func (h *Host) spawn(function func()) bool {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	if h.ctx.Err() != nil {
-		return false
-	}
-	h.goroutines.Go(function)
-	return true
 }
 
 // SetRecovering says whether the node is catching up after a restart. While it is,

@@ -109,7 +109,7 @@ func (h *Host) getPeer(node transport.NodeID) *peer {
 		ctx, stop := context.WithCancel(h.ctx)
 		p = &peer{host: h, node: node, stop: stop, wakeup: make(chan struct{}, 1), usedTick: h.tick.Load()}
 		h.peers.outbound[node] = p
-		h.spawn(func() { p.run(ctx) })
+		h.tasks.Start(func(context.Context) { p.run(ctx) })
 	}
 	return p
 }

@@ -73,7 +73,7 @@ func describeStream(name string, serve func(h *Host, stream grpc.ServerStream, a
 		ctx, abort := context.WithCancel(h.ctx)
 		defer abort()
 		result := make(chan error, 1)
-		if !h.spawn(func() { result <- serve(h, stream, abort) }) {
+		if !h.tasks.Start(func(context.Context) { result <- serve(h, stream, abort) }) {
 			return errHostStopped
 		}
 		select {
@@ -93,7 +93,7 @@ func (h *Host) openStream(ctx context.Context, node transport.NodeID, method str
 // serveMessageStream runs receiveMessages on a goroutine that Close waits for.
 func (h *Host) serveMessageStream(_ context.Context, sender transport.NodeID, stream *transport.Stream) error {
 	result := make(chan error, 1)
-	if !h.spawn(func() { result <- h.receiveMessages(sender, stream) }) {
+	if !h.tasks.Start(func(context.Context) { result <- h.receiveMessages(sender, stream) }) {
 		return errHostStopped
 	}
 	return <-result

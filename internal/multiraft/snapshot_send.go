@@ -58,7 +58,7 @@ func (g *Group) startTransfer(member Member, f *follower, startTick int64) {
 		g.transfers.Done()
 	}
 	machine := g.applier.machine
-	if !g.host.spawn(func() {
+	if !g.host.tasks.Start(func(context.Context) {
 		defer release()
 		index, err := g.sendSnapshot(ctx, machine, member)
 		g.finishTransfer(member, f, startTick, index, err)

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 
 	"go.etcd.io/raft/v3"
@@ -70,7 +71,7 @@ func (g *Group) getAppendEntries(entries []*raftpb.Entry, term uint64) ([]*raftp
 	}
 	if !state.isReadingAhead {
 		state.entries = nil
-		state.isReadingAhead = g.host.spawn(func() { g.readAhead(low, term) })
+		state.isReadingAhead = g.host.tasks.Start(func(context.Context) { g.readAhead(low, term) })
 	}
 	return nil, raft.ErrCompacted
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,13 +10,13 @@ import (
 )
 
 // runTicker wakes an idle host once per heartbeat, for all ticks of that interval.
-func (h *Host) runTicker() {
+func (h *Host) runTicker(ctx context.Context) {
 	for {
 		tickCount := int64(1)
 		if h.isIdle.Load() && h.tick.Load()%heartbeatTicks == 0 {
 			tickCount = heartbeatTicks
 		}
-		if !concurrent.WaitForTick(h.ctx, time.Duration(tickCount)*h.config.TickInterval) {
+		if !concurrent.WaitForTick(ctx, time.Duration(tickCount)*h.config.TickInterval) {
 			return
 		}
 		for range tickCount {

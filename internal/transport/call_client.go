@@ -183,7 +183,7 @@ func (t *Transport) getCallClient(address string) (*callClient, error) {
 		calls.previousErr = previous.err
 	}
 	t.callClients[address] = calls
-	t.goroutines.Go(func() { calls.run(ctx, t, address) })
+	t.tasks.Start(func(context.Context) { calls.run(ctx, t, address) })
 	return calls, nil
 }
 

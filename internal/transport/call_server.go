@@ -60,8 +60,8 @@ type callServer struct {
 	cancels   map[uint64]context.CancelFunc
 }
 
-func (t *Transport) serveCalls(ctx context.Context, sender NodeID, stream *Stream) (err error) {
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, senderKey{}, sender))
+func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream.budgets = t.backlogs
 	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}

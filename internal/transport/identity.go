@@ -65,21 +65,6 @@ func readIdentityHeader(ctx context.Context) string {
 	return ""
 }
 
-// senderKey is the context key of a unary call's sender.
-type senderKey struct{}
-
-// GetSender returns the calling node, given the context of a handler.
-func GetSender(ctx context.Context) NodeID {
-	if sender, exists := ctx.Value(senderKey{}).(NodeID); exists {
-		return sender
-	}
-	caller, err := decodeIdentity(readIdentityHeader(ctx))
-	if err != nil {
-		return 0
-	}
-	return caller.sender
-}
-
 // checkIdentity verifies an identity header, and returns its sender.
 func (t *Transport) checkIdentity(header string) (NodeID, error) {
 	if header == "" {

@@ -45,14 +45,14 @@ func (c replayingConnection) Read(buffer []byte) (int, error) { return c.reader.
 // Serve blocks while it accepts calls, and returns nil after Close.
 func (t *Transport) Serve() error {
 	listener := grpcListener{t.config.Listener, t.ctx, make(chan net.Conn)}
-	t.startGoroutine(func() {
+	t.tasks.Start(func(context.Context) {
 		_ = t.server.Serve(listener) // Fails only once the transport is closed.
 	})
 	for {
 		connection, err := t.config.Listener.Accept()
 		switch {
 		case err == nil:
-			if !t.startGoroutine(func() { t.serveConnection(connection, listener) }) {
+			if !t.tasks.Start(func(context.Context) { t.serveConnection(connection, listener) }) {
 				_ = connection.Close() // Nothing was sent on it.
 			}
 		case t.isClosed():

@@ -19,8 +19,8 @@ func (t *Transport) ProbeIfSilent(node NodeID, timeout time.Duration) bool {
 	if calls == nil || calls.hasNewResponse.Swap(false) || !calls.isAwaited.Load() {
 		return false
 	}
-	t.startGoroutine(func() {
-		ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	t.tasks.Start(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		_ = t.GetConnection(node).Invoke(ctx, probeMethod, new(encodedMessage), new(encodedMessage)) // readResponse records any response.
 	})

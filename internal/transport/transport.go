@@ -79,11 +79,10 @@ type Transport struct {
 	methods        map[string]unaryMethod
 	streamHandlers map[string]StreamHandler
 
-	// ctx ends at Close.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	// workers run handlers. Only members of goroutines start them.
+	// ctx is that of tasks, and ends at Close.
+	ctx   context.Context
+	tasks *concurrent.Group
+	// workers run handlers. Only tasks start them.
 	workers      *concurrent.Pool
 	inboundCount atomic.Int64
 
@@ -116,7 +115,8 @@ func New(config Config) *Transport {
 		addresses:   map[NodeID]string{config.NodeID: config.AdvertiseAddress},
 		connections: map[string]*grpc.ClientConn{},
 	}
-	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.tasks = concurrent.NewGroup()
+	t.ctx = t.tasks.Context()
 	t.workers = concurrent.NewPool(t.ctx)
 	t.streamHandlers = map[string]StreamHandler{callStreamName: t.serveCalls}
 	t.server = grpc.NewServer(
@@ -156,28 +156,17 @@ func (t *Transport) RegisterStream(name string, handler StreamHandler) {
 
 func (t *Transport) isClosed() bool { return t.ctx.Err() != nil }
 
-// startGoroutine runs function on a goroutine that Close waits for, unless the transport is closed.
-func (t *Transport) startGoroutine(function func()) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	if t.isClosed() {
-		return false
-	}
-	t.goroutines.Go(function)
-	return true
-}
-
 // Close cancels all calls in both directions and waits for running handlers.
 func (t *Transport) Close() {
 	t.mutex.Lock()
-	t.cancel()
+	t.tasks.Cancel()
 	for address := range t.connections {
 		t.closeConnectionLocked(address)
 	}
 	t.mutex.Unlock()
 	t.server.Stop()
 	defer t.workers.Wait()
-	defer t.goroutines.Wait()
+	defer t.tasks.Stop()
 	// Stop has closed the listener already unless Serve was never called.
 	if err := t.config.Listener.Close(); err != nil && !errors.Is(err, net.ErrClosed) {
 		t.config.Logger.Warn("closing the peer listener failed", "error", err)

@@ -23,12 +23,12 @@ import (
 type testNode struct {
 	grpc_health_v1.UnimplementedHealthServer
 	*Transport
-	lastSender atomic.Uint64
-	handle     atomic.Pointer[func(context.Context) error]
+	callCount atomic.Uint64
+	handle    atomic.Pointer[func(context.Context) error]
 }
 
 func (n *testNode) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	n.lastSender.Store(uint64(GetSender(ctx)))
+	n.callCount.Add(1)
 	if handle := n.handle.Load(); handle != nil {
 		return nil, (*handle)(ctx)
 	}
@@ -61,7 +61,7 @@ func TestRecipientLearnsTheCallersAddress(t *testing.T) {
 	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
 	require.True(t, WasNotSent(callCheck(b.GetConnection(1))))
 	require.NoError(t, callCheck(a.GetConnectionByAddress(b.config.AdvertiseAddress)))
-	require.EqualValues(t, 1, b.lastSender.Load())
+	require.EqualValues(t, 1, b.callCount.Load())
 	require.NoError(t, callCheck(b.GetConnection(1)))
 	b.RemoveNode(1)
 	require.True(t, WasNotSent(callCheck(b.GetConnection(1))))
@@ -90,7 +90,7 @@ func TestMismatchedIdentityNeverReachesTheHandler(t *testing.T) {
 	require.NoError(t, err)
 	defer plain.Close()
 	require.ErrorContains(t, callCheck(plain), "peer address")
-	require.Zero(t, b.lastSender.Load())
+	require.Zero(t, b.callCount.Load())
 
 	_, err = decodeIdentity("\x03")
 	require.ErrorContains(t, err, "version 3")
