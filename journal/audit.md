@@ -66,6 +66,40 @@ election timeout, once per process, and only while a voter has been unreachable 
 | gRPC snapshot streams | Only `io.EOF` completes one, the stream has its own end marker, and the sender reads the status after a failed send. |
 | S3 | Payloads are signed by digest, parts are verified by SHA-256, redirects are not followed, and both requests are idempotent. |
 
+## Review of the speed work after 0.1.0
+
+A second reviewer, also a model that wrote none of the code, read every change since commit 19d16eb to replication, storage,
+routing, the coordinator, the HTTP server and the Go client. It read Pebble's source for `Compact`, write stalls, `ReuseForWrite`
+and `SyncingFile`, and etcd raft's for heartbeat responses and leadership transfer. The S3 client and the gRPC servers had not changed.
+
+The tests of faults 10 to 12 failed before their fixes. Fault 13 was found by reading, and has no test.
+
+| | fault | fix | test |
+|---|---|---|---|
+| 10 | A peer message that fit neither backlog budget closed its connection, so **unrelated writes got `OUTCOME_UNKNOWN`** in a healthy cluster. | The whole frame is reserved first, and only that frame is refused. | `TestRequestWithoutBacklogMemoryFailsNoOtherCall` |
+| 11 | TLS charged a frame in 16 KiB records, which bypassed the cap on one charge. A legal message above the free budgets could not cross a slow link. | The same. | `TestLargestFrameFitsAnUnusedBudgetInRecords` |
+| 12 | Pebble's `Compact` ignores its context while it waits for room in the memtables, and holds the commit lock. With flushes failing, as on a full disk, it **blocked the cleaner** that frees the space. | Expired results are compacted only while no flush is pending. | `TestCompactDeletedReturnsWhileFlushesFail` |
+| 13 | Concurrent callers could log pipelined entries out of the order of their elapsed times. If two entries passed one that carried an idle period, and a generation opened between them, the first one's results could expire that much too early. | A mutex spans the header and the proposal. | |
+
+| judged safe | why |
+|---|---|
+| Reused barriers and start tokens | A barrier is joined only if its `sentAt` follows the request's start. A token is the node's own monotonic time from within the same client request, and any other process ignores it. |
+| Shorter generations of saved results | A generation is dropped 11 minutes after its successor opened, whatever their length. The entry's version selects the length, so all replicas agree. |
+| An isolated node | It refuses before it sends, or cancels the context. A canceled call that was sent is `OUTCOME_UNKNOWN`. `init` requires as many nodes as replicas, and one replica disables the check. |
+| Skipped Raft frames | Each heartbeat response resumes a follower that is behind. |
+| Early hedges | Either the call's response or the hedge's is used, never both. |
+| Spilled responses | A failed load closes the connection before the JSON is complete. |
+| The recycled checkpoint | The old file becomes the spare only after the directory sync of its replacement. |
+| Opening the store and the log together | They share no state. An unknown version still takes precedence over corruption. |
+
+| change to a fault test | as strict as before |
+|---|---|
+| c4f78ac, the causes of a feed's changes | Stricter about time, but a purge that was long done could explain a delete, which left a delete with an unknown outcome to explain one that had no cause. The earlier checker reported that history. Restored, with the case `feed has two deletes after a purge is done`. |
+| `TestLargestRequestsStayWithinMemory` | The response limit was checked for three request types and its status, and then for one type without its code. Restored over gRPC, where the limit remains. |
+| `ReadSnapshot` retries a page that was not sent | Yes: more snapshots are checked. |
+| `hotSetLifetime`, `purgeInterval`, `-recovery-timeout` | Yes: their defaults are the old values, and only the new external test sets the first two. |
+| Routes from any node, backup endpoints, shared helpers, the planted bugs' patches | Yes: no limit, workload or assertion differs. |
+
 ## Left
 
 - A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it
@@ -73,5 +107,4 @@ election timeout, once per process, and only while a voter has been unreachable 
 - Once the witness is fenced and the restored node has stopped, a shard of three has no majority, and no command
   promotes a surviving replica. Recovery is from a backup.
 - A replica whose records do not fit in its index keeps its change log until they do. Its disk then grows until writes are refused.
-  If that is true of every replica, as after a restart with a lower `--memory-limit`, deletes are refused too.
-- Responses to peer calls and inbound Raft frames are bounded per connection, but are charged to no budget.
+- A peer's response is charged to no budget between its arrival and its decoding, beyond its request's estimate.
