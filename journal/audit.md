@@ -1,4 +1,4 @@
-# Audit of durability and replication
+# Audit of durability, replication and the index
 
 A reviewer who wrote none of the code read it for ways to lose an acknowledged write, return a stale record, diverge
 replicas, get stuck or pass the memory cap.
@@ -100,6 +100,36 @@ The tests of faults 10 to 12 failed before their fixes. Fault 13 was found by re
 | `hotSetLifetime`, `purgeInterval`, `-recovery-timeout` | Yes: their defaults are the old values, and only the new external test sets the first two. |
 | Routes from any node, backup endpoints, shared helpers, the planted bugs' patches | Yes: no limit, workload or assertion differs. |
 
+## Review of the index's speed work after 0.1.0
+
+Another reviewer who wrote none of it read every change since 19d16eb in `hnsw`, `index`, `fieldindex`, `vector`, `builder`,
+`hints`, `concurrent` and `memory`, assembly included, and followed a sorted query through `dataservice` and `coordinator`.
+The tests of `index`, `hnsw`, `fieldindex` and `vector` passed with AVX-512, with AVX2 only, and with the portable kernels.
+Each test below failed before its fix.
+
+| | fault | fix | test |
+|---|---|---|---|
+| 1 | Only a completed reconciliation cleared the index-full flag. A fragmented index is replaced by its checkpoint, whose replay needs none, so the ready replica **refused every index query** until its next restart or reconciliation. | A checkpoint's watermark clears the flag. | `TestFullIndexRecoversFromItsCheckpoint` |
+| 2 | A failed urgent checkpoint was retried after 250 ms, or three times its duration. On a nearly full disk, each attempt takes the space that the Raft log needs. | It waits for the whole interval. | `TestFailedCheckpointIsRetriedAfterTheInterval` |
+| 3 | A hint's limit of three expansions also applied to the upper layers, where it compared with a distance left over from the worker's previous search. | It applies to layer 0 only. | `TestHintDoesNotChangeUpperNeighbors` |
+| 4 | A panic in the load of a checkpoint left the partial index charged to the budget of the rebuild. This was also in 0.1.0. | The load frees it and returns an error. | `TestPanicDuringLoadReleasesAllMemory` |
+
+Wrong guess: that fault 3 cost recall. In the index's `BenchmarkChurn`, it was 0.9625 before the fix and 0.9617 to 0.9633 after it.
+Apply took 13.4, 14.4 and 15.6 µs of CPU per change before, and 13.6, 14.6 and 15.8 after (three simultaneous pairs on shared cores
+of an AMD EPYC VM). The fix stays, because a hinted insert gets no second search if it misses its cluster.
+
+| judged safe | why |
+|---|---|
+| Merged changes | The chunks cover the watermark up to the barrier before the index is read, and a watermark moves back only with a new epoch, which voids the scan. A key is proposed at its earliest position, and the coordinator ranks its current one. Cursors carry the barrier. |
+| Pipelined row writes, and the sweep beside them | The row writer touches no part of the graph. Vacated slots become tombstones only after both stages end. `TestExhaustionInsideThePipelineGivesExactState` is new, and passed at once. |
+| The lock bit in a row | The tree count uses words 0 to 5 and the lock word 7. Every unlock is deferred, and writes without the lock happen only in rows that no other worker can reach. |
+| The sweep's scan without a lock | Two equal reads around a free lock are a snapshot, unless two rewrites restore every word in between. |
+| Prefetches without the index's lock | They run on the writer's goroutine, and change only its location cache, whose items are validated. |
+| Kernel tails | Float kernels take multiples of eight and leave the rest to Go. Code kernels repeat the last slot. Scans read whole batches, and `findEntry` a whole leaf. |
+| Yielding | It holds only the builder's turn, which no read or write takes. |
+
+Panic capture, which was written three times, is now `concurrent.CatchPanic`. The package table listed `spill` below two of its imports.
+
 ## Left
 
 - A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it
@@ -108,3 +138,6 @@ The tests of faults 10 to 12 failed before their fixes. Fault 13 was found by re
   promotes a surviving replica. Recovery is from a backup.
 - A replica whose records do not fit in its index keeps its change log until they do. Its disk then grows until writes are refused.
 - A peer's response is charged to no budget between its arrival and its decoding, beyond its request's estimate.
+- A scan's helper goroutines, and evicted chunks that a waiting sorted query still holds, are charged to no budget. The helpers can
+  double the scratch memory of scans, and can occupy the processors that the limit on scans leaves to Raft.
+- A restarted node stays in its catch-up while any of its shards has no leader, and so defers sweeps up to 17% tombstones.
