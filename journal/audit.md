@@ -130,6 +130,11 @@ of an AMD EPYC VM). The fix stays, because a hinted insert gets no second search
 
 Panic capture, which was written three times, is now `concurrent.CatchPanic`. The package table listed `spill` below two of its imports.
 
+Refusing requests on an isolated node also weakened the suite: a symmetric partition now exposes a stale replica for only about
+600 ms. The planted bug `stale-replica-validates-candidates` was detected in 6 of 8 runs under that fault, in 8 of 8 with the
+refusal patched out, and in 8 of 8 under a partial partition, where the stale node still hears a peer. Its test now uses the
+partial partition, which is one of the suite's faults. `read-without-barrier` was detected in 8 of 8 runs in all three cases.
+
 ## Left
 
 - A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it

@@ -41,7 +41,8 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 		{checker.P3, "count-from-stale-index", pauseAllBuilders, []patch{
 			{"internal/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
 		}},
-		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-symmetric"), []patch{
+		// A node that hears from no peer soon refuses searches, which would hide this bug.
+		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
 			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
 				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
 		}},
