@@ -102,7 +102,7 @@ The tests of faults 10 to 12 failed before their fixes. Fault 13 was found by re
 
 ## Review of the index's speed work after 0.1.0
 
-Another reviewer who wrote none of it read every change since 19d16eb in `hnsw`, `index`, `fieldindex`, `vector`, `builder`,
+A third model, which wrote none of it, read every change since 19d16eb in `hnsw`, `index`, `fieldindex`, `vector`, `builder`,
 `hints`, `concurrent` and `memory`, assembly included, and followed a sorted query through `dataservice` and `coordinator`.
 The tests of `index`, `hnsw`, `fieldindex` and `vector` passed with AVX-512, with AVX2 only, and with the portable kernels.
 Each test below failed before its fix.
