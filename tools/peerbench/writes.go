@@ -44,8 +44,12 @@ func (r *runner) runPhase(ctx context.Context, phase string) error {
 		return r.measureWrites(ctx, phase, func() (int, error) { return r.runPurge(ctx) })
 	case "search":
 		return r.measureSearches(ctx)
+	case "pause":
+		// Waits for a newline on standard input, so that a script can alternate two loaded clusters.
+		_, err := fmt.Scanln()
+		return err
 	}
-	return fmt.Errorf("phase %q is unknown; expected load, search, price, mixed or purge", phase)
+	return fmt.Errorf("phase %q is unknown; expected load, search, price, mixed, purge or pause", phase)
 }
 
 // measureMix sends 0.3 changes per loaded listing.
