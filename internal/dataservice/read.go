@@ -87,6 +87,7 @@ func (r *recordReader) readRecords(view *store.View) error {
 	}
 	view.Prefetch(keys, store.Parts{Embedding: r.request.GetWithEmbedding() || len(r.query) > 0, Payload: true})
 	stored := make([]peerpb.StoredRecord, len(keys))
+	r.response.Records = make([]*peerpb.StoredRecord, 0, len(keys))
 	maxBytes := int64(maxResponseBytes)
 	if requested := int64(r.request.GetMaxBytes()); requested > 0 {
 		maxBytes = min(maxBytes, requested)

@@ -73,6 +73,9 @@ func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 	clear(s.values)
 }
 
+// PrefetchKeys starts loading what GetKey reads for rows into the CPU cache.
+func (t *Table) PrefetchKeys(rows []uint32) { vector.PrefetchRows(t.rows.array.Items, 1, rows) }
+
 func (c *column) prefetchValues(rows []uint32) {
 	if c.dictionary != nil {
 		vector.PrefetchRows(c.keywordIDs.Items, 1, rows)

@@ -249,6 +249,7 @@ func (s *search) visitSharedRows(row uint32, remainingRows *int, visit func(row 
 // found for one that it had passed. It reports whether the results are complete.
 func (s *search) offerNeighbors(neighbors []hnsw.Neighbor) bool {
 	limit, matchCount, remainingRows := s.request.Limit, 0, maxSharedRows+s.request.Limit
+	s.prefetchNeighbors(neighbors[:min(limit, len(neighbors))])
 	for i, neighbor := range neighbors {
 		if matchCount >= limit && neighbor.Distance > neighbors[i-1].Distance {
 			break
@@ -265,4 +266,17 @@ func (s *search) offerNeighbors(neighbors []hnsw.Neighbor) bool {
 		}
 	}
 	return matchCount >= limit && s.consumeEdits(s.offerRows)
+}
+
+// prefetchNeighbors overlaps the cache misses of offerNeighbors, of which each slot has three.
+func (s *search) prefetchNeighbors(neighbors []hnsw.Neighbor) {
+	links, rows := &s.index.links, (*s.rows)[:0]
+	for _, neighbor := range neighbors {
+		if row := links.getFirstRow(neighbor.Slot); row != noRow {
+			rows = append(rows, row)
+		}
+	}
+	*s.rows = rows
+	s.index.table.PrefetchKeys(rows)
+	links.nextRows.Prefetch(rows)
 }

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/lagbound/lagbound/internal/wire"
 )
@@ -54,6 +57,11 @@ func (e Embedding) AppendValues(values []float32) Embedding {
 // Decode appends the values of e to values.
 func (e Embedding) Decode(values []float32) []float32 {
 	values = slices.Grow(values, len(e)/4)
+	if !cpu.IsBigEndian {
+		added := values[len(values):][:len(e)/4]
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(added))), 4*len(added)), e)
+		return values[:len(values)+len(added)]
+	}
 	for ; len(e) >= 4; e = e[4:] {
 		values = append(values, math.Float32frombits(binary.LittleEndian.Uint32(e)))
 	}
