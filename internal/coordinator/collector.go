@@ -10,7 +10,9 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
 	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/vector"
 )
 
 const (
@@ -40,6 +42,9 @@ type collector struct {
 	resultLimit int
 	// firstBatchSize candidates are read at first, and firstScanLimit are fetched.
 	firstBatchSize, firstScanLimit int
+	// readsOnlyNearTies ends the first batch after resultLimit candidates and
+	// the near ties of the last one.
+	readsOnlyNearTies bool
 
 	sources []source
 	// seen holds every key that was taken, so a rescan yields no duplicate.
@@ -104,7 +109,7 @@ func (c *collector) findFrontier() (best *source, frontier rank) {
 	return best, frontier
 }
 
-// takeCandidates returns the keys of the best count candidates not yet taken.
+// takeCandidates returns the keys of the best candidates not yet taken, at most count.
 func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key, error) {
 	keys := make([]record.Key, 0, count)
 	c.takenDistances = slices.Grow(c.takenDistances[:0], count)
@@ -118,6 +123,9 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 				return nil, err
 			}
 			continue
+		}
+		if c.readsOnlyNearTies && len(c.seen) == len(keys) && len(keys) >= c.resultLimit && !vector.IsNearTie(c.takenDistances[c.resultLimit-1], candidate.distance) {
+			break
 		}
 		best.next++
 		c.seen[candidate.Key] = struct{}{}
@@ -168,11 +176,11 @@ func (c *collector) insertHit(ctx context.Context, inserted rank, stored *peerpb
 
 // convertHits returns the hits as messages. It drops each stored record as it
 // goes, so that the result is not held twice.
-func (c *collector) convertHits() ([]*lagboundv1.Record, error) {
-	messages := make([]*lagboundv1.Record, len(c.hits))
+func (c *collector) convertHits(ctx context.Context) ([]*lagboundv1.Record, error) {
+	messages, convert := make([]*lagboundv1.Record, len(c.hits)), request.GetRecordConverter(ctx)
 	for i := range c.hits {
 		var err error
-		if messages[i], err = c.convertRecord(c.hits[i].heldRecord); err != nil {
+		if messages[i], err = c.convertRecord(c.hits[i].heldRecord, convert); err != nil {
 			return nil, err
 		}
 		c.hits[i] = hit{rank: rank{distance: c.hits[i].distance}}

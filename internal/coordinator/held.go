@@ -37,7 +37,7 @@ func (s *session) holdRecord(ctx context.Context, stored *peerpb.StoredRecord) (
 	var spillError error
 	if s.memory.usedBytes > s.memory.budget.Limit()/spillDivisor {
 		if file := spill.GetFile(ctx); file != nil {
-			message, err := s.convertRecord(held)
+			message, err := s.convertRecord(held, request.NewRecordMessage)
 			if err != nil {
 				return held, err
 			}
@@ -53,7 +53,7 @@ func (s *session) holdRecord(ctx context.Context, stored *peerpb.StoredRecord) (
 }
 
 // convertRecord returns the message or the placeholder of held.
-func (s *session) convertRecord(held heldRecord) (*lagboundv1.Record, error) {
+func (s *session) convertRecord(held heldRecord, convert request.RecordConverter) (*lagboundv1.Record, error) {
 	if held.placeholder != nil {
 		return held.placeholder, nil
 	}
@@ -61,5 +61,5 @@ func (s *session) convertRecord(held heldRecord) (*lagboundv1.Record, error) {
 	if err != nil {
 		return nil, newMalformedResponseError("records")
 	}
-	return request.NewRecordMessage(s.schema, base, held.stored.Embedding)
+	return convert(s.schema, base, held.stored.Embedding)
 }

@@ -96,7 +96,7 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 		return nil, err
 	}
 	response.NextCursor = encodeNextCursor(query, collector)
-	if response.Records, err = collector.convertHits(); err != nil {
+	if response.Records, err = collector.convertHits(ctx); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -158,7 +158,7 @@ func (s *session) readMessages(ctx context.Context, keys []record.Key, withEmbed
 	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, _ record.Record, stored *peerpb.StoredRecord) error {
 		held, err := s.holdRecord(ctx, stored)
 		if err == nil {
-			messages[index], err = s.convertRecord(held)
+			messages[index], err = s.convertRecord(held, request.NewRecordMessage)
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/hnsw"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/request"
@@ -140,6 +141,10 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	if ranking.Exact {
 		// A longer list costs little beside a second scan of every row.
 		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
+	} else {
+		// A client that limits the effort accepts a second round of reads if a candidate is
+		// stale. With like_id, the nearest candidate is always rejected.
+		collector.readsOnlyNearTies = ranking.Ef > 0 && ranking.Ef < hnsw.DefaultEf && ranking.LikeID == ""
 	}
 	response := &lagboundv1.SearchResponse{}
 	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(assignments []routing.Assignment) error {
@@ -148,7 +153,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	if err != nil {
 		return nil, err
 	}
-	if response.Records, err = collector.convertHits(); err != nil {
+	if response.Records, err = collector.convertHits(ctx); err != nil {
 		return nil, err
 	}
 	distances := make([]float32, len(response.Records))

@@ -46,6 +46,29 @@ func TestSearchTakesOneScanAndOneRead(t *testing.T) {
 	require.Len(t, reads[0].Keys, 14*record.KeySize)
 }
 
+func TestSmallEfReadsOnlyResultsAndNearTies(t *testing.T) {
+	f := newFixture(t, 1)
+	f.loadListings(100)
+	requireReadCount := func(expected int) {
+		t.Helper()
+		require.Equal(t, listIDs(0, 10), f.searchOrigin(&lagboundv1.SearchRequest{Ef: new(uint32(20))}))
+		reads := takeCalls[*peerpb.ReadRequest](f)[1]
+		require.Len(t, reads, 1)
+		require.Len(t, reads[0].Keys, expected*record.KeySize)
+	}
+	requireReadCount(10)
+	f.mustWrite(newPut("tie", 0, 9.1, 0, 0, 0))
+	requireReadCount(11)
+}
+
+func TestSmallEfReplacesStaleCandidates(t *testing.T) {
+	f := newFixture(t, 3)
+	f.loadListings(100)
+	f.deleteUnindexed(3)
+	f.mustWrite(newPut("m3", 1, 5000, 0, 0, 0))
+	require.Equal(t, listIDs(4, 14), f.searchOrigin(&lagboundv1.SearchRequest{Ef: new(uint32(20))}))
+}
+
 func TestSearchReplacesDeletedCandidates(t *testing.T) {
 	f := newFixture(t, 9)
 	f.loadListings(1200)

@@ -33,8 +33,7 @@ type encodedResponse struct {
 }
 
 func (c *call) encodeResponse(message proto.Message) (*encodedResponse, error) {
-	encoder := newResponseEncoder(message)
-	size := encoder.size
+	size := proto.Size(message)
 	if err := c.reservation.SwitchToResponse(int64(size)); err != nil {
 		return nil, err
 	}
@@ -44,7 +43,7 @@ func (c *call) encodeResponse(message proto.Message) (*encodedResponse, error) {
 	}
 	response.buffer = response.Get(max(size, minResponseBufferBytes))
 	var err error
-	if *response.buffer, err = encoder.appendTo((*response.buffer)[:0]); err != nil {
+	if *response.buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*response.buffer)[:0], message); err != nil {
 		return nil, fmt.Errorf("encode the response: %w", err)
 	}
 	// A queued response cannot be withdrawn, so a timeout closes the connection.

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/auth"
 	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/metrics"
+	"github.com/lagbound/lagbound/internal/request"
 )
 
 // unaryMethod wraps a generated handler. An interceptor would run too late: after
@@ -67,7 +68,8 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 }
 
 func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {
-	response, err := m.handler(service, ctx, func(request any) error { return c.readRequest(ctx, request.(proto.Message)) }, nil)
+	decode := func(message any) error { return c.readRequest(ctx, message.(proto.Message)) }
+	response, err := m.handler(service, request.WithEncodedRecords(ctx), decode, nil)
 	switch {
 	case err == nil:
 		return c.encodeResponse(response.(proto.Message))

@@ -181,18 +181,27 @@ func (f *fixture) computeLimits(queries [][]float32) []float32 {
 	return limits
 }
 
-// measureRecall returns recall@10 after an exact rerank of rerankCount results, accepting ties.
-func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) float64 {
-	hitCount, candidateCount := 0, rerankCount
-	if *skipsRerank {
-		candidateCount = resultCount
+// selectReranked returns the neighbors whose exact distances a coordinator computes first.
+func (f *fixture) selectReranked(neighbors []Neighbor) []Neighbor {
+	count := min(rerankCount, len(neighbors))
+	for f.clientEf > 0 && f.clientEf < DefaultEf && count > resultCount && !vector.IsNearTie(neighbors[resultCount-1].Distance, neighbors[count-1].Distance) {
+		count--
 	}
+	return neighbors[:count]
+}
+
+// measureRecall returns recall@10 after an exact rerank, accepting ties.
+func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) float64 {
+	hitCount := 0
 	for i, query := range queries {
 		neighbors := appendNeighbors(nil, f.Graph, query, ef, cmp.Or(f.clientEf, DefaultEf))
 		require.True(f.t, slices.IsSortedFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) }))
 		require.Len(f.t, neighbors, min(ef, len(f.liveSlots)))
+		if *skipsRerank {
+			neighbors = neighbors[:min(resultCount, len(neighbors))]
+		}
 		queryHits := 0
-		for _, neighbor := range neighbors[:min(candidateCount, len(neighbors))] {
+		for _, neighbor := range f.selectReranked(neighbors) {
 			require.NotNil(f.t, f.embeddings[neighbor.Slot], "slot %d is deleted", neighbor.Slot)
 			queryHits += convertToInt(f.computeDistance(query, neighbor.Slot) <= limits[i])
 		}

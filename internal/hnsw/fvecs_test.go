@@ -68,8 +68,8 @@ func (t floatTable) rerankNeighbors(query []float32, neighbors []Neighbor) {
 }
 
 // BenchmarkFvecs builds a graph on one thread, and searches it at the smallest
-// ef whose recall@10 reaches 0.95. A query includes the exact distances of its
-// best rerankCount results, so that its recall compares with that of a float32 index.
+// ef whose recall@10 reaches 0.95. A query includes the exact rerank of its
+// results, so that its recall compares with that of a float32 index.
 //
 //	go test ./internal/hnsw -run '^$' -bench Fvecs -benchtime 1x -v \
 //		-graph.vectors base.fvecs -graph.queries query.fvecs -graph.metric l2
@@ -98,7 +98,7 @@ func BenchmarkFvecs(b *testing.B) {
 			for _, query := range queries {
 				neighbors = appendNeighbors(neighbors[:0], f.Graph, query, ef, ef)
 				if !*skipsRerank {
-					table.rerankNeighbors(query, neighbors[:min(rerankCount, len(neighbors))])
+					table.rerankNeighbors(query, f.selectReranked(neighbors))
 				}
 			}
 		})

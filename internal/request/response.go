@@ -32,7 +32,7 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 	fields := make([]fieldMessage, fieldCount)
 	for id, value := range base.Fields.All() {
 		if int(id) >= len(schema.Fields) {
-			return nil, newSchemaError(apierror.Unavailable, "record %q has field %d, which this node's schema lacks", base.ID, id)
+			return nil, newUnknownFieldError(base.ID, id)
 		}
 		field := &fields[len(message.Fields)]
 		if value.Type == record.Keyword {
@@ -45,4 +45,8 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 		message.Fields[schema.Fields[id].Name] = &field.value
 	}
 	return message, nil
+}
+
+func newUnknownFieldError(recordID []byte, field record.FieldID) error {
+	return newSchemaError(apierror.Unavailable, "record %q has field %d, which this node's schema lacks", recordID, field)
 }

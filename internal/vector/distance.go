@@ -26,6 +26,13 @@ func ComputeDistance(metric Metric, a, b []float32) float32 {
 	return float32(max(0, 1-product/math.Sqrt(squaredNormA*squaredNormB)))
 }
 
+// IsNearTie reports whether the approximate distance farther exceeds nearer by so
+// little that quantization may well have reversed their order.
+func IsNearTie(nearer, farther float32) bool {
+	const relativeMargin = 0.015
+	return float64(farther-nearer) <= relativeMargin*math.Abs(float64(nearer))
+}
+
 func clampToFloat32(value float64) float32 {
 	if math.Abs(value) > math.MaxFloat32 {
 		return float32(math.Copysign(math.MaxFloat32, value))
