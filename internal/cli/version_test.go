@@ -8,9 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestVersionMatchesChangelogAndPythonClient(t *testing.T) {
+func TestVersionMatchesReleaseFiles(t *testing.T) {
 	for path, pattern := range map[string]string{
 		"../../CHANGELOG.md":                  `(?m)^## (\S+)`,
+		"../../README.md":                     `lagbound-(\S+)-linux-amd64\.tar\.gz`,
 		"../../clients/python/pyproject.toml": `(?m)^version = "(.*)"`,
 	} {
 		content, err := os.ReadFile(path)
@@ -19,4 +20,5 @@ func TestVersionMatchesChangelogAndPythonClient(t *testing.T) {
 		require.NotNil(t, match, "%s has no version", path)
 		require.Equal(t, version, string(match[1]), path)
 	}
+	require.FileExists(t, "../../test/compatibility/testdata/"+version+".zip")
 }
