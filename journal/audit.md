@@ -1,6 +1,6 @@
 # Audit of durability, replication and the index
 
-A reviewer who wrote none of the code read it for ways to lose an acknowledged write, return a stale record, diverge
+A model that wrote none of the code read it for ways to lose an acknowledged write, return a stale record, diverge
 replicas, get stuck or pass the memory cap.
 
 Read in full: `wal`, `multiraft`, `store`, `datalog`, `keydir`, `resultstore`, `safefile`, `statemachine`, `shard`,
@@ -68,7 +68,7 @@ election timeout, once per process, and only while a voter has been unreachable 
 
 ## Review of the speed work after 0.1.0
 
-A second reviewer, also a model that wrote none of the code, read every change since commit 19d16eb to replication, storage,
+A second model, which also wrote none of the code, read every change since commit 19d16eb to replication, storage,
 routing, the coordinator, the HTTP server and the Go client. It read Pebble's source for `Compact`, write stalls, `ReuseForWrite`
 and `SyncingFile`, and etcd raft's for heartbeat responses and leadership transfer. The S3 client and the gRPC servers had not changed.
 
@@ -98,7 +98,7 @@ The tests of faults 10 to 12 failed before their fixes. Fault 13 was found by re
 | `TestLargestRequestsStayWithinMemory` | The response limit was checked for three request types and its status, and then for one type without its code. Restored over gRPC, where the limit remains. |
 | `ReadSnapshot` retries a page that was not sent | Yes: more snapshots are checked. |
 | `hotSetLifetime`, `purgeInterval`, `-recovery-timeout` | Yes: their defaults are the old values, and only the new external test sets the first two. |
-| Routes from any node, backup endpoints, shared helpers, the planted bugs' patches | Yes: no limit, workload or assertion differs. |
+| Routes from any node, backup endpoints, shared test functions, the planted bugs' patches | Yes: no limit, workload or assertion differs. |
 
 ## Review of the index's speed work after 0.1.0
 
@@ -143,6 +143,6 @@ partial partition, which is one of the suite's faults. `read-without-barrier` wa
   promotes a surviving replica. Recovery is from a backup.
 - A replica whose records do not fit in its index keeps its change log until they do. Its disk then grows until writes are refused.
 - A peer's response is charged to no budget between its arrival and its decoding, beyond its request's estimate.
-- A scan's helper goroutines, and evicted chunks that a waiting sorted query still holds, are charged to no budget. The helpers can
+- A parallel scan's extra goroutines, and evicted chunks that a waiting sorted query still holds, are charged to no budget. The goroutines can
   double the scratch memory of scans, and can occupy the processors that the limit on scans leaves to Raft.
 - A restarted node stays in its catch-up while any of its shards has no leader, and so defers sweeps up to 17% tombstones.

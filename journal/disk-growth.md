@@ -17,9 +17,7 @@ of idempotency keys were still rising, at 184 MiB after 16 minutes. They lived f
 | Compact a generation when it is deleted | Built. Without it, the space came back about three minutes later. |
 | Shorter results | Rejected. Of 13 bytes per operation, 12 are the hashes of the id and of the operation. Shorter ones would raise the rate of false matches, to save about 1% of the node's disk. |
 
-Expiry is part of the replicated state, so replicas with different generation lengths would diverge. The shorter length is
-version 2 of a log entry, which a leader uses once every member has reported it. A rolling upgrade from `19d16eb` under load
-ended with no violation and a consistent `verify`.
+Expiry is part of the replicated state, so the shorter length is version 2 of a log entry: see [rolling-upgrade.md](rolling-upgrade.md).
 
 ## Long runs
 

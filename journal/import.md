@@ -53,7 +53,7 @@ an escape that export would have written, and a property test checks the round t
 
 Of 116 generated variants of two sample files, one was misread silently: a `Total` row became a listing. It is
 now rejected. Exponents, thousands separators, title rows, unknown columns and CR-only line ends stay errors
-that name the cause.
+that name the cause. With 0.2.0, none of 113 variants of two other files was misread.
 
 ## Python client
 

@@ -31,7 +31,8 @@ Unsent calls had a bound of 4 MiB per connection, and inbound Raft frames one fr
 |---|---|
 | Wait for memory before sending | Rejected on paper: the waiting handler holds the response anyway. |
 | Replace the response with an error | Rejected on paper: it would turn applied writes into unknown outcomes in every overload. |
-| Charge what the kernel refuses, with a reserve, and otherwise close the connection | Chosen. Nothing waits, and a healthy connection is rarely charged. |
+| Charge what the kernel refuses, with a reserve, and otherwise close the connection | Replaced in befaab9: it gave unrelated writes an unknown outcome ([audit.md](audit.md), fault 10). |
+| The same, but refuse only the frame that does not fit | Chosen. Nothing waits, and a healthy connection is rarely charged. |
 
 A large inbound frame waits 50 ms for a shared budget and is then skipped. Waiting longer would let a peer that pauses
 inside a frame hold back the heartbeats of others. One frame takes at most half of that budget, and has a read timeout.

@@ -34,7 +34,7 @@ write now checks the remembered leaf with two comparisons. The searches run befo
 writes instead of 128, so the lock is held for about 0.06 ms at a time instead of 0.6.
 
 In a cluster, row writes went from 5.8 to 4.0-4.5 µs. Updating each field's index on its own goroutine was not built: it
-needs a fork and a join inside the lock, so a descheduled helper would block every reader.
+needs a fork and a join inside the lock, so a descheduled goroutine would block every reader.
 
 ## The turn
 

@@ -19,8 +19,8 @@ type benchLocalFlags struct {
 	MemoryLimit  byteSize      `placeholder:"SIZE" help:"Limit on each node's resident memory (default 512MiB)."`
 	CPUsPerNode  int           `name:"cpus-per-node" placeholder:"N" help:"Pin each node to N CPUs of its own, and the driver to the rest."`
 	Secure       bool          `help:"Use TLS, mutual TLS and tokens, with generated credentials."`
-	Kill         []string      `placeholder:"NODE@TIME" help:"SIGKILL a node, or all, and restart it: n1@30s, all@2m."`
-	Pause        []string      `placeholder:"NODE@TIME" help:"SIGSTOP a node, and continue it. NODE may also be the first shard's leader or follower."`
+	Kill         []string      `placeholder:"NODE@TIME" help:"SIGKILL a node, and restart it. NODE is a name, all, or the first shard's leader or follower: n1@30s, all@2m."`
+	Pause        []string      `placeholder:"NODE@TIME" help:"SIGSTOP a node, and continue it."`
 	Isolate      []string      `placeholder:"NODE@TIME" help:"Stall a node's connections to and from its peers. Requires a build with -tags faults."`
 	KillDowntime time.Duration `default:"2s" help:"Length of each kill, pause and isolation."`
 }
