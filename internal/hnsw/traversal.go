@@ -147,7 +147,11 @@ func searchLayer(group []*traversal, layer int) {
 		for _, t := range group {
 			slots = t.gatherNeighbors(slots)
 		}
-		g.codes.Prefetch(slots)
+		if len(group) == 1 {
+			g.codes.PrefetchForImmediateUse(slots)
+		} else {
+			g.codes.Prefetch(slots)
+		}
 		for _, t := range group {
 			t.measurePending()
 		}

@@ -47,7 +47,8 @@
 
 // VPDPBUSD multiplies unsigned by signed bytes. The kernel adds 128 to each
 // table byte, and starts each sum at -128 times the sum of the query (Z14).
-// It reads four rows at a time, so that their cache misses overlap.
+// It reads four rows at a time, so that their cache misses overlap, and prefetches
+// the next four. X10 and X11 hold R9 and CX while those point to such rows.
 TEXT ·multiplyCodesVNNI(SB), NOSPLIT, $0-96
 	MOVQ  query_base+0(FP), SI
 	MOVQ  query_len+8(FP), DX
@@ -76,6 +77,12 @@ nextFour:
 	LOCATE_ROW(4, R11)
 	LOCATE_ROW(8, R12)
 	LOCATE_ROW(12, R13)
+	VMOVQ R9, X10
+	VMOVQ CX, X11
+	LOCATE_ROW(16, R14)
+	LOCATE_ROW(20, R15)
+	LOCATE_ROW(24, R9)
+	LOCATE_ROW(28, CX)
 	VMOVDQA64 Z14, Z0
 	VMOVDQA64 Z14, Z1
 	VMOVDQA64 Z14, Z2
@@ -83,7 +90,11 @@ nextFour:
 	XORQ      BX, BX
 
 nextBlock:
-	VMOVDQU64 (SI)(BX*1), Z12
+	VMOVDQU64  (SI)(BX*1), Z12
+	PREFETCHT0 (R14)(BX*1)
+	PREFETCHT0 (R15)(BX*1)
+	PREFETCHT0 (R9)(BX*1)
+	PREFETCHT0 (CX)(BX*1)
 	MULTIPLY_BLOCK(AX, Z0)
 	MULTIPLY_BLOCK(R11, Z1)
 	MULTIPLY_BLOCK(R12, Z2)
@@ -92,6 +103,8 @@ nextBlock:
 	CMPQ BX, DX
 	JB   nextBlock
 
+	VMOVQ X10, R9
+	VMOVQ X11, CX
 	INTERLEAVE_SUMS(Z0, Z1)
 	INTERLEAVE_SUMS(Z2, Z3)
 	FOLD_PAIR(Z0, Z2, Y0, X0)

@@ -98,6 +98,21 @@ func (t *CodeTable) SetCode(slot uint32, code *Code) {
 // Prefetch starts loading the codes of slots into the CPU cache.
 func (t *CodeTable) Prefetch(slots []uint32) {
 	PrefetchRows(t.components.Items, t.stride, slots)
+	t.prefetchFactors(slots)
+}
+
+// PrefetchForImmediateUse is Prefetch for slots whose distances are computed next.
+// The VNNI kernel loads long codes faster by itself than after a burst of prefetches.
+func (t *CodeTable) PrefetchForImmediateUse(slots []uint32) {
+	const minLongStride = 8 * blockBytes
+	if hasVNNI && t.stride >= minLongStride {
+		t.prefetchFactors(slots)
+	} else {
+		t.Prefetch(slots)
+	}
+}
+
+func (t *CodeTable) prefetchFactors(slots []uint32) {
 	if !t.derivesScales {
 		PrefetchRows(t.scales.Items, 1, slots)
 	}
