@@ -38,7 +38,7 @@ func (b *Budget) TryReserve(size int64) error {
 	}
 	b.used.Add(size)
 	if size >= largeReservationBytes && b.isGoverned.Load() {
-		collectExcessGarbage()
+		CollectExcessGarbage()
 	}
 	return nil
 }

@@ -100,10 +100,10 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 	}
 }
 
-// collectExcessGarbage is backpressure on allocation. Released request memory stays
+// CollectExcessGarbage is backpressure on allocation. Released request memory stays
 // resident until it is collected, and the runtime's limit is soft: a collector that
 // is short of CPU lets the heap grow past it.
-func collectExcessGarbage() {
+func CollectExcessGarbage() {
 	collectionMutex.Lock()
 	defer collectionMutex.Unlock()
 	if current := readRuntime(); current.runtime-current.runtimeLimit > maxExcessBytes {

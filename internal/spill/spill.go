@@ -24,6 +24,8 @@ const (
 	// LoadBytes bounds the memory that loading and encoding one record takes.
 	LoadBytes  = 512 << 10
 	retryDelay = 100 * time.Millisecond
+	// collectionCheckBytes of records are stored or loaded between two checks of the heap.
+	collectionCheckBytes = 128 << 10
 )
 
 // Area is the disk space of a node's files. It is safe for concurrent use.
@@ -71,6 +73,8 @@ type File struct {
 	extents map[*lagboundv1.Record]extent
 	// storeError is the first failure of Store, which every later call returns.
 	storeError error
+	// uncheckedBytes counts the records since the last check of the heap.
+	uncheckedBytes int
 }
 
 type contextKey struct{}
@@ -112,6 +116,7 @@ func (f *File) appendRecord(record *lagboundv1.Record) (extent, error) {
 	if err != nil {
 		return extent{}, err
 	}
+	f.limitGarbage(len(encoded))
 	if f.file == nil {
 		if f.file, err = f.area.createFile(); err != nil {
 			return extent{}, err
@@ -127,6 +132,15 @@ func (f *File) appendRecord(record *lagboundv1.Record) (extent, error) {
 	return location, err
 }
 
+// limitGarbage is called for each record of size bytes. Its copies become garbage
+// without any reservation, which is what otherwise waits for a collector that is behind.
+func (f *File) limitGarbage(size int) {
+	if f.uncheckedBytes += size; f.uncheckedBytes >= collectionCheckBytes {
+		f.uncheckedBytes = 0
+		memory.CollectExcessGarbage()
+	}
+}
+
 // IsEmpty reports whether the file has no record.
 func (f *File) IsEmpty() bool { return len(f.extents) == 0 }
 
@@ -137,6 +151,7 @@ func (f *File) Load(placeholder *lagboundv1.Record) (*lagboundv1.Record, error) 
 	if !isStored {
 		return placeholder, nil
 	}
+	f.limitGarbage(location.size)
 	encoded, record := make([]byte, location.size), &lagboundv1.Record{}
 	if _, err := f.file.ReadAt(encoded, location.offset); err != nil {
 		return nil, fmt.Errorf("read the spilled record at offset %d: %w", location.offset, err)

@@ -1,6 +1,8 @@
 package spill
 
 import (
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -66,4 +68,25 @@ func TestLoadDetectsCorruption(t *testing.T) {
 	require.NoError(t, err)
 	_, err = file.Load(placeholder)
 	require.ErrorContains(t, err, "wrong checksum")
+}
+
+func TestStoreAndLoadWaitForACollectorThatIsBehind(t *testing.T) {
+	area := newTestArea(false)
+	area.Budget = memory.NewBudget("spill", DefaultLimitBytes)
+	_, file := area.NewFile(t.Context())
+	countCollections := func() uint32 {
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return stats.NumForcedGC
+	}
+	liveBuffer := make([]byte, 16<<20)
+	defer runtime.KeepAlive(liveBuffer)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(4 << 20))
+	initialCount := countCollections()
+	placeholder, err := file.Store(&lagboundv1.Record{Payload: strings.Repeat("1", collectionCheckBytes)})
+	require.NoError(t, err)
+	_, err = file.Load(placeholder)
+	require.NoError(t, err)
+	require.Equal(t, initialCount+2, countCollections())
+	require.NoError(t, file.Close())
 }
