@@ -73,6 +73,7 @@ routing, the coordinator, the HTTP server and the Go client. It read Pebble's so
 and `SyncingFile`, and etcd raft's for heartbeat responses and leadership transfer. The S3 client and the gRPC servers had not changed.
 
 The tests of faults 10 to 12 failed before their fixes. Fault 13 was found by reading, and has no test.
+Fault 14 was found by `TestFullClusterServesAndRecoversCapacity` on a starved machine.
 
 | | fault | fix | test |
 |---|---|---|---|
@@ -80,6 +81,7 @@ The tests of faults 10 to 12 failed before their fixes. Fault 13 was found by re
 | 11 | TLS charged a frame in 16 KiB records, which bypassed the cap on one charge. A legal message above the free budgets could not cross a slow link. | The same. | `TestLargestFrameFitsAnUnusedBudgetInRecords` |
 | 12 | Pebble's `Compact` ignores its context while it waits for room in the memtables, and holds the commit lock. With flushes failing, as on a full disk, it **blocked the cleaner** that frees the space. | Expired results are compacted only while no flush is pending. | `TestCompactDeletedReturnsWhileFlushesFail` |
 | 13 | Concurrent callers could log pipelined entries out of the order of their elapsed times. If two entries passed one that carried an idle period, and a generation opened between them, the first one's results could expire that much too early. | A mutex spans the header and the proposal. | |
+| 14 | Spilled records became garbage without any large reservation, which is what waits for a collector that is behind. Eight reads of 6 MiB took a 128 MiB node **to 134 MiB**. With seven copies of the test on four or five cores of an AMD EPYC VM, the peak was 102 to 131 MiB, and 104 to 105 without spilling. | Storing and loading check the heap every 128 KiB: 96 to 104 MiB. | `TestStoreAndLoadWaitForACollectorThatIsBehind` |
 
 | judged safe | why |
 |---|---|
@@ -137,6 +139,10 @@ partial partition, which is one of the suite's faults. `read-without-barrier` wa
 
 ## Left
 
+- Before fault 14's fix, 40 starved runs of `TestFullClusterServesAndRecoversCapacity/keywords-of-8-bytes` had two other failures, twice each.
+  Large reads were refused for 60 s, with the request budget in use. And after the restart and the deletes, batches of 1,000 creates got
+  `CAPACITY_EXCEEDED` at 71,000 records with a `record_capacity` of 85,008, where passing runs report 83,259. The guess is that the replay
+  grew the graph, which left a keyword window below one batch. Neither cause is confirmed. Ten runs after the fix passed, which is too few to exclude them.
 - A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it
   crashed within two ticks of its only lost commit. Each needs a failed majority. The restored node still stops with an error.
 - Once the witness is fenced and the restored node has stopped, a shard of three has no majority, and no command
