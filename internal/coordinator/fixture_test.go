@@ -91,7 +91,7 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 	schema, err := record.NewSchema(4, vector.L2, record.DefaultFieldTypes)
 	require.NoError(t, err)
 	f := &fixture{t: t, data: newFakeData(), metadata: &fakeMetadata{}, transports: map[transport.NodeID]*transport.Transport{}}
-	state := &cluster.State{Version: 1, ClusterID: 7, Schema: schema, LagBound: 5e9, ReplicaCount: 3}
+	state := &cluster.State{Version: 1, ClusterID: 7, Schema: schema, LagBound: 5e9, ReplicaCount: min(3, nodeCount)}
 	for i, keyRange := range record.FullRange.Divide(nodeCount) {
 		id := transport.NodeID(i + 1)
 		var members []transport.NodeID
