@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/statemachine/machinetest"
 	"github.com/lagbound/lagbound/internal/store"
@@ -35,7 +36,7 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 			crashes[fmt.Sprint(name, "#", hitCounts[name])] = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
 		}
 	})
-	node := startNode(t, fs)
+	node := startNode(t, crashtest.FS{MemFS: fs})
 	for start := 0; start < len(entries); start += 150 {
 		node.waitUntilIndexed()
 		var checkpoint sync.WaitGroup

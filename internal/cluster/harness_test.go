@@ -21,6 +21,7 @@ import (
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -185,7 +186,7 @@ func (n *testNode) start() *testNode {
 	})
 	require.NoError(t, err)
 	data.host, err = multiraft.Open(multiraft.Config{
-		FS: n.fs, Directory: "/raft", Transport: peers, Logger: logger, Budget: memory.NewBudget("raft", 16<<20),
+		FS: crashtest.FS{MemFS: n.fs}, Directory: "/raft", Transport: peers, Logger: logger, Budget: memory.NewBudget("raft", 16<<20),
 		OnFailure: func(err error) { failures <- err },
 		StageSnapshot: func(group multiraft.GroupID, state multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
 			if group == MetadataGroup {

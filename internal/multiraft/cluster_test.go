@@ -21,6 +21,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -192,7 +193,7 @@ func (c *cluster) openProcess(node nodeID) *process {
 		p.transport.SetAddress(nodeID(other), fmt.Sprintf("node-%d", other))
 	}
 	config := Config{
-		FS: p.fs, Directory: "/raft", Transport: p.transport, Budget: p.budget, TickInterval: testTick, RetainedLogBytes: 64 << 10,
+		FS: crashtest.FS{MemFS: p.fs}, Directory: "/raft", Transport: p.transport, Budget: p.budget, TickInterval: testTick, RetainedLogBytes: 64 << 10,
 		OnFailure: func(err error) { p.failures <- err },
 		StageSnapshot: func(id GroupID, _ AppliedState, stream io.Reader) (StagedSnapshot, error) {
 			staged := stagedList{process: p, id: id}

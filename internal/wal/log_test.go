@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
@@ -136,7 +137,7 @@ func TestLogMatchesModelAcrossCrashes(t *testing.T) {
 
 func TestCrashAtEveryFailpointKeepsSyncedEntries(t *testing.T) {
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-	log := openLog(t, fs, 20<<10)
+	log := openLog(t, crashtest.FS{MemFS: fs}, 20<<10)
 	group := log.GetGroup(1)
 	type image struct {
 		fs          *vfs.MemFS
