@@ -47,12 +47,12 @@ nextEight:
 done:
 	RET
 
-#define ADD_SQUARED_DIFFERENCES(offset, a, b, sums) \
-	VCVTPS2PD offset(SI)(BX*4), a \
-	VCVTPS2PD offset(DI)(BX*4), b \
-	VSUBPD    b, a, a \
-	VMULPD    a, a, a \
-	VADDPD    a, sums, sums
+#define ADD_SQUARED_DIFFERENCES(offset, sums) \
+	VCVTPS2PD offset(SI)(BX*4), Y6 \
+	VCVTPS2PD offset(DI)(BX*4), Y7 \
+	VSUBPD    Y7, Y6, Y6 \
+	VMULPD    Y6, Y6, Y6 \
+	VADDPD    Y6, sums, sums
 
 TEXT ·addSquaredDifferencesSIMD(SB), NOSPLIT, $0-64
 	MOVQ a_base+0(FP), SI
@@ -62,14 +62,12 @@ TEXT ·addSquaredDifferencesSIMD(SB), NOSPLIT, $0-64
 	SELECT_PREFIX
 	MOVQ CX, done+56(FP)
 	JZ   done
-	CMPB ·hasVNNI(SB), $0
-	JNE  useAVX512
 	VMOVUPD 0(DX), Y0
 	VMOVUPD 32(DX), Y1
 
 nextEight:
-	ADD_SQUARED_DIFFERENCES(0, Y6, Y7, Y0)
-	ADD_SQUARED_DIFFERENCES(16, Y6, Y7, Y1)
+	ADD_SQUARED_DIFFERENCES(0, Y0)
+	ADD_SQUARED_DIFFERENCES(16, Y1)
 	ADDQ $8, BX
 	CMPQ BX, CX
 	JB   nextEight
@@ -78,18 +76,6 @@ nextEight:
 	VZEROUPPER
 
 done:
-	RET
-
-useAVX512:
-	VMOVUPD (DX), Z0
-
-nextEightAVX512:
-	ADD_SQUARED_DIFFERENCES(0, Z6, Z7, Z0)
-	ADDQ $8, BX
-	CMPQ BX, CX
-	JB   nextEightAVX512
-	VMOVUPD Z0, (DX)
-	VZEROUPPER
 	RET
 
 TEXT ·findLargestBitsSIMD(SB), NOSPLIT, $0-40
