@@ -211,6 +211,29 @@ func TestWriteCannotOvershootTheKeywordWindow(t *testing.T) {
 		reason, _ := gate.Admit(time.Now(), request)
 		require.Equal(t, expected, reason, "%+v", request)
 	}
-	require.True(t, gate.Policy.AllowsKeywords(1000))
-	require.False(t, gate.Policy.AllowsKeywords(1001))
+	require.True(t, gate.Policy.AllowsKeywords(Request{Weight: 1000}))
+	require.False(t, gate.Policy.AllowsKeywords(Request{Weight: 1001}))
+}
+
+func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
+	const keywordBytes = 1000 * indexBytesPerWeight
+	policy := NewPolicy([]Report{
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 5000, KeywordBytes: 5 * keywordBytes},
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000, KeywordBytes: keywordBytes},
+	}, 3)
+	for name, test := range map[string]struct {
+		backlogWeight, keywordBytes uint64
+		expectedReason              Reason
+		allowsKeywords              bool
+	}{
+		"keywords fit":                    {0, keywordBytes, Admitted, true},
+		"keywords fit beside the backlog": {500, keywordBytes / 2, Admitted, true},
+		"keywords fit after the backlog":  {501, keywordBytes / 2, IndexLag, true},
+		"keywords do not fit":             {501, keywordBytes + 1, Admitted, false},
+	} {
+		gate, request := Gate{Policy: policy}, Request{AdmittedWeight: 100 + test.backlogWeight, Weight: 10_000, KeywordBytes: test.keywordBytes}
+		reason, _ := gate.Admit(time.Now(), request)
+		require.Equal(t, test.expectedReason, reason, name)
+		require.Equal(t, test.allowsKeywords, policy.AllowsKeywords(request), name)
+	}
 }

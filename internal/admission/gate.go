@@ -39,8 +39,11 @@ type Request struct {
 	// admitted but not yet applied.
 	AdmittedWeight uint64
 	Weight         uint64
-	Elastic        bool
-	IsDeleteOnly   bool
+	// KeywordBytes is the index memory that the keywords take if all are new, or 0 if
+	// that is unknown. It matters only if Weight exceeds Policy.KeywordWindow.
+	KeywordBytes uint64
+	Elastic      bool
+	IsDeleteOnly bool
 }
 
 // Gate applies a Policy to one shard's writes. It is not safe for concurrent use.
@@ -89,7 +92,7 @@ func (g *Gate) Admit(now time.Time, request Request) (Reason, time.Duration) {
 		delay := convertToDuration(request.AdmittedWeight+request.Weight-limit, policy.DrainRate)
 		return reason, min(max(delay, minRetryDelay), maxRetryDelay)
 	}
-	if policy.AllowsKeywords(request.Weight) && request.AdmittedWeight+request.Weight > policy.KeywordLimit {
+	if policy.isKeywordMemoryPending(request) {
 		return IndexLag, minRetryDelay
 	}
 	rate, isLimited := g.getLimitedRate(now, request.AdmittedWeight)

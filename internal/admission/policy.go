@@ -34,6 +34,7 @@ type Report struct {
 	RecordLimit   uint64
 	DiskFull      bool
 	KeywordWindow uint64
+	KeywordBytes  uint64
 	// IndexFull means that the replica cannot serve until records are deleted.
 	IndexFull bool
 }
@@ -67,10 +68,25 @@ type Policy struct {
 	// KeywordWindow is the weight whose keywords every serving voter has memory for,
 	// and KeywordLimit is the cumulative weight at which that window ends.
 	KeywordWindow, KeywordLimit uint64
+	// KeywordBytes of new keywords fit in every serving voter beside RecordLimit records.
+	KeywordBytes uint64
 }
 
-// AllowsKeywords reports whether a write of weight may set new keyword values.
-func (p *Policy) AllowsKeywords(weight uint64) bool { return weight <= p.KeywordWindow }
+// AllowsKeywords reports whether request may set new keyword values. Weight overstates
+// short keywords many times, so a write beyond KeywordWindow is judged by their size.
+func (p *Policy) AllowsKeywords(request Request) bool {
+	return request.Weight <= p.KeywordWindow || request.KeywordBytes > 0 && request.KeywordBytes <= p.KeywordBytes
+}
+
+// isKeywordMemoryPending reports whether unindexed writes may take the memory that
+// the keywords of request need.
+func (p *Policy) isKeywordMemoryPending(request Request) bool {
+	if request.Weight <= p.KeywordWindow {
+		return request.AdmittedWeight+request.Weight > p.KeywordLimit
+	}
+	indexedWeight := p.KeywordLimit - p.KeywordWindow
+	return p.AllowsKeywords(request) && request.AdmittedWeight > indexedWeight+(p.KeywordBytes-request.KeywordBytes)/indexBytesPerWeight
+}
 
 // NewPolicy combines the reports of a shard with voterCount voters. It follows
 // the slowest member of the fastest majority of serving voters, or the slowest
@@ -102,9 +118,10 @@ func NewPolicy(reports []Report, voterCount int) Policy {
 	policy.HasServingReplica = true
 	policy.Limit, policy.Window = slowest.getLimit(), slowest.Window
 	policy.ElasticLimit, policy.MinorityLimit = slowest.getElasticLimit(), policy.Limit
-	policy.KeywordWindow = slowest.KeywordWindow
+	policy.KeywordWindow, policy.KeywordBytes = slowest.KeywordWindow, slowest.KeywordBytes
 	for _, report := range serving {
 		policy.KeywordWindow = min(policy.KeywordWindow, report.KeywordWindow)
+		policy.KeywordBytes = min(policy.KeywordBytes, report.KeywordBytes)
 		if report.Age < minorityReportLifetime {
 			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
 			policy.MinorityLimit = min(policy.MinorityLimit, report.getLimit())

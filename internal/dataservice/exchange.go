@@ -146,6 +146,7 @@ func (p *peerReport) convert(replica *peerpb.ReplicaReport, member multiraft.Mem
 	return admission.Report{
 		Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
 		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
-		RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(), KeywordWindow: replica.GetKeywordWindow(),
+		RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(),
+		KeywordWindow: replica.GetKeywordWindow(), KeywordBytes: replica.GetKeywordBytes(),
 	}
 }

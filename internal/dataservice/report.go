@@ -89,6 +89,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion,
 			RecordLimit:   uint64(share * float64(stats.RecordCapacity)),
 			KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(stats.KeywordBytesAvailable-keywordMarginBytes))),
+			KeywordBytes:  uint64(share * float64(max(min(stats.KeywordBytesAvailable, stats.KeywordReserveBytes)-keywordMarginBytes, 0))),
 		})
 	}
 	return report

@@ -32,6 +32,8 @@ type Stats struct {
 	KeywordBytesAvailable int64
 	// FreeKeywordBytes is the part of that room which rows and slots cannot use.
 	FreeKeywordBytes int64
+	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new keywords.
+	KeywordReserveBytes int64
 }
 
 // GetKeywordCost returns the bytes that a new keyword of length bytes takes.
@@ -44,7 +46,7 @@ func (x *Index) GetStats() Stats {
 		graph := x.graph.Stats()
 		stats = Stats{
 			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph),
-			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress,
+			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
 		}
 		stats.SpareSlotCount = x.countSpareSlots(graph, stats.RecordCapacity)
 		chargedBytes, freeBytes := x.table.GetKeywordBytes()
@@ -80,10 +82,13 @@ func addTombstoneSlack(recordCount int) int {
 	return recordCount + (recordCount*tombstonePercent+99)/100
 }
 
+func (x *Index) getKeywordReserveBytes() int64 {
+	return min(maxKeywordReserveBytes, x.config.Budget.Limit()/32)
+}
+
 func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
-	limit := x.config.Budget.Limit()
 	keywordBytes, _ := x.table.GetKeywordBytes()
-	available := limit - keywordBytes - min(maxKeywordReserveBytes, limit/32)
+	available := x.config.Budget.Limit() - keywordBytes - x.getKeywordReserveBytes()
 	capacity := sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool { return x.estimateBytes(count+1, graph) > available })
 	if capacity > 0 {
 		return capacity

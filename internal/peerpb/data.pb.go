@@ -1907,7 +1907,9 @@ type ReplicaReport struct {
 	// The replica does not serve because its records exceed the index's memory.
 	IndexFull bool `protobuf:"varint,10,opt,name=index_full,json=indexFull,proto3" json:"index_full,omitempty"`
 	// The newest version of log entries that the replica applies. 0 means 1.
-	EntryVersion  uint32 `protobuf:"varint,11,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	EntryVersion uint32 `protobuf:"varint,11,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The bytes of new keywords that fit even if creates take all of record_limit.
+	KeywordBytes  uint64 `protobuf:"varint,12,opt,name=keyword_bytes,json=keywordBytes,proto3" json:"keyword_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2015,6 +2017,13 @@ func (x *ReplicaReport) GetIndexFull() bool {
 func (x *ReplicaReport) GetEntryVersion() uint32 {
 	if x != nil {
 		return x.EntryVersion
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetKeywordBytes() uint64 {
+	if x != nil {
+		return x.KeywordBytes
 	}
 	return 0
 }
@@ -2314,7 +2323,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"newShardId\"D\n" +
 	"\rSplitResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetReportRequest\"\x9a\x03\n" +
+	"\x10GetReportRequest\"\xbf\x03\n" +
 	"\rReplicaReport\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12 \n" +
@@ -2330,7 +2339,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"index_full\x18\n" +
 	" \x01(\bR\tindexFull\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x96\x05\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\x12#\n" +
+	"\rkeyword_bytes\x18\f \x01(\x04R\fkeywordBytes\"\x96\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/statemachine"
 )
@@ -118,8 +119,11 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 		config.OnRefusal("proposal_memory")
 		return apierror.NewOverloaded(backlogRetry, "shard %d: %v", r.id, err)
 	}
+	request := admission.Request{AdmittedWeight: r.GetState().Weight + p.pendingWeight, Weight: weight, Elastic: elastic, IsDeleteOnly: statemachine.IsDeleteOnly(proposal.command)}
+	if weight > p.gate.Policy.KeywordWindow {
+		request.KeywordBytes = statemachine.SumKeywordCosts(proposal.command, index.GetKeywordCost)
+	}
 	if weight > 0 {
-		request := admission.Request{AdmittedWeight: r.GetState().Weight + p.pendingWeight, Weight: weight, Elastic: elastic, IsDeleteOnly: statemachine.IsDeleteOnly(proposal.command)}
 		if reason, delay := p.gate.Admit(time.Now(), request); reason != admission.Admitted {
 			config.Proposals.Release(size)
 			if reason == admission.IndexFull {
@@ -129,7 +133,7 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 			return apierror.NewOverloaded(delay, "shard %d is refusing writes to hold its lag bound of %s (%s)", r.id, config.LagBound, reason)
 		}
 	}
-	proposal.allowsKeywords = p.gate.Policy.AllowsKeywords(weight)
+	proposal.allowsKeywords = p.gate.Policy.AllowsKeywords(request)
 	p.queue = append(p.queue, proposal)
 	p.pendingWeight += weight
 	p.queuedBytes += proposal.command.GetSize()

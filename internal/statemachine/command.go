@@ -66,6 +66,21 @@ func IsDeleteOnly(command Command) bool {
 	return isWrite && !slices.ContainsFunc(write.operations, func(operation record.Operation) bool { return operation.Kind != record.Delete })
 }
 
+// SumKeywordCosts adds getCost of the length of each keyword value in a Write. It
+// returns 0 for other commands.
+func SumKeywordCosts(command Command, getCost func(length int) int) (total uint64) {
+	if write, isWrite := command.(*Write); isWrite {
+		for i := range write.operations {
+			for _, value := range write.operations[i].Fields.All() {
+				if value.Type == record.Keyword {
+					total += uint64(getCost(len(value.Keyword)))
+				}
+			}
+		}
+	}
+	return total
+}
+
 // EncodeEntry returns the log entry that Machine.Apply reads.
 func EncodeEntry(header Header, commands []Command) []byte {
 	size := 64
