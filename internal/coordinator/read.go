@@ -63,6 +63,11 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit func(int
 	}
 	roundBytes := int(min(maxRoundBytes, s.memory.budget.Limit()/8/roundCopies))
 	for ; len(pending) > 0; recordBytes = roundBytes {
+		if readCount := len(read.keys) - len(pending); readCount > 0 {
+			if err := s.memory.checkRoomForResponse(s.memory.usedBytes * int64(len(read.keys)) / int64(readCount)); err != nil {
+				return err
+			}
+		}
 		recordBytes = max(1, min(recordBytes, roundBytes/len(pending), 2*record.MaxPayloadBytes))
 		if err := s.memory.reserveHeadroom(roundCopies * recordBytes * len(pending)); err != nil {
 			return err

@@ -66,6 +66,27 @@ func TestReadReturnsLargeRecordsInOrderWithinBudget(t *testing.T) {
 	require.Zero(t, f.budget.Used())
 }
 
+func TestLargeReadIsRefusedEarlyWithoutRoomForItsResponse(t *testing.T) {
+	f := newFixture(t, 3)
+	ids := listIDs(0, 40)
+	for _, id := range ids {
+		put := newPut(id, 1)
+		put.Payload = strconv.Quote(strings.Repeat("x", 60<<10))
+		f.mustWrite(put)
+	}
+	// The free memory holds the read, but the servers would refuse its response.
+	f.budget = memory.NewBudget("requests", 64<<20)
+	require.NoError(t, f.budget.TryReserve(44<<20))
+	_, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids})
+	requireCode(t, apierror.Overloaded, err)
+	_, err = f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids[:3]})
+	require.NoError(t, err, "a small response has a higher ceiling")
+
+	f.budget.Release(4 << 20)
+	_, err = f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids})
+	require.NoError(t, err)
+}
+
 func TestReadsGoAroundFailedReplicas(t *testing.T) {
 	faults := map[string]func(*fixture){
 		"paused local node": func(f *fixture) { f.change(func(data *fakeData) { data.paused[1] = true }) },

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/inflight"
 	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/spill"
 )
 
 const (
@@ -47,6 +49,19 @@ func (r *reservation) reserveHeadroom(size int) error {
 	}
 	r.reservedBytes += shortfall
 	return nil
+}
+
+// checkRoomForResponse refuses a read early if its response of about size bytes would
+// be refused at the end. Otherwise retried reads keep the budget above the ceiling
+// for responses, and none completes. The read that holds the most is refused last.
+func (r *reservation) checkRoomForResponse(size int64) error {
+	// The rest of a larger response may be spilled.
+	size = min(size, r.budget.Limit()/spillDivisor+spill.LoadBytes)
+	if inflight.HasRoomForResponse(r.budget, size, r.reservedBytes) {
+		return nil
+	}
+	return apierror.NewOverloaded(overloadRetryDelay, "the response needs at least %d bytes of request memory, and other requests use %d of %d",
+		size, r.budget.Used()-r.reservedBytes, r.budget.Limit())
 }
 
 func (r *reservation) release() {

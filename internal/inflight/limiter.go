@@ -168,6 +168,12 @@ func (r *Reservation) SwitchToResponse(size int64) error {
 	return nil
 }
 
+// HasRoomForResponse reports whether the ceiling on large reservations would admit a
+// response of size bytes, after its request has released heldBytes of budget.
+func HasRoomForResponse(budget *memory.Budget, size, heldBytes int64) bool {
+	return size <= largeBytes || budget.Used()-heldBytes+size <= budget.Limit()/shareCount*largeCeilingShare
+}
+
 // Release returns all reserved bytes. Further calls do nothing.
 func (r *Reservation) Release() {
 	if r.reservedBytes > 0 {
