@@ -22,10 +22,13 @@ const (
 )
 
 // unindexedChunk holds the key and length-prefixed fields of each of a shard's changes
-// above after and up to last, except deletes. It is immutable.
+// above after and up to last, except deletes. Only referenceCount changes.
 type unindexedChunk struct {
 	after, last uint64
 	data        []byte
+	// referenceCount counts the cache and the queries that hold the chunk. The
+	// cache's mutex guards it.
+	referenceCount int
 }
 
 func (c *unindexedChunk) getSize() int { return cap(c.data) + unindexedChunkOverheadBytes }
@@ -39,8 +42,9 @@ type UnindexedCache struct {
 
 	mutex sync.Mutex
 	// chunks has consecutive chunks for each feed.
-	chunks map[*Feed][]unindexedChunk
-	size   int
+	chunks map[*Feed][]*unindexedChunk
+	// size includes the evicted chunks that queries still hold.
+	size int
 	// paidUntil is when bytesPerSecond will have covered all that queries have read.
 	paidUntil time.Time
 	buffer    []byte
@@ -49,18 +53,37 @@ type UnindexedCache struct {
 // NewUnindexedCache returns a cache of maxBytes for a node with processorCount processors.
 func NewUnindexedCache(maxBytes, processorCount int) *UnindexedCache {
 	return &UnindexedCache{
-		maxBytes: maxBytes, bytesPerSecond: float64(processorCount) * unindexedBytesPerProcessorSecond, chunks: map[*Feed][]unindexedChunk{},
+		maxBytes: maxBytes, bytesPerSecond: float64(processorCount) * unindexedBytesPerProcessorSecond, chunks: map[*Feed][]*unindexedChunk{},
 	}
 }
 
 // UnindexedChanges is one query's share of an UnindexedCache.
 type UnindexedChanges struct {
 	cache  *UnindexedCache
-	chunks []unindexedChunk
+	chunks []*unindexedChunk
 }
 
-// NewChanges returns an empty set of changes.
+// NewChanges returns an empty set of changes. The caller must call its Release.
 func (c *UnindexedCache) NewChanges() *UnindexedChanges { return &UnindexedChanges{cache: c} }
+
+// Release empties the set, and returns its memory to the cache.
+func (u *UnindexedChanges) Release() {
+	if len(u.chunks) == 0 {
+		return
+	}
+	u.cache.mutex.Lock()
+	defer u.cache.mutex.Unlock()
+	for _, chunk := range u.chunks {
+		u.cache.releaseChunkLocked(chunk)
+	}
+	u.chunks = nil
+}
+
+func (c *UnindexedCache) releaseChunkLocked(chunk *unindexedChunk) {
+	if chunk.referenceCount--; chunk.referenceCount == 0 {
+		c.size -= chunk.getSize()
+	}
+}
 
 // Include adds the changes of feed up to sequence that a later read of the index may
 // lack. It reports false if the caller must wait for the index instead.
@@ -82,6 +105,7 @@ func (u *UnindexedChanges) Include(feed *Feed, sequence uint64) (bool, error) {
 	size := 0
 	for _, chunk := range c.chunks[feed] {
 		if chunk.after < sequence {
+			chunk.referenceCount++
 			u.chunks, size = append(u.chunks, chunk), size+chunk.getSize()
 		}
 	}
@@ -96,8 +120,8 @@ func (c *UnindexedCache) evictIndexedLocked() {
 		progress := feed.GetProgress()
 		isValid := progress.Ready && chunks[0].after <= progress.Watermark
 		for len(chunks) > 0 && (!isValid || chunks[0].last <= progress.Watermark) {
-			c.size -= chunks[0].getSize()
-			chunks[0], chunks = unindexedChunk{}, chunks[1:]
+			c.releaseChunkLocked(chunks[0])
+			chunks[0], chunks = nil, chunks[1:]
 		}
 		if c.chunks[feed] = chunks; len(chunks) == 0 {
 			delete(c.chunks, feed)
@@ -128,7 +152,7 @@ func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) 
 			if err != nil {
 				return err
 			}
-			chunk := unindexedChunk{after: after, last: last, data: slices.Clone(c.buffer)}
+			chunk := &unindexedChunk{after: after, last: last, data: slices.Clone(c.buffer), referenceCount: 1}
 			c.chunks[feed], c.size, after = append(c.chunks[feed], chunk), c.size+chunk.getSize(), last
 		}
 		return nil

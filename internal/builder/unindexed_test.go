@@ -34,6 +34,7 @@ func pauseBuilder() (resume func()) {
 // later than at its current position, and that no other key range is proposed.
 func (n *testNode) requireMergedQueryIsComplete(cache *builder.UnindexedCache) {
 	changes := cache.NewChanges()
+	defer changes.Release()
 	isIncluded, err := changes.Include(n.feeds[0], n.state.Sequence)
 	require.NoError(n.t, err)
 	require.True(n.t, isIncluded)
@@ -97,4 +98,23 @@ func TestUnindexedChangesAreRefusedIfIncomplete(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.expected, isIncluded, "%+v", test)
 	}
+}
+
+func TestEvictedChunksCountUntilTheirQueryEnds(t *testing.T) {
+	node := startNode(t, vfs.NewMem())
+	defer node.close()
+	cache := builder.NewUnindexedCache(1, 1)
+	include := func(changes *builder.UnindexedChanges) bool {
+		node.waitUntilIndexed()
+		defer pauseBuilder()()
+		node.applyOperations(machinetest.NewOperation(record.Put, "id"))
+		isIncluded, err := changes.Include(node.feeds[0], node.state.Sequence)
+		require.NoError(t, err)
+		return isIncluded
+	}
+	waiting := cache.NewChanges()
+	require.True(t, include(waiting))
+	require.False(t, include(cache.NewChanges()), "the waiting query holds all of maxBytes")
+	waiting.Release()
+	require.True(t, include(cache.NewChanges()))
 }

@@ -58,6 +58,7 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 	var unindexed *builder.UnindexedChanges
 	if query.Order.HasField {
 		unindexed = s.unindexed.NewChanges()
+		defer unindexed.Release()
 		query.Unindexed = unindexed.All()
 	}
 	response := &peerpb.QueryResponse{StartToken: peerpb.NewStartToken()}
