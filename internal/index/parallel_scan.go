@@ -14,11 +14,16 @@ const (
 	scanBytesPerGoroutine = 1 << 20
 	// scanRowsPerTask is the share of a scan that a goroutine takes at a time.
 	scanRowsPerTask = 8 * fieldindex.ScanBatchSize
+	// Each goroutine keeps its own results, so maxParallelLimit bounds its memory.
+	maxParallelLimit = 2048
 )
 
 // scanInParallel offers every match, like scanRows. Long scans are the slowest
 // searches, and they wait for memory, so they divide well.
 func (s *search) scanInParallel() error {
+	if s.request.Limit > maxParallelLimit {
+		return s.scanRows(s.offerRows)
+	}
 	x := s.index
 	helperCount := x.acquireScanHelpers(s.matchCount*len(s.request.Embedding)/scanBytesPerGoroutine - 1)
 	defer x.scanHelperCount.Add(int64(-helperCount))
