@@ -65,6 +65,15 @@ func TestFeatureHistories(t *testing.T) {
 				Change{Record: Record{ID: "e", Version: 1, Content: expiring}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 2}, IsDeleted: true},
 				Change{Record: Record{ID: "e", Version: 3, Content: cheap}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 4}, IsDeleted: true})
 		}},
+		"feed has two deletes after a purge is done and a create gets no response": {ChangeFeed, func(s *script) {
+			s.finishPurge(s.addPurge())
+			s.addWrite(Write{Kind: Put, ID: "e", Content: expiring}, NoResponse, 0, false)
+			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
+			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
+			s.addFeed(created,
+				Change{Record: Record{ID: "e", Version: 1, Content: expiring}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 2}, IsDeleted: true},
+				Change{Record: Record{ID: "e", Version: 3, Content: cheap}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 4}, IsDeleted: true})
+		}},
 		"feed has a change before its write is sent": {ChangeFeed, func(s *script) { s.addFeed(created, repriced); s.addReprice(20, OutcomeUnknown, 0) }},
 
 		"snapshot of a past moment":      {valid, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA) }},

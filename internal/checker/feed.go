@@ -148,7 +148,7 @@ func (c *feedCheck) requireVersion(version uint64, seenAt time.Duration) error {
 // each change must also be the effect of a write or purge on the previous state.
 func (c *feedCheck) replayChanges() error {
 	var state register
-	// writtenAfter precedes the effect of the last acknowledged write that was replayed.
+	// writtenAfter precedes the effect of the last write that was replayed.
 	var writtenAfter time.Duration
 	isFromStart, unused := c.isFromStart(), slices.Clone(c.key.writes)
 	for _, change := range c.changes {
@@ -166,9 +166,8 @@ func (c *feedCheck) replayChanges() error {
 				// A delete with an unknown outcome may be the only cause of a later change.
 				state = register{}
 			case index >= 0:
-				if state = state.store(unused[index]); !unused[index].IsUnknown() {
-					writtenAfter = unused[index].getEarliestEffect()
-				}
+				writtenAfter = max(writtenAfter, c.findEarliestEffect(unused[index], state, change))
+				state = state.store(unused[index])
 				unused = slices.Delete(unused, index, index+1)
 			default:
 				return fmt.Errorf("no write or purge turns %+v into %s", state, formatJSON(change))
@@ -183,23 +182,7 @@ func (c *feedCheck) replayChanges() error {
 // deliveredAt, or -1. It prefers an acknowledged write to one with an unknown outcome.
 func findCause(writes []*Write, state register, change Change, deliveredAt time.Duration) int {
 	isCause := func(write *Write) bool {
-		if write.getEarliestEffect() > deliveredAt || !state.mayAccept(write) || change.IsDeleted != (write.Kind == Delete) {
-			return false
-		}
-		if change.IsDeleted {
-			return state.exists
-		}
-		expected := state.store(write).content
-		if !change.IsEmbeddingChanged {
-			if write.Kind == Put || expected.Embedding != state.content.Embedding {
-				return false
-			}
-			expected.Embedding = 0
-		}
-		if change.IsSuperseded {
-			expected.Payload = ""
-		}
-		return expected == change.Content
+		return write.getEarliestEffect() <= deliveredAt && canCause(write, state, change)
 	}
 	if index := slices.IndexFunc(writes, func(write *Write) bool {
 		result := write.GetAcknowledgment()
@@ -212,4 +195,37 @@ func findCause(writes []*Write, state register, change Change, deliveredAt time.
 		return index
 	}
 	return slices.IndexFunc(writes, func(write *Write) bool { return write.IsUnknown() && isCause(write) })
+}
+
+// findEarliestEffect returns the earliest time of change, which findCause attributed to
+// cause. If that has an unknown outcome, any such write that fits may be the real cause.
+func (c *feedCheck) findEarliestEffect(cause *Write, state register, change Change) time.Duration {
+	earliest := cause.getEarliestEffect()
+	for _, write := range c.key.writes {
+		if cause.IsUnknown() && write.IsUnknown() && canCause(write, state, change) {
+			earliest = min(earliest, write.getEarliestEffect())
+		}
+	}
+	return earliest
+}
+
+// canCause reports whether write turns state into the record of change.
+func canCause(write *Write, state register, change Change) bool {
+	if !state.mayAccept(write) || change.IsDeleted != (write.Kind == Delete) {
+		return false
+	}
+	if change.IsDeleted {
+		return state.exists
+	}
+	expected := state.store(write).content
+	if !change.IsEmbeddingChanged {
+		if write.Kind == Put || expected.Embedding != state.content.Embedding {
+			return false
+		}
+		expected.Embedding = 0
+	}
+	if change.IsSuperseded {
+		expected.Payload = ""
+	}
+	return expected == change.Content
 }
