@@ -28,7 +28,7 @@ func TestParallelScanEqualsSequentialScan(t *testing.T) {
 	require.NoError(t, x.Apply(changes))
 	require.GreaterOrEqual(t, rowCount*dimensions/scanBytesPerGoroutine, 1+config.Workers)
 
-	for _, limit := range []int{10, rowCount} {
+	for _, limit := range []int{10, maxParallelLimit, rowCount} {
 		request := SearchRequest{Scope: newScope(), Embedding: embeddings[0], Limit: limit, Exact: true}
 		parallel, err := x.Search(t.Context(), request)
 		require.NoError(t, err)
