@@ -235,5 +235,8 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 		reason, _ := gate.Admit(time.Now(), request)
 		require.Equal(t, test.expectedReason, reason, name)
 		require.Equal(t, test.allowsKeywords, policy.AllowsKeywords(request), name)
+		require.Equal(t, test.expectedReason == IndexLag, policy.ShouldWaitForKeywordMemory(request), name)
 	}
+	require.True(t, policy.ShouldWaitForKeywordMemory(Request{AdmittedWeight: 1100, Weight: 126}))
+	require.False(t, policy.ShouldWaitForKeywordMemory(Request{AdmittedWeight: 1100, Weight: 125}), "a small write is refused at once")
 }

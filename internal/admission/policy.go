@@ -88,6 +88,14 @@ func (p *Policy) isKeywordMemoryPending(request Request) bool {
 	return p.AllowsKeywords(request) && request.AdmittedWeight > indexedWeight+(p.KeywordBytes-request.KeywordBytes)/indexBytesPerWeight
 }
 
+// ShouldWaitForKeywordMemory reports whether request should wait for the index before it
+// asks for admission. If few such writes fit between two reports, a batch that is retried
+// whole takes each shard's room with repeated operations, and never passes on all at once.
+func (p *Policy) ShouldWaitForKeywordMemory(request Request) bool {
+	const maxWritesPerWindow = 8
+	return p.HasServingReplica && request.Weight > p.KeywordWindow/maxWritesPerWindow && p.isKeywordMemoryPending(request)
+}
+
 // NewPolicy combines the reports of a shard with voterCount voters. It follows
 // the slowest member of the fastest majority of serving voters, or the slowest
 // serving voter when fewer than a majority serve.

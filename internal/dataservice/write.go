@@ -13,6 +13,12 @@ import (
 	"github.com/lagbound/lagbound/internal/statemachine"
 )
 
+const (
+	// maxKeywordWait spans a few reports, and bounds the memory that waiting writes hold.
+	maxKeywordWait      = 500 * time.Millisecond
+	keywordPollInterval = 10 * time.Millisecond
+)
+
 // Write implements peerpb.DataServer.
 func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*peerpb.WriteResponse, error) {
 	writes := make([]*statemachine.Write, len(request.GetWrites()))
@@ -25,7 +31,9 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 			return nil, newMalformedError("operations", err)
 		}
 	}
+	deadline := time.Now().Add(maxKeywordWait)
 	s.delayBulkDeletes(ctx, writes)
+	s.waitForKeywordMemory(ctx, writes, deadline)
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))
 	for i, write := range writes {
@@ -72,6 +80,20 @@ func (s *Service) delayBulkDeletes(ctx context.Context, writes []*statemachine.W
 		}
 	}
 	concurrent.Sleep(ctx, delay)
+}
+
+// waitForKeywordMemory returns once none of writes should wait for a nearly full index,
+// or at deadline.
+func (s *Service) waitForKeywordMemory(ctx context.Context, writes []*statemachine.Write, deadline time.Time) {
+	shouldWait := func(write *statemachine.Write) bool {
+		replica, _ := s.findReplica(write.GetRange())
+		return replica != nil && replica.GetRaftStatus().IsLeader && replica.ShouldWaitForKeywordMemory(write)
+	}
+	for slices.ContainsFunc(writes, shouldWait) && time.Now().Before(deadline) {
+		if !concurrent.Sleep(ctx, keywordPollInterval) {
+			return
+		}
+	}
 }
 
 func (s *Service) propose(replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) (*shard.Proposal, *peerpb.Refusal) {

@@ -106,6 +106,23 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) (*Proposal
 	return proposal, nil
 }
 
+// ShouldWaitForKeywordMemory applies the policy's method of that name to command.
+func (r *Replica) ShouldWaitForKeywordMemory(command statemachine.Command) bool {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	return r.proposer.gate.Policy.ShouldWaitForKeywordMemory(r.newAdmissionRequestLocked(command, false))
+}
+
+func (r *Replica) newAdmissionRequestLocked(command statemachine.Command, elastic bool) admission.Request {
+	request := admission.Request{
+		AdmittedWeight: r.GetState().Weight + r.proposer.pendingWeight, Weight: command.GetWeight(), Elastic: elastic, IsDeleteOnly: statemachine.IsDeleteOnly(command),
+	}
+	if request.Weight > r.proposer.gate.Policy.KeywordWindow {
+		request.KeywordBytes = statemachine.SumKeywordCosts(command, index.GetKeywordCost)
+	}
+	return request
+}
+
 func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 	p, config := &r.proposer, &r.set.config
 	weight, size := proposal.command.GetWeight(), int64(proposalCopies*proposal.command.GetSize())
@@ -119,10 +136,7 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 		config.OnRefusal("proposal_memory")
 		return apierror.NewOverloaded(backlogRetry, "shard %d: %v", r.id, err)
 	}
-	request := admission.Request{AdmittedWeight: r.GetState().Weight + p.pendingWeight, Weight: weight, Elastic: elastic, IsDeleteOnly: statemachine.IsDeleteOnly(proposal.command)}
-	if weight > p.gate.Policy.KeywordWindow {
-		request.KeywordBytes = statemachine.SumKeywordCosts(proposal.command, index.GetKeywordCost)
-	}
+	request := r.newAdmissionRequestLocked(proposal.command, elastic)
 	if weight > 0 {
 		if reason, delay := p.gate.Admit(time.Now(), request); reason != admission.Admitted {
 			config.Proposals.Release(size)

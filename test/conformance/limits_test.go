@@ -232,3 +232,24 @@ func TestFullClusterServesAndRecoversCapacity(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeBatchesRefillNodesWhoseGraphsHaveGrown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 128 << 20}, &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}})
+	f := &fillState{testClient: c, keywordLength: 8, random: rand.New(rand.NewPCG(13, 14))}
+	f.fillCluster()
+	f.fillKeywords()
+	// New embeddings make the graph allocate its slots for tombstones.
+	var patches, deletes []object
+	for _, id := range f.storedIDs[:20_000] {
+		patches = append(patches, object{"op": "patch", "id": id, "embedding": generateVector(f.random, dimensions)})
+		deletes = append(deletes, object{"op": "delete", "id": id})
+	}
+	c.write(patches...)
+	c.write(deletes...)
+	targetCount := len(f.storedIDs) + len(deletes)/2
+	c.waitUntil("creates have replaced half of the deleted records", func() bool {
+		f.createBatch()
+		return len(f.storedIDs) >= targetCount
+	})
+}
