@@ -137,18 +137,46 @@ Refusing requests on an isolated node also weakened the suite: a symmetric parti
 refusal patched out, and in 8 of 8 under a partial partition, where the stale node still hears a peer. Its test now uses the
 partial partition, which is one of the suite's faults. `read-without-barrier` was detected in 8 of 8 runs in all three cases.
 
+## Last review before 0.2.0
+
+A fourth model, which wrote none of the code, read the product commits from 6a8119f to fc5b525 and the last two changes to fault tests.
+It also examined two failures of `TestFullClusterServesAndRecoversCapacity`, each seen twice in 40 starved runs. Figures are from shared cores of an AMD EPYC VM.
+
+| | fault | fix | test |
+|---|---|---|---|
+| 1 | The keyword window allows 1,280 bytes for a create, whatever its keywords. Once the graph had allocated its slots for tombstones, the window stayed below one batch, so 1,000 creates with 72 KB of keywords got **`CAPACITY_EXCEEDED` for good**. | A write beyond the window is judged by the size of its keywords, up to the reserve that the record limit leaves. | `TestLargeBatchesRefillNodesWhoseGraphsHaveGrown`, which timed out on one node before the fix |
+| 2 | With fix 1 alone, three nodes refused a batch for 60 s. Each shard admitted one write per report, and the client's whole retries took that room with repeated operations. | A write above an eighth of the window waits up to 500 ms. | The same, and `-fill-nodes 3` |
+| 3 | Reads in progress could fill the request budget, but a finished response had to fit under 22/32 of it. Retrying clients kept it above that, so **finished reads were discarded**. | Each later round checks that the response would fit. | `TestLargeReadIsRefusedEarlyWithoutRoomForItsResponse` |
+| 4 | Evicted chunks that waiting sorted queries held had no bound. | They count toward the cache's size until the last query ends. | `TestEvictedChunksCountUntilTheirQueryEnds` |
+| 5 | Each goroutine of a parallel scan could keep results for a limit of 32,768. | A scan for more than 2,048 candidates uses one goroutine. | |
+
+Wrong guess: that fault 1 came from unindexed work. That already got `OVERLOADED`. A 128 MiB node now takes 90,112 records in batches of 1,000, instead of 88,000.
+
+For fault 3, 32 clients each read 6 MiB from a 128 MiB node, with four such tests on one core. Before the fix, 8 to 17 of them had
+succeeded after 15 s. After it, all had within 12.4 s. Eight clients took 4.5 to 6.1 s before, and 3.7 to 3.8 s after.
+
+| judged safe | why |
+|---|---|
+| Records encoded as unknown fields | Only gRPC's unary handler asks for them, and only `distance` is set afterwards. The cursor is built first. Each record has its own buffer. |
+| A first read of k candidates and their near ties | The rule that ends a search is unchanged, so a rejected or moved candidate still leads to another round. |
+| Prefetches in the product kernel | Slots past the end repeat the last one, and the two borrowed registers are restored before the store. |
+| Prefetched result rows, and the bulk copy of embeddings | The rows are those that the next loop reads, in a buffer that is not in use. The copy stays within the grown capacity. |
+
+| change to a fault test | as strict as before |
+|---|---|
+| 80b5e1d, a purge that was done before a write | Stricter than its parent, but not yet as strict as the checker before c4f78ac: only an acknowledged write ruled out a finished purge. Now a write with an unknown outcome does too, from the earliest of those that fit. The new case fails with 80b5e1d, and passes before c4f78ac and now. |
+| 091df05, the planted bug under a partial partition | Yes: the patch, seed, lag bound and assertion are the same, and the suite runs that fault. It no longer shows that a symmetric partition exposes this bug. |
+
 ## Left
 
-- Before fault 14's fix, 40 starved runs of `TestFullClusterServesAndRecoversCapacity/keywords-of-8-bytes` had two other failures, twice each.
-  Large reads were refused for 60 s, with the request budget in use. And after the restart and the deletes, batches of 1,000 creates got
-  `CAPACITY_EXCEEDED` at 71,000 records with a `record_capacity` of 85,008, where passing runs report 83,259. The guess is that the replay
-  grew the graph, which left a keyword window below one batch. Neither cause is confirmed. Ten runs after the fix passed, which is too few to exclude them.
 - A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it
   crashed within two ticks of its only lost commit. Each needs a failed majority. The restored node still stops with an error.
 - Once the witness is fenced and the restored node has stopped, a shard of three has no majority, and no command
   promotes a surviving replica. Recovery is from a backup.
 - A replica whose records do not fit in its index keeps its change log until they do. Its disk then grows until writes are refused.
 - A peer's response is charged to no budget between its arrival and its decoding, beyond its request's estimate.
-- A parallel scan's extra goroutines, and evicted chunks that a waiting sorted query still holds, are charged to no budget. The goroutines can
-  double the scratch memory of scans, and can occupy the processors that the limit on scans leaves to Raft.
+- A parallel scan's extra goroutines can occupy the processors that the limit on scans leaves to Raft. Their memory is bounded, but charged to no budget.
+- A repeated operation counts toward the admission windows, although it changes nothing.
+- The first failure of a full node's reads was not reproduced at its original concurrency of eight. A governor that withholds two thirds of
+  the request budget also refuses large reads, for as long as the live heap stays near its limit.
 - A restarted node stays in its catch-up while any of its shards has no leader, and so defers sweeps up to 17% tombstones.
