@@ -139,7 +139,7 @@ partial partition, which is one of the suite's faults. `read-without-barrier` wa
 
 ## Last review before 0.2.0
 
-A fourth model, which wrote none of the code, read the product commits from 6a8119f to fc5b525 and the last two changes to fault tests.
+A fourth model, which wrote none of the code, read the product commits from 6a8119f to b8e6e03 and the last two changes to fault tests.
 It also examined two failures of `TestFullClusterServesAndRecoversCapacity`, each seen twice in 40 starved runs. Figures are from shared cores of an AMD EPYC VM.
 
 | | fault | fix | test |

@@ -39,14 +39,18 @@ func TestGetReturnsWhatWasPut(t *testing.T) {
 	requireCode(t, apierror.NotFound, err)
 }
 
-func TestReadReturnsLargeRecordsInOrderWithinBudget(t *testing.T) {
-	f := newFixture(t, 5)
-	ids := listIDs(0, 60)
+func (f *fixture) putLargeRecords(ids []string) {
 	for _, id := range ids {
 		put := newPut(id, 1)
 		put.Payload = strconv.Quote(strings.Repeat("x", 60<<10))
 		f.mustWrite(put)
 	}
+}
+
+func TestReadReturnsLargeRecordsInOrderWithinBudget(t *testing.T) {
+	f := newFixture(t, 5)
+	ids := listIDs(0, 60)
+	f.putLargeRecords(ids)
 	message := &lagboundv1.ReadRequest{Ids: append([]string{"absent", "m7"}, ids...)}
 	response, err := f.Read(t.Context(), message)
 	require.NoError(t, err)
@@ -69,11 +73,7 @@ func TestReadReturnsLargeRecordsInOrderWithinBudget(t *testing.T) {
 func TestLargeReadIsRefusedEarlyWithoutRoomForItsResponse(t *testing.T) {
 	f := newFixture(t, 3)
 	ids := listIDs(0, 40)
-	for _, id := range ids {
-		put := newPut(id, 1)
-		put.Payload = strconv.Quote(strings.Repeat("x", 60<<10))
-		f.mustWrite(put)
-	}
+	f.putLargeRecords(ids)
 	// The free memory holds the read, but the servers would refuse its response.
 	f.budget = memory.NewBudget("requests", 64<<20)
 	require.NoError(t, f.budget.TryReserve(44<<20))
