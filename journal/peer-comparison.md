@@ -4,15 +4,15 @@ The earlier figures for Weaviate came from single runs with another generator an
 could not support a ratio. Here one driver, `tools/peerbench`, sends the same listings and batches to
 both systems and reads their CPU time from `/proc`.
 
-Hardware: one 32-core AMD EPYC VM (AVX-512, one shared 32 MiB L3, 125 GiB). **The machine was not
-quiet:** unpinned builds and tests ran on the same cores, and the load average was 18 to 113. Identical
-Lagbound runs differ by up to 1.7x, and Weaviate's by up to 1.6x. Repeat on an idle machine before
-relying on a result that is near its threshold.
+Hardware: one 32-core AMD EPYC VM (AVX-512, one shared 32 MiB L3, 125 GiB). **The machine was never
+idle.** During the writes, other jobs ran on the same cores, at a load average of 18 to 113, and identical runs differ by up
+to 1.7x. Searches and graph queries alternated with their peers on reserved cores, but other jobs used 14 more cores and the
+shared cache, and identical runs differ by up to 1.5x. Repeat on an idle machine before relying on a result that is near its threshold.
 
 ## Results
 
 3 nodes, 3 replicas, 1,000,000 x 64, CPU summed over the nodes. A cell is the median (range; number of
-samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseline` ran once. Lagbound's samples are runs 4 to 6 below.
+samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseline` ran once. Lagbound's write samples are runs 4 to 6 below.
 
 | work | Weaviate | `baseline` | Lagbound | ratio | worst | required | goal |
 |---|---|---|---|---|---|---|---|
@@ -20,8 +20,8 @@ samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseli
 | mixed writes until reclaimed, us | 4,863 (4,494-4,898; 3) | 295 | 138 (138-140; 3) | **35.2x** | 32.0x | 12x | 25x |
 | 8% purge until reclaimed, us per record | 6,062 (4,657-6,675; 3) | 272 | 146 (138-161; 3) | **41.4x** | 28.9x | 25x | 50x |
 | batched price edit, us | 414 (396-415; 3) | 114 | 42 (40-48; 3) | **9.9x** | 8.2x | 5x | 10x |
-| searches per CPU-second, both return fields | 788 (771-891; 3) | 805 | 2,403 (2,220-2,597; 6) | **3.0x** | 2.5x | 3x | 5x |
-| the same, Weaviate returns only ids | 959 (935-1,134; 3) | 805 | 2,403 (2,220-2,597; 6) | **2.5x** | 2.0x | 3x | 5x |
+| searches per CPU-second, both return fields | 636 (604-794; 6) | | 3,586 (3,218-3,885; 12) | **5.6x** | 4.0x | 3x | 5x |
+| the same, Weaviate returns only ids | 767 (677-794; 6) | | as above | **4.7x** | 4.0x | 3x | 5x |
 | create at 768 dimensions (100,000), us | 2,715 (2,416-2,728; 3) | 639 | 330 (313-351; 3) | **8.2x** | 6.9x |  |  |
 | records in 512 MiB of peak RSS | 140,000 (1 run) | 1,000,000 (469 MiB) | 1,500,000 (453 MiB; 1 run) | 10.7x | | 1,000,000 | 1,500,000 |
 
@@ -31,22 +31,21 @@ row. The requirement is 2x and the goal 4x.
 | work | fastest peer | peer | `19d16eb` | Lagbound | ratio | worst |
 |---|---|---|---|---|---|---|
 | 1,000,000 x 64, inserts | hnswlib, 64 | 6,434 (5,553-7,412; 4) | 36,059 | 35,745 (34,699-43,550; 3) | **5.6x** | 4.7x |
-| 1,000,000 x 64, queries | hnswlib, 128 | 9,437 (8,449-12,434; 3) | 20,010 | 44,187 (41,909-47,115; 3) | **4.7x** | 3.4x |
+| 1,000,000 x 64, queries | hnswlib, 128 | 11,471 (10,224-12,669; 3) | | 47,050 (44,994-57,371; 3) | **4.1x** | 3.6x |
 | 200,000 x 768, inserts | faiss flat, 64 | 2,698 (2,578-2,981; 3) | 9,688 | 11,287 (10,625-14,129; 3) | **4.2x** | 3.6x |
-| 200,000 x 768, queries | faiss SQ8, 128 | 3,953 (3,401-4,712; 3) | 6,671 | 17,345 (14,580-18,686; 3) | **4.4x** | 3.1x |
+| 200,000 x 768, queries | faiss SQ8, 128 | 5,968 (5,608-6,068; 3) | | 21,320 (20,936-26,831; 3) | **3.6x** | 3.4x |
 | Fashion-MNIST, inserts | faiss flat, 64 | 4,822 (3,694-5,104; 7) | 14,318 | 18,971 (14,176-22,827; 7) | **3.9x** | 2.8x |
-| Fashion-MNIST, queries | faiss flat, 64 | 13,126 (9,976-17,003; 7) | 4,678 | 21,826 (18,853-29,189; 7) | **1.7x** | 1.1x |
+| Fashion-MNIST, queries | faiss SQ8, 128 | 13,964 (12,531-17,991; 9) | | 26,433 (25,184-37,128; 9) | **1.9x** | 1.4x |
 
-- **Queries on Fashion-MNIST miss the requirement.** The exact rerank of 14 results is about a third of their time. Without it,
-  at the same recall, the ratio is 2.3x (four runs; worst 1.8x), but the product always reranks. [vector-kernels.md](vector-kernels.md) has each change.
-- **The graph's runs alternated on two reserved cores, while other jobs loaded the shared cache and memory** (load average 40 to 200).
-  The libraries were 1.4 to 1.9 times slower than in the survey below. Against the survey's medians, the query ratios are 3.2x, 2.3x and 1.1x.
-- The `19d16eb` column has the earlier benchmark, whose rerank read 16 separately allocated embeddings. At 64 dimensions, that explains most of the gain.
+- **Queries on Fashion-MNIST miss the requirement.** The three sets of three runs gave 2.1x, 1.9x and 1.9x. Lagbound's time includes
+  an exact rerank, which faiss SQ8 lacks. [vector-kernels.md](vector-kernels.md) has each change.
+- **The libraries were up to 1.4 times slower than in the survey below.** Against the survey's best medians, the query ratios are 3.4x, 2.8x and 1.3x.
 - **The purge meets its requirement in every pairing, and misses the goal.** About 40% of Lagbound's cost
   comes after the deletes are indexed, in the 14 s until the tombstones are gone.
-- **Search only reaches 3x in these runs, and misses it against ids only.** Other jobs took most of the time of Lagbound's cores, and it served
-  4,900 to 7,400 searches a second. On reserved cores, at 25,000 a second, the same build took 240 to 261 us (3,900 per CPU-second, which would be 5.0x and
-  4.1x), and `19d16eb` took 259 to 322 us, in two alternated runs each. Creates there took 115 and 128 us, against 131 and 147. Weaviate was not run on reserved cores.
+- **Search meets its requirement in every alternated pairing.** Weaviate was faster in an earlier run that did not alternate
+  (959 with ids only, at best 1,134), and the cause is unknown. Against those figures the ratio is 3.7x and 3.2x.
+  [request-path.md](request-path.md) has Lagbound's profile.
+- **One create run of each system on the reserved cores agrees with the table:** 3,184 us (375 s) and 167 us (41 s), or 19.0x.
 - **The mixed ratio depends on Weaviate's cleanup schedule** (see the caveats). Against the 3,010 us
   measured earlier it is 22x: above the requirement and below the goal.
 
@@ -54,10 +53,10 @@ row. The requirement is 2x and the goal 4x.
 
 | system | settings |
 |---|---|
-| Lagbound `3c4ba99` (`c3b9202` in runs 1 to 3 and the memory row), `baseline` (`8a9ff08`) | Go 1.26.8, `CGO_ENABLED=0`, defaults: 512 MiB, 3 shards, cosine, fsync before the acknowledgement, bounded searches. |
+| Lagbound `3c4ba99` (`c3b9202` in runs 1 to 3 and the memory row; `b26db9c` and `fda5c5d` in the search rows), `baseline` (`8a9ff08`) | Go 1.26.8, `CGO_ENABLED=0`, defaults: 512 MiB, 3 shards, cosine, fsync before the acknowledgement, bounded searches. |
 | Weaviate 1.38.11 | Go 1.26.8, `CGO_ENABLED=0`, in a loopback-only network namespace, telemetry and modules off, Prometheus on. One shard, QUORUM writes, searches at ONE, dot distance, `maxConnections` 16, `efConstruction` 64 (128 for the search rows), no quantization, `cleanupIntervalSeconds` 30, four filterable properties. `ASYNC_INDEXING=true`, `ASYNC_INDEXING_STALE_TIMEOUT=1ms`, `QUEUE_SCHEDULER_INTERVAL=100ms`, `ASYNC_REPLICATION_DISABLED=true`, `GOGC=400`, `GOMAXPROCS=4`, no memory limit. The purge runs add `TOMBSTONE_DELETION_MIN_PER_CYCLE=75000`, so that one cleanup cycle suffices. |
 | hnswlib 0.8.0, faiss 1.15.0 (`02dbb4e42`, AVX-512) | g++ 12.2, `-O3 -march=native`, one thread, M = 16, L2, `malloc` on transparent huge pages, as Lagbound's arrays are. |
-| Lagbound's graph, `b6fe272` | `BenchmarkFvecs`, with the ef as a client's choice, one thread, cosine (L2 on Fashion-MNIST), on the same `.fvecs` files. |
+| Lagbound's graph, `b6fe272` for inserts, `fda5c5d` for queries (`b8e6e03` on Fashion-MNIST) | `BenchmarkFvecs`, with the ef as a client's choice, one thread, cosine (L2 on Fashion-MNIST), on the same `.fvecs` files. |
 | PostgreSQL 18.6, pgvector 0.8.1 | conda-forge. One node, one connection, fsync, 2 GB of buffers, four B-trees, m = 16, `ef_construction` 64. |
 
 Each node has 3 pinned cores, and the driver 3 more. Batches hold 500 changes (100 at 768 dimensions),
@@ -71,6 +70,8 @@ cd tools/peerbench
 go run . -system lagbound -pids P1,P2,P3 -grpc A1,A2,A3
 go run . -system weaviate -pids P1,P2,P3 -grpc A1,A2,A3 -http H1,H2,H3 -metrics M1,M2,M3
 ```
+
+To alternate two loaded clusters, give each driver `-phases load,pause,search,pause,search,...`, and send a newline to its standard input for each run.
 
 ## Tuning Weaviate
 
@@ -93,9 +94,35 @@ For the memory row, Weaviate ran with `GOMEMLIMIT=420MiB`, `pread`, 10 MB memtab
 HNSW snapshots and 3 batches in flight. It loaded 20,000 records at a time, and peaked at 478 MiB with
 140,000 and 564 MiB with 160,000. Lagbound loaded 250,000 at a time, and was not taken beyond 1,500,000.
 
-## Every run
+## Alternated searches and queries
 
-CPU in us per operation. Mixed and purge give "until indexed / until reclaimed". For Weaviate, the search
+Both clusters stayed loaded on the same 12 cores, and one was idle while the other served. CPU in us per search, in order of time.
+Weaviate served 4,800 to 6,800 searches a second, and Lagbound 20,600 to 25,100.
+
+| load average | Weaviate, fields | Weaviate, ids only | ef (recall) | Lagbound | ef (recall) |
+|---|---|---|---|---|---|
+| 51-90 | 1,564 / 1,627 / 1,259 | 1,290 / 1,260 / 1,318 | 40 (0.948-0.951) | `b26db9c`: 292, 257 / 278, 272 / 261, 269 | 22 (0.950-0.951) |
+| 17-31 | 1,580 / 1,656 / 1,498 | 1,478 / 1,389 / 1,260 | 36-40 (0.945-0.954) | `fda5c5d`: 302, 280 / 297, 311 / 282, 278 | 22 (0.951-0.953) |
+
+Each graph was built once, and its queries ran for 3 s at a time on one core, at a load average of 30 to 62.
+
+| data | index, efConstruction | queries per CPU-second | ef (recall) |
+|---|---|---|---|
+| 1,000,000 x 64 | Lagbound | 44,994 / 47,050 / 57,371 | 22 (0.953) |
+| | hnswlib, 128 | 10,224 / 11,471 / 12,669 | 38 (0.954) |
+| | faiss flat, 128 | 11,023 / 11,560 / 7,957 | 38 (0.952) |
+| 200,000 x 768 | Lagbound | 21,320 / 20,936 / 26,831 | 16 (0.951) |
+| | faiss SQ8, 128 | 5,968 / 6,068 / 5,608 | 47 (0.952) |
+| | faiss flat, 128 | 4,780 / 5,154 / 4,413 | 44 (0.951) |
+| Fashion-MNIST | Lagbound | 26,433 / 37,128 / 36,484 / 25,735 / 25,228 / 27,811 / 25,184 / 25,987 / 29,317 | 16 (0.953) |
+| | faiss SQ8, 128 | 17,991 / 14,527 / 17,559 / 13,660 / 13,442 / 13,964 / 12,531 / 14,155 / 13,297 | 16 (0.952) |
+| | faiss flat, 128 | 14,283 / 15,808 / 15,431 / 12,360 / 13,138 / 13,464 / 12,800 / 17,386 / 13,339 | 13 (0.955) |
+| | faiss flat, 64 | 12,535 / 15,925 / 15,045 / 12,099 / 14,129 / 13,412 / 12,883 / 14,500 / 13,572 | 14 (0.953) |
+| | faiss SQ8, 64 (first set only) | 15,553 / 16,296 / 15,570 | 18 (0.952) |
+
+## Writes, and earlier searches and queries
+
+The section above supersedes the search and query columns here. CPU in us per operation. Mixed and purge give "until indexed / until reclaimed". For Weaviate, the search
 passes alternate between fields and ids only; Lagbound returns fields in both. The recall is measured again
 at the selected ef, and varies because each replica has its own graph.
 
@@ -216,5 +243,5 @@ In the peers' favor:
 
 One more Weaviate run was stopped for lack of time before it measured the purge.
 
-Either way: the two systems ran up to two and a half hours apart, not in alternation; Weaviate's three search
-samples share one build; and Lagbound's six come from three builds.
+Either way: the two systems' writes ran up to two and a half hours apart, not in alternation; Weaviate's six search
+samples share one build; and Lagbound's twelve come from two.

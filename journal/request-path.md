@@ -51,6 +51,25 @@ One request at a time, one run, 5,000 listings. The earlier version was slower, 
 | count | 480 | 480 | 780-795 |
 | search | 566 | 558 | 888-899 |
 
+## A whole search at 1,000,000 records
+
+Three nodes of 3 cores, 64 closed-loop callers, ef 22, while other jobs saturated 14 other cores of the VM. The profile
+is flat, and mostly cache misses. Shares are from one `pprof` profile before and one `perf` profile after, so they
+compare only roughly.
+
+| part | before | after | change |
+|---|---|---|---|
+| base reads, two thirds of it `pread` | 23% | 18% | 11.1 reads instead of 14 ([query-validation.md](query-validation.md)), and a bulk copy of each embedding |
+| graph traversal | 12% | 11% | |
+| slots to keys | 3.7% | 1.7% | The three cache misses of each slot overlap with those of the others. |
+| building and encoding the response | 6.2% | 4.0% | gRPC gets each record already encoded, without a map of fields. Those were 27% of the allocated bytes. |
+| Raft messages for barriers | 10% | 12% | |
+| gRPC's reader and writer | 11% | 12% | |
+
+Together, in three alternations of two passes each: 293-318 us before (`5ece5d6`, median 313) and 257-292 us after (`b26db9c`,
+median 270), at a recall of 0.950 to 0.951 for both. Single runs with some of the changes differed by less than the noise.
+Rounds 2 ms apart lost again: 307 and 322 us against 255 and 315.
+
 ## Decisions
 
 - **Framed streams.** gRPC hands each message to a writer goroutine and from a reader goroutine. A `transport.Stream`

@@ -118,5 +118,19 @@ Tried without a gain beyond the noise, on Fashion-MNIST: prefetching 0, 1, 2 or 
 column order, or with `PREFETCHT1`; prefetching the scales first; expanding 1 or 2 candidates per step; an upper beam of 1.
 See also short-codes.md and interleaving.md.
 
-What remains on Fashion-MNIST is memory traffic: 291 codes are 242 KB, and the rerank reads 44 KB more and takes a
-quarter to a third of the time. At 768 dimensions, one core loaded codes at 9 to 12 GB/s, and eight interleaved queries were only 16% faster.
+Later experiments alternated 20 times within one process, on a reserved core beside other jobs:
+
+| change | Fashion-MNIST, five processes | 200,000 x 768, one |
+|---|---|---|
+| The product kernel prefetches the next four codes, in place of one burst of prefetches per step. Kept for codes of 512 bytes or more; inserts did not change. | 0 to 9% faster, median 5% | 5 to 10% |
+| The exact L2 distance uses AVX-512 (in `fda5c5d`). Removed. | within 3% of the row above, either way | not used |
+| Expanding 2 candidates per step, on top of both | no change | |
+
+With an ef below 64, the benchmark now reranks the ten results and their near ties, as the coordinator does. Recall stayed at
+0.9534, and the gain in time is below the noise.
+
+**Wrong guess:** that ending a search by a ratio of distances, instead of by ef, would save distances. With a limit of 1.02 to 1.15
+times the squared distance of the beam's middle item, the best setting saved 4% on Fashion-MNIST, 2% at 768 dimensions and 1% at 64.
+
+What remains on Fashion-MNIST is memory traffic: 291 codes, a third of them above layer 0, are 242 KB, and the rerank reads
+3 KB per result. At 768 dimensions, one core loaded codes at 9 to 12 GB/s, and eight interleaved queries were only 16% faster.
