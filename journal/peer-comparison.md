@@ -39,7 +39,7 @@ row. The requirement is 2x and the goal 4x.
 
 - **Queries on Fashion-MNIST miss the requirement.** The three sets of three runs gave 2.1x, 1.9x and 1.9x. Lagbound's time includes
   an exact rerank, which faiss SQ8 lacks. [vector-kernels.md](vector-kernels.md) has each change.
-- **The libraries were up to 1.4 times slower than in the survey below.** Against the survey's best medians, the query ratios are 3.4x, 2.8x and 1.3x.
+- **The libraries were up to 1.5 times slower than in the survey below.** Against the survey's best medians, the query ratios are 3.4x, 2.8x and 1.3x.
 - **The purge meets its requirement in every pairing, and misses the goal.** About 40% of Lagbound's cost
   comes after the deletes are indexed, in the 14 s until the tombstones are gone.
 - **Search meets its requirement in every alternated pairing.** Weaviate was faster in an earlier run that did not alternate
