@@ -55,8 +55,9 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 		}
 	}
 	// A purge reads in key order, and relies on the index itself having reached the barrier.
+	// A merge that delays other scans also slows the builder, which lengthens the next merge.
 	var unindexed *builder.UnindexedChanges
-	if query.Order.HasField {
+	if query.Order.HasField && s.canStartScan() {
 		unindexed = s.unindexed.NewChanges()
 		defer unindexed.Release()
 		query.Unindexed = unindexed.All()

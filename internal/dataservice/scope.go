@@ -147,6 +147,15 @@ func (p *scopePart) waitForIndex(ctx context.Context, unindexed *builder.Unindex
 	return err
 }
 
+// canStartScan reports whether a scan would start without waiting for another.
+func (s *Service) canStartScan() bool {
+	if !s.scans.TryAcquire(1) {
+		return false
+	}
+	s.scans.Release(1)
+	return true
+}
+
 func (s *Service) runScan(ctx context.Context, scope index.Scope, scan func(*index.Index, index.Scope) error) error {
 	if !concurrent.AcquireWithin(ctx, s.scans, 1, scanQueueTimeout) {
 		return apierror.NewOverloaded(scanQueueTimeout/10, "index queries have waited more than %s on this node", scanQueueTimeout)
