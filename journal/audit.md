@@ -169,6 +169,10 @@ succeeded after 15 s. After it, all had within 12.4 s. Eight clients took 4.5 to
 
 ## Left
 
+- The change feed check is weaker than at 19d16eb. It can attribute a delete to a purge that cannot have caused it, and then use a delete with
+  an unknown outcome to explain a later delete that has no cause. Two such histories are accepted, both with the feed create, delete, put, delete:
+  the purge starts after the put is acknowledged; or a read returns the first version after the purge is done. The purge's start must be bounded by
+  the acknowledgments and reads of later versions, and `writtenAfter` raised by reads. The checks of P1 to P5 do not use this attribution.
 - A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it
   crashed within two ticks of its only lost commit. Each needs a failed majority. The restored node still stops with an error.
 - Once the witness is fenced and the restored node has stopped, a shard of three has no majority, and no command

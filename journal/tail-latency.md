@@ -93,3 +93,19 @@ Beyond its share of CPU or its memory, a query waits for the builder instead.
 
 A full node of 128 MiB refused reads for a minute. The governor withheld request memory by the live heap of the last collection,
 and refused requests allocated too little to start another. It now starts one after 500 ms of withholding.
+
+## Merges on a saturated node
+
+On 60 four-core machines, a `churn` burst of 360,000/s took search p99 to 1.8 s. On the three slowest nodes, up to 100 calls waited for
+the three scan slots. In a profile of one, merging took 1.6 of 3 s and the index's writer 0.4 s. The merge's share is counted in bytes at
+an assumed speed, which a slow machine does not reach. A slower builder then leaves more to merge.
+
+A query now merges only if a scan could start at once, and otherwise waits for the builder. One pair of 45 s runs on the same machines,
+whose builds also differ in a few other commits, with ranges over six drivers:
+
+| | before | after |
+|---|---|---|
+| search p99, ms | 1,100-1,163 | 141-148 |
+| sorted query p50, p99, ms | 135-138, 2,040-2,101 | 170-177, 1,142-1,167 |
+| refused writes | 1.8-2.5% | 1.2-1.4% |
+| refused searches and queries | 0.2% and 1.7% | none |
