@@ -1,4 +1,5 @@
 #include "textflag.h"
+#include "cosine_amd64.h"
 
 // The query is in Y12 and Y13, Y14 holds 16-bit ones, and X10 holds float ones.
 
@@ -42,13 +43,6 @@
 	VEXTRACTI128 $1, first, X4 \
 	VPADDD       X4, low, low
 
-// COMPUTE_SCALES turns int32 squared norms into 1/sqrt(max(1, squaredNorm)).
-#define COMPUTE_SCALES(lanes) \
-	VCVTDQ2PS lanes, lanes \
-	VMAXPS    X10, lanes, lanes \
-	VSQRTPS   lanes, lanes \
-	VDIVPS    lanes, X10, lanes
-
 TEXT ·computeCosinesAVX2(SB), NOSPLIT, $0-80
 	MOVQ         query+0(FP), SI
 	MOVQ         table_base+8(FP), DI
@@ -80,16 +74,7 @@ nextFour:
 	MULTIPLY_ROW(12, Y3)
 	FOLD_PAIR(Y0, Y1, X0)
 	FOLD_PAIR(Y2, Y3, X2)
-	VSHUFPS   $0x88, X2, X0, X4
-	VSHUFPS   $0xdd, X2, X0, X5
-	VCVTDQ2PS X4, X4
-	COMPUTE_SCALES(X5)
-
-	// distance = max(0, 1 - product*(queryScale*scale))
-	VMULPS  X11, X5, X5
-	VMULPS  X5, X4, X4
-	VSUBPS  X4, X10, X4
-	VMAXPS  X9, X4, X4
+	COMPUTE_DISTANCES
 	CMPQ    CX, $4
 	JLE     storeLast
 	VMOVUPS X4, (R9)

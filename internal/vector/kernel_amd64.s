@@ -1,4 +1,5 @@
 #include "textflag.h"
+#include "cosine_amd64.h"
 
 // Registers of both kernels: SI query, DX row length, DI table, R8 slots,
 // CX remaining slots, R9 products, AX row, BX offset in the row.
@@ -215,13 +216,6 @@ done:
 	VPDPBUSD   Z5, Z5, Z7 \
 	INTERLEAVE_SUMS(sums, Z7)
 
-// COMPUTE_SCALES turns int32 squared norms into 1/sqrt(max(1, squaredNorm)). X10 holds ones.
-#define COMPUTE_SCALES(lanes) \
-	VCVTDQ2PS lanes, lanes \
-	VMAXPS    X10, lanes, lanes \
-	VSQRTPS   lanes, lanes \
-	VDIVPS    lanes, X10, lanes
-
 TEXT ·computeCosinesVNNI(SB), NOSPLIT, $0-80
 	MOVQ         query+0(FP), SI
 	MOVQ         table_base+8(FP), DI
@@ -256,16 +250,7 @@ nextFour:
 	MULTIPLY_ROW(12, Z3)
 	FOLD_PAIR(Z0, Z1, Y0, X0)
 	FOLD_PAIR(Z2, Z3, Y2, X2)
-	VSHUFPS   $0x88, X2, X0, X4
-	VSHUFPS   $0xdd, X2, X0, X5
-	VCVTDQ2PS X4, X4
-	COMPUTE_SCALES(X5)
-
-	// distance = max(0, 1 - product*(queryScale*scale))
-	VMULPS  X11, X5, X5
-	VMULPS  X5, X4, X4
-	VSUBPS  X4, X10, X4
-	VMAXPS  X9, X4, X4
+	COMPUTE_DISTANCES
 
 	SELECT_LANES(4)
 	VMOVUPS X4, K1, (R9)
