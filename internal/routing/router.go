@@ -43,9 +43,8 @@ type Router struct {
 	// healthVersion rises whenever a node becomes or stops being a suspect.
 	healthVersion atomic.Uint64
 	probes        *concurrent.Group
-	// callers make the calls of a Gather, and stopCallers ends the idle ones.
-	callers     *concurrent.Pool
-	stopCallers context.CancelFunc
+	// callers make the calls of a Gather, and the idle ones end when probes stops.
+	callers *concurrent.Pool
 	// lastIsolation is when a request last found this node isolated.
 	lastIsolation timestamp
 }
@@ -53,19 +52,15 @@ type Router struct {
 // NewRouter returns a router over the metadata that getState returns. Calls to
 // the node itself go to localData without serialization.
 func NewRouter(getState func() *cluster.State, peers Transport, localData peerpb.DataServer) *Router {
-	ctx, cancel := context.WithCancel(context.Background())
+	probes := concurrent.NewGroup()
 	return &Router{
-		callers: concurrent.NewPool(ctx), stopCallers: cancel,
 		getState: getState, transport: peers, self: peers.NodeID(),
-		local: localClient{localData}, probes: concurrent.NewGroup(),
+		local: localClient{localData}, probes: probes, callers: concurrent.NewPool(probes.Context()),
 	}
 }
 
 // Close stops the router's background probes.
-func (r *Router) Close() {
-	r.stopCallers()
-	r.probes.Stop()
-}
+func (r *Router) Close() { r.probes.Stop() }
 
 // GetTable returns the current table, or nil before the cluster is initialized.
 func (r *Router) GetTable() *Table {
