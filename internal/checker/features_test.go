@@ -35,6 +35,13 @@ func TestFeatureHistories(t *testing.T) {
 	created := Change{Record: recordA, IsEmbeddingChanged: true}
 	repriced := Change{Record: Record{ID: "a", Version: 2, Content: Content{Price: 20}}}
 	deleted := Change{Record: Record{ID: "a", Version: 5}, IsDeleted: true}
+	deletedTwice := []Change{
+		created,
+		{Record: Record{ID: "e", Version: 1, Content: expiring}, IsEmbeddingChanged: true},
+		{Record: Record{ID: "e", Version: 2}, IsDeleted: true},
+		{Record: Record{ID: "e", Version: 3, Content: cheap}, IsEmbeddingChanged: true},
+		{Record: Record{ID: "e", Version: 4}, IsDeleted: true},
+	}
 	for name, test := range map[string]struct {
 		expected Promise
 		build    func(*script)
@@ -52,27 +59,55 @@ func TestFeatureHistories(t *testing.T) {
 			s.finishPurge(s.addPurge())
 			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
 			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
-			s.addFeed(created,
-				Change{Record: Record{ID: "e", Version: 1, Content: expiring}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 2}, IsDeleted: true},
-				Change{Record: Record{ID: "e", Version: 3, Content: cheap}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 4}, IsDeleted: true})
+			s.addFeed(deletedTwice...)
 		}},
 		"feed has two deletes after a purge is done": {ChangeFeed, func(s *script) {
 			s.finishPurge(s.addPurge())
 			s.addCreate("e", expiring)
 			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
 			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
-			s.addFeed(created,
-				Change{Record: Record{ID: "e", Version: 1, Content: expiring}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 2}, IsDeleted: true},
-				Change{Record: Record{ID: "e", Version: 3, Content: cheap}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 4}, IsDeleted: true})
+			s.addFeed(deletedTwice...)
 		}},
 		"feed has two deletes after a purge is done and a create gets no response": {ChangeFeed, func(s *script) {
 			s.finishPurge(s.addPurge())
 			s.addWrite(Write{Kind: Put, ID: "e", Content: expiring}, NoResponse, 0, false)
 			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
 			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
-			s.addFeed(created,
-				Change{Record: Record{ID: "e", Version: 1, Content: expiring}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 2}, IsDeleted: true},
-				Change{Record: Record{ID: "e", Version: 3, Content: cheap}, IsEmbeddingChanged: true}, Change{Record: Record{ID: "e", Version: 4}, IsDeleted: true})
+			s.addFeed(deletedTwice...)
+		}},
+		"feed has two deletes, and a purge starts after the second put": {ChangeFeed, func(s *script) {
+			s.addCreate("e", expiring)
+			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
+			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
+			s.finishPurge(s.addPurge())
+			s.addFeed(deletedTwice...)
+		}},
+		"feed has two deletes, and a read shows that a purge missed the record": {ChangeFeed, func(s *script) {
+			purge := s.addPurge()
+			s.addCreate("e", expiring)
+			s.finishPurge(purge)
+			s.addRead(Record{ID: "e", Version: 1, Content: expiring})
+			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
+			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
+			s.addFeed(deletedTwice...)
+		}},
+		"feed has two deletes, and a read shows the first before a purge": {ChangeFeed, func(s *script) {
+			s.addCreate("e", expiring)
+			s.addWrite(Write{Kind: Delete, ID: "e"}, NoResponse, 0, false)
+			s.addRead(Record{ID: "e"})
+			s.finishPurge(s.addPurge())
+			s.addWrite(Write{Kind: Put, ID: "e", Content: cheap}, "", 3, false)
+			s.addFeed(deletedTwice...)
+		}},
+		"feed has an unknown write at the version of an acknowledged one": {ChangeFeed, func(s *script) {
+			s.addReprice(20, OutcomeUnknown, 0)
+			s.addReprice(30, "", 2)
+			s.addFeed(created, repriced)
+		}},
+		"feed has a change that a later read lacks": {ChangeFeed, func(s *script) {
+			s.addReprice(20, OutcomeUnknown, 0)
+			s.addFeed(created, repriced)
+			s.addRead(recordA)
 		}},
 		"feed has a change before its write is sent": {ChangeFeed, func(s *script) { s.addFeed(created, repriced); s.addReprice(20, OutcomeUnknown, 0) }},
 

@@ -17,11 +17,6 @@ const (
 	contextStepCount = 5
 )
 
-var registerModel = porcupine.Model{
-	Init: func() any { return register{} },
-	Step: func(state, input, _ any) (bool, any) { return state.(register).apply(input.(*step)) },
-}
-
 // keyHistory is the part of a history that concerns one id.
 type keyHistory struct {
 	id     string
@@ -115,35 +110,39 @@ func (k *keyHistory) listMutations() []*step {
 // current at some time during the call, like the result of a key read.
 func (a *analysis) checkKey(key *keyHistory) {
 	steps := slices.Concat(key.listMutations(), key.keyReads)
-	if failure := findLinearizationFailure(steps); failure != "" {
+	if failure := findLinearizationFailure(register.apply, steps); failure != "" {
 		a.report(P1, "the writes and key reads of id %q %s", key.id, failure)
 		return
 	}
 	if len(key.indexReads) > 0 {
-		if failure := findLinearizationFailure(append(steps, key.indexReads...)); failure != "" {
+		if failure := findLinearizationFailure(register.apply, append(steps, key.indexReads...)); failure != "" {
 			a.report(P3, "the index results for id %q %s", key.id, failure)
 		}
 	}
 	if len(key.snapshotReads) > 0 {
-		if failure := findLinearizationFailure(append(steps, key.snapshotReads...)); failure != "" {
+		if failure := findLinearizationFailure(register.apply, append(steps, key.snapshotReads...)); failure != "" {
 			a.report(Backup, "the snapshots of id %q %s", key.id, failure)
 		}
 	}
 }
 
-// findLinearizationFailure returns "" if steps are linearizable.
-func findLinearizationFailure(steps []*step) string {
+// findLinearizationFailure returns "" if steps are linearizable under the specification apply.
+func findLinearizationFailure(apply func(register, *step) (bool, register), steps []*step) string {
+	model := porcupine.Model{
+		Init: func() any { return register{} },
+		Step: func(state, input, _ any) (bool, any) { return apply(state.(register), input.(*step)) },
+	}
 	operations := make([]porcupine.Operation, len(steps))
 	for i, s := range steps {
 		operations[i] = porcupine.Operation{Input: s, Call: int64(s.start), Return: int64(s.end)}
 	}
-	switch porcupine.CheckOperationsTimeout(registerModel, operations, linearizationTimeout) {
+	switch porcupine.CheckOperationsTimeout(model, operations, linearizationTimeout) {
 	case porcupine.Ok:
 		return ""
 	case porcupine.Unknown:
 		return fmt.Sprintf("could not be linearized within %s", linearizationTimeout)
 	}
-	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, linearizationTimeout)
+	_, info := porcupine.CheckOperationsVerbose(model, operations, linearizationTimeout)
 	var longest []int
 	for _, prefix := range slices.Concat(info.PartialLinearizations()...) {
 		if len(prefix) > len(longest) {

@@ -15,8 +15,8 @@ type register struct {
 	isVersionHidden bool
 }
 
-// step is one atomic action on a register. Exactly one of write, observed and
-// purge is set.
+// step is one atomic action on a register. Exactly one of write, observed, purge
+// and delivered is set.
 type step struct {
 	start, end time.Duration
 	write      *Write
@@ -25,6 +25,8 @@ type step struct {
 	observed *Record
 	node     string
 	purge    *Filter
+	// delivered is a change that a feed has returned.
+	delivered *Change
 }
 
 func (s *step) String() string {
@@ -37,6 +39,8 @@ func (s *step) String() string {
 		return interval + formatJSON(s.write)
 	case s.observed != nil:
 		return interval + "node " + s.node + " returned " + formatJSON(s.observed)
+	case s.delivered != nil:
+		return interval + "node " + s.node + " delivered " + formatJSON(s.delivered)
 	default:
 		return interval + "purge " + formatJSON(s.purge)
 	}
@@ -47,6 +51,8 @@ func (r register) apply(s *step) (bool, register) {
 	switch {
 	case s.observed != nil:
 		return r.observe(s.observed)
+	case s.delivered != nil:
+		return r.version >= s.delivered.Version, r
 	case s.purge != nil:
 		if r.exists && s.purge.Matches(&r.content) {
 			return true, register{version: r.version}
