@@ -113,6 +113,11 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.skipTerms(m)
 		return !g.isBelowVoteFloor(wal.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()})
+	case raftpb.MsgVoteResp:
+		// Raft would elect a candidate by the other votes alone, before its term is durable.
+		// After a crash, it could lead that term again and write different entries.
+		g.deliverAfterWrites(m)
+		return false
 	case raftpb.MsgTimeoutNow:
 		return !g.host.isDraining.Load()
 	case raftpb.MsgReadIndex:

@@ -49,11 +49,14 @@ func (g *Group) handleReady() {
 			g.publishStatus()
 		}
 		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case m.GetTo() == raft.LocalAppendThread:
 				g.queueWrite(m, ready.MustSync)
-			case raft.LocalApplyThread:
+			case m.GetTo() == raft.LocalApplyThread:
 				g.queueApply(m)
+			case m.GetType() == raftpb.MsgVote:
+				// It names the last entry, which a crash could still discard.
+				g.deliverAfterWrites(m)
 			default:
 				g.sendMessage(m)
 			}
@@ -106,6 +109,11 @@ func (g *Group) queueWrite(m *raftpb.Message, mustSync bool) {
 		g.writes.progressTick = g.host.tick.Load()
 	}
 	g.host.log.Append(write)
+}
+
+// deliverAfterWrites sends or steps m once the pending writes are durable.
+func (g *Group) deliverAfterWrites(m *raftpb.Message) {
+	g.queueWrite(&raftpb.Message{Responses: []*raftpb.Message{m}}, false)
 }
 
 // storeIdleCommit stores the commit index when no further entry does. After a
