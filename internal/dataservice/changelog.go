@@ -38,7 +38,7 @@ func (c *ChangeLogServer) ScanChanges(ctx context.Context, request *peerpb.ScanC
 	}
 	maxBytes := int(min(request.GetMaxBytes(), maxResponseBytes))
 	if err := s.config.Requests.TryReserve(int64(maxBytes)); err != nil {
-		return &peerpb.ScanChangesResponse{Refusal: s.refuse(keyRange, apierror.NewOverloaded(scanQueueTimeout/10, "%v", err))}, nil
+		return &peerpb.ScanChangesResponse{Refusal: s.refuse(keyRange, apierror.NewOverloaded(overloadRetryDelay, "%v", err))}, nil
 	}
 	defer s.config.Requests.Release(int64(maxBytes))
 	scan := changeScan{request: request, maxBytes: maxBytes, response: &peerpb.ScanChangesResponse{}}

@@ -2,12 +2,14 @@ package dataservice
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/builder"
 	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -39,10 +41,6 @@ type scanOutcome struct {
 func (s *Service) scanIndex(
 	ctx context.Context, request *peerpb.Scope, strong bool, unindexed *builder.UnindexedChanges, scan func(*index.Index, index.Scope) error,
 ) (scanOutcome, error) {
-	filter, err := record.DecodeFilter(request.GetFilter())
-	if err != nil {
-		return scanOutcome{}, newMalformedError("filter", err)
-	}
 	refusals := make([]*peerpb.Refusal, len(request.GetRanges()))
 	parts := s.resolveScope(request, refusals)
 	waitForParts(ctx, parts, strong, unindexed)
@@ -52,18 +50,18 @@ func (s *Service) scanIndex(
 		}
 	}
 	var outcome scanOutcome
-	scope := index.Scope{Filter: filter}
+	var ranges []record.Range
 	for i, refusal := range refusals {
 		if refusal != nil {
 			outcome.refusals = append(outcome.refusals, refusal)
 		} else {
-			scope.Ranges = append(scope.Ranges, request.GetRanges()[i].ToRange())
+			ranges = append(ranges, request.GetRanges()[i].ToRange())
 		}
 	}
-	if len(scope.Ranges) == 0 {
+	if len(ranges) == 0 {
 		return outcome, nil
 	}
-	if err := s.runScan(ctx, scope, scan); err != nil {
+	if err := s.runScan(ctx, ranges, request.GetFilter(), scan); err != nil {
 		return scanOutcome{}, apierror.From(err, apierror.Unavailable)
 	}
 	for _, part := range parts {
@@ -156,10 +154,21 @@ func (s *Service) canStartScan() bool {
 	return true
 }
 
-func (s *Service) runScan(ctx context.Context, scope index.Scope, scan func(*index.Index, index.Scope) error) error {
+// runScan decodes the filter only after its wait, because a decoded value is up to 20 times as large.
+func (s *Service) runScan(ctx context.Context, ranges []record.Range, encodedFilter []byte, scan func(*index.Index, index.Scope) error) error {
 	if !concurrent.AcquireWithin(ctx, s.scans, 1, scanQueueTimeout) {
-		return apierror.NewOverloaded(scanQueueTimeout/10, "index queries have waited more than %s on this node", scanQueueTimeout)
+		return apierror.NewOverloaded(overloadRetryDelay, "index queries have waited more than %s on this node", scanQueueTimeout)
 	}
 	defer s.scans.Release(1)
-	return s.data.Load().Builder.ReadIndex(scope.Filter.GetFieldSet(), func(current *index.Index) error { return scan(current, scope) })
+	filter, err := record.DecodeFilter(encodedFilter)
+	if err != nil {
+		return newMalformedError("filter", err)
+	}
+	err = s.data.Load().Builder.ReadIndex(filter.GetFieldSet(), func(current *index.Index) error {
+		return scan(current, index.Scope{Ranges: ranges, Filter: filter})
+	})
+	if errors.Is(err, memory.ErrExhausted) {
+		return apierror.NewOverloaded(overloadRetryDelay, "%v", err)
+	}
+	return err
 }

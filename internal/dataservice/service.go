@@ -22,6 +22,8 @@ import (
 	"github.com/lagbound/lagbound/internal/vector"
 )
 
+const overloadRetryDelay = 50 * time.Millisecond
+
 // Config configures New.
 type Config struct {
 	Transport   *transport.Transport
@@ -50,8 +52,8 @@ type Service struct {
 	peerpb.UnimplementedDataServer
 	config Config
 	data   atomic.Pointer[Data]
-	// scans bounds the concurrent index queries, and so their scratch memory. It
-	// leaves processors to Raft, whose heartbeats must not queue behind scans.
+	// scans bounds the concurrent index queries. It leaves
+	// processors to Raft, whose heartbeats must not queue behind scans.
 	scans     *semaphore.Weighted
 	sample    atomic.Pointer[nodeSample]
 	exchange  *reportExchange

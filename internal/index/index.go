@@ -11,6 +11,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -37,6 +38,10 @@ type Config struct {
 	Schema *record.Schema
 	// Budget is the memory of the whole index.
 	Budget *memory.Budget
+	// ScanBudget is charged for the scratch memory of Search, Query and Count, which
+	// return memory.ErrExhausted if it stays full for scratchTimeout. The default is
+	// a budget of defaultScanBudgetBytes.
+	ScanBudget *memory.Budget
 	// Workers is the maximum parallelism of Apply, Reclaim and Load.
 	Workers int
 	// ReservedBytesPerRecord is the part of Budget that each record leaves unused,
@@ -91,6 +96,7 @@ func newWithoutGraph(config Config) (*Index, error) {
 	if config.Schema == nil || config.Budget == nil {
 		return nil, errors.New("index config needs a Schema and a Budget")
 	}
+	config.ScanBudget = cmp.Or(config.ScanBudget, memory.NewBudget("scan memory", defaultScanBudgetBytes))
 	x := &Index{config: config}
 	var err error
 	if x.table, err = fieldindex.NewTable(config.Budget, x.getMaxRows()); err != nil {

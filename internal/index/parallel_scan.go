@@ -24,12 +24,12 @@ func (s *search) scanInParallel() error {
 	if s.request.Limit > maxParallelLimit {
 		return s.scanRows(s.offerRows)
 	}
-	x := s.index
-	helperCount := x.acquireScanHelpers(s.matchCount*len(s.request.Embedding)/scanBytesPerGoroutine - 1)
-	defer x.scanHelperCount.Add(int64(-helperCount))
+	x, helperBytes := s.index, int64(s.request.estimateScanBytes())
+	helperCount := x.acquireScanHelpers(s.matchCount*len(s.request.Embedding)/scanBytesPerGoroutine-1, helperBytes)
 	if helperCount == 0 {
 		return s.scanRows(s.offerRows)
 	}
+	defer x.releaseScanHelpers(helperCount, helperBytes)
 	parts, errs := make([]*search, 1+helperCount), make([]error, 1+helperCount)
 	var nextRow atomic.Int64
 	rowLimit := s.rowLimit
@@ -58,16 +58,26 @@ func (s *search) scanInParallel() error {
 	return cmp.Or(errs...)
 }
 
-// acquireScanHelpers returns how many of requestedCount goroutines a scan may add. All
-// scans together add at most as many as the writer has workers.
-func (x *Index) acquireScanHelpers(requestedCount int) int {
+// acquireScanHelpers returns how many of requestedCount goroutines a scan may add, and
+// reserves helperBytes for each without waiting. All scans together add at most as many
+// as the writer has workers.
+func (x *Index) acquireScanHelpers(requestedCount int, helperBytes int64) (count int) {
 	if requestedCount <= 0 {
 		return 0
 	}
 	x.mutex.RLock()
-	maxCount := x.config.Workers
+	maxCount := int64(x.config.Workers)
 	x.mutex.RUnlock()
-	excessCount := min(max(int(x.scanHelperCount.Add(int64(requestedCount)))-maxCount, 0), requestedCount)
-	x.scanHelperCount.Add(int64(-excessCount))
-	return requestedCount - excessCount
+	for ; count < requestedCount; count++ {
+		if x.scanHelperCount.Add(1) > maxCount || x.config.ScanBudget.TryReserve(helperBytes) != nil {
+			x.scanHelperCount.Add(-1)
+			break
+		}
+	}
+	return count
+}
+
+func (x *Index) releaseScanHelpers(count int, helperBytes int64) {
+	x.config.ScanBudget.Release(int64(count) * helperBytes)
+	x.scanHelperCount.Add(int64(-count))
 }

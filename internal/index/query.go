@@ -50,12 +50,16 @@ func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Posit
 	if err := checkLimit(request.Limit); err != nil {
 		return nil, err
 	}
-	q := query{reader: x.newReader(ctx), results: topN[record.Position]{
+	r, err := x.openReader(ctx, request.estimateScratchBytes())
+	if err != nil {
+		return nil, err
+	}
+	q := query{reader: r, results: topN[record.Position]{
 		limit: request.Limit, compare: request.Order.Compare,
 		getKey: func(position record.Position) record.Key { return position.Key },
 	}}
 	defer q.close()
-	err := q.begin(request.Scope, func() error { return q.plan(&request) })
+	err = q.begin(request.Scope, func() error { return q.plan(&request) })
 	complete := false
 	if err == nil && q.orderedWalk != nil {
 		// A filter that correlates with the order makes the walk run long.
@@ -121,10 +125,13 @@ func (q *query) offerRows(rows []uint32) {
 
 // Count returns the number of rows in scope.
 func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
-	r := x.newReader(ctx)
+	r, err := x.openReader(ctx, scope.estimateScratchBytes())
+	if err != nil {
+		return 0, err
+	}
 	defer r.close()
 	count, complete := 0, false
-	err := r.begin(scope, func() error {
+	err = r.begin(scope, func() error {
 		if count, complete = r.matcher.CountByRank(); !complete {
 			count, complete = r.countByWalk()
 		}

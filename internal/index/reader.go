@@ -39,15 +39,23 @@ type reader struct {
 	// maxMatchesPerSlice bounds the work of a consumer in one slice.
 	maxMatchesPerSlice int
 	rows               *[]uint32
+	// reservedBytes is what close releases to Config.ScanBudget.
+	reservedBytes int64
 }
 
 // rowConsumer receives matching rows under the lock. It may overwrite them.
 type rowConsumer func(rows []uint32)
 
-// newReader returns a reader that delays Close until it is closed.
-func (x *Index) newReader(ctx context.Context) *reader {
+// openReader returns a reader that holds scratchBytes, and delays Close, until it is closed.
+func (x *Index) openReader(ctx context.Context, scratchBytes int) (*reader, error) {
+	reservedBytes, err := x.reserveScratch(ctx, scratchBytes)
+	if err != nil {
+		return nil, err
+	}
 	x.lifetime.RLock()
-	return x.newUnlockedReader(ctx)
+	r := x.newUnlockedReader(ctx)
+	r.reservedBytes = reservedBytes
+	return r, nil
 }
 
 // newUnlockedReader returns a reader for use while another is open. Taking lifetime
@@ -58,6 +66,7 @@ func (x *Index) newUnlockedReader(ctx context.Context) *reader {
 
 func (r *reader) close() {
 	r.index.lifetime.RUnlock()
+	r.index.config.ScanBudget.Release(r.reservedBytes)
 	r.releaseRows()
 }
 

@@ -75,9 +75,13 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	if err := request.validate(x.config.Schema.Dimensions); err != nil {
 		return nil, err
 	}
-	s := newSearch(x.newReader(ctx), &request)
+	r, err := x.openReader(ctx, request.estimateScratchBytes())
+	if err != nil {
+		return nil, err
+	}
+	s := newSearch(r, &request)
 	defer s.close()
-	err := s.makePlans()
+	err = s.makePlans()
 	complete := false
 	if err == nil && s.traversal.ef > 0 {
 		complete, err = s.traverseGraph()

@@ -24,7 +24,9 @@ func TestWideTraversalFindsMatchesAroundExcludedCluster(t *testing.T) {
 		expected, err := x.Search(t.Context(), request)
 		require.NoError(t, err)
 
-		s := newSearch(x.newReader(t.Context()), &request)
+		r, err := x.openReader(t.Context(), 0)
+		require.NoError(t, err)
+		s := newSearch(r, &request)
 		require.NoError(t, s.makePlans())
 		s.traversal = traversalPlan{ef: 32, maxVisits: maxVisitCount, maxWideVisits: maxVisitCount, selectivity: 0.95, isFiltered: true, scanTests: math.Inf(1)}
 		complete, err := s.traverseGraph()

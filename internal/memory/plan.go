@@ -23,7 +23,7 @@ type Plan struct {
 	// Directory is the most that the directory may take of Records.
 	Directory int64
 	// GoRuntime is the Go runtime's memory limit. It contains the remaining
-	// fields, which leave about a third of it for garbage.
+	// fields, which leave over a fifth of it for garbage.
 	GoRuntime int64
 	// Memtable is the size of each of the two write buffers for saved results.
 	Memtable   int64
@@ -35,6 +35,8 @@ type Plan struct {
 	Proposals int64
 	// Unindexed holds the fields of changes that the index does not have yet.
 	Unindexed int64
+	// Scans holds the scratch memory of searches, queries and counts in the index.
+	Scans int64
 }
 
 // NewPlan divides limit. The records get all that the fixed parts leave: three
@@ -59,6 +61,7 @@ func NewPlan(limit int64) (Plan, error) {
 		Requests:   runtime / 3,
 		Proposals:  min(runtime/12, 64*mebibyte),
 		Unindexed:  min(runtime/20, 16*mebibyte),
+		Scans:      runtime / 10,
 	}
 	if isPebbleOffHeap {
 		// A third memtable is kept for reuse, and covers the allocator's overhead.

@@ -37,6 +37,7 @@ type node struct {
 	credentials credentials
 	requests    *memory.Budget
 	indexBudget *memory.Budget
+	scanBudget  *memory.Budget
 	metrics     *metrics.Metrics
 	createdAt   time.Time
 	// failures holds the first failure of any part.
@@ -67,7 +68,7 @@ func newNode(config Config, plan memory.Plan, directory *dataDirectory, loaded c
 	return &node{
 		config: config, plan: plan, directory: directory, credentials: loaded,
 		requests: registry.NewBudget("request", plan.Requests), metrics: registry, failures: make(chan error, 1),
-		indexBudget: registry.NewBudget("index", plan.Records), createdAt: time.Now(),
+		indexBudget: registry.NewBudget("index", plan.Records), scanBudget: registry.NewBudget("scan", plan.Scans), createdAt: time.Now(),
 	}
 }
 

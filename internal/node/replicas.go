@@ -34,7 +34,10 @@ func (n *node) getBuilderConfig(state *cluster.State) builder.Config {
 		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
 		Retention:      builder.Retention{Duration: n.config.ChangeRetention, MaxBytes: n.directory.limitRetention(n.config.ChangeRetentionBytes), IsDiskLow: n.directory.isLow},
 		CatchUpWorkers: min(runtime.GOMAXPROCS(0), maxIndexWorkers), IsCaughtUp: n.isCaughtUp, Preload: n.preload,
-		Index: index.Config{Schema: state.Schema, Budget: n.indexBudget, Workers: getIndexWorkerCount(), ReservedBytesPerRecord: keydir.BytesPerEntry},
+		Index: index.Config{
+			Schema: state.Schema, Budget: n.indexBudget, ScanBudget: n.scanBudget,
+			Workers: getIndexWorkerCount(), ReservedBytesPerRecord: keydir.BytesPerEntry,
+		},
 	}
 }
 

@@ -1,0 +1,76 @@
+package index
+
+import (
+	"context"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+const (
+	defaultScanBudgetBytes = 32 << 20
+	// scratchTimeout is how long a read waits for room in Config.ScanBudget.
+	scratchTimeout = 500 * time.Millisecond
+)
+
+// These are upper estimates of the Go heap that one goroutine of a read holds.
+const (
+	// readerBytes covers the rows, slots and distances of one slice.
+	readerBytes = 128 << 10
+	// traversalBytes covers an ordinary graph traversal. The graph allows only one
+	// larger traversal at a time, which maxVisitCount bounds.
+	traversalBytes = 400 << 10
+	// beamItemBytes covers one item of a beam and its copy as an hnsw.Neighbor.
+	beamItemBytes = 24
+	// valueListBytes covers the bitmap of a condition that lists several values, and
+	// listedValueBytes one value with its code, its interval and its segments of walks.
+	valueListBytes   = 64 << 10
+	listedValueBytes = 640
+	// candidateBytes and positionBytes cover one unit of a topN's limit: two items,
+	// their ranks and a key.
+	candidateBytes = 128
+	positionBytes  = 224
+)
+
+func (s *Scope) estimateScratchBytes() int {
+	size := readerBytes
+	for i := range s.Filter {
+		if valueCount := len(s.Filter[i].In) + len(s.Filter[i].NotIn); valueCount > 1 {
+			size += valueListBytes + valueCount*listedValueBytes
+		}
+	}
+	return size
+}
+
+// estimateScanBytes returns the scratch memory of each goroutine that scans for r.
+func (r *SearchRequest) estimateScanBytes() int {
+	return r.Scope.estimateScratchBytes() + r.Limit*candidateBytes
+}
+
+func (r *SearchRequest) estimateScratchBytes() int {
+	if r.Exact {
+		return r.estimateScanBytes()
+	}
+	return r.estimateScanBytes() + traversalBytes + max(r.Ef, r.Limit)*beamItemBytes
+}
+
+func (r *QueryRequest) estimateScratchBytes() int {
+	resultBytes := positionBytes
+	if r.Order.HasField {
+		resultBytes += 2 * record.MaxKeywordBytes
+	}
+	return r.Scope.estimateScratchBytes() + r.Limit*resultBytes
+}
+
+// reserveScratch returns the bytes that the caller must release to Config.ScanBudget.
+// A read whose size exceeds that budget reserves all of it, and so runs alone.
+func (x *Index) reserveScratch(ctx context.Context, size int) (int64, error) {
+	budget := x.config.ScanBudget
+	reservedBytes := min(int64(size), budget.Limit())
+	if budget.TryReserve(reservedBytes) == nil {
+		return reservedBytes, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, scratchTimeout)
+	defer cancel()
+	return reservedBytes, budget.Reserve(ctx, reservedBytes)
+}
