@@ -88,7 +88,6 @@ func (m *Manager) runControlStep(observed *liveness) {
 	observed.recordPoll(time.Now(), 2*m.config.PollInterval+pollTimeout, polled.Nodes, reports)
 
 	replicasByShard := groupReplicas(reports)
-	var metadataReplicas []replica
 	var silentAddresses []string
 	for _, node := range polled.Nodes {
 		response := responses[node.ID]
@@ -99,12 +98,8 @@ func (m *Manager) runControlStep(observed *liveness) {
 		if response.StateVersion < polled.Version {
 			m.startPublishing(node.ID)
 		}
-		if response.MetadataGroup != nil {
-			metadataReplicas = append(metadataReplicas, replica{node.ID, &peerpb.ReplicaReport{Shard: response.MetadataGroup}})
-		}
 	}
-	sortReplicas(metadataReplicas)
-	replicasByShard[uint64(MetadataGroup)] = metadataReplicas
+	replicasByShard[uint64(MetadataGroup)] = listMetadataReplicas(responses)
 	// A seed that lost its disk has nobody to join unless it is told.
 	m.loops.Go(func() { m.discoverNodes(m.lifetime, sampleAddresses(silentAddresses)) })
 

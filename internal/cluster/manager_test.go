@@ -248,3 +248,43 @@ func TestDecommissionOfTheLeader(t *testing.T) {
 	require.NoError(t, remaining.Decommission(c.newContext(), leader.self.Name))
 	requireCode(t, remaining.Decommission(c.newContext(), remaining.self.Name), apierror.InvalidArgument, "would leave 2 live nodes")
 }
+
+// suspendPublishing stops the leader's publish loop from updating one node that is not a metadata voter.
+func (c *testCluster) suspendPublishing() (leader, stale *testNode) {
+	leader = c.waitForLeader()
+	stale = c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !leader.GetState().Metadata.hasReplica(node.self.ID) })]
+	// The leader publishes nothing to a node that has a call in flight.
+	c.waitUntil(func(t *assert.CollectT) {
+		leader.publisher.mutex.Lock()
+		defer leader.publisher.mutex.Unlock()
+		require.Empty(t, leader.publisher.inFlight)
+		leader.publisher.inFlight = map[transport.NodeID]bool{stale.self.ID: true}
+	})
+	return leader, stale
+}
+
+func TestSchemaChangeReachesEveryNodeBeforeUpdateReturns(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6).initialize()
+	leader, stale := c.suspendPublishing()
+	c.waitUntil(func(t *assert.CollectT) {
+		expected, err := leader.Update(c.newContext(), func(state *State) error {
+			state.Schema.Version++
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected.Schema, stale.GetState().Schema)
+	})
+}
+
+func TestCollectReportsFetchesAStateThatWasNotPublished(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6).initialize()
+	leader, stale := c.suspendPublishing()
+	expected, err := leader.Update(c.newContext(), incrementPurgeID)
+	require.NoError(t, err)
+	c.waitUntil(func(t *assert.CollectT) {
+		stale.CollectReports(c.t.Context())
+		require.Equal(t, expected.NextPurgeID, stale.GetState().NextPurgeID)
+	})
+}

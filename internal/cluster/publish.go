@@ -84,6 +84,21 @@ func (m *Manager) publishState(client peerpb.ClusterClient, state *encodedState)
 	return err == nil
 }
 
+// publishAndWait sends the local copy to every node, and waits up to pollTimeout.
+// The leader sends it again to the nodes that miss it.
+func (m *Manager) publishAndWait(ctx context.Context) {
+	state := m.localCopy.current.Load()
+	_, err := callInParallel(ctx, pollTimeout, listNodeIDs(state.Nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+		if id == m.config.Self.ID {
+			return &peerpb.PublishResponse{}, nil
+		}
+		return m.getClient(id).Publish(ctx, newPublishRequest(state))
+	})
+	if err != nil {
+		m.config.Logger.Debug("a node did not take the new schema in time", "version", state.Version, "error", err)
+	}
+}
+
 func newPublishRequest(state *encodedState) *peerpb.PublishRequest {
 	return &peerpb.PublishRequest{StateVersion: state.Version, State: state.data}
 }

@@ -15,13 +15,38 @@ import (
 const pollTimeout = 500 * time.Millisecond
 
 // CollectReports asks every node for its report now, in parallel. Nodes that do
-// not answer within half a second are absent.
+// not answer within half a second are absent. If one has a newer state, the local
+// copy is refreshed first.
 func (m *Manager) CollectReports(ctx context.Context) map[transport.NodeID]*peerpb.NodeReport {
 	state := m.GetState()
 	if state == nil {
 		return nil
 	}
-	return extractReports(m.pollNodes(ctx, listNodeIDs(state.Nodes), false))
+	responses := m.pollNodes(ctx, listNodeIDs(state.Nodes), false)
+	m.refreshIfStale(ctx, responses)
+	return extractReports(responses)
+}
+
+// refreshIfStale asks only a leader that has just responded, so that it never
+// waits for an election.
+func (m *Manager) refreshIfStale(ctx context.Context, responses map[transport.NodeID]*peerpb.PollResponse) {
+	version, isStale := m.getStateVersion(), false
+	for _, response := range responses {
+		isStale = isStale || response.StateVersion > version
+	}
+	leader := findLeader(listMetadataReplicas(responses))
+	if !isStale || leader == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	response, err := m.callExchange(ctx, leader, &peerpb.ExchangeRequest{StateVersion: version})
+	if err == nil && len(response.State) > 0 {
+		err = m.adoptBytes(response.State)
+	}
+	if err != nil {
+		m.config.Logger.Debug("could not refresh the cluster state", "version", version, "error", err)
+	}
 }
 
 // GetWarnings describes the conditions that need an operator's attention.
@@ -127,6 +152,17 @@ func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][
 		sortReplicas(replicas)
 	}
 	return replicasByShard
+}
+
+// listMetadataReplicas returns the metadata group's replicas, the most advanced first.
+func listMetadataReplicas(responses map[transport.NodeID]*peerpb.PollResponse) (replicas []replica) {
+	for id, response := range responses {
+		if response.MetadataGroup != nil {
+			replicas = append(replicas, replica{id, &peerpb.ReplicaReport{Shard: response.MetadataGroup}})
+		}
+	}
+	sortReplicas(replicas)
+	return replicas
 }
 
 func sortReplicas(replicas []replica) {

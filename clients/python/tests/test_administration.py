@@ -35,22 +35,19 @@ def test_change_feed_waits_beyond_the_timeouts(cluster: Cluster) -> None:
         assert time.monotonic() - start >= 1.5
 
 
-@pytest.mark.usefixtures("client")
-def test_index_is_added_and_dropped(cluster: Cluster) -> None:
-    # Only the node that made a schema change is certain to show it in the next status.
-    with Client(cluster.http_addresses[0]) as client:
-        client.add_index("brand", "keyword")
-        client.put("a", fields={"brand": "x"})
-        deadline = time.monotonic() + 60
-        while any(index["state"] == "building" for index in client.get_status()["indexes"]):
-            assert time.monotonic() < deadline
-            time.sleep(0.05)
-        assert client.count({"brand": "x"}) == 1
-        client.drop_index("brand")
-        states = {index["field"]: index["state"] for index in client.get_status()["indexes"]}
-        assert states["brand"] == "dropped"
-        with pytest.raises(lagbound.InvalidArgumentError, match="brand"):
-            client.add_index("brand", "int64")
+def test_index_is_added_and_dropped(client: Client) -> None:
+    client.add_index("brand", "keyword")
+    client.put("a", fields={"brand": "x"})
+    deadline = time.monotonic() + 60
+    while any(index["state"] == "building" for index in client.get_status()["indexes"]):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    assert client.count({"brand": "x"}) == 1
+    client.drop_index("brand")
+    states = {index["field"]: index["state"] for index in client.get_status()["indexes"]}
+    assert states["brand"] == "dropped"
+    with pytest.raises(lagbound.InvalidArgumentError, match="brand"):
+        client.add_index("brand", "int64")
 
 
 def test_expiry_is_set_and_cleared(cluster: Cluster) -> None:
