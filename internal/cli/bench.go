@@ -76,11 +76,12 @@ func (c *benchCommand) Run(ctx context.Context, streams *streams) (err error) {
 		return err
 	}
 	// Opening the file first reports a bad path before the benchmark instead of after it.
+	// Its previous content stays until there is a report.
 	jsonOutput := io.Discard
+	var file *os.File
 	if c.Output != "" {
-		file, createErr := os.Create(c.Output)
-		if createErr != nil {
-			return fmt.Errorf("--output: %w", createErr)
+		if file, err = os.OpenFile(c.Output, os.O_RDWR|os.O_CREATE, 0o666); err != nil {
+			return fmt.Errorf("--output: %w", err)
 		}
 		defer func() { err = errors.Join(err, file.Close()) }()
 		jsonOutput = file
@@ -92,6 +93,9 @@ func (c *benchCommand) Run(ctx context.Context, streams *streams) (err error) {
 		}
 		if report.ViolationCount > 0 {
 			err = errors.Join(err, fmt.Errorf("the benchmark found %d violations", report.ViolationCount))
+		}
+		if info, statErr := file.Stat(); statErr == nil && info.Mode().IsRegular() {
+			err = errors.Join(err, file.Truncate(0))
 		}
 		if c.JSON {
 			jsonOutput = io.MultiWriter(jsonOutput, streams.stdout)

@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,8 +89,13 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if hasPrintedHelp {
 		return 0
 	}
+	if err == nil {
+		err = cmp.Or(checkMissingValues(parsed), checkRepeatedFlags(parsed))
+	} else if parseError, ok := errors.AsType[*kong.ParseError](err); ok {
+		parsed = parseError.Context
+	}
 	if err != nil {
-		fmt.Fprintf(stderr, "lagbound: %s\nRun %q for usage.\n", escapeLines(err.Error()), getHelpCommand(err))
+		fmt.Fprintf(stderr, "lagbound: %s\nRun %q for usage.\n", escapeLines(err.Error()), getHelpCommand(parsed))
 		return exitUsage
 	}
 	if err := parsed.Run(); err != nil {
@@ -99,10 +105,10 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	return 0
 }
 
-func getHelpCommand(err error) string {
+func getHelpCommand(parsed *kong.Context) string {
 	words := []string{"--help"}
-	if parseError, ok := errors.AsType[*kong.ParseError](err); ok && parseError.Context != nil {
-		for node := parseError.Context.Selected(); node != nil && node.Parent != nil; node = node.Parent {
+	if parsed != nil {
+		for node := parsed.Selected(); node != nil && node.Parent != nil; node = node.Parent {
 			words = append([]string{node.Name}, words...)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/prototext"
@@ -208,4 +209,37 @@ func TestNearestSampleListingIsSameProduct(t *testing.T) {
 		nearest := slices.MinFunc(listings[i+1:], func(a, b sampleListing) int { return cmp.Compare(measureDistance(a), measureDistance(b)) })
 		require.Equal(t, getProduct(listing), getProduct(nearest))
 	}
+}
+
+func TestAmbiguousArgumentsSendNothing(t *testing.T) {
+	_, requests := startFakeNode(t, nil, apierror.New(apierror.PermissionDenied, "unexpected request"))
+	for commandLine, expected := range map[string]string{
+		`purge --filter {"seller":"s"} --filter={"price":1}`: "--filter is given twice",
+		`query --order-by price --order-by seller`:           "--order-by is given twice",
+		`delete a --idempotency-key --if-version=1`:          "--idempotency-key is followed by the flag --if-version",
+		`import absent.csv --checkpoint --dry-run`:           "--checkpoint is followed by the flag --dry-run",
+	} {
+		result := runCommand("", strings.Fields(commandLine)...)
+		assert.Equal(t, exitUsage, result.status, commandLine)
+		assert.Contains(t, result.stderr, expected, commandLine)
+	}
+	t.Setenv("LAGBOUND_FILTER", `{"price":1}`)
+	assert.Contains(t, runCommand("", "purge", `{"filter":{"seller":"s"}}`).stderr, "LAGBOUND_FILTER")
+	require.Empty(t, requests)
+
+	for commandLine, expected := range map[string]string{`delete a --idempotency-key=--json`: "--json", `delete a --idempotency-key --x7`: "--x7"} {
+		require.Equal(t, exitFailure, runCommand("", strings.Fields(commandLine)...).status)
+		require.Equal(t, expected, (<-requests).(*lagboundv1.WriteRequest).GetIdempotencyKey())
+	}
+}
+
+func TestFailedBenchKeepsThePreviousReport(t *testing.T) {
+	server, _ := startFakeNode(t, nil, nil)
+	server.Stop()
+	path := filepath.Join(t.TempDir(), "report.json")
+	require.NoError(t, os.WriteFile(path, []byte("previous"), 0o600))
+	require.Equal(t, exitFailure, runCommand("", "bench", "--output", path).status)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "previous", string(content))
 }

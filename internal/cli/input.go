@@ -89,13 +89,16 @@ func readPayload(streams *streams, source string) (string, error) {
 
 // filterFlag is the --filter flag.
 type filterFlag struct {
-	Filter *string `placeholder:"JSON" help:"Conditions on fields, such as '{\"category\": \"shoes\", \"price\": {\"lt\": 5000}}', or @FILE, or - for standard input."`
+	Filter *string `once:"one JSON object with every condition" placeholder:"JSON" help:"Conditions on fields, such as '{\"category\": \"shoes\", \"price\": {\"lt\": 5000}}', or @FILE, or - for standard input."`
 }
 
 // overrideFilter replaces *filter if --filter is given.
 func (f *filterFlag) overrideFilter(streams *streams, filter *map[string]*lagboundv1.Condition) error {
 	if f.Filter == nil {
 		return nil
+	}
+	if len(*filter) > 0 && *f.Filter != "" && *f.Filter == os.Getenv("LAGBOUND_FILTER") {
+		return newInvalidArgument("LAGBOUND_FILTER would replace the filter in the body, expected only one of them")
 	}
 	data, err := streams.readInput("--filter", *f.Filter)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 type queryCommand struct {
 	indexFlags
 	clientFlags
-	OrderBy       string  `placeholder:"FIELD" help:"Sort by this field."`
+	OrderBy       string  `once:"one field" placeholder:"FIELD" help:"Sort by this field."`
 	Descending    bool    `help:"Sort from the highest value."`
 	Limit         *uint32 `placeholder:"N" help:"Records per page (default 100, at most 1000)."`
 	Cursor        string  `help:"Continue from the previous page of the same query."`
