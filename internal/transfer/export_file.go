@@ -57,10 +57,14 @@ type fileExporter struct {
 // which resume continues if it exists.
 func ExportFile(ctx context.Context, config ExportConfig, path string, resume bool) (recordCount int64, err error) {
 	e := &fileExporter{ExportConfig: config, checkpoint: checkpointFile{path: path + ".checkpoint", format: exportCheckpointFormat}}
-	if err := e.openPartial(path+".partial", resume); err != nil {
+	// The partial file's lock also guards the checkpoint.
+	if e.partial, err = openOutputFile(path+".partial", path); err != nil {
 		return 0, err
 	}
 	defer e.partial.Close() // Everything that matters is synced.
+	if err := e.rewindPartial(resume); err != nil {
+		return 0, err
+	}
 	if !e.state.HasLastPage {
 		if err := e.appendPages(ctx); err != nil {
 			return e.state.RecordCount, err
@@ -79,8 +83,13 @@ func (c *ExportConfig) computeFingerprint() (string, error) {
 	return fmt.Sprintf("%x", sha256.Sum256(description)), err
 }
 
-// openPartial leaves the partial file positioned and truncated at the checkpoint.
-func (e *fileExporter) openPartial(path string, resume bool) error {
+// rewindPartial leaves the partial file positioned and truncated at the checkpoint.
+func (e *fileExporter) rewindPartial(resume bool) error {
+	path := e.partial.Name()
+	info, err := e.partial.Stat()
+	if err != nil {
+		return err
+	}
 	fingerprint, err := e.computeFingerprint()
 	if err != nil {
 		return err
@@ -89,6 +98,8 @@ func (e *fileExporter) openPartial(path string, resume bool) error {
 	switch {
 	case err != nil:
 		return err
+	case !found && info.Size() > 0:
+		return fmt.Errorf("%s exists but has no checkpoint, so move or delete it", path)
 	case !found || !resume:
 		e.state = exportState{Fingerprint: fingerprint}
 		if err := e.checkpoint.saveState(e.state); err != nil {
@@ -97,20 +108,14 @@ func (e *fileExporter) openPartial(path string, resume bool) error {
 	case e.state.Fingerprint != fingerprint:
 		return fmt.Errorf("%w: the filter, format or schema differs from that of the interrupted export", ErrNotResumable)
 	}
-	if e.partial, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666); err != nil {
-		return err
-	}
 	var actual checksumWriter
 	if _, err = io.Copy(&actual, io.LimitReader(e.partial, e.state.Written.ByteCount)); err == nil && actual != e.state.Written {
 		err = fmt.Errorf("%w: the first %d bytes of %s have changed", ErrNotResumable, e.state.Written.ByteCount, path)
 	}
-	if err == nil {
-		err = e.partial.Truncate(actual.ByteCount)
-	}
 	if err != nil {
-		return errors.Join(err, e.partial.Close())
+		return err
 	}
-	return nil
+	return e.partial.Truncate(actual.ByteCount)
 }
 
 func (e *fileExporter) appendPages(ctx context.Context) (err error) {
@@ -149,7 +154,7 @@ func (e *fileExporter) publishFile(ctx context.Context, path string) error {
 	completePath := e.partial.Name()
 	if e.Format == rowformat.Parquet {
 		completePath += ".parquet"
-		if err := e.convertSpool(ctx, completePath); err != nil {
+		if err := e.convertSpool(ctx, completePath, path); err != nil {
 			return errors.Join(err, os.Remove(completePath))
 		}
 	}
@@ -176,12 +181,15 @@ func (w spoolWriter) WriteRecords(records []*lagboundv1.Record) error {
 
 func (spoolWriter) Close() error { return nil }
 
-func (e *fileExporter) convertSpool(ctx context.Context, path string) (err error) {
-	output, err := os.Create(path)
+func (e *fileExporter) convertSpool(ctx context.Context, path, destination string) (err error) {
+	output, err := openOutputFile(path, destination)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, output.Sync(), output.Close()) }()
+	if err := output.Truncate(0); err != nil {
+		return err
+	}
 	writer := rowformat.NewParquetWriter(output, e.Schema)
 	spool := bufio.NewReader(io.NewSectionReader(e.partial, 0, e.state.Written.ByteCount))
 	for ctx.Err() == nil {
