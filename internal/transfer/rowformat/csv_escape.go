@@ -9,10 +9,17 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+const monthExpression = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)`
+
 var (
 	// convertiblePattern matches text that a spreadsheet evaluates as a formula, or
 	// converts to a number, date or boolean.
 	convertiblePattern = regexp.MustCompile(`^(?:[=+\-@＝＋－＠]|[.($€£]?\d[\d.,:/ eE%+\-)]*$|(?i:true|false)$)`)
+	// textualDatePattern matches the dates and times with English words that a spreadsheet converts, such as SEPT2.
+	textualDatePattern = regexp.MustCompile(`(?i)^(?:\d{1,2}[ /-]?` + monthExpression + `(?:[ /-]?\d{2,4})?|` +
+		monthExpression + `[ /-]?\d{1,4}(?:,? \d{2,4})?|\d{1,2}(?::\d\d){0,2} [ap]m?)$`)
+	// roundedNumberPattern matches the form in which a spreadsheet saves an integer of 12 or more digits.
+	roundedNumberPattern = regexp.MustCompile(`^[1-9](?:[.,]\d+)?E\+\d{2,3}$`)
 	// plainIntegerPattern matches the integers that a spreadsheet saves unchanged.
 	plainIntegerPattern = regexp.MustCompile(`^(?:0|[1-9]\d{0,10})$`)
 	// splitFormulaPattern matches text in which a formula starts if a spreadsheet splits at semicolons.
@@ -24,8 +31,14 @@ func isTotalLabel(text string) bool {
 	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total"}, func(label string) bool { return strings.EqualFold(text, label) })
 }
 
+// isRoundedNumber matches a cell such as 4.00638E+11, which several barcodes may have become.
+func isRoundedNumber(text string) bool {
+	return strings.Contains(text, "E+") && roundedNumberPattern.MatchString(text)
+}
+
 func needsApostrophe(text string) bool {
-	return text == "" || isTotalLabel(text) || convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
+	return text == "" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
+		convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
 }
 
 // escapeCell returns a non-empty cell that a spreadsheet keeps as text, and from

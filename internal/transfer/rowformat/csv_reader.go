@@ -154,6 +154,8 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case text == "":
 		case r.columns[index].role == idRole && isTotalLabel(text):
 			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
+		case (r.columns[index].role == idRole || r.columns[index].role == keywordRole) && isRoundedNumber(text):
+			builder.setError(fmt.Errorf("%s is %q, which suggests a number that a spreadsheet rounded: load the column as text there, or write the cell as '%[2]s", r.columns[index].name, text))
 		case r.unnamed[index]:
 			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))
 		default:

@@ -111,6 +111,7 @@ func TestCSVKeepsTextAsTextInSpreadsheets(t *testing.T) {
 	for text, expected := range map[string]string{
 		"=1+1": "'=1+1", "@SUM(A1)": "'@SUM(A1)", "+1": "'+1", "-x": "'-x", "\t=1": `'"\t=1"`, "a;=1": `'"a\u003b=1"`,
 		"007": "'007", "1-2": "'1-2", "1e5": "'1e5", "true": "'true", "123456789012": "'123456789012", "": "'", "42": "42", "shoes": "shoes",
+		"SEPT2": "'SEPT2", "1-Mar": "'1-Mar", "May 5, 2026": "'May 5, 2026", "3:30 PM": "'3:30 PM", "May": "May", "market1": "market1",
 	} {
 		rows, err := csv.NewReader(strings.NewReader(writeRecords(t, CSV, schema, []*lagboundv1.Record{{Id: text}}))).ReadAll()
 		require.NoError(t, err)
@@ -164,6 +165,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{CSV, "id,seller\na,caf\xe9", "save the file as UTF-8", 0},
 		{CSV, "id,embedding\na,\"[1,,2]\"", `embedding[1] is ""`, 0},
 		{CSV, "id,price\n'Total,1\nTotal,1", "3: id is \"Total\", which suggests a summary row", 1},
+		{CSV, "id,price\n'4.00638E+11,1\n4.00638E+11,2", `3: id is "4.00638E+11", which suggests a number that a spreadsheet rounded`, 1},
+		{CSV, "id;seller\n1E5;5E10\nb;4,00638E+011", `3: seller is "4,00638E+011"`, 1},
 		{CSV, ",id\n0,a", "--ignore-columns '#1'", 0},
 		{CSV, "id,title\na,b", `line 1: column "title" is not in the schema`, 0},
 		{CSV, "id,price,PRICE\n", "both price", 0},
