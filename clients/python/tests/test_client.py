@@ -4,6 +4,8 @@ import pickle
 from typing import Any
 
 import numpy as np
+import orjson
+import pandas as pd
 import pytest
 
 import lagbound
@@ -113,6 +115,11 @@ def test_repeated_call_with_one_key_applies_once(client: Client) -> None:
         ({"embedding": [1, 2]}, "2 dimensions"),
         ({"embedding": np.ones((1, 4))}, r"shape \(1, 4\)"),
         ({"embedding": np.full(4, np.nan)}, r"embedding\[0\]"),
+        ({"embedding": np.ma.masked_equal([0, 1, 2, 3], 0)}, "masked"),
+        ({"fields": {"price": np.timedelta64("NaT")}}, "fields.price"),
+        ({"if_version": float("nan")}, "if_version is nan"),
+        ({"payload": {"a": [None, (float("-inf"),)]}}, "infinite"),
+        ({"payload": np.array([np.inf], np.float32)}, "infinite"),
         ({"payload": object()}, "cannot be encoded"),
         ({"payload": "x" * (2 << 20)}, "above the limit"),
     ],
@@ -127,5 +134,37 @@ def test_invalid_columns_write_nothing(client: Client) -> None:
         client.put_many(["a", "b"], np.ones((1, 4)))
     with pytest.raises(lagbound.InvalidArgumentError, match="ids is the string"):
         client.put_many("ab")
+    table = pd.DataFrame({"title": ["x", "y"], "size": [1, 2]})
+    with pytest.raises(lagbound.InvalidArgumentError, match="payloads is a DataFrame"):
+        client.put_many(["a", "b"], payloads=table)
+    with pytest.raises(lagbound.InvalidArgumentError, match="ids is a DataFrame"):
+        client.put_many(table)
     assert client.write([]) == []
     assert client.count(consistency="strong") == 0
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (str(2**64 + 1), 2**64 + 1),
+        (str(-(2**63) - 1), -(2**63) - 1),
+        pytest.param("1" + "0" * 5000, 10**5000, id="5001 digits"),
+        ("1e999", float("inf")),
+    ],
+)
+def test_large_payload_numbers_are_read(client: Client, text: str, expected: float) -> None:
+    client.put("a", payload=orjson.Fragment(text), embedding=[1, 2, 3, 4])
+    record = client.get("a")
+    assert record.payload == expected
+    np.testing.assert_array_equal(record.embedding, [1, 2, 3, 4])
+
+
+def test_nan_in_payload_is_a_missing_value(client: Client) -> None:
+    client.put("a", payload={"size": float("nan")})
+    assert client.get("a").payload == {"size": None}
+
+
+def test_password_in_endpoint_is_refused_and_not_quoted() -> None:
+    with pytest.raises(ValueError, match="token=") as raised:
+        Client("http://user:secret@127.0.0.1:1")
+    assert "secret" not in str(raised.value)

@@ -33,6 +33,7 @@ from lagbound._values import (
     convert_embeddings,
     convert_ids,
     encode_members,
+    reject_table,
 )
 from lagbound._writer import MAX_BATCH_SIZE, Writer
 
@@ -135,6 +136,7 @@ class Client(Administration):
         matrix = None if embeddings is None else convert_embeddings("embeddings", embeddings, 2)
         columns: list[Any] = []
         for name, column in ("embeddings", matrix), ("fields", fields), ("payloads", payloads):
+            reject_table(name, column)
             if isinstance(column, dict | str):
                 raise InvalidArgumentError(f"{name} is a {type(column).__name__}, expected a list")
             if column is not None and len(column) != len(id_list):

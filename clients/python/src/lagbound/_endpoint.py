@@ -26,6 +26,9 @@ class Endpoint:
     """A node's address and idle connections. It is safe for concurrent use."""
 
     def __init__(self, address: str, ca_file: str | os.PathLike[str] | None) -> None:
+        if "@" in address:
+            # Errors quote the address, so it must hold no password.
+            raise ValueError("endpoint has a user name or password, expected host:port and token=")
         self.url = address if "://" in address else f"{'https' if ca_file else 'http'}://{address}"
         parts = urlsplit(self.url)
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):

@@ -3,6 +3,7 @@
 from dataclasses import KW_ONLY, dataclass
 from typing import TypeAlias
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from lagbound._errors import InvalidArgumentError
@@ -11,6 +12,7 @@ from lagbound._values import (
     Fields,
     Unchanged,
     check_fields,
+    contains_infinity,
     convert_embeddings,
     encode_json,
 )
@@ -59,6 +61,9 @@ def encode_operation(operation: Operation) -> bytes:
     """Return the JSON form of `operation`, or raise InvalidArgumentError."""
     body: dict[str, object] = {"op": "delete", "id": operation.id}
     if operation.if_version is not None:
+        # NaN would be encoded as null, which makes the write unconditional.
+        if not isinstance(operation.if_version, (int, np.integer)):
+            raise InvalidArgumentError(f"if_version is {operation.if_version!r}, expected an int")
         body["if_version"] = operation.if_version
     if not isinstance(operation, Delete):
         body["op"] = "put" if isinstance(operation, Put) else "patch"
@@ -75,4 +80,7 @@ def encode_operation(operation: Operation) -> bytes:
         raise InvalidArgumentError(
             f"the operation has {len(encoded)} bytes, above the limit of {_MAX_OPERATION_BYTES}"
         )
+    # Infinity is encoded as null, and the payload is the last member.
+    if b"null" in encoded.partition(b'"payload":')[2] and contains_infinity(body.get("payload")):
+        raise InvalidArgumentError("payload has an infinite number, which JSON cannot represent")
     return encoded

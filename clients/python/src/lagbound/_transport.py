@@ -10,8 +10,6 @@ from dataclasses import dataclass
 from http.client import HTTPException
 from typing import Any, TypeAlias
 
-import orjson
-
 from lagbound._endpoint import Endpoint
 from lagbound._errors import (
     InvalidArgumentError,
@@ -23,6 +21,7 @@ from lagbound._errors import (
     decode_error,
     mark_unknown,
 )
+from lagbound._values import decode_json
 
 _MIN_BACKOFF = 0.01
 # The limit is short so that writes resume soon after an election.
@@ -61,7 +60,7 @@ def _decode_response(
     url: str, status: int, data: bytes, is_mutation: bool, parse: Parser
 ) -> dict[str, Any]:
     try:
-        body = (parse if status == 200 else orjson.loads)(data)
+        body = (parse if status == 200 else decode_json)(data)
     except ValueError:
         body = None
     if isinstance(body, dict):
@@ -126,7 +125,7 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         *,
         wait: float = 0.0,
-        parse: Parser = orjson.loads,
+        parse: Parser = decode_json,
     ) -> dict[str, Any]:
         """Make one attempt, and raise LagboundError if it fails."""
         endpoint = self._select_endpoint()
@@ -155,7 +154,7 @@ class Transport:
         policy: Policy = Policy.READ,
         *,
         wait: float = 0.0,
-        parse: Parser = orjson.loads,
+        parse: Parser = decode_json,
     ) -> dict[str, Any]:
         """Send a request until it succeeds, fails permanently or times out.
 

@@ -1,7 +1,12 @@
-"""Argument types, and their conversion to JSON."""
+"""Argument types, and their conversion to and from JSON."""
 
+import contextlib
+import dataclasses
 import enum
+import json
+import math
 from collections.abc import Iterable, Mapping
+from decimal import Decimal
 from typing import Any, Final, Literal, TypeAlias
 
 import numpy as np
@@ -14,6 +19,10 @@ Fields: TypeAlias = Mapping[str, str | int | np.integer[Any] | None]
 Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
+
+# An integer outside 64 bits has at least 20 characters.
+_DIGIT_TABLE = bytes.maketrans(b"-123456789", b"0" * 10)
+_LONG_INTEGER = b"0" * 20
 
 
 class Unchanged(enum.Enum):
@@ -43,6 +52,16 @@ def encode_json(value: object) -> bytes:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
 
 
+def decode_json(data: bytes) -> object:
+    """Parse `data` with exact integers of any size, or raise ValueError."""
+    # orjson rounds integers outside 64 bits, and rejects numbers outside float64.
+    if _LONG_INTEGER not in data.translate(_DIGIT_TABLE):
+        with contextlib.suppress(orjson.JSONDecodeError):
+            return orjson.loads(data)
+    # Unlike int, Decimal parses more than 4,300 digits.
+    return json.loads(data, parse_int=lambda digits: int(Decimal(digits)))
+
+
 def encode_members(**members: object) -> bytes:
     """Serialize an object with the `members` that are not None."""
     return encode_json({key: value for key, value in members.items() if value is not None})
@@ -50,6 +69,8 @@ def encode_members(**members: object) -> bytes:
 
 def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
     """Return `values` as a contiguous float32 array. The cluster checks the elements."""
+    if np.ma.is_masked(values):
+        raise InvalidArgumentError(f"{name} has masked elements, expected a number in each")
     try:
         array = np.asarray(values)
     except ValueError as error:
@@ -64,9 +85,10 @@ def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray
 
 
 def check_fields(fields: Fields) -> Fields:
-    """Reject floats. NaN would be encoded as null, which clears a field."""
+    """Reject floats and durations. NaN and NaT would be encoded as null, which clears a field."""
     for name, value in fields.items():
-        if not isinstance(value, (str, int, np.integer)) and value is not None:
+        is_valid = value is None or isinstance(value, (str, int, np.integer))
+        if not is_valid or isinstance(value, np.timedelta64):
             raise InvalidArgumentError(
                 f"fields.{name} is {value!r}, expected a str, an int or None: "
                 "an int64 has no fraction, so give a price in minor units"
@@ -74,8 +96,28 @@ def check_fields(fields: Fields) -> Fields:
     return fields
 
 
+def contains_infinity(value: object) -> bool:
+    """Report whether a value that `encode_json` accepts has an infinite number."""
+    if isinstance(value, float | np.floating):
+        return math.isinf(value)
+    if isinstance(value, np.ndarray):
+        return contains_infinity(value.tolist())
+    if isinstance(value, Mapping):
+        value = list(value.values())
+    elif dataclasses.is_dataclass(value):
+        value = [getattr(value, field.name, None) for field in dataclasses.fields(value)]
+    return isinstance(value, list | tuple | set | frozenset) and any(map(contains_infinity, value))
+
+
+def reject_table(name: str, column: object) -> None:
+    """Reject a data frame, which iterates over its columns instead of its rows."""
+    if hasattr(type(column), "columns"):
+        raise InvalidArgumentError(f"{name} is a {type(column).__name__}, expected a list")
+
+
 def convert_ids(ids: Ids) -> list[str]:
     """Return `ids` as a list."""
     if isinstance(ids, str):
         raise InvalidArgumentError(f"ids is the string {ids!r}, expected a sequence of strings")
+    reject_table("ids", ids)
     return list(ids.tolist() if isinstance(ids, np.ndarray) else ids)
