@@ -49,3 +49,11 @@ func AcquireWithin(ctx context.Context, available *semaphore.Weighted, weight in
 	defer cancel()
 	return available.Acquire(ctx, weight) == nil
 }
+
+// Signal sends to wakeups, whose capacity is 1, unless a signal is pending. It never blocks.
+func Signal(wakeups chan<- struct{}) {
+	select {
+	case wakeups <- struct{}{}:
+	default:
+	}
+}

@@ -84,9 +84,9 @@ func (c *Coordinator) readSnapshotPage(ctx context.Context, cursor *request.Back
 	schema := c.cluster.GetState().Schema
 	records = make([]*lagboundv1.Record, len(page.Records))
 	for i, stored := range page.Records {
-		base, err := record.DecodeRecord(stored.GetRecord())
+		base, err := decodeStoredRecord(stored)
 		if err != nil {
-			return nil, false, newMalformedResponseError("records")
+			return nil, false, err
 		}
 		if records[i], err = request.NewRecordMessage(schema, base, stored.Embedding); err != nil {
 			return nil, false, err

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	maxChangeWait = 30 * time.Second
 	// changeScanTimeout outlasts a read barrier that waits for an election.
 	changeScanTimeout = 2 * time.Second
 	// A long poll asks the shards again after a delay that doubles between these.
@@ -40,24 +39,12 @@ func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadC
 	if err != nil {
 		return nil, err
 	}
-	reader := &changeReader{coordinator: c, request: message, limit: record.MaxResultCount}
-	if message.Limit != nil {
-		reader.limit = int(*message.Limit)
+	parsed, err := request.ParseChanges(table.State.ClusterID, message, placement.MaxShardCount)
+	if err != nil {
+		return nil, err
 	}
-	wait := time.Duration(message.WaitMs) * time.Millisecond
-	switch {
-	case reader.limit < 1 || reader.limit > record.MaxResultCount:
-		return nil, apierror.New(apierror.InvalidArgument, "limit is %d, expected 1 to %d", reader.limit, record.MaxResultCount)
-	case wait > maxChangeWait:
-		return nil, apierror.New(apierror.InvalidArgument, "wait_ms is %d, expected at most %d", message.WaitMs, maxChangeWait.Milliseconds())
-	case message.Cursor == "":
-		reader.cursor.Positions = []request.ChangePosition{{Range: record.FullRange}}
-	default:
-		if reader.cursor, err = request.ParseChangeCursor(table.State.ClusterID, message.Cursor, placement.MaxShardCount); err != nil {
-			return nil, err
-		}
-	}
-	if err := reader.pollShards(ctx, time.Now().Add(wait)); err != nil {
+	reader := &changeReader{coordinator: c, request: message, limit: parsed.Limit, cursor: parsed.Cursor}
+	if err := reader.pollShards(ctx, time.Now().Add(parsed.Wait)); err != nil {
 		return nil, err
 	}
 	return &lagboundv1.ReadChangesResponse{

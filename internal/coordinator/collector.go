@@ -146,13 +146,13 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {
 			c.distanceErrors.add(float64(current.distance) - float64(c.takenDistances[index]))
-			return c.insertHit(ctx, current, stored)
+			return c.insertHit(ctx, current, base, stored)
 		}
 		return nil
 	})
 }
 
-func (c *collector) insertHit(ctx context.Context, inserted rank, stored *peerpb.StoredRecord) error {
+func (c *collector) insertHit(ctx context.Context, inserted rank, base record.Record, stored *peerpb.StoredRecord) error {
 	c.matchCount++
 	index := len(c.hits)
 	if index > 0 && c.ranking.compareRanks(inserted, c.hits[index-1].rank) < 0 {
@@ -162,10 +162,10 @@ func (c *collector) insertHit(ctx context.Context, inserted rank, stored *peerpb
 		return nil
 	}
 	if len(c.hits) == c.resultLimit {
-		c.memory.usedBytes -= int64(c.hits[len(c.hits)-1].measure())
+		c.memory.uncharge(c.hits[len(c.hits)-1].measure())
 		c.hits = c.hits[:len(c.hits)-1]
 	}
-	held, err := c.holdRecord(ctx, stored)
+	held, err := c.holdRecord(ctx, base, stored)
 	if held.stored == nil {
 		// The keyword aliases the stored record, and would keep it in memory.
 		inserted.Value.Keyword = slices.Clone(inserted.Value.Keyword)

@@ -30,14 +30,14 @@ func (h heldRecord) measure() int {
 	return recordOverheadBytes + len(h.stored.GetRecord()) + len(h.stored.GetEmbedding())
 }
 
-// holdRecord charges stored to the request. A record that cannot be spilled stays
-// in memory, so a full disk fails only the responses that exceed the budget.
-func (s *session) holdRecord(ctx context.Context, stored *peerpb.StoredRecord) (heldRecord, error) {
+// holdRecord charges stored, which decodes to base, to the request. A record that cannot be
+// spilled stays in memory, so a full disk fails only the responses that exceed the budget.
+func (s *session) holdRecord(ctx context.Context, base record.Record, stored *peerpb.StoredRecord) (heldRecord, error) {
 	held := heldRecord{stored: stored}
 	var spillError error
 	if s.memory.usedBytes > s.memory.budget.Limit()/spillDivisor {
 		if file := spill.GetFile(ctx); file != nil {
-			message, err := s.convertRecord(held, request.NewRecordMessage)
+			message, err := request.NewRecordMessage(s.schema, base, stored.Embedding)
 			if err != nil {
 				return held, err
 			}
@@ -52,14 +52,15 @@ func (s *session) holdRecord(ctx context.Context, stored *peerpb.StoredRecord) (
 	return held, nil
 }
 
-// convertRecord returns the message or the placeholder of held.
+// convertRecord returns the message or the placeholder of held. It decodes the record again,
+// because a hit that kept the decoded form would be more than twice as large.
 func (s *session) convertRecord(held heldRecord, convert request.RecordConverter) (*lagboundv1.Record, error) {
 	if held.placeholder != nil {
 		return held.placeholder, nil
 	}
-	base, err := record.DecodeRecord(held.stored.Record)
+	base, err := decodeStoredRecord(held.stored)
 	if err != nil {
-		return nil, newMalformedResponseError("records")
+		return nil, err
 	}
 	return convert(s.schema, base, held.stored.Embedding)
 }

@@ -50,9 +50,12 @@ type readReply struct {
 	records []*peerpb.StoredRecord
 }
 
+// recordVisitor receives the record of baseRead.keys[index], both decoded and as stored.
+type recordVisitor func(index int, base record.Record, stored *peerpb.StoredRecord) error
+
 // readRecords calls visit for each key whose record exists. It reads in rounds
 // of bounded size, so that visit can charge or drop records as they arrive.
-func (s *session) readRecords(ctx context.Context, read baseRead, visit func(int, record.Record, *peerpb.StoredRecord) error) error {
+func (s *session) readRecords(ctx context.Context, read baseRead, visit recordVisitor) error {
 	pending, isRead := make([]int, len(read.keys)), make([]bool, len(read.keys))
 	for i := range pending {
 		pending[i] = i
@@ -94,15 +97,23 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit func(int
 	return nil
 }
 
-func visitStoredRecord(index int, stored *peerpb.StoredRecord, visit func(int, record.Record, *peerpb.StoredRecord) error) error {
+func visitStoredRecord(index int, stored *peerpb.StoredRecord, visit recordVisitor) error {
 	if len(stored.GetRecord()) == 0 {
 		return nil
 	}
-	base, err := record.DecodeRecord(stored.Record)
+	base, err := decodeStoredRecord(stored)
 	if err != nil {
-		return newMalformedResponseError("records")
+		return err
 	}
 	return visit(index, base, stored)
+}
+
+func decodeStoredRecord(stored *peerpb.StoredRecord) (record.Record, error) {
+	base, err := record.DecodeRecord(stored.GetRecord())
+	if err != nil {
+		err = newMalformedResponseError("records")
+	}
+	return base, err
 }
 
 // readRound reads as many of the pending keys as fit in recordBytes for each.
@@ -160,10 +171,13 @@ func (s *session) assignKeys(read baseRead, pending []int) []routing.Assignment 
 // readMessages returns the record of each key, or nil.
 func (s *session) readMessages(ctx context.Context, keys []record.Key, withEmbedding bool) ([]*lagboundv1.Record, error) {
 	messages := make([]*lagboundv1.Record, len(keys))
-	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, _ record.Record, stored *peerpb.StoredRecord) error {
-		held, err := s.holdRecord(ctx, stored)
-		if err == nil {
-			messages[index], err = s.convertRecord(held, request.NewRecordMessage)
+	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
+		held, err := s.holdRecord(ctx, base, stored)
+		if err != nil {
+			return err
+		}
+		if messages[index] = held.placeholder; held.placeholder == nil {
+			messages[index], err = request.NewRecordMessage(s.schema, base, stored.Embedding)
 		}
 		return err
 	})

@@ -23,9 +23,8 @@ type reservation struct {
 	usedBytes, reservedBytes int64
 }
 
-// charge accounts for size more bytes. One
-// request may hold three quarters of the budget, which leaves room for the
-// responses that it is waiting for.
+// charge accounts for size more bytes. One request may hold three quarters of the
+// budget, which leaves room for the responses that it is waiting for.
 func (r *reservation) charge(size int) error {
 	r.usedBytes += int64(size)
 	if limit := r.budget.Limit() / 4 * 3; r.usedBytes > limit {
@@ -34,6 +33,9 @@ func (r *reservation) charge(size int) error {
 	}
 	return r.reserveHeadroom(0)
 }
+
+// uncharge reverses charge. The bytes stay reserved for later charges.
+func (r *reservation) uncharge(size int) { r.usedBytes -= int64(size) }
 
 // reserveHeadroom makes sure that size bytes are reserved beyond those in use.
 func (r *reservation) reserveHeadroom(size int) error {

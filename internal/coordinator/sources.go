@@ -121,7 +121,7 @@ func (c *collector) widenSources(ctx context.Context, neededCount int) error {
 		wider, isDue := current.planWiderScan(neededCount, c.ranking.canResume(current.scan))
 		if isDue {
 			assignments, scans = append(assignments, current.Assignment), append(scans, wider)
-			c.memory.usedBytes -= int64(measureCandidates(current.candidates))
+			c.memory.uncharge(measureCandidates(current.candidates))
 			size += wider.limit * candidateBytes
 		}
 		return isDue

@@ -107,12 +107,12 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		return nil, err
 	}
 	defer stop()
+	memory := reservation{budget: c.budget}
+	defer memory.release()
 	// The charge is capped, so that it fits beside the largest request.
-	bufferBytes := min(int64(encodedCopies*size+operationBytes*len(messages)), c.budget.Limit()/4)
-	if err := c.budget.TryReserve(bufferBytes); err != nil {
-		return nil, apierror.NewOverloaded(overloadRetryDelay, "%v", err)
+	if err := memory.reserveHeadroom(min(encodedCopies*size+operationBytes*len(messages), int(c.budget.Limit()/4))); err != nil {
+		return nil, err
 	}
-	defer c.budget.Release(bufferBytes)
 	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)
 	pending := make([]*operation, 0, len(operations))
 	for i := range operations {

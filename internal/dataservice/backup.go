@@ -27,8 +27,8 @@ type BackupServer struct {
 	peerpb.UnimplementedBackupServer
 	service *Service
 
-	// opening is held while a snapshot is opened, which takes time, and by Close.
-	opening sync.Mutex
+	// openMutex is held while a snapshot is opened, which takes time, and by Close.
+	openMutex sync.Mutex
 	// mutex guards leases, which is nil after Close.
 	mutex  sync.Mutex
 	leases map[uint64]*lease
@@ -50,8 +50,8 @@ func NewBackupServer(service *Service) *BackupServer {
 
 // Close ends every lease.
 func (b *BackupServer) Close() error {
-	b.opening.Lock()
-	defer b.opening.Unlock()
+	b.openMutex.Lock()
+	defer b.openMutex.Unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var err error
@@ -101,8 +101,8 @@ func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSna
 }
 
 func (b *BackupServer) startLease(shardID uint64, keyRange record.Range) (*peerpb.OpenSnapshotResponse, error) {
-	b.opening.Lock()
-	defer b.opening.Unlock()
+	b.openMutex.Lock()
+	defer b.openMutex.Unlock()
 	b.mutex.Lock()
 	isClosed, leaseCount := b.leases == nil, len(b.leases)
 	b.mutex.Unlock()
@@ -204,8 +204,8 @@ func readSeparatedPayloads(view *store.View, page *peerpb.ReadSnapshotResponse, 
 
 // Restore implements peerpb.BackupServer.
 func (b *BackupServer) Restore(ctx context.Context, request *peerpb.RestoreRequest) (*peerpb.RestoreResponse, error) {
-	if size := len(request.GetOperations()); size > peerpb.MaxShardWriteBytes {
-		return nil, newMalformedError("operations", fmt.Errorf("%d bytes exceed the limit of %d", size, peerpb.MaxShardWriteBytes))
+	if err := checkOperationsSize(request.GetOperations()); err != nil {
+		return nil, err
 	}
 	command, err := statemachine.NewRestore(request.GetOperations(), request.GetVersionFloor(), request.GetVersionLimit())
 	if err != nil {

@@ -72,7 +72,7 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 				source = e.getPeer(member.Node)
 			}
 			reported := source.report.FindReplica(state.ID)
-			report := source.convert(reported, member)
+			report := source.newAdmissionReport(reported, member)
 			if entryVersion = min(entryVersion, reported.GetEntryVersion()); reported != nil {
 				reports = append(reports, report)
 			}
@@ -142,7 +142,7 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 	})
 }
 
-func (p *peerReport) convert(replica *peerpb.ReplicaReport, member multiraft.Member) admission.Report {
+func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member multiraft.Member) admission.Report {
 	return admission.Report{
 		Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
 		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/peerpb"
@@ -23,13 +24,13 @@ const (
 
 // Read implements peerpb.DataServer.
 func (s *Service) Read(ctx context.Context, request *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
-	s.recordRead()
+	s.updateLastRead()
 	if size := len(request.GetKeys()); size%record.KeySize != 0 {
 		return nil, newMalformedError("keys", fmt.Errorf("%d bytes are not a multiple of %d", size, record.KeySize))
 	}
 	data := s.data.Load()
 	if data == nil {
-		return nil, apierror.New(apierror.Unavailable, "this node holds no replica yet")
+		return nil, errNoReplicas
 	}
 	reader := &recordReader{service: s, request: request, response: &peerpb.ReadResponse{}, metric: data.Metric}
 	reader.query = record.Embedding(request.GetDistanceFrom()).Decode(nil)
@@ -153,4 +154,12 @@ func (r *recordReader) readRecord(view *store.View, key record.Key, stored *peer
 		stored.Distance = vector.ComputeDistance(r.metric, r.query, r.values)
 	}
 	return nil
+}
+
+// updateLastRead records the time of a read. Bulk deletes are throttled while it is recent.
+func (s *Service) updateLastRead() {
+	const resolution = 100 * time.Millisecond
+	if time.Since(*s.lastRead.Load()) > resolution {
+		s.lastRead.Store(new(time.Now()))
+	}
 }

@@ -24,6 +24,8 @@ import (
 
 const overloadRetryDelay = 50 * time.Millisecond
 
+var errNoReplicas = apierror.New(apierror.Unavailable, "this node holds no replica yet")
+
 // Config configures New.
 type Config struct {
 	Transport   *transport.Transport
@@ -58,7 +60,8 @@ type Service struct {
 	sample    atomic.Pointer[nodeSample]
 	exchange  *reportExchange
 	unindexed *builder.UnindexedCache
-	lastRead  atomic.Pointer[time.Time]
+	// lastRead is about the time of the latest Read.
+	lastRead atomic.Pointer[time.Time]
 	// purgeMutex makes all purges of the node share one duty cycle.
 	purgeMutex sync.Mutex
 	tasks      *concurrent.Group

@@ -34,7 +34,7 @@ func (s *Service) StartChecksum(ctx context.Context, request *peerpb.StartChecks
 func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*peerpb.VerifyResponse, error) {
 	data := s.data.Load()
 	if data == nil {
-		return nil, apierror.New(apierror.Unavailable, "this node holds no replica yet")
+		return nil, errNoReplicas
 	}
 	replicas := make([]*shard.Replica, len(request.GetShardIds()))
 	for i, id := range request.GetShardIds() {

@@ -23,8 +23,8 @@ const (
 func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*peerpb.WriteResponse, error) {
 	writes := make([]*statemachine.Write, len(request.GetWrites()))
 	for i, write := range request.GetWrites() {
-		if size := len(write.GetOperations()); size > peerpb.MaxShardWriteBytes {
-			return nil, newMalformedError("operations", fmt.Errorf("%d bytes exceed the limit of %d", size, peerpb.MaxShardWriteBytes))
+		if err := checkOperationsSize(write.GetOperations()); err != nil {
+			return nil, err
 		}
 		var err error
 		if writes[i], err = statemachine.NewWrite(write.GetOperations(), write.GetIdempotencyKey(), write.GetOrdinals()); err != nil {
@@ -59,12 +59,11 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 	return response, nil
 }
 
-// recordRead notes that bulk deletes have a reader to leave room for.
-func (s *Service) recordRead() {
-	const resolution = 100 * time.Millisecond
-	if time.Since(*s.lastRead.Load()) > resolution {
-		s.lastRead.Store(new(time.Now()))
+func checkOperationsSize(encoded []byte) error {
+	if len(encoded) > peerpb.MaxShardWriteBytes {
+		return newMalformedError("operations", fmt.Errorf("%d bytes exceed the limit of %d", len(encoded), peerpb.MaxShardWriteBytes))
 	}
+	return nil
 }
 
 // delayBulkDeletes waits until every one of writes is due. If ctx ends first, they are

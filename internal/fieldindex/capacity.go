@@ -4,24 +4,41 @@ import (
 	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/memory"
+	"github.com/lagbound/lagbound/internal/record"
 )
 
 // EstimateBytes returns an upper bound on the bytes that the table charges for
 // up to rowCount rows under any workload, apart from keyword dictionaries.
 func (t *Table) EstimateBytes(rowCount int) int64 {
-	rowLimit := int64(max(rowCount, t.GetRowLimit()))
-	bitsetBytes := memory.EstimateArrayBytes(8 * int64(countWords(int(rowLimit))))
-	size := memory.EstimateArrayBytes(rowLimit*int64(unsafe.Sizeof(rowHeader{}))) + memory.EstimateArrayBytes(rowLimit) + bitsetBytes
+	rowLimit := max(rowCount, t.GetRowLimit())
+	size := estimateArrayBytes[rowHeader](rowLimit) + estimateArrayBytes[uint8](rowLimit) + estimateBitsetBytes(rowLimit) + estimateIndexBytes(rowLimit)
 	for _, c := range t.columns {
-		if c.dictionary != nil {
-			size += memory.EstimateArrayBytes(4 * rowLimit)
-		} else {
-			size += memory.EstimateArrayBytes(8*rowLimit) + bitsetBytes
-		}
+		size += estimateColumnBytes(c.field.Type, rowLimit)
 	}
-	indexBytes := memory.EstimateArrayBytes(int64(countMaxLeaves(int(rowLimit)))*int64(unsafe.Sizeof(leaf{}))) +
-		memory.EstimateArrayBytes(int64(countMaxPages(int(rowLimit)))*int64(unsafe.Sizeof(page{})))
-	return size + int64(len(t.columns)+1)*indexBytes
+	return size
+}
+
+// EstimateFieldBytes returns what EstimateBytes would gain, at the present rows,
+// from one more field of the given type.
+func (t *Table) EstimateFieldBytes(fieldType record.FieldType) int64 {
+	return estimateColumnBytes(fieldType, t.GetRowLimit())
+}
+
+func estimateColumnBytes(fieldType record.FieldType, rowLimit int) int64 {
+	if fieldType == record.Keyword {
+		return estimateArrayBytes[uint32](rowLimit) + estimateIndexBytes(rowLimit)
+	}
+	return estimateArrayBytes[uint64](rowLimit) + estimateBitsetBytes(rowLimit) + estimateIndexBytes(rowLimit)
+}
+
+func estimateIndexBytes(rowLimit int) int64 {
+	return estimateArrayBytes[leaf](countMaxLeaves(rowLimit)) + estimateArrayBytes[page](countMaxPages(rowLimit))
+}
+
+func estimateBitsetBytes(rowLimit int) int64 { return estimateArrayBytes[uint64](countWords(rowLimit)) }
+
+func estimateArrayBytes[T any](length int) int64 {
+	return memory.EstimateArrayBytes(int64(length) * int64(unsafe.Sizeof(*new(T))))
 }
 
 // GetKeywordBytes returns the bytes that the keyword dictionaries charge, and

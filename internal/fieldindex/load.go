@@ -58,8 +58,7 @@ func (t *Table) AppendUnindexed(rows []LoadedRow, workerCount int) error {
 }
 
 func (t *Table) appendHeaders(rows []LoadedRow) error {
-	rowLimit := t.GetRowLimit() + len(rows)
-	err := errors.Join(t.rows.reserve(len(rows)), t.liveRows.grow(rowLimit), t.versions.Grow(rowLimit))
+	err := t.growHeaders(len(rows))
 	for i := 0; err == nil && i < len(rows); i++ {
 		t.initializeRow(rows[i].Key, rows[i].VersionByte)
 	}

@@ -34,16 +34,23 @@ func (t *Table) initializeRow(key record.Key, versionByte uint8) uint32 {
 	return row
 }
 
+// growHeaders reserves the keys, versions and live bits of count rows above the row limit.
+// The table must have no free row.
+func (t *Table) growHeaders(count int) error {
+	rowLimit := t.GetRowLimit() + count
+	return errors.Join(t.rows.reserve(count), t.liveRows.grow(rowLimit), t.versions.Grow(rowLimit))
+}
+
 func (t *Table) reserveRow() error {
-	if t.rows.freeCount == 0 {
-		rowLimit := t.GetRowLimit() + 1
-		if err := errors.Join(t.rows.reserve(1), t.liveRows.grow(rowLimit), t.versions.Grow(rowLimit)); err != nil {
+	if t.rows.freeCount > 0 {
+		return nil
+	}
+	if err := t.growHeaders(1); err != nil {
+		return err
+	}
+	for _, c := range t.columns {
+		if err := c.grow(t.GetRowLimit() + 1); err != nil {
 			return err
-		}
-		for _, c := range t.columns {
-			if err := c.grow(rowLimit); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

@@ -1,6 +1,10 @@
 package hnsw
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/lagbound/lagbound/internal/wire"
+)
 
 // A checkpoint is little-endian:
 //
@@ -54,23 +58,21 @@ func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, d
 	}
 	// The reserve covers the largest slot, a block length and the terminator.
 	reserve := 2 + g.codes.GetSerializedSize() + layerCount*(1+4*maxDegree) + 8
-	canAppend := func() bool {
+	canAppend := func(buffer []byte) bool {
 		return int(w.nextSlot) < g.slots.getCount() && (w.nextSlot == firstSlot || len(buffer)-start+reserve <= maxBytes)
 	}
-	for canAppend() {
-		buffer = binary.LittleEndian.AppendUint32(buffer, 0)
-		blockStart := len(buffer)
-		for {
-			buffer = g.appendSlot(buffer, w.nextSlot)
-			w.nextSlot++
-			if len(buffer)-blockStart >= targetBlockBytes || !canAppend() {
-				break
+	for canAppend(buffer) {
+		buffer = wire.AppendBlock(buffer, func(block []byte) []byte {
+			for blockEnd := len(block) + targetBlockBytes; ; {
+				block = g.appendSlot(block, w.nextSlot)
+				if w.nextSlot++; len(block) >= blockEnd || !canAppend(block) {
+					return block
+				}
 			}
-		}
-		binary.LittleEndian.PutUint32(buffer[blockStart-4:], uint32(len(buffer)-blockStart))
+		})
 	}
 	if w.done = int(w.nextSlot) == g.slots.getCount(); w.done {
-		buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+		buffer = wire.AppendEmptyBlock(buffer)
 	}
 	return buffer, w.done
 }

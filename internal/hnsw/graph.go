@@ -1,8 +1,8 @@
 // Package hnsw is an off-heap hierarchical navigable small world graph over
 // int8 codes, with lock-free readers and incremental repair after deletes.
 //
-// InsertBatch, AppendHint, Delete, Reclaim, CountUnreachable, FinishLoad and
-// CheckpointWriter.AppendSlice are writer methods: one goroutine calls them at
+// InsertBatch, AppendHint, Delete, Reclaim, ReclaimUntil, SetWorkerCount, CountUnreachable,
+// FinishLoad and CheckpointWriter.AppendSlice are writer methods: one goroutine calls them at
 // a time, concurrently with any number of Searchers.
 //
 // A slot is free, then live, then a tombstone, then retired (a tombstone that

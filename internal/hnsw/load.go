@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/vector"
+	"github.com/lagbound/lagbound/internal/wire"
 )
 
 // minWordsPerWorker keeps small graphs on one goroutine while loading.
@@ -114,15 +115,8 @@ func (g *Graph) readBlocks(reader io.Reader) error {
 // readBlock checks a block's framing and allocates its slots. At the end of the
 // checkpoint, and on an error, the block is empty.
 func (g *Graph) readBlock(reader io.Reader, buffer []byte) (loadedBlock, error) {
-	if _, err := io.ReadFull(reader, buffer[:4]); err != nil {
-		return loadedBlock{}, err
-	}
-	length := binary.LittleEndian.Uint32(buffer)
-	if length > maxBlockBytes {
-		return loadedBlock{}, fmt.Errorf("block length is %d, expected at most %d", length, maxBlockBytes)
-	}
-	block := loadedBlock{data: buffer[:length], firstSlot: uint32(g.slots.getCount())}
-	_, err := io.ReadFull(reader, block.data)
+	data, err := wire.ReadBlock(reader, buffer)
+	block := loadedBlock{data: data, firstSlot: uint32(g.slots.getCount())}
 	slot := block.firstSlot
 	for rest := block.data; err == nil && len(rest) > 0; slot++ {
 		rest, err = g.skipSlot(slot, rest)

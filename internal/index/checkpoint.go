@@ -58,13 +58,13 @@ func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, d
 	}
 	x, end := w.index, len(buffer)+min(max(1, maxBytes), 1<<30)
 	if !w.wroteHeader {
-		buffer = appendBlock(buffer, func(block []byte) []byte {
+		buffer = wire.AppendBlock(buffer, func(block []byte) []byte {
 			return appendFieldList(binary.AppendUvarint(block, checkpointVersion), w.fields)
 		})
 		w.wroteHeader = true
 	}
 	for w.skipFreeRows() && len(buffer) < end {
-		buffer = appendBlock(buffer, func(block []byte) []byte {
+		buffer = wire.AppendBlock(buffer, func(block []byte) []byte {
 			for blockEnd := min(end, len(block)+targetBlockBytes); ; {
 				block = w.appendRow(block, w.nextRow)
 				if w.nextRow++; !w.skipFreeRows() || len(block) >= blockEnd {
@@ -78,8 +78,8 @@ func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, d
 			epoch, isIndexed := x.fieldEpochs[field.ID]
 			return !isIndexed || epoch > w.fieldEpoch
 		})
-		buffer = binary.LittleEndian.AppendUint32(buffer, 0)
-		buffer = appendBlock(buffer, func(block []byte) []byte { return appendFieldList(block, retained) })
+		buffer = wire.AppendEmptyBlock(buffer)
+		buffer = wire.AppendBlock(buffer, func(block []byte) []byte { return appendFieldList(block, retained) })
 		w.graph = x.graph.NewCheckpointWriter()
 	}
 	return buffer, false
@@ -103,13 +103,6 @@ func (w *CheckpointWriter) appendRow(buffer []byte, row uint32) []byte {
 	if slot != noSlot {
 		buffer = append(buffer, x.graph.GetGeneration(slot))
 	}
-	return buffer
-}
-
-func appendBlock(buffer []byte, appendContent func([]byte) []byte) []byte {
-	start := len(buffer)
-	buffer = appendContent(binary.LittleEndian.AppendUint32(buffer, 0))
-	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
 	return buffer
 }
 

@@ -1,9 +1,9 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
 // vector graph, and the planners that answer searches, queries and counts.
 //
-// Apply, ApplyAndReclaim, VisitHints, Reclaim, SetFields, SetWorkerCount, CheckStructure
-// and the checkpoint methods are writer methods: one goroutine calls them at a time. All
-// other methods may run on any goroutine, concurrently with the writer.
+// Apply, ApplyAndReclaim, FillFields, VisitHints, Reclaim, ReclaimUntil, SetFields,
+// SetWorkerCount, CheckStructure and the checkpoint methods are writer methods: one goroutine
+// calls them at a time. All other methods may run on any goroutine, concurrently with the writer.
 //
 // The writer and the readers share one lock, which each holds for a short slice
 // of work. A row that is edited during a read is still returned exactly once if
@@ -25,12 +25,8 @@ import (
 	"github.com/lagbound/lagbound/internal/record"
 )
 
-var (
-	// ErrClosed reports a call after Close, or after a writer method panicked.
-	ErrClosed = errors.New("index is closed")
-	// ErrNotIndexed reports a filter or an order on a field that is not indexed.
-	ErrNotIndexed = fieldindex.ErrNotIndexed
-)
+// ErrClosed reports a call after Close, or after a writer method panicked.
+var ErrClosed = errors.New("index is closed")
 
 // Config holds the parameters of an index.
 type Config struct {

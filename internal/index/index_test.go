@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/record"
 )
@@ -100,10 +101,10 @@ func TestSetFieldsDropsAndBackfills(t *testing.T) {
 			require.NoError(t, x.SetFields(fields[:2]))
 		}
 	}}, bySeller)
-	require.ErrorIs(t, err, ErrNotIndexed)
+	require.ErrorIs(t, err, fieldindex.ErrNotIndexed)
 	require.Less(t, config.Budget.Used(), usedBytes)
 	_, err = x.Count(t.Context(), newScope(newRangeCondition(priceField, 0, 1)))
-	require.ErrorIs(t, err, ErrNotIndexed)
+	require.ErrorIs(t, err, fieldindex.ErrNotIndexed)
 	require.NoError(t, x.Apply(m.generateChanges(500, 10)))
 
 	require.NoError(t, x.SetFields(fields))

@@ -2,7 +2,6 @@ package index
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -77,17 +76,9 @@ func skipTable(reader io.Reader) error {
 
 // readBlock appends a block to the buffer, which has room for it.
 func (l *loader) readBlock() (wire.Decoder, error) {
-	unused := l.buffer[len(l.buffer):cap(l.buffer)]
-	if _, err := io.ReadFull(l.reader, unused[:4]); err != nil {
-		return wire.Decoder{}, err
-	}
-	length := int(binary.LittleEndian.Uint32(unused))
-	if length > maxBlockBytes {
-		return wire.Decoder{}, fmt.Errorf("block length is %d, expected at most %d", length, maxBlockBytes)
-	}
-	l.buffer = l.buffer[:len(l.buffer)+length]
-	_, err := io.ReadFull(l.reader, unused[:length])
-	return wire.NewDecoder(unused[:length]), err
+	content, err := wire.ReadBlock(l.reader, l.buffer[len(l.buffer):][:maxBlockBytes])
+	l.buffer = l.buffer[:len(l.buffer)+len(content)]
+	return wire.NewDecoder(content), err
 }
 
 // readTable reads everything before the graph.
@@ -133,7 +124,7 @@ func readFieldList(block *wire.Decoder) ([]record.Field, error) {
 		}
 		fields = append(fields, record.Field{ID: record.FieldID(id), Type: record.FieldType(fieldType), Name: string(block.ReadBytes())})
 	}
-	if block.Err() != nil || block.HasMore() {
+	if block.Finish() != nil {
 		return nil, fmt.Errorf("field list: %w", wire.ErrMalformed)
 	}
 	return fields, nil

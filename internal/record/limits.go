@@ -1,12 +1,14 @@
 package record
 
+import "github.com/lagbound/lagbound/internal/vector"
+
 // Limits of the public interface.
 const (
 	MaxIDBytes             = 256
 	MaxKeywordBytes        = 256
 	MaxPayloadBytes        = 64 << 10
 	MaxJSONDepth           = 64
-	MaxDimensions          = 4096
+	MaxDimensions          = vector.MaxDimensions
 	MaxFieldCount          = 64
 	MaxBatchSize           = 1000
 	MaxRequestBytes        = 16 << 20

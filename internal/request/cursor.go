@@ -1,9 +1,7 @@
 package request
 
 import (
-	"encoding/base64"
 	"encoding/binary"
-	"hash/crc32"
 	"hash/fnv"
 
 	"github.com/lagbound/lagbound/internal/peerpb"
@@ -47,19 +45,18 @@ func (q *Query) EncodeCursor(cursor Cursor) string {
 		data = binary.BigEndian.AppendUint64(data, watermark.GetRange().GetLast())
 		data = binary.AppendUvarint(data, watermark.GetSequence())
 	}
-	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	return encodeWithChecksum(data)
 }
 
 func (q *Query) decodeCursor(text string, orderType record.FieldType) (*Cursor, error) {
 	if len(text) > maxCursorBytes {
 		return nil, newTooLargeError("cursor", len(text), maxCursorBytes)
 	}
-	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	size := len(data) - crc32.Size
-	if err != nil || size < 1 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
+	data, ok := decodeWithChecksum(text)
+	if !ok {
 		return nil, newMalformedCursorError(text)
 	}
-	decoder := wire.NewDecoder(data[:size])
+	decoder := wire.NewDecoder(data)
 	if version := decoder.ReadUint8(); version != cursorVersion {
 		return nil, newInvalidError("cursor has version %d, expected %d: restart from the first page", version, cursorVersion)
 	}

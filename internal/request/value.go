@@ -1,6 +1,6 @@
 // Package request validates public requests and converts them to and from the
-// types of package record. Every error is an *apierror.Error with the code
-// InvalidArgument.
+// types of package record. Every error is an *apierror.Error, and that of an invalid
+// request has the code InvalidArgument.
 package request
 
 import (

@@ -12,7 +12,7 @@ import (
 )
 
 // EntryVersion is the newest version of a log entry, which is a Header and
-// length-prefixed commands. A command's first byte is its kind. Version 2 has the
+// a sequence of commands. A command's first byte is its kind. Version 2 has the
 // encoding of version 1, and expires saved results sooner.
 const EntryVersion = 2
 
@@ -88,9 +88,7 @@ func EncodeEntry(header Header, commands []Command) []byte {
 		size += command.GetSize()
 	}
 	buffer := append(make([]byte, 0, size), max(header.Version, 1))
-	for _, value := range []uint64{header.Term, header.ElapsedMillis, header.RecordLimit} {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
+	buffer = wire.AppendUvarints(buffer, header.Term, header.ElapsedMillis, header.RecordLimit)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, header.KeywordsFull), header.DiskFull)
 	for _, command := range commands {
 		buffer = command.appendTo(buffer)

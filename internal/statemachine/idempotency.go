@@ -109,14 +109,9 @@ func (t *transaction) loadHistory(write *Write) (*history, error) {
 }
 
 // loadValue adds the results under key to saved. The value is valid until the next call.
-func (h *history) loadValue(t *transaction, key resultKey) ([]byte, error) {
-	view, err := t.getView()
-	if err != nil {
-		return nil, err
-	}
-	value := t.results[key]
-	if value == nil {
-		if value, err = view.GetResults(key.generation, key.key); err != nil {
+func (h *history) loadValue(t *transaction, key resultKey) (value []byte, err error) {
+	if value = t.results[key]; value == nil {
+		if value, err = t.getView().GetResults(key.generation, key.key); err != nil {
 			return nil, err
 		}
 	}

@@ -46,12 +46,9 @@ func (s *Split) applyTo(t *transaction) (Result, error) {
 		return Result{OutOfRange: true}, nil
 	}
 	halves := s.Range.Divide(2)
-	view, err := t.getView()
-	if err != nil {
-		return Result{}, err
-	}
 	child := parent.Clone()
-	if child.RecordCount, err = view.CountRecords(halves[1]); err != nil {
+	var err error
+	if child.RecordCount, err = t.getView().CountRecords(halves[1]); err != nil {
 		return Result{}, err
 	}
 	// The new group has its own log indexes and terms.

@@ -54,14 +54,11 @@ func (t *transaction) getBufferedBytes() int {
 }
 
 // getView returns a view of the store as of the previous commit.
-func (t *transaction) getView() (view *store.View, err error) {
+func (t *transaction) getView() *store.View {
 	if t.view == nil {
-		if view, err = t.config.Store.NewView(); err != nil {
-			return nil, err
-		}
-		t.view = view
+		t.view = t.config.Store.NewView()
 	}
-	return t.view, nil
+	return t.view
 }
 
 // closeView ignores the error of Close, which repeats that of an earlier read.
@@ -85,10 +82,7 @@ func (t *transaction) loadRows(commands []Command) error {
 			keys = append(keys, command.Keys...)
 		}
 	}
-	view, err := t.getView()
-	if err != nil {
-		return err
-	}
+	view := t.getView()
 	view.Prefetch(keys, store.Parts{})
 	for _, key := range keys {
 		if _, isLoaded := t.rowIndexes[key]; !isLoaded {

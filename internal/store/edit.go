@@ -139,7 +139,7 @@ func (e *edit) decode(data []byte) error {
 	})
 	e.replacedRanges = readList(d, nil, func() record.Range { return record.Range{First: d.ReadUvarint(), Last: d.ReadUvarint()} })
 	e.install = install{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
-	if d.Err() != nil || d.HasMore() {
+	if d.Finish() != nil {
 		return fmt.Errorf("%w: the %d bytes of a frame's metadata are malformed", ErrCorrupt, len(data))
 	}
 	return nil

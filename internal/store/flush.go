@@ -57,7 +57,7 @@ func (s *Store) Flush() error {
 // RequestFlush starts a Flush without waiting for it.
 func (s *Store) RequestFlush() {
 	s.flusher.isRequested.Store(true)
-	signalWakeup(s.flusher.wakeups)
+	concurrent.Signal(s.flusher.wakeups)
 }
 
 // GetFlushCount returns a number that changes after every flush.
@@ -86,10 +86,10 @@ func (s *Store) countAppended(size int) {
 	total := s.flusher.appendedBytes.Add(int64(size))
 	previous := total - int64(size)
 	if total/writebackBytes != previous/writebackBytes {
-		signalWakeup(s.flusher.wakeups)
+		concurrent.Signal(s.flusher.wakeups)
 	}
 	if segmentBytes := int64(s.config.SegmentBytes); total/segmentBytes != previous/segmentBytes {
-		signalWakeup(s.maintenance.wakeups)
+		concurrent.Signal(s.maintenance.wakeups)
 	}
 }
 

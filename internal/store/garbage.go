@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/keydir"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/resultstore"
@@ -38,7 +39,7 @@ func (s *Store) deleteGarbageLocked(getTruncationPoint func(*ShardState) uint64)
 	batch.edit.truncations = listTruncations(logs, states, getTruncationPoint)
 	if len(batch.edit.truncations)+len(batch.edit.replacedRanges) > 0 {
 		err = batch.Commit()
-		signalWakeup(s.maintenance.wakeups)
+		concurrent.Signal(s.maintenance.wakeups)
 	}
 	return errors.Join(err, s.deleteExpiredResults())
 }

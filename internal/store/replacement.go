@@ -87,7 +87,7 @@ func (s *Store) finishReplacement(replaced *replacement, number uint64) {
 	}
 	close(replaced.done)
 	s.replacementMutex.Unlock()
-	signalWakeup(s.maintenance.wakeups)
+	concurrent.Signal(s.maintenance.wakeups)
 	if replaced.table != nil {
 		if err != nil || s.waitForOlderViews(number) != nil {
 			<-s.ctx.Done()

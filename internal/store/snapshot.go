@@ -30,7 +30,7 @@ func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
 	snapshot := &Snapshot{store: s, tableID: s.tableCount.Add(1)}
 	s.ownershipMutex.Lock()
 	s.writer.mutex.Lock()
-	view := s.newView(s.pinCurrent())
+	view := s.NewView()
 	state, err := view.GetState(shardID)
 	if state != nil {
 		snapshot.State, snapshot.results = state, s.results.OpenSnapshot(listResultGroups(state))

@@ -163,10 +163,3 @@ func (s *Store) Close() (err error) {
 	}
 	return err
 }
-
-func signalWakeup(wakeups chan<- struct{}) {
-	select {
-	case wakeups <- struct{}{}:
-	default:
-	}
-}

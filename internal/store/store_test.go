@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/memory"
@@ -29,7 +30,7 @@ func waitUntilLogIsBelow(t *testing.T, opened *Store, limit uint64) {
 		for _, segment := range opened.log.ListSegments() {
 			size += segment.Size
 		}
-		signalWakeup(opened.maintenance.wakeups)
+		concurrent.Signal(opened.maintenance.wakeups)
 		return size < limit
 	}, waitTimeout, 5*time.Millisecond)
 }
@@ -62,8 +63,7 @@ func TestViewOutlivesTheDeletionOfItsRange(t *testing.T) {
 	opened, history := openTestStore(t, vfs.NewMem()), newShardHistory(1, 1, record.FullRange)
 	defer opened.Close()
 	history.commitSteps(t, opened, 0, 100)
-	view, err := opened.NewView()
-	require.NoError(t, err)
+	view := opened.NewView()
 	history.deleteShard(t, opened)
 	require.Zero(t, history.checkStore(t, opened))
 	require.EqualValues(t, 100, history.checkView(t, view, false))

@@ -77,7 +77,7 @@ func (r *messageReader) advance() error {
 	for range fieldCounts[r.kind] {
 		r.fields = append(r.fields, decoder.ReadBytes())
 	}
-	if len(r.fields) == 0 || decoder.Err() != nil || decoder.HasMore() {
+	if len(r.fields) == 0 || decoder.Finish() != nil {
 		return fmt.Errorf("%w: a snapshot message of kind %d and %d bytes", wire.ErrMalformed, r.kind, size)
 	}
 	return nil

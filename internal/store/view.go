@@ -34,7 +34,7 @@ type View struct {
 }
 
 // NewView returns a view of all commits so far. The caller must close it.
-func (s *Store) NewView() (*View, error) { return s.newView(s.pinCurrent()), nil }
+func (s *Store) NewView() *View { return s.newView(s.pinCurrent()) }
 
 func (s *Store) newView(pinned *pin) *View {
 	return &View{store: s, pin: pinned, results: s.results.NewReader()}
@@ -48,7 +48,7 @@ func (v *View) Close() error {
 
 // WithView calls read with a new view, and closes the view.
 func (s *Store) WithView(read func(*View) error) error {
-	return s.newView(s.pinCurrent()).readAndClose(read)
+	return s.NewView().readAndClose(read)
 }
 
 // WithDurableView is WithView for only the commits that have been flushed.
