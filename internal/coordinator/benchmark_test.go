@@ -21,41 +21,41 @@ import (
 
 const benchmarkBatchSize = 100
 
-// cannedNode is a node that leads every shard and returns prepared responses, so
+// stubNode is a node that leads every shard and returns prepared responses, so
 // that a benchmark measures the coordinator alone.
-type cannedNode struct {
+type stubNode struct {
 	peerpb.UnimplementedDataServer
 	search  peerpb.SearchResponse
 	records []*peerpb.StoredRecord
 	write   peerpb.WriteResponse
 }
 
-func (*cannedNode) NodeID() transport.NodeID { return 1 }
+func (*stubNode) NodeID() transport.NodeID { return 1 }
 
-func (*cannedNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
+func (*stubNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
 
-func (*cannedNode) GetSilence() time.Duration { return 0 }
+func (*stubNode) GetSilence() time.Duration { return 0 }
 
-func (*cannedNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
+func (*stubNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 
-func (n *cannedNode) Search(context.Context, *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
+func (n *stubNode) Search(context.Context, *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
 	return &n.search, nil
 }
 
-func (n *cannedNode) Read(_ context.Context, message *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
+func (n *stubNode) Read(_ context.Context, message *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
 	return &peerpb.ReadResponse{Records: n.records[:len(message.Keys)/record.KeySize]}, nil
 }
 
-func (n *cannedNode) Write(context.Context, *peerpb.WriteRequest) (*peerpb.WriteResponse, error) {
+func (n *stubNode) Write(context.Context, *peerpb.WriteRequest) (*peerpb.WriteResponse, error) {
 	return &n.write, nil
 }
 
-// newCannedCoordinator prepares responses for a batch of operations, and for a
+// newStubCoordinator prepares responses for a batch of operations, and for a
 // search with the default k.
-func newCannedCoordinator(b *testing.B, operations []*lagboundv1.Operation) *Coordinator {
+func newStubCoordinator(b *testing.B, operations []*lagboundv1.Operation) *Coordinator {
 	schema, err := record.NewSchema(64, vector.L2, record.DefaultFieldTypes)
 	require.NoError(b, err)
-	node, state := &cannedNode{}, &cluster.State{Schema: schema}
+	node, state := &stubNode{}, &cluster.State{Schema: schema}
 	for i, keyRange := range record.FullRange.Divide(3) {
 		state.Shards = append(state.Shards, cluster.Shard{ID: uint64(i + 1), Range: keyRange, Target: []transport.NodeID{1}})
 		result := &peerpb.ShardWriteResult{}
@@ -91,7 +91,7 @@ func BenchmarkWrite(b *testing.B) {
 			for _, id := range listIDs(0, benchmarkBatchSize) {
 				message.Operations = append(message.Operations, newPut(id, 4200, make([]float32, dimensions)...))
 			}
-			coordinator := newCannedCoordinator(b, message.Operations)
+			coordinator := newStubCoordinator(b, message.Operations)
 			for b.Loop() {
 				if response, err := coordinator.Write(b.Context(), message); err != nil || response.Results[0].Error != nil {
 					b.Fatal(response, err)
@@ -103,7 +103,7 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func BenchmarkSearch(b *testing.B) {
-	coordinator, message := newCannedCoordinator(b, nil), &lagboundv1.SearchRequest{Embedding: make([]float32, 64)}
+	coordinator, message := newStubCoordinator(b, nil), &lagboundv1.SearchRequest{Embedding: make([]float32, 64)}
 	for b.Loop() {
 		if response, err := coordinator.Search(b.Context(), message); err != nil || len(response.Records) != 10 {
 			b.Fatal(response, err)
@@ -112,7 +112,7 @@ func BenchmarkSearch(b *testing.B) {
 }
 
 func BenchmarkGet(b *testing.B) {
-	coordinator, message := newCannedCoordinator(b, nil), &lagboundv1.GetRequest{Id: "m0"}
+	coordinator, message := newStubCoordinator(b, nil), &lagboundv1.GetRequest{Id: "m0"}
 	for b.Loop() {
 		if _, err := coordinator.Get(b.Context(), message); err != nil {
 			b.Fatal(err)

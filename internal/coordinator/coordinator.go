@@ -52,13 +52,13 @@ type Config struct {
 // Coordinator implements lagboundv1.LagboundServer. Every error that it returns
 // is an *apierror.Error.
 type Coordinator struct {
-	fanOut fanOutLimiters
 	lagboundv1.UnimplementedLagboundServer
 	cluster       Cluster
 	budget        *memory.Budget
 	router        *routing.Router
 	purges        *purge.Manager
 	schemaChanges *schemachange.Manager
+	fanOut        fanOutLimiters
 	retryTimeout  time.Duration
 	// longPollCount is the number of ReadChanges calls that are waiting.
 	longPollCount atomic.Int32
@@ -92,27 +92,4 @@ func (c *Coordinator) getTable() (*routing.Table, error) {
 	}
 	return nil, apierror.New(apierror.Unavailable,
 		"this node is not in an initialized cluster: run `lagbound init --endpoints GRPC_ADDR` once, or check its --join addresses")
-}
-
-// Init creates the cluster.
-func (c *Coordinator) Init(ctx context.Context, message *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
-	created, err := c.cluster.Init(ctx, message)
-	if err != nil {
-		return nil, apierror.From(err, apierror.Unavailable)
-	}
-	return &lagboundv1.InitResponse{Created: created}, nil
-}
-
-// Decommission returns once the named node holds no replica.
-func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
-	if _, err := c.getTable(); err != nil {
-		return nil, err
-	}
-	if message.Name == "" {
-		return nil, apierror.New(apierror.InvalidArgument, "name is empty, expected the name of a node")
-	}
-	if err := c.cluster.Decommission(ctx, message.Name); err != nil {
-		return nil, apierror.From(err, apierror.Unavailable)
-	}
-	return &lagboundv1.DecommissionResponse{}, nil
 }

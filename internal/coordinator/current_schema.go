@@ -13,11 +13,6 @@ import (
 
 const schemaRefreshTimeout = time.Second
 
-// Service is a Coordinator that refreshes its schema and repeats a request once
-// before it reports a field as undeclared, unknown or without an index. A node's
-// copy of the schema may be stale.
-type Service struct{ *Coordinator }
-
 func dependsOnSchema(err error) bool {
 	cause, _ := errors.AsType[*apierror.Error](err)
 	return cause != nil && cause.DependsOnSchema
@@ -68,64 +63,4 @@ func callWithCurrentSchema[Request, Response any](ctx context.Context, c *Coordi
 		return nil, err
 	}
 	return method(c, ctx, message)
-}
-
-// readUnlessIsolated is callWithCurrentSchema for a read that fails early on an
-// isolated node. With allow_partial it has its own short timeouts instead.
-func readUnlessIsolated[Request, Response any](ctx context.Context, c *Coordinator,
-	method func(*Coordinator, context.Context, Request) (*Response, error), message Request,
-) (*Response, error) {
-	if partial, ok := any(message).(interface{ GetAllowPartial() bool }); ok && partial.GetAllowPartial() {
-		return callWithCurrentSchema(ctx, c, method, message)
-	}
-	guarded, stop, err := c.router.GuardIsolation(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer stop()
-	response, err := callWithCurrentSchema(guarded, c, method, message)
-	if err != nil && guarded.Err() != nil && ctx.Err() == nil {
-		return nil, context.Cause(guarded)
-	}
-	return response, err
-}
-
-// Get implements lagboundv1.LagboundServer.
-func (s Service) Get(ctx context.Context, message *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Get, message)
-}
-
-// Read implements lagboundv1.LagboundServer.
-func (s Service) Read(ctx context.Context, message *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Read, message)
-}
-
-// Query implements lagboundv1.LagboundServer.
-func (s Service) Query(ctx context.Context, message *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Query, message)
-}
-
-// Count implements lagboundv1.LagboundServer.
-func (s Service) Count(ctx context.Context, message *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Count, message)
-}
-
-// Search implements lagboundv1.LagboundServer.
-func (s Service) Search(ctx context.Context, message *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Search, message)
-}
-
-// CreatePurge implements lagboundv1.LagboundServer.
-func (s Service) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
-	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).CreatePurge, message)
-}
-
-// ReadChanges implements lagboundv1.LagboundServer.
-func (s Service) ReadChanges(ctx context.Context, message *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
-	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).ReadChanges, message)
-}
-
-// ReadBackup implements lagboundv1.LagboundServer.
-func (s Service) ReadBackup(ctx context.Context, message *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
-	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).ReadBackup, message)
 }

@@ -46,7 +46,7 @@ func (c *Coordinator) startSession() (*session, error) {
 }
 
 // checkFailures returns nil if there are no failures. Otherwise it returns the
-// error of one, preferring any that allow_partial cannot excuse.
+// error of one, preferring any but Unavailable, which allow_partial ignores.
 func (s *session) checkFailures(failures []routing.Failure) error {
 	if len(failures) == 0 {
 		return nil

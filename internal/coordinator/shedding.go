@@ -8,8 +8,8 @@ import (
 
 var errShed = apierror.NewOverloaded(100*time.Millisecond, "shard leaders are refusing most of this node's writes to hold the lag bound")
 
-// AdmitWrite returns an Overloaded error for a write that is not worth reading.
-// The servers call it first.
+// AdmitWrite returns an Overloaded error for a write that a leader would probably refuse.
+// The HTTP and gRPC servers call it before they read the request's body.
 func (c *Coordinator) AdmitWrite() error {
 	if !c.shedder.Admit(time.Now()) {
 		return errShed

@@ -25,7 +25,7 @@ func loadGraph(t *testing.T, config Config, checkpoint []byte) *Graph {
 func TestCheckpointOfIdleGraphRoundTrips(t *testing.T) {
 	for _, metric := range allMetrics {
 		f := newFixture(t, newConfig(metric, 20))
-		require.Equal(t, Stats{}, loadGraph(t, f.config, f.writeCheckpoint(1000, func() {})).Stats())
+		require.Equal(t, Stats{}, loadGraph(t, f.config, f.writeCheckpoint(1000, func() {})).GetStats())
 
 		f.insertGenerated(1500)
 		f.deleteSlots(f.pickRandomSlots(200))
@@ -34,7 +34,7 @@ func TestCheckpointOfIdleGraphRoundTrips(t *testing.T) {
 		checkpoint := f.writeCheckpoint(1<<20, func() {})
 		original := f.Graph
 		f.Graph = loadGraph(t, f.config, checkpoint)
-		require.Equal(t, original.Stats(), f.Stats())
+		require.Equal(t, original.GetStats(), f.GetStats())
 		require.Equal(t, checkpoint, f.writeCheckpoint(1<<20, func() {}))
 		slot := f.liveSlots[0]
 		require.Equal(t, []uint32{slot}, f.insertEmbeddings([][]float32{f.embeddings[slot]}))
@@ -121,13 +121,13 @@ func FuzzLoad(f *testing.F) {
 		defer graph.Close()
 		requireInvariants(t, graph)
 		graph.FinishLoad(func(slot uint32) bool { return slot%3 != 0 })
-		for graph.Stats().TombstoneCount > 0 {
+		for graph.GetStats().TombstoneCount > 0 {
 			graph.Reclaim(0)
 		}
 		if err := graph.InsertBatch([][]float32{{1, 2}}, nil, make([]uint32, 1)); err != nil {
 			require.ErrorIs(t, err, memory.ErrExhausted)
 		}
 		requireInvariants(t, graph)
-		require.Len(t, searchGraph(graph, []float32{2, 1}, config.MaxSlots), graph.Stats().LiveCount)
+		require.Len(t, searchGraph(graph, []float32{2, 1}, config.MaxSlots), graph.GetStats().LiveCount)
 	})
 }

@@ -92,7 +92,7 @@ func (f *fixture) insertEmbeddings(embeddings [][]float32) []uint32 {
 func (f *fixture) insertHinted(embeddings [][]float32, hints []Hint) []uint32 {
 	slots := make([]uint32, len(embeddings))
 	require.NoError(f.t, f.InsertBatch(embeddings, hints, slots))
-	f.embeddings = append(f.embeddings, make([][]float32, f.Stats().SlotCount-len(f.embeddings))...)
+	f.embeddings = append(f.embeddings, make([][]float32, f.GetStats().SlotCount-len(f.embeddings))...)
 	for i, slot := range slots {
 		if f.embeddings[slot] == nil {
 			f.embeddings[slot] = embeddings[i]
@@ -123,7 +123,7 @@ func (f *fixture) pickRandomSlots(count int) []uint32 {
 }
 
 func (f *fixture) reclaimAll() {
-	for !f.Reclaim(10*time.Millisecond) || f.Stats().TombstoneCount > 0 {
+	for !f.Reclaim(10*time.Millisecond) || f.GetStats().TombstoneCount > 0 {
 		continue
 	}
 }
@@ -229,7 +229,7 @@ func (f *fixture) writeCheckpoint(sliceBytes int, betweenSlices func()) []byte {
 
 func (f *fixture) requireHealthy(minRecall float64) {
 	requireInvariants(f.t, f.Graph)
-	require.Equal(f.t, len(f.liveSlots), f.Stats().LiveCount)
+	require.Equal(f.t, len(f.liveSlots), f.GetStats().LiveCount)
 	if len(f.liveSlots) > 0 {
 		f.requireRecall(f.generateEmbeddings(50), minRecall)
 	}

@@ -214,8 +214,8 @@ func (g *Graph) HasEmbedding(slot uint32, embedding []float32) bool {
 	return code.Equal(&searcher.query.Code)
 }
 
-// Stats returns the current counts. Any goroutine may call it.
-func (g *Graph) Stats() Stats {
+// GetStats returns the current counts. Any goroutine may call it.
+func (g *Graph) GetStats() Stats {
 	liveCount, tombstoneCount := g.slots.getStateCounts()
 	slotCount := g.slots.getCount()
 	return Stats{

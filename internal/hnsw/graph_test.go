@@ -77,7 +77,7 @@ func TestCopiesShareOneSlot(t *testing.T) {
 	require.Equal(t, make([]uint32, 5000), f.insertEmbeddings(slices.Repeat(original, 5000)))
 	f.insertGenerated(otherCount)
 	require.Equal(t, []uint32{0}, f.insertEmbeddings(original))
-	require.Equal(t, otherCount+1, f.Stats().SlotCount)
+	require.Equal(t, otherCount+1, f.GetStats().SlotCount)
 	require.Equal(t, uint32(0), searchGraph(f.Graph, original[0], 40)[0].Slot)
 	f.requireHealthy(0.95)
 
@@ -158,8 +158,8 @@ func TestFailedBatchInsertsNothing(t *testing.T) {
 		require.False(t, f.IsLive(500))
 		f.requireHealthy(0.95)
 
-		f.insertEmbeddings(embeddings[:f.Stats().FreeCount])
-		require.Zero(t, f.Stats().FreeCount)
+		f.insertEmbeddings(embeddings[:f.GetStats().FreeCount])
+		require.Zero(t, f.GetStats().FreeCount)
 		f.requireHealthy(0.95)
 		f.Close()
 		require.Zero(t, config.Budget.Used())

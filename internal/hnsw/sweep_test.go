@@ -28,15 +28,15 @@ func TestSweepKeepsRecallAndReusesSlots(t *testing.T) {
 			f.insertGenerated(slotCount)
 			deleted := selectSlots(f)
 			f.deleteSlots(deleted)
-			require.Equal(t, Stats{LiveCount: slotCount - len(deleted), TombstoneCount: len(deleted), SlotCount: slotCount}, f.Stats())
+			require.Equal(t, Stats{LiveCount: slotCount - len(deleted), TombstoneCount: len(deleted), SlotCount: slotCount}, f.GetStats())
 			f.requireHealthy(0.95)
 
 			f.reclaimAll()
-			require.Equal(t, Stats{LiveCount: slotCount - len(deleted), FreeCount: len(deleted), SlotCount: slotCount}, f.Stats())
+			require.Equal(t, Stats{LiveCount: slotCount - len(deleted), FreeCount: len(deleted), SlotCount: slotCount}, f.GetStats())
 			f.requireHealthy(0.95)
 
 			f.insertGenerated(len(deleted))
-			require.Equal(t, Stats{LiveCount: slotCount, SlotCount: slotCount}, f.Stats())
+			require.Equal(t, Stats{LiveCount: slotCount, SlotCount: slotCount}, f.GetStats())
 			f.requireHealthy(0.95)
 		})
 	}
@@ -115,7 +115,7 @@ func TestDeleteEntryPointUntilEmptyThenRefill(t *testing.T) {
 		f.reclaimAll()
 		require.Len(t, searchGraph(f.Graph, f.clusters[0][0], 400), len(f.liveSlots))
 	}
-	require.Equal(t, Stats{FreeCount: 400, SlotCount: 400}, f.Stats())
+	require.Equal(t, Stats{FreeCount: 400, SlotCount: 400}, f.GetStats())
 	f.insertGenerated(1000)
 	f.requireHealthy(0.95)
 }
@@ -127,7 +127,7 @@ func TestSearcherDelaysReuse(t *testing.T) {
 	olderSearcher := f.AcquireSearcher(embedding)
 	f.deleteSlots([]uint32{5})
 	require.False(t, f.Reclaim(time.Minute))
-	require.True(t, f.Stats().SweepInProgress)
+	require.True(t, f.GetStats().SweepInProgress)
 	require.Equal(t, []uint32{100}, f.insertEmbeddings(f.generateEmbeddings(1)))
 	require.True(t, f.HasEmbedding(5, embedding))
 
@@ -144,7 +144,7 @@ func TestSearcherDelaysReuse(t *testing.T) {
 func (f *fixture) replaceOldest(count int) {
 	f.deleteSlots(f.liveSlots[:count])
 	f.insertGenerated(count)
-	if stats := f.Stats(); stats.SweepInProgress || stats.TombstoneCount > stats.LiveCount*8/100 {
+	if stats := f.GetStats(); stats.SweepInProgress || stats.TombstoneCount > stats.LiveCount*8/100 {
 		f.Reclaim(2 * time.Millisecond)
 	}
 }

@@ -2,8 +2,6 @@ package index
 
 import (
 	"slices"
-
-	"github.com/lagbound/lagbound/internal/record"
 )
 
 // FillFields applies those of changes whose row has the same version byte but
@@ -18,14 +16,4 @@ func (x *Index) FillFields(changes []Change) error {
 		row := x.table.FindRow(change.Key)
 		return row == noRow || x.table.GetVersionByte(row) != uint8(change.Version) || x.table.HasFields(row, change.Fields)
 	}))
-}
-
-// EstimateFieldBytes returns the memory that another field would take at the
-// present rows, apart from its keywords.
-func (x *Index) EstimateFieldBytes(fieldType record.FieldType) (size int64, err error) {
-	err = x.runShortRead(func() error {
-		size = x.table.EstimateFieldBytes(fieldType)
-		return nil
-	})
-	return size, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/fieldindex"
 	"github.com/lagbound/lagbound/internal/hnsw"
+	"github.com/lagbound/lagbound/internal/record"
 )
 
 const (
@@ -43,7 +44,7 @@ func GetKeywordCost(length int) int { return fieldindex.GetKeywordCost(length) }
 func (x *Index) GetStats() Stats {
 	var stats Stats
 	err := x.runShortRead(func() error {
-		graph := x.graph.Stats()
+		graph := x.graph.GetStats()
 		stats = Stats{
 			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph),
 			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
@@ -110,4 +111,14 @@ func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
 	graphConfig := x.getGraphConfig()
 	return x.table.EstimateBytes(recordCount) + x.edits.rows.ChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
 		x.links.estimateBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
+}
+
+// EstimateFieldBytes returns the memory that another field would take at the
+// present rows, apart from its keywords.
+func (x *Index) EstimateFieldBytes(fieldType record.FieldType) (size int64, err error) {
+	err = x.runShortRead(func() error {
+		size = x.table.EstimateFieldBytes(fieldType)
+		return nil
+	})
+	return size, err
 }

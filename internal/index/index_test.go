@@ -61,10 +61,10 @@ func TestUnchangedEmbeddingLeavesGraphAlone(t *testing.T) {
 	x, c := newIndex(t, newConfig(t, 4, 16<<20)), newCatalog(100, 4)
 	listing := c.generateListing(0, true)
 	require.NoError(t, x.Apply([]Change{listing}))
-	expected := x.graph.Stats()
+	expected := x.graph.GetStats()
 	require.NoError(t, x.Apply([]Change{listing}))
 	require.NoError(t, x.Apply([]Change{{Key: listing.Key, Deleted: true}, listing, c.generateListing(0, false)}))
-	require.Equal(t, expected, x.graph.Stats())
+	require.Equal(t, expected, x.graph.GetStats())
 }
 
 func TestCompareDetectsEachDifference(t *testing.T) {
@@ -204,9 +204,9 @@ func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
 		changes, applied := m.generateChanges(4000, 10), make(chan error)
 		// A reader holds up the row writer until the sweep has started.
 		x.mutex.RLock()
-		require.Positive(t, x.graph.Stats().TombstoneCount)
+		require.Positive(t, x.graph.GetStats().TombstoneCount)
 		go func() { applied <- x.ApplyAndReclaim(changes) }()
-		assert.Eventually(t, func() bool { stats := x.graph.Stats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
+		assert.Eventually(t, func() bool { stats := x.graph.GetStats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
 		x.mutex.RUnlock()
 		require.NoError(t, <-applied)
 		requireValidStructure(t, x)

@@ -23,7 +23,7 @@ const (
 )
 
 func (x *Index) getSpareSlotCount() int {
-	stats := x.graph.Stats()
+	stats := x.graph.GetStats()
 	return x.countSpareSlots(stats, x.computeRecordCapacity(stats))
 }
 
@@ -39,7 +39,7 @@ func (x *Index) insertEmbeddings(changes []netChange, mayReclaim bool) ([]netCha
 	}
 	count := min(len(changes), x.getSpareSlotCount())
 	if count == 0 {
-		stats := x.graph.Stats()
+		stats := x.graph.GetStats()
 		return nil, fmt.Errorf("%w: the graph needs up to %d more slots, and its %d hold %d embeddings and %d tombstones",
 			memory.ErrExhausted, len(changes), stats.SlotCount, stats.LiveCount, stats.TombstoneCount)
 	}

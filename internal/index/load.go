@@ -177,7 +177,7 @@ func (l *loader) readRow(block *wire.Decoder) error {
 // embedding, and deletes the slots that get no row.
 func (l *loader) linkRows() error {
 	x, links := l.index, &l.index.links
-	if err := links.growSlots(x.graph.Stats().SlotCount); err != nil {
+	if err := links.growSlots(x.graph.GetStats().SlotCount); err != nil {
 		return err
 	}
 	for row := range uint32(x.table.GetRowLimit()) {

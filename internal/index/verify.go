@@ -52,7 +52,7 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 		yield = func() {}
 	}
 	duplicateCount, corruptCount = x.table.CheckStructure(yield)
-	for i := range max(x.table.GetRowLimit(), x.graph.Stats().SlotCount) {
+	for i := range max(x.table.GetRowLimit(), x.graph.GetStats().SlotCount) {
 		if i < x.table.GetRowLimit() && !x.isRowLinkValid(uint32(i)) {
 			corruptCount++
 		}

@@ -16,13 +16,13 @@ func (c *copyset) addShard(shard *Shard) {
 }
 
 func (c *copyset) removeShard(shard *Shard) {
-	c.shards = filter(c.shards, func(other *Shard) bool { return other != shard })
+	c.shards = listMatches(c.shards, func(other *Shard) bool { return other != shard })
 	c.fraction -= shard.Fraction
 }
 
 // countReplicas returns how many of shard's target replicas are in c already.
 func (c *copyset) countReplicas(shard *Shard) int {
-	return count(c.nodes, func(node *Node) bool { return slices.Contains(shard.Target, node.ID) })
+	return countMatches(c.nodes, func(node *Node) bool { return slices.Contains(shard.Target, node.ID) })
 }
 
 // assignShards gives every shard a copyset, and balances the copysets. It only

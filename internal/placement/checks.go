@@ -17,7 +17,7 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 	newPlanner(&trial).nodesByID[id].Decommissioning = true
 	p := newPlanner(&trial)
 	name := p.nodesByID[id].Name
-	if remainingCount := count(p.eligible, (*Node).isLive); remainingCount < c.ReplicaCount {
+	if remainingCount := countMatches(p.eligible, (*Node).isLive); remainingCount < c.ReplicaCount {
 		return fmt.Errorf("decommissioning %s would leave %d live nodes, fewer than the %d replicas of each shard; add a node first",
 			name, remainingCount, c.ReplicaCount)
 	}
@@ -41,7 +41,7 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 func (p *planner) findShortage(isLeaving func(NodeID) bool) (required, available float64) {
 	for i := range p.Shards {
 		shard := &p.Shards[i]
-		shardRequired := float64(count(shard.Target, isLeaving)) * float64(shard.RecordCount)
+		shardRequired := float64(countMatches(shard.Target, isLeaving)) * float64(shard.RecordCount)
 		if shardRequired == 0 {
 			continue
 		}

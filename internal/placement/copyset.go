@@ -17,7 +17,7 @@ type copyset struct {
 }
 
 func (c *copyset) countInZone(zone string) int {
-	return count(c.nodes, func(node *Node) bool { return node.Zone == zone })
+	return countMatches(c.nodes, func(node *Node) bool { return node.Zone == zone })
 }
 
 func countByZone(nodes []*Node) map[string]int {

@@ -20,7 +20,7 @@ func (c *Cluster) PlaceMetadata(current []NodeID) []NodeID {
 	if len(p.eligible) < 5 {
 		voterCount = min(3, voterCount)
 	}
-	candidates = filter(candidates, func(node *Node) bool { return node.isLive() || slices.Contains(current, node.ID) })
+	candidates = listMatches(candidates, func(node *Node) bool { return node.isLive() || slices.Contains(current, node.ID) })
 	if len(candidates) == 0 {
 		return current
 	}
@@ -33,7 +33,7 @@ func (c *Cluster) PlaceMetadata(current []NodeID) []NodeID {
 				compareBools(!slices.Contains(current, a.ID), !slices.Contains(current, b.ID)))
 		})
 		voters = append(voters, best.ID)
-		candidates = filter(candidates, func(node *Node) bool { return node != best })
+		candidates = listMatches(candidates, func(node *Node) bool { return node != best })
 	}
 	slices.Sort(voters)
 	return voters

@@ -34,7 +34,7 @@ func (p *planner) repairShards() (blocked []*Shard) {
 
 // findReplacement returns the best node with room for source's replica, or nil.
 func (p *planner) findReplacement(shard *Shard, source NodeID) *Node {
-	candidates := filter(p.eligible, func(node *Node) bool { return p.canReceive(node, shard, repairFillLimit) })
+	candidates := listMatches(p.eligible, func(node *Node) bool { return p.canReceive(node, shard, repairFillLimit) })
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -140,7 +140,7 @@ func (p *planner) balanceLeaders() {
 		hasChanged = false
 		for i := range p.Shards {
 			shard := &p.Shards[i]
-			candidates := filter(shard.Target, func(id NodeID) bool { return p.isEligible(id) && p.nodesByID[id].isLive() })
+			candidates := listMatches(shard.Target, func(id NodeID) bool { return p.isEligible(id) && p.nodesByID[id].isLive() })
 			if len(candidates) == 0 {
 				continue
 			}

@@ -11,7 +11,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -126,7 +125,7 @@ func (c *Cluster) PlaceInitially() {
 	for i := range c.Shards {
 		shard := &c.Shards[i]
 		for range c.ReplicaCount {
-			candidates := filter(p.copysets[shard.Copyset].nodes, func(node *Node) bool {
+			candidates := listMatches(p.copysets[shard.Copyset].nodes, func(node *Node) bool {
 				return !slices.Contains(shard.Target, node.ID) && p.countInZone(shard.Target, node.Zone) < p.zoneLimit
 			})
 			node := slices.MinFunc(candidates, func(a, b *Node) int { return compareLoads(p.getLoad(a, shard.Fraction), p.getLoad(b, shard.Fraction)) })
@@ -135,144 +134,4 @@ func (c *Cluster) PlaceInitially() {
 		}
 	}
 	p.balanceLeaders()
-}
-
-// usage is what the shards demand of one node.
-type usage struct {
-	// fraction sums the shards whose Target has the node.
-	fraction float64
-	// recordCount also includes the replicas that are still leaving.
-	recordCount uint64
-	moveCount   int
-}
-
-// planner holds the indexes that one decision derives from a Cluster.
-type planner struct {
-	*Cluster
-	nodesByID map[NodeID]*Node
-	// eligible lists the nodes that should hold replicas.
-	eligible []*Node
-	usage    map[NodeID]*usage
-	// zoneLimit is the fewest replicas of a shard that some zone must hold.
-	zoneLimit int
-	copysets  map[int]*copyset
-	// hasMoved marks the shards whose Target this decision has changed.
-	hasMoved map[*Shard]bool
-}
-
-func newPlanner(cluster *Cluster) *planner {
-	p := &planner{Cluster: cluster, nodesByID: map[NodeID]*Node{}, usage: map[NodeID]*usage{}, hasMoved: map[*Shard]bool{}, zoneLimit: 1}
-	for i := range cluster.Nodes {
-		node := &cluster.Nodes[i]
-		p.nodesByID[node.ID], p.usage[node.ID] = node, &usage{}
-		if p.isEligible(node.ID) {
-			p.eligible = append(p.eligible, node)
-		}
-	}
-	for p.zoneLimit < p.ReplicaCount && countUsableNodes(p.eligible, p.zoneLimit) < p.ReplicaCount {
-		p.zoneLimit++
-	}
-	for i := range cluster.Shards {
-		p.addUsage(&cluster.Shards[i])
-	}
-	return p
-}
-
-func (p *planner) addUsage(shard *Shard) {
-	isMoving := !shard.isSettled(0) && p.canProgress(shard)
-	for _, id := range listHolders(shard) {
-		nodeUsage := p.usage[id]
-		if nodeUsage == nil {
-			continue
-		}
-		nodeUsage.recordCount += shard.RecordCount
-		if slices.Contains(shard.Target, id) {
-			nodeUsage.fraction += shard.Fraction
-		}
-		if isMoving {
-			nodeUsage.moveCount++
-		}
-	}
-}
-
-// canProgress reports whether shard can reach its Target with the live nodes.
-// Other shards do not count as moves, so that they cannot block repairs.
-func (p *planner) canProgress(shard *Shard) bool {
-	return p.countLive(shard.Target) == len(shard.Target) && p.hasQuorum(shard)
-}
-
-func listHolders(shard *Shard) []NodeID {
-	holders := slices.Concat(shard.Target, shard.Voters, shard.Learners)
-	slices.Sort(holders)
-	return slices.Compact(holders)
-}
-
-func (p *planner) isEligible(id NodeID) bool {
-	node := p.nodesByID[id]
-	return node != nil && !node.Decommissioning && (node.isLive() || node.Downtime < p.ReplaceAfter)
-}
-
-func (p *planner) countLive(ids []NodeID) int {
-	return count(ids, func(id NodeID) bool { return p.nodesByID[id].isLive() })
-}
-
-func (p *planner) hasQuorum(shard *Shard) bool {
-	return 2*p.countLive(shard.Voters) > len(shard.Voters)
-}
-
-func (p *planner) countInZone(ids []NodeID, zone string) int {
-	return count(ids, func(id NodeID) bool { return p.nodesByID[id] != nil && p.nodesByID[id].Zone == zone })
-}
-
-// getLoad returns node's share of the key space per record of capacity, after
-// adding extraFraction.
-func (p *planner) getLoad(node *Node, extraFraction float64) float64 {
-	return (p.usage[node.ID].fraction + extraFraction) / float64(node.Capacity)
-}
-
-// getFreeRecordCount returns how many more records a move may bring to node.
-func (p *planner) getFreeRecordCount(node *Node, fillLimit float64) float64 {
-	return fillLimit*float64(node.Capacity) - float64(p.usage[node.ID].recordCount)
-}
-
-// compareLoads treats loads that differ only by rounding as equal.
-func compareLoads(a, b float64) int {
-	if a <= b*(1+1e-9) && b <= a*(1+1e-9) {
-		return 0
-	}
-	return cmp.Compare(a, b)
-}
-
-// compareBools orders false before true.
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case b:
-		return -1
-	default:
-		return 1
-	}
-}
-
-func count[T any](elements []T, matches func(T) bool) (matchCount int) {
-	for _, element := range elements {
-		if matches(element) {
-			matchCount++
-		}
-	}
-	return matchCount
-}
-
-func filter[T any](elements []T, matches func(T) bool) (matched []T) {
-	for _, element := range elements {
-		if matches(element) {
-			matched = append(matched, element)
-		}
-	}
-	return matched
-}
-
-func excludeNode(ids []NodeID, excluded NodeID) []NodeID {
-	return filter(ids, func(id NodeID) bool { return id != excluded })
 }

@@ -116,8 +116,8 @@ func (s *simulation) step() (isActive bool) {
 func (s *simulation) advanceShard(p *planner, shard Shard) Shard {
 	isLive := func(id NodeID) bool { return p.nodesByID[id].isLive() }
 	isTarget := func(id NodeID) bool { return slices.Contains(shard.Target, id) }
-	missing := filter(shard.Target, func(id NodeID) bool { return isLive(id) && !slices.Contains(shard.Voters, id) })
-	surplus := filter(shard.Voters, func(id NodeID) bool { return !isTarget(id) })
+	missing := listMatches(shard.Target, func(id NodeID) bool { return isLive(id) && !slices.Contains(shard.Voters, id) })
+	surplus := listMatches(shard.Voters, func(id NodeID) bool { return !isTarget(id) })
 	switch {
 	case shard.Splitting:
 		shard.Splitting, shard.Fraction = false, shard.Fraction/2
@@ -131,7 +131,7 @@ func (s *simulation) advanceShard(p *planner, shard Shard) Shard {
 	case len(shard.Voters) > len(shard.Target) && len(surplus) > 0:
 		shard.Voters, shard.Serving = excludeNode(shard.Voters, surplus[0]), excludeNode(shard.Serving, surplus[0])
 	default:
-		shard.Serving = filter(shard.Voters, isLive)
+		shard.Serving = listMatches(shard.Voters, isLive)
 	}
 	return shard
 }
@@ -147,14 +147,14 @@ func (s *simulation) checkDecisions(before *Cluster) {
 		s.movedFraction += shard.Fraction
 		require.Len(s.t, slices.Compact(slices.Sorted(slices.Values(shard.Target))), s.ReplicaCount)
 		require.True(s.t, p.hasQuorum(shard), "shard %d moves without a quorum", shard.ID)
-		added := filter(shard.Target, func(id NodeID) bool { return !slices.Contains(previous.Target, id) })
+		added := listMatches(shard.Target, func(id NodeID) bool { return !slices.Contains(previous.Target, id) })
 		require.Len(s.t, added, 1)
 		destination := p.nodesByID[added[0]]
 		require.True(s.t, destination.isLive() && !destination.Decommissioning)
 		if !previous.hasReplica(destination.ID) {
 			require.LessOrEqual(s.t, p.usage[destination.ID].recordCount, destination.Capacity)
 		}
-		removed := filter(previous.Target, func(id NodeID) bool { return !slices.Contains(shard.Target, id) })[0]
+		removed := listMatches(previous.Target, func(id NodeID) bool { return !slices.Contains(shard.Target, id) })[0]
 		if p.nodesByID[removed].isLive() {
 			require.True(s.t, previous.isSettled(removed), "shard %d gives up a live replica while another does not serve", shard.ID)
 		}
@@ -194,7 +194,7 @@ func (s *simulation) countCoveringNodes() (nodeCount int) {
 				}
 			}
 		}
-		uncovered = filter(uncovered, func(shard Shard) bool { return !slices.Contains(shard.Target, best) })
+		uncovered = listMatches(uncovered, func(shard Shard) bool { return !slices.Contains(shard.Target, best) })
 	}
 	return nodeCount
 }

@@ -20,7 +20,7 @@ const (
 )
 
 func (p *planner) countPendingSplits() int {
-	return count(p.Shards, func(shard Shard) bool { return shard.Splitting })
+	return countMatches(p.Shards, func(shard Shard) bool { return shard.Splitting })
 }
 
 func (p *planner) startSplit(shard *Shard) {
@@ -94,6 +94,6 @@ func (p *planner) findGrowthSplits() []*Shard {
 		shards, splitCount = slices.Clone(busiest.shards), 1
 	}
 	slices.SortStableFunc(shards, func(a, b *Shard) int { return compareLoads(b.Fraction, a.Fraction) })
-	largest := filter(shards, func(shard *Shard) bool { return shard.Fraction > 0.6*shards[0].Fraction })
+	largest := listMatches(shards, func(shard *Shard) bool { return shard.Fraction > 0.6*shards[0].Fraction })
 	return largest[:min(splitCount, len(largest))]
 }

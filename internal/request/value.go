@@ -1,37 +1,15 @@
-// Package request validates public requests and converts them to and from the
-// types of package record. Every error is an *apierror.Error, and that of an invalid
-// request has the code InvalidArgument.
 package request
 
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"math"
-	"strings"
 	"unicode/utf8"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/vector"
 )
-
-func newInvalidError(format string, arguments ...any) error {
-	return apierror.New(apierror.InvalidArgument, format, arguments...)
-}
-
-func newTooLargeError(parameter string, size, limit int) error {
-	return apierror.NewTooLarge("%s has %d bytes, above the limit of %d", parameter, size, limit)
-}
-
-// addParameter prefixes the message of err with the path of a parameter, so that
-// the path is formatted only on failure.
-func addParameter(err error, format string, arguments ...any) error {
-	named := *apierror.From(err, apierror.InvalidArgument)
-	named.Message = fmt.Sprintf(format, arguments...) + named.Message
-	return &named
-}
 
 func validateText(parameter, text string, maxBytes int) error {
 	if len(text) > maxBytes {
@@ -84,18 +62,6 @@ func ParseIdempotencyKey(key string) ([]byte, error) {
 	}
 	digest := record.NewKey(key)
 	return digest[:], nil
-}
-
-func findField(schema *record.Schema, parameter, name string) (record.Field, error) {
-	if field, found := schema.FindField(name); found {
-		return field, nil
-	}
-	names := make([]string, len(schema.Fields))
-	for i, field := range schema.Fields {
-		names[i] = field.Name
-	}
-	return record.Field{}, newSchemaError(apierror.InvalidArgument, "%s names the undeclared field %.64q, expected one of [%s]",
-		parameter, name, strings.Join(names, ", "))
 }
 
 // parseValue converts a value of field, appending a keyword's bytes to buffer. A

@@ -1,11 +1,9 @@
 package statemachine
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/wire"
@@ -121,26 +119,4 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 		}
 	}
 	return header, commands, decoder.Err()
-}
-
-func computeWeight(operation *record.Operation) uint64 {
-	return admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
-}
-
-// Checksum asks every replica to keep a snapshot for comparison. ID is not 0.
-type Checksum struct{ ID uint64 }
-
-// GetWeight implements Command.
-func (*Checksum) GetWeight() uint64 { return 0 }
-
-// GetSize implements Command.
-func (*Checksum) GetSize() int { return 9 }
-
-func (c *Checksum) appendTo(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, checksumKind), c.ID)
-}
-
-func (c *Checksum) applyTo(t *transaction) (Result, error) {
-	t.commit.ChecksumID = c.ID
-	return Result{}, nil
 }

@@ -79,7 +79,7 @@ func listErrorCodes(result statemachine.Result) map[int]apierror.Code {
 	return codes
 }
 
-func newPriced(kind record.OperationKind, id string, price int64) record.Operation {
+func newPriceOperation(kind record.OperationKind, id string, price int64) record.Operation {
 	operation := machinetest.NewOperation(kind, id)
 	operation.Fields = operation.Fields.Append(0, record.NewInt64(price))
 	return operation

@@ -144,7 +144,7 @@ func listChanges(t *testing.T, source *store.Store, state *store.ShardState) (ch
 func TestSnapshotsCarryChangesAcrossSplits(t *testing.T) {
 	writeRecords := func(shard *testShard) {
 		for i := range 100 {
-			shard.write("", newPriced(record.Put, fmt.Sprint("m", i), 1))
+			shard.write("", newPriceOperation(record.Put, fmt.Sprint("m", i), 1))
 		}
 	}
 	split := func(parent *testShard, childID uint64) *testShard {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/wire"
@@ -112,4 +113,8 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 	}
 	history.save(t)
 	return result, nil
+}
+
+func computeWeight(operation *record.Operation) uint64 {
+	return admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
 }

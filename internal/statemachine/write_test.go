@@ -18,13 +18,13 @@ const minuteMillis = 60_000
 
 func TestPatchChangesOnlyWhatItNames(t *testing.T) {
 	shard := newTestShard(t)
-	put := newPriced(record.Put, "a", 10)
+	put := newPriceOperation(record.Put, "a", 10)
 	put.Fields = put.Fields.Append(1, record.NewKeyword("s1"))
 	put.Embedding = put.Embedding.AppendValues([]float32{1, 2})
 	put.Payload = []byte(`"` + strings.Repeat("x", 2*store.MaxInlinePayloadBytes) + `"`)
 	shard.write("", put)
 
-	shard.write("", newPriced(record.Patch, "a", 20))
+	shard.write("", newPriceOperation(record.Patch, "a", 20))
 	stored, embedding := shard.read("a")
 	require.Equal(t, record.Fields{}.Append(0, record.NewInt64(20)).Append(1, record.NewKeyword("s1")), stored.Fields)
 	require.Equal(t, put.Payload, stored.Payload)
@@ -41,7 +41,7 @@ func TestPatchChangesOnlyWhatItNames(t *testing.T) {
 
 func TestPutReplacesEverything(t *testing.T) {
 	shard := newTestShard(t)
-	put := newPriced(record.Put, "a", 10)
+	put := newPriceOperation(record.Put, "a", 10)
 	put.Embedding, put.Payload = put.Embedding.AppendValues([]float32{1}), []byte("1")
 	shard.write("", put)
 	shard.write("", machinetest.NewOperation(record.Put, "a"))
@@ -52,18 +52,18 @@ func TestPutReplacesEverything(t *testing.T) {
 }
 
 func TestVersionsRiseAcrossDeletes(t *testing.T) {
-	result := newTestShard(t).write("", newPriced(record.Put, "a", 1), newDelete("a"), newDelete("a"), newPriced(record.Put, "a", 2))
+	result := newTestShard(t).write("", newPriceOperation(record.Put, "a", 1), newDelete("a"), newDelete("a"), newPriceOperation(record.Put, "a", 2))
 	require.IsIncreasing(t, result.Versions)
 	require.Equal(t, []bool{false, true, false, false}, result.Found)
 }
 
 func TestFailureRefusesLaterOperationsOnTheSameID(t *testing.T) {
 	shard := newTestShard(t)
-	version := shard.write("", newPriced(record.Put, "a", 1)).Versions[0]
+	version := shard.write("", newPriceOperation(record.Put, "a", 1)).Versions[0]
 	result := shard.write("",
-		withIfVersion(newPriced(record.Put, "a", 2), 0), newDelete("a"),
-		newPriced(record.Patch, "b", 1), newPriced(record.Put, "b", 1),
-		withIfVersion(newPriced(record.Put, "c", 1), 0), withIfVersion(newDelete("d"), version))
+		withIfVersion(newPriceOperation(record.Put, "a", 2), 0), newDelete("a"),
+		newPriceOperation(record.Patch, "b", 1), newPriceOperation(record.Put, "b", 1),
+		withIfVersion(newPriceOperation(record.Put, "c", 1), 0), withIfVersion(newDelete("d"), version))
 	require.Equal(t, map[int]apierror.Code{
 		0: apierror.VersionConflict, 1: apierror.VersionConflict, 2: apierror.NotFound, 3: apierror.NotFound, 5: apierror.VersionConflict,
 	}, listErrorCodes(result))
@@ -72,12 +72,12 @@ func TestFailureRefusesLaterOperationsOnTheSameID(t *testing.T) {
 
 func TestRetryDoesNotRecreateADeletedRecord(t *testing.T) {
 	shard := newTestShard(t)
-	first := shard.write("key", newPriced(record.Put, "a", 1), newPriced(record.Patch, "a", 2))
+	first := shard.write("key", newPriceOperation(record.Put, "a", 1), newPriceOperation(record.Patch, "a", 2))
 	shard.write("", newDelete("a"))
 	// A retry just inside the window finds its results across a generation change.
 	shard.header.ElapsedMillis = 5 * minuteMillis
 	shard.write("", newDelete("other"))
-	require.Equal(t, first, shard.write("key", newPriced(record.Put, "a", 1), newPriced(record.Patch, "a", 2)))
+	require.Equal(t, first, shard.write("key", newPriceOperation(record.Put, "a", 1), newPriceOperation(record.Patch, "a", 2)))
 	stored, _ := shard.read("a")
 	require.Nil(t, stored)
 }
@@ -91,7 +91,7 @@ func TestSavedResultsLastTenMinutesFromAnyStart(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			shard := newTestShard(t)
 			write := func(minute int) uint64 {
-				return shard.write(fmt.Sprint("key", minute), newPriced(record.Put, "a", 1)).Versions[0]
+				return shard.write(fmt.Sprint("key", minute), newPriceOperation(record.Put, "a", 1)).Versions[0]
 			}
 			var versions []uint64
 			for minute := range 60 {
@@ -125,36 +125,36 @@ func TestElapsedTimeOfANewLeaderIsIgnored(t *testing.T) {
 
 func TestRetryAppliesOnlyTheRemainingOperations(t *testing.T) {
 	shard := newTestShard(t)
-	operations := []record.Operation{newPriced(record.Put, "a", 1), newPriced(record.Patch, "b", 5)}
+	operations := []record.Operation{newPriceOperation(record.Put, "a", 1), newPriceOperation(record.Patch, "b", 5)}
 	first := shard.write("key", operations...)
-	shard.write("", newPriced(record.Put, "b", 1))
+	shard.write("", newPriceOperation(record.Put, "b", 1))
 	second := shard.write("key", operations...)
 	require.Empty(t, second.Errors)
 	require.Equal(t, first.Versions[0], second.Versions[0])
 	require.Equal(t, second, shard.write("key", operations...))
-	require.Equal(t, map[int]apierror.Code{0: apierror.InvalidArgument}, listErrorCodes(shard.write("key", newPriced(record.Put, "a", 2))))
+	require.Equal(t, map[int]apierror.Code{0: apierror.InvalidArgument}, listErrorCodes(shard.write("key", newPriceOperation(record.Put, "a", 2))))
 }
 
 func TestCapacityRefusesOnlyGrowth(t *testing.T) {
 	shard := newTestShard(t)
 	shard.header.RecordLimit = 2
-	result := shard.write("", newPriced(record.Put, "a", 1), newPriced(record.Put, "b", 1), newPriced(record.Put, "c", 1),
-		newPriced(record.Put, "a", 2), newPriced(record.Patch, "b", 2), newDelete("a"), newPriced(record.Put, "d", 1))
+	result := shard.write("", newPriceOperation(record.Put, "a", 1), newPriceOperation(record.Put, "b", 1), newPriceOperation(record.Put, "c", 1),
+		newPriceOperation(record.Put, "a", 2), newPriceOperation(record.Patch, "b", 2), newDelete("a"), newPriceOperation(record.Put, "d", 1))
 	require.Equal(t, map[int]apierror.Code{2: apierror.CapacityExceeded}, listErrorCodes(result))
 
 	shard.header.KeywordsFull = true
 	keywordEdit := machinetest.NewOperation(record.Patch, "b")
 	keywordEdit.Fields = keywordEdit.Fields.Append(1, record.NewKeyword("new"))
-	require.Equal(t, map[int]apierror.Code{1: apierror.CapacityExceeded}, listErrorCodes(shard.write("", newPriced(record.Patch, "d", 3), keywordEdit)))
+	require.Equal(t, map[int]apierror.Code{1: apierror.CapacityExceeded}, listErrorCodes(shard.write("", newPriceOperation(record.Patch, "d", 3), keywordEdit)))
 
 	shard.header.DiskFull = true
-	require.Equal(t, map[int]apierror.Code{0: apierror.CapacityExceeded}, listErrorCodes(shard.write("", newPriced(record.Patch, "d", 4), newDelete("b"))))
+	require.Equal(t, map[int]apierror.Code{0: apierror.CapacityExceeded}, listErrorCodes(shard.write("", newPriceOperation(record.Patch, "d", 4), newDelete("b"))))
 }
 
 func TestPurgeSparesARenewedRecord(t *testing.T) {
 	shard := newTestShard(t)
-	shard.write("", newPriced(record.Put, "expired", 1), newPriced(record.Put, "renewed", 1), newPriced(record.Put, "late", 1))
-	shard.write("", newPriced(record.Patch, "renewed", 900))
+	shard.write("", newPriceOperation(record.Put, "expired", 1), newPriceOperation(record.Put, "renewed", 1), newPriceOperation(record.Put, "late", 1))
+	shard.write("", newPriceOperation(record.Patch, "renewed", 900))
 	filter := record.Filter{{Field: 0, Upper: record.Bound{Value: record.NewInt64(50)}}}
 	shard.apply(&statemachine.Purge{ID: 7, Filter: filter, Keys: []record.Key{record.NewKey("expired"), record.NewKey("renewed")}, Done: true})
 	shard.apply(&statemachine.Purge{ID: 7, Filter: filter, Keys: []record.Key{record.NewKey("late")}})
@@ -169,7 +169,7 @@ func TestSplitCarriesVersionsResultsAndChanges(t *testing.T) {
 	parent := newTestShard(t)
 	var all, upper []record.Operation
 	for i := range 40 {
-		operation := newPriced(record.Put, fmt.Sprint("m", i), 1)
+		operation := newPriceOperation(record.Put, fmt.Sprint("m", i), 1)
 		if all = append(all, operation); operation.Key.Hash() >= 1<<63 {
 			upper = append(upper, operation)
 		}
@@ -202,7 +202,7 @@ func TestResultsOfOneKeyAreStoredInBoundedValues(t *testing.T) {
 	generatePuts := func(batchIndex int, price int64) []record.Operation {
 		operations := make([]record.Operation, record.MaxBatchSize)
 		for i := range operations {
-			operations[i] = newPriced(record.Put, fmt.Sprint(batchIndex, "-", i/2), price)
+			operations[i] = newPriceOperation(record.Put, fmt.Sprint(batchIndex, "-", i/2), price)
 		}
 		return operations
 	}

@@ -2,20 +2,16 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/keydir"
 )
 
 const (
-	maintenanceInterval = time.Second
 	// relocationBytes bounds what the cleaner copies in one commit.
 	relocationBytes = 128 << 10
 
@@ -33,51 +29,6 @@ const (
 	debtDelay          = 10 * time.Second
 	debtRiseTime       = 30 * time.Second
 )
-
-// maintenance is the state of the goroutine that checkpoints and cleans.
-type maintenance struct {
-	wakeups chan struct{}
-	// replayStart is the position of the checkpoint on disk.
-	replayStart     datalog.Position
-	checkpointBytes atomic.Uint64
-	behindSince     atomic.Pointer[time.Time]
-}
-
-func (m *maintenance) getDebt() float64 {
-	if since := m.behindSince.Load(); since != nil {
-		return min(max(float64(time.Since(*since)-debtDelay)/float64(debtRiseTime), 0), 1)
-	}
-	return 0
-}
-
-func (s *Store) runMaintenance() {
-	for cmp.Or(s.ctx.Err(), s.getFailure()) == nil {
-		hasCleaned, err := s.runMaintenanceStep()
-		if s.checkError(err) != nil && s.ctx.Err() == nil {
-			s.config.Logger.Warn("could not checkpoint or clean the store", "error", err)
-			concurrent.Sleep(s.ctx, retryDelay)
-		} else if !hasCleaned {
-			select {
-			case <-s.maintenance.wakeups:
-			case <-time.After(concurrent.GetTickDelay(maintenanceInterval)):
-			case <-s.ctx.Done():
-			}
-		}
-	}
-}
-
-// runMaintenanceStep cleans even if the checkpoint fails, to free a full disk.
-func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
-	if s.isCheckpointDue() {
-		err = s.saveCheckpoint()
-	}
-	var cleanError error
-	segment, hasCleaned := s.selectSegment()
-	if hasCleaned {
-		cleanError = s.cleanSegment(segment)
-	}
-	return hasCleaned, errors.Join(err, cleanError, s.log.RemoveRetired(s.isSegmentPinned), s.results.CompactDeleted(s.ctx))
-}
 
 func (s *Store) isSegmentPinned(segment datalog.Segment) bool {
 	return s.pins.containsFunc(func(pinned *pin) bool {

@@ -69,7 +69,8 @@ func (s *Store) pinDurable() *pin {
 	return s.pins.add(&pin{version: s.flusher.durable.version})
 }
 
-// exceedsUnflushed reports whether factor times a flush's worth awaits one.
+// exceedsUnflushed reports whether the unflushed data has reached factor times
+// flushBytes or flushResultBytes.
 func (s *Store) exceedsUnflushed(factor int) bool {
 	return s.flusher.appendedBytes.Load()-s.flusher.flushedBytes.Load() >= int64(factor)*flushBytes ||
 		s.results.GetBufferedBytes() >= factor*flushResultBytes

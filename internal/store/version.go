@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -127,4 +128,15 @@ func undoUpdates(entries []keydir.Entry, node, latest *undoNode, keyRange record
 		_, isAdded := slices.BinarySearchFunc(added, entry, keydir.Entry.Compare)
 		return isAdded
 	})
+}
+
+func (v *version) listStates() (states []*ShardState, err error) {
+	for _, id := range slices.Sorted(maps.Keys(v.states)) {
+		state, err := decodeShardState(v.states[id])
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, state)
+	}
+	return states, nil
 }

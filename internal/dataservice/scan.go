@@ -15,7 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/shard"
 )
 
-// scanQueueTimeout is how long a query waits for its turn before it is refused.
+// scanQueueTimeout is how long a query waits for Service.scans before it is refused.
 const scanQueueTimeout = 500 * time.Millisecond
 
 // scopePart is one replica's share of a requested range.

@@ -1,15 +1,11 @@
 package request
 
 import (
+	"strings"
+
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/record"
 )
-
-func newSchemaError(code apierror.Code, format string, arguments ...any) error {
-	err := apierror.New(code, format, arguments...)
-	err.DependsOnSchema = true
-	return err
-}
 
 // findIndexedField is findField for a field that a query filters or sorts by.
 func findIndexedField(schema *record.Schema, parameter, name string) (record.Field, error) {
@@ -22,4 +18,16 @@ func findIndexedField(schema *record.Schema, parameter, name string) (record.Fie
 		err = newSchemaError(apierror.InvalidArgument, "%s names the field %q, whose index was dropped; `lagbound index add %s %s` builds it again", parameter, name, name, field.Type)
 	}
 	return field, err
+}
+
+func findField(schema *record.Schema, parameter, name string) (record.Field, error) {
+	if field, found := schema.FindField(name); found {
+		return field, nil
+	}
+	names := make([]string, len(schema.Fields))
+	for i, field := range schema.Fields {
+		names[i] = field.Name
+	}
+	return record.Field{}, newSchemaError(apierror.InvalidArgument, "%s names the undeclared field %.64q, expected one of [%s]",
+		parameter, name, strings.Join(names, ", "))
 }

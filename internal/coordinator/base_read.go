@@ -1,0 +1,166 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/routing"
+)
+
+const (
+	// typicalRecordBytes is the size, without the embedding, that the first round
+	// of a read allows for each record.
+	typicalRecordBytes = 2 << 10
+	// maxRoundBytes bounds the responses of one round.
+	maxRoundBytes = 4 << 20
+	// roundCopies counts a round's responses and the copies that visit makes of them.
+	roundCopies = 2
+)
+
+// baseRead describes a read of base records.
+type baseRead struct {
+	keys          []record.Key
+	withEmbedding bool
+	distanceFrom  record.Embedding
+	// assignments are the nodes to ask first, and cover all keys. Nil lets the
+	// router choose.
+	assignments []routing.Assignment
+	// startTokens holds the token of each assignment's node.
+	startTokens [][]byte
+}
+
+// findStartToken returns the token of the node that key is assigned to, or nil.
+func (r *baseRead) findStartToken(key record.Key) []byte {
+	for i, token := range r.startTokens {
+		if routing.ContainsKey(r.assignments[i].Ranges, key) {
+			return token
+		}
+	}
+	return nil
+}
+
+// readReply is one node's records, with the indexes in baseRead.keys that it was asked for.
+type readReply struct {
+	indexes []int
+	records []*peerpb.StoredRecord
+}
+
+// recordVisitor receives the record of baseRead.keys[index], both decoded and as stored.
+type recordVisitor func(index int, base record.Record, stored *peerpb.StoredRecord) error
+
+// readRecords calls visit for each key whose record exists. It reads in rounds
+// of bounded size, so that visit can charge or drop records as they arrive.
+func (s *session) readRecords(ctx context.Context, read baseRead, visit recordVisitor) error {
+	pending, isRead := make([]int, len(read.keys)), make([]bool, len(read.keys))
+	for i := range pending {
+		pending[i] = i
+	}
+	recordBytes := typicalRecordBytes
+	if read.withEmbedding {
+		recordBytes += 4 * s.schema.Dimensions
+	}
+	roundBytes := int(min(maxRoundBytes, s.memory.budget.Limit()/8/roundCopies))
+	for ; len(pending) > 0; recordBytes = roundBytes {
+		if readCount := len(read.keys) - len(pending); readCount > 0 {
+			if err := s.memory.checkRoomForResponse(s.memory.usedBytes * int64(len(read.keys)) / int64(readCount)); err != nil {
+				return err
+			}
+		}
+		recordBytes = max(1, min(recordBytes, roundBytes/len(pending), 2*record.MaxPayloadBytes))
+		if err := s.memory.reserveHeadroom(roundCopies * recordBytes * len(pending)); err != nil {
+			return err
+		}
+		parts, failures := s.readRound(ctx, read, pending, recordBytes)
+		if err := s.checkFailures(failures); err != nil {
+			return err
+		}
+		for _, part := range parts {
+			for i, stored := range part.Response.records {
+				index := part.Response.indexes[i]
+				if !routing.ContainsKey(part.Ranges, read.keys[index]) {
+					continue
+				}
+				isRead[index] = true
+				if err := visitStoredRecord(index, stored, visit); err != nil {
+					return err
+				}
+			}
+		}
+		// A call that lost to a hedge may still be reading pending.
+		pending = slices.DeleteFunc(slices.Clone(pending), func(index int) bool { return isRead[index] })
+	}
+	return nil
+}
+
+func visitStoredRecord(index int, stored *peerpb.StoredRecord, visit recordVisitor) error {
+	if len(stored.GetRecord()) == 0 {
+		return nil
+	}
+	base, err := decodeStoredRecord(stored)
+	if err != nil {
+		return err
+	}
+	return visit(index, base, stored)
+}
+
+func decodeStoredRecord(stored *peerpb.StoredRecord) (record.Record, error) {
+	base, err := record.DecodeRecord(stored.GetRecord())
+	if err != nil {
+		err = newMalformedResponseError("records")
+	}
+	return base, err
+}
+
+// readRound reads as many of the pending keys as fit in recordBytes for each.
+func (s *session) readRound(ctx context.Context, read baseRead, pending []int, recordBytes int) ([]routing.Part[readReply], []routing.Failure) {
+	assignments := s.assignKeys(read, pending)
+	gather := routing.Gather[readReply]{
+		Router: s.router, PassesBarrier: true, CallTimeout: retryTimeout, RetryTimeout: s.retryTimeout,
+		Budget: s.memory.budget, HedgeBytes: int64(recordBytes * len(pending) / max(1, len(assignments))),
+		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (readReply, []*peerpb.Refusal, error) {
+			reply := readReply{indexes: slices.DeleteFunc(slices.Clone(pending), func(index int) bool {
+				return !routing.ContainsKey(ranges, read.keys[index])
+			})}
+			if len(reply.indexes) == 0 {
+				return reply, nil, nil
+			}
+			message := &peerpb.ReadRequest{
+				Keys:          make([]byte, 0, len(reply.indexes)*record.KeySize),
+				WithEmbedding: read.withEmbedding, DistanceFrom: read.distanceFrom, MaxBytes: uint32(recordBytes * len(reply.indexes)),
+				StartToken: read.findStartToken(read.keys[reply.indexes[0]]),
+			}
+			for _, index := range reply.indexes {
+				message.Keys = append(message.Keys, read.keys[index][:]...)
+			}
+			response, err := client.Read(ctx, message)
+			reply.records = response.GetRecords()
+			if err == nil && (len(reply.records) > len(reply.indexes) || len(reply.records)+len(response.Refusals) == 0) {
+				err = newMalformedResponseError("records")
+			}
+			return reply, response.GetRefusals(), err
+		},
+	}
+	return gather.Run(ctx, assignments)
+}
+
+// assignKeys returns assignments for the shards of the pending keys only.
+func (s *session) assignKeys(read baseRead, pending []int) []routing.Assignment {
+	if len(read.assignments) == 1 {
+		return read.assignments
+	}
+	if read.assignments != nil {
+		return slices.DeleteFunc(slices.Clone(read.assignments), func(assignment routing.Assignment) bool {
+			return !slices.ContainsFunc(pending, func(index int) bool { return routing.ContainsKey(assignment.Ranges, read.keys[index]) })
+		})
+	}
+	table := s.router.GetTable()
+	var ranges []record.Range
+	for _, index := range pending {
+		if key := read.keys[index]; !routing.ContainsKey(ranges, key) {
+			ranges = append(ranges, table.FindShard(key.Hash()).Range)
+		}
+	}
+	return s.router.Assign(ranges)
+}

@@ -1,0 +1,50 @@
+package coordinator
+
+import (
+	"context"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/routing"
+)
+
+// Count counts the records that match a filter.
+func (c *Coordinator) Count(ctx context.Context, message *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	selection, err := request.ParseSelection(session.schema, message)
+	if err != nil {
+		return nil, err
+	}
+	return session.countMatches(ctx, &selection)
+}
+
+func (s *session) countMatches(ctx context.Context, selection *request.Selection) (*lagboundv1.CountResponse, error) {
+	// Counted rows are not validated against the base store, so only an index that
+	// has caught up counts no deleted record.
+	selection.Strong = true
+	var count uint64
+	missingShards, err := s.runOnAvailableShards(ctx, selection, func(assignments []routing.Assignment) error {
+		gather := routing.Gather[uint64]{
+			Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
+			Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (uint64, []*peerpb.Refusal, error) {
+				response, err := client.Count(ctx, &peerpb.CountRequest{Scope: newScope(selection, ranges)})
+				return response.GetCount(), response.GetRefusals(), err
+			},
+		}
+		parts, failures := gather.Run(ctx, assignments)
+		count = 0
+		for _, part := range parts {
+			count += part.Response
+		}
+		return s.checkFailures(failures)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.CountResponse{Count: count, MissingShards: missingShards}, nil
+}

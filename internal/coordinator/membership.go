@@ -1,0 +1,31 @@
+package coordinator
+
+import (
+	"context"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/apierror"
+)
+
+// Init creates the cluster.
+func (c *Coordinator) Init(ctx context.Context, message *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
+	created, err := c.cluster.Init(ctx, message)
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return &lagboundv1.InitResponse{Created: created}, nil
+}
+
+// Decommission returns once the named node holds no replica.
+func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	if message.Name == "" {
+		return nil, apierror.New(apierror.InvalidArgument, "name is empty, expected the name of a node")
+	}
+	if err := c.cluster.Decommission(ctx, message.Name); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return &lagboundv1.DecommissionResponse{}, nil
+}

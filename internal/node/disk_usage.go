@@ -1,0 +1,45 @@
+package node
+
+const (
+	// Below the smaller of minFreeBytes and 1/minFreeDivisor of the disk, only
+	// deletes are accepted, which leaves room for compactions and a checkpoint.
+	minFreeBytes   = 2 << 30
+	minFreeDivisor = 10
+)
+
+func (d *dataDirectory) isFull() bool { return d.isBelowReserve(1) }
+
+// isLow reports that the change feed must give up its retention, before writes fail.
+func (d *dataDirectory) isLow() bool { return d.isBelowReserve(2) }
+
+// limitRetention lowers maxBytes to a share of the disk that leaves room for
+// records, checkpoints and the Raft log.
+func (d *dataDirectory) limitRetention(maxBytes int64) int64 {
+	const retentionDivisor = 4
+	if usage, err := d.fs.GetDiskUsage(d.root); err == nil {
+		return min(maxBytes, int64(usage.TotalBytes/retentionDivisor))
+	}
+	return maxBytes
+}
+
+// isBelowReserve returns false on a file system that does not report its usage.
+func (d *dataDirectory) isBelowReserve(factor uint64) bool {
+	usage, err := d.fs.GetDiskUsage(d.root)
+	return err == nil && usage.AvailBytes < factor*min(minFreeBytes, usage.TotalBytes/minFreeDivisor)
+}
+
+// measureLogAndCheckpoint returns their size in bytes. It skips the files that
+// cannot be read, since they are deleted and replaced meanwhile.
+func (d *dataDirectory) measureLogAndCheckpoint() (byteCount uint64) {
+	paths := []string{d.getPath(checkpointName), d.getPath(spareCheckpointName)}
+	names, _ := d.fs.List(d.getPath(raftName))
+	for _, name := range names {
+		paths = append(paths, d.fs.PathJoin(d.getPath(raftName), name))
+	}
+	for _, path := range paths {
+		if info, err := d.fs.Stat(path); err == nil {
+			byteCount += uint64(info.Size())
+		}
+	}
+	return byteCount
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+var (
+	identityFormat   = safefile.Format{Name: "identity", Version: 1}
+	retirementFormat = safefile.Format{Name: "retirement", Version: 1}
+)
+
+// identity ties a node ID to one history of one disk.
+type identity struct {
+	Name   string           `json:"name"`
+	NodeID transport.NodeID `json:"node_id"`
+}
+
+func (d *dataDirectory) readIdentity(path string) (stored identity, err error) {
+	content, err := safefile.ReadBytes(d.fs, path, identityFormat)
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	return stored, err
+}
+
+// loadIdentity reads the identity, or chooses a new one if the directory is
+// empty or retired. It returns safefile.ErrCorrupt if part of the data is missing.
+func (d *dataDirectory) loadIdentity(name string) error {
+	_, err := d.fs.Stat(d.getPath(retirementName))
+	if err == nil {
+		return d.startIdentity(name)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if d.identity, err = d.readIdentity(d.getPath(identityName)); errors.Is(err, fs.ErrNotExist) {
+		if state, err := d.readClusterState(); state != nil {
+			return fmt.Errorf("%w: %s is missing", safefile.ErrCorrupt, d.getPath(identityName))
+		} else if err != nil {
+			return err
+		}
+		return d.startIdentity(name)
+	} else if err != nil {
+		return err
+	}
+	if d.identity.Name != name {
+		return fmt.Errorf("--name is %q, but --data-dir %s belongs to node %q", name, d.root, d.identity.Name)
+	}
+	for _, part := range []string{raftName, storeName} {
+		entries, err := d.fs.List(d.getPath(part))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if len(entries) == 0 {
+			return fmt.Errorf("%w: %s is missing or empty", safefile.ErrCorrupt, d.getPath(part))
+		}
+	}
+	return nil
+}
+
+func (d *dataDirectory) startIdentity(name string) error {
+	current := d.fs.PathJoin(d.root, currentName)
+	if _, err := d.fs.Stat(current); err == nil {
+		retired := retiredPrefix + time.Now().UTC().Format("20060102T150405.000")
+		if err := d.fs.Rename(current, d.fs.PathJoin(d.root, retired)); err != nil {
+			return err
+		}
+	}
+	d.identity, d.isNew = identity{Name: name, NodeID: transport.NodeID(rand.Uint64() | 1)}, true
+	return safefile.CreateDirectory(d.fs, current)
+}
+
+// saveIdentity is called once the other parts of the data exist, and before the
+// node sends any message.
+func (d *dataDirectory) saveIdentity() error {
+	if !d.isNew {
+		return nil
+	}
+	content, err := json.Marshal(d.identity)
+	if err != nil {
+		return err
+	}
+	return safefile.WriteBytes(d.fs, d.getPath(identityName), identityFormat, content)
+}
+
+// retireIdentity makes the next start set the data aside and take a new identity.
+func (d *dataDirectory) retireIdentity(reason error) error {
+	return safefile.WriteBytes(d.fs, d.getPath(retirementName), retirementFormat, []byte(reason.Error()))
+}
+
+// wasReplacedIn reports whether the retired data at path is that of a node which has
+// left the cluster with the given state. Any other data may be the last copy of a shard.
+func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
+	if stored, err := d.readIdentity(d.fs.PathJoin(path, identityName)); err == nil {
+		return state.HasDeparted(stored.NodeID)
+	}
+	stored, err := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName))
+	if err != nil || stored == nil {
+		return false
+	}
+	previous := stored.FindNodeByName(d.identity.Name)
+	return previous != nil && state.HasDeparted(previous.ID)
+}
+
+// pruneRetired deletes the data of the earlier identities that state has replaced,
+// except for the newest one's Raft log, which is the evidence if a restored disk ever voted.
+func (d *dataDirectory) pruneRetired(state *cluster.State) error {
+	names, err := d.fs.List(d.root)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, retiredPrefix) || !d.wasReplacedIn(state, d.fs.PathJoin(d.root, name))
+	})
+	slices.Sort(names)
+	for i, name := range names {
+		path := d.fs.PathJoin(d.root, name)
+		if i < len(names)-1 {
+			err = errors.Join(err, d.fs.RemoveAll(path))
+		} else {
+			for _, pruned := range []string{storeName, checkpointName, spareCheckpointName} {
+				err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(path, pruned)))
+			}
+		}
+	}
+	return err
+}

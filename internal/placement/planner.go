@@ -1,0 +1,146 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// usage is what the shards demand of one node.
+type usage struct {
+	// fraction sums the shards whose Target has the node.
+	fraction float64
+	// recordCount also includes the replicas that are still leaving.
+	recordCount uint64
+	moveCount   int
+}
+
+// planner holds the indexes that one decision derives from a Cluster.
+type planner struct {
+	*Cluster
+	nodesByID map[NodeID]*Node
+	// eligible lists the nodes that should hold replicas.
+	eligible []*Node
+	usage    map[NodeID]*usage
+	// zoneLimit is the fewest replicas of a shard that some zone must hold.
+	zoneLimit int
+	copysets  map[int]*copyset
+	// hasMoved marks the shards whose Target this decision has changed.
+	hasMoved map[*Shard]bool
+}
+
+func newPlanner(cluster *Cluster) *planner {
+	p := &planner{Cluster: cluster, nodesByID: map[NodeID]*Node{}, usage: map[NodeID]*usage{}, hasMoved: map[*Shard]bool{}, zoneLimit: 1}
+	for i := range cluster.Nodes {
+		node := &cluster.Nodes[i]
+		p.nodesByID[node.ID], p.usage[node.ID] = node, &usage{}
+		if p.isEligible(node.ID) {
+			p.eligible = append(p.eligible, node)
+		}
+	}
+	for p.zoneLimit < p.ReplicaCount && countUsableNodes(p.eligible, p.zoneLimit) < p.ReplicaCount {
+		p.zoneLimit++
+	}
+	for i := range cluster.Shards {
+		p.addUsage(&cluster.Shards[i])
+	}
+	return p
+}
+
+func (p *planner) addUsage(shard *Shard) {
+	isMoving := !shard.isSettled(0) && p.canProgress(shard)
+	for _, id := range listHolders(shard) {
+		nodeUsage := p.usage[id]
+		if nodeUsage == nil {
+			continue
+		}
+		nodeUsage.recordCount += shard.RecordCount
+		if slices.Contains(shard.Target, id) {
+			nodeUsage.fraction += shard.Fraction
+		}
+		if isMoving {
+			nodeUsage.moveCount++
+		}
+	}
+}
+
+// canProgress reports whether shard can reach its Target with the live nodes.
+// Other shards do not count as moves, so that they cannot block repairs.
+func (p *planner) canProgress(shard *Shard) bool {
+	return p.countLive(shard.Target) == len(shard.Target) && p.hasQuorum(shard)
+}
+
+func listHolders(shard *Shard) []NodeID {
+	holders := slices.Concat(shard.Target, shard.Voters, shard.Learners)
+	slices.Sort(holders)
+	return slices.Compact(holders)
+}
+
+func (p *planner) isEligible(id NodeID) bool {
+	node := p.nodesByID[id]
+	return node != nil && !node.Decommissioning && (node.isLive() || node.Downtime < p.ReplaceAfter)
+}
+
+func (p *planner) countLive(ids []NodeID) int {
+	return countMatches(ids, func(id NodeID) bool { return p.nodesByID[id].isLive() })
+}
+
+func (p *planner) hasQuorum(shard *Shard) bool {
+	return 2*p.countLive(shard.Voters) > len(shard.Voters)
+}
+
+func (p *planner) countInZone(ids []NodeID, zone string) int {
+	return countMatches(ids, func(id NodeID) bool { return p.nodesByID[id] != nil && p.nodesByID[id].Zone == zone })
+}
+
+// getLoad returns node's share of the key space per record of capacity, after
+// adding extraFraction.
+func (p *planner) getLoad(node *Node, extraFraction float64) float64 {
+	return (p.usage[node.ID].fraction + extraFraction) / float64(node.Capacity)
+}
+
+// getFreeRecordCount returns how many more records a move may bring to node.
+func (p *planner) getFreeRecordCount(node *Node, fillLimit float64) float64 {
+	return fillLimit*float64(node.Capacity) - float64(p.usage[node.ID].recordCount)
+}
+
+// compareLoads treats loads that differ only by rounding as equal.
+func compareLoads(a, b float64) int {
+	if a <= b*(1+1e-9) && b <= a*(1+1e-9) {
+		return 0
+	}
+	return cmp.Compare(a, b)
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	default:
+		return 1
+	}
+}
+
+func countMatches[T any](elements []T, matches func(T) bool) (matchCount int) {
+	for _, element := range elements {
+		if matches(element) {
+			matchCount++
+		}
+	}
+	return matchCount
+}
+
+func listMatches[T any](elements []T, matches func(T) bool) (matched []T) {
+	for _, element := range elements {
+		if matches(element) {
+			matched = append(matched, element)
+		}
+	}
+	return matched
+}
+
+func excludeNode(ids []NodeID, excluded NodeID) []NodeID {
+	return listMatches(ids, func(id NodeID) bool { return id != excluded })
+}
