@@ -92,7 +92,7 @@ func (s *Snapshot) Get(key Key) ([]byte, error) {
 		return nil, classifyError(err)
 	}
 	value = bytes.Clone(value)
-	return value, closer.Close()
+	return value, classifyError(closer.Close()) // Only Close reports a failed read of a blob file.
 }
 
 // Scan visits the results of a group in key order.

@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ const (
 	stopSublevelCount = 40
 
 	bufferedResultBytes = 100
+	// maxManifestBytes bounds what each Flush reads for its checksum.
+	maxManifestBytes = 1 << 20
 
 	// compactionTimeout ends CompactDeleted on a full disk, where Pebble retries forever.
 	compactionTimeout = 5 * time.Second
@@ -69,9 +72,10 @@ type Config struct {
 }
 
 // Store is safe for concurrent use, except that Seal and Persist must be called
-// by one goroutine at a time, and so must CompactDeleted.
+// by one goroutine at a time, and so must CompactDeleted and Flush.
 type Store struct {
-	db *pebble.DB
+	db       *pebble.DB
+	manifest *manifestVerifier
 
 	mutex sync.Mutex
 	// active holds the results since the last Seal, and sealed the earlier ones
@@ -86,8 +90,13 @@ type Store struct {
 
 // Open opens or creates the store in config.Directory, and locks it.
 func Open(config Config) (*Store, error) {
+	manifest := &manifestVerifier{fs: config.FS, directory: config.Directory}
+	if err := errors.Join(manifest.verifyChecksum(), removeOptionsFiles(config)); err != nil {
+		return nil, err
+	}
+	filesystem := &pebbleFS{FS: config.FS, config: config}
 	options := &pebble.Options{
-		FS:                 config.FS,
+		FS:                 filesystem,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		ErrorIfNotExists:   config.MustExist,
@@ -99,9 +108,17 @@ func Open(config Config) (*Store, error) {
 		L0StopWritesThreshold:       stopSublevelCount,
 		LBaseMaxBytes:               8 * config.MemtableBytes,
 		Logger:                      pebbleLogger{config},
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			config.OnFailure(fmt.Errorf("%w: %s: %w", safefile.ErrCorrupt, info.Path, info.Details))
-		}},
+		MaxManifestFileSize:         maxManifestBytes,
+		EventListener: &pebble.EventListener{
+			ManifestCreated: manifest.handleCreation,
+			BackgroundError: func(err error) {
+				filesystem.hasBackgroundError.Store(true)
+				config.Logger.Error("background work on the saved results failed, and will be retried", "error", err)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				config.OnFailure(fmt.Errorf("%w: %s: %w", safefile.ErrCorrupt, info.Path, info.Details))
+			},
+		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -113,11 +130,16 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return &Store{db: db, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil
+	if err := checkBlobFilesExist(db, config); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return &Store{db: db, manifest: manifest, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil
 }
 
 func classifyError(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+	// Pebble's error for a truncated table has no type.
+	isTruncated := err != nil && strings.Contains(err.Error(), "object size mismatch")
+	if isTruncated || pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", safefile.ErrCorrupt, err)
 	}
 	return err
@@ -234,7 +256,12 @@ func (s *Store) ListGroups() (groups []Group, err error) {
 }
 
 // Flush makes the persisted results durable without the caller's log.
-func (s *Store) Flush() error { return s.db.Flush() }
+func (s *Store) Flush() error {
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	return s.manifest.saveChecksum()
+}
 
 // GetLoad returns the size on disk, and a debt that rises from 0 to 1 as Pebble
 // approaches a write stall.

@@ -1,0 +1,151 @@
+package resultstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/safefile"
+)
+
+const (
+	tableSuffix = ".sst"
+	blobSuffix  = ".blob"
+	// retryDelay follows a failed flush or compaction, which Pebble repeats at once.
+	retryDelay = 500 * time.Millisecond
+)
+
+// pebbleFS corrects Pebble's handling of file errors (journal/library-contracts.md).
+type pebbleFS struct {
+	vfs.FS
+	config Config
+	// hasBackgroundError delays the next table.
+	hasBackgroundError atomic.Bool
+}
+
+// Create applies retryDelay, because Pebble's event listeners run under its mutex.
+func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(path, tableSuffix) && p.hasBackgroundError.Swap(false) {
+		time.Sleep(retryDelay)
+	}
+	file, err := p.FS.Create(path, category)
+	if err == nil && strings.HasSuffix(path, blobSuffix) {
+		file = blobFile{file, pebbleLogger{p.config}}
+	}
+	return file, err
+}
+
+// Open reports a damaged blob footer, for which Pebble would panic.
+func (p *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(path, blobSuffix) {
+		err := p.checkBlobFooter(path)
+		if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+			// The cause is not wrapped, so that Pebble does not recognize it.
+			err = fmt.Errorf("%w: %s: %s", safefile.ErrCorrupt, path, err.Error())
+			p.config.OnFailure(err)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return p.FS.Open(path, options...)
+}
+
+func (p *pebbleFS) checkBlobFooter(path string) error {
+	file, err := p.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close() // It is the only resource of the readers below.
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
+}
+
+// blobFile returns no error from a write. Pebble would panic for one near the end of the
+// file, and otherwise leave the partial file on disk after each attempt.
+type blobFile struct {
+	vfs.File
+	logger pebbleLogger
+}
+
+// Write waits while the disk is full.
+func (f blobFile) Write(data []byte) (int, error) {
+	for remaining := data; ; time.Sleep(retryDelay) {
+		count, err := f.File.Write(remaining)
+		if !errors.Is(err, syscall.ENOSPC) {
+			return len(data), f.stopOnError(err)
+		}
+		f.logger.Errorf("a write of saved results failed, and will be retried: %v", err)
+		remaining = remaining[count:]
+	}
+}
+
+func (f blobFile) SyncData() error { return f.stopOnError(f.File.SyncData()) }
+func (f blobFile) Close() error    { return f.stopOnError(f.File.Close()) }
+
+func (f blobFile) stopOnError(err error) error {
+	if err != nil {
+		f.logger.Fatalf("write a blob file of saved results: %v", err)
+	}
+	return err
+}
+
+// checkBlobFilesExist complements Pebble's check of its tables. Its first read of a
+// missing blob file would panic.
+func checkBlobFilesExist(db *pebble.DB, config Config) error {
+	// A compaction may add or delete files during the listing.
+	before, beforeErr := listBlobFiles(db)
+	names, listErr := config.FS.List(config.Directory)
+	after, afterErr := listBlobFiles(db)
+	if err := errors.Join(beforeErr, listErr, afterErr); err != nil {
+		return err
+	}
+	for name := range before {
+		if after[name] && !slices.Contains(names, name) {
+			return fmt.Errorf("%w: %s is missing", safefile.ErrCorrupt, config.FS.PathJoin(config.Directory, name))
+		}
+	}
+	return nil
+}
+
+// listBlobFiles returns the names that tables refer to. A file's ID is its number,
+// because a TargetGarbageRatio of 1 turns off rewrites.
+func listBlobFiles(db *pebble.DB) (map[string]bool, error) {
+	levels, err := db.SSTables()
+	names := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		for _, id := range table.GetBlobReferenceFiles() {
+			names[fmt.Sprintf("%06d%s", uint64(id), blobSuffix)] = true
+		}
+	}
+	return names, err
+}
+
+// removeOptionsFiles deletes Pebble's record of its options, which holds no data. Pebble
+// writes it again, and would refuse to open with a damaged one.
+func removeOptionsFiles(config Config) error {
+	names, err := config.FS.List(config.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, config.FS.Remove(config.FS.PathJoin(config.Directory, name)))
+		}
+	}
+	return err
+}
