@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -32,6 +33,9 @@ type devCommand struct {
 func (c *devCommand) Run(ctx context.Context, streams *streams) (err error) {
 	request, err := c.buildInitRequest(streams)
 	if err != nil {
+		return err
+	}
+	if err := c.checkStoredNodes(); err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE)
@@ -82,6 +86,23 @@ func (c *devCommand) buildInitRequest(streams *streams) (*lagboundv1.InitRequest
 		return nil, newInvalidArgument("--nodes is %d, expected at least --replicas and --expect-nodes: %d", c.Nodes, max(request.Replicas, request.ExpectNodes))
 	}
 	return request, nil
+}
+
+// checkStoredNodes rejects a --nodes that leaves the cluster in --data-dir without a majority.
+func (c *devCommand) checkStoredNodes() error {
+	if c.DataDir == "" {
+		return nil
+	}
+	storedCount := 0
+	for ; ; storedCount++ {
+		if _, err := os.Stat(filepath.Join(c.DataDir, fmt.Sprint("n", storedCount+1))); err != nil {
+			break
+		}
+	}
+	if 2*c.Nodes <= storedCount {
+		return newInvalidArgument("--nodes is %d, but --data-dir %s holds %d nodes; expected --nodes %[3]d, or no directories of decommissioned nodes", c.Nodes, c.DataDir, storedCount)
+	}
+	return nil
 }
 
 // prepareCluster initializes the cluster if it is new, loads the sample, and prints the instructions.

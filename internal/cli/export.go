@@ -7,10 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transfer"
 	"github.com/lagbound/lagbound/internal/transfer/rowformat"
@@ -41,7 +44,10 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 	if err := c.overrideFilter(streams, &config.Filter); err != nil {
 		return err
 	}
-	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema) (err error) {
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, warnings []string) (err error) {
+		if i := slices.IndexFunc(warnings, cluster.IsRestoreWarning); i >= 0 {
+			return apierror.New(apierror.Unavailable, "the export would be incomplete: %s", warnings[i])
+		}
 		config.Cluster, config.Schema = connection, schema
 		// The count also validates the filter before a file is created.
 		total, err := connection.Count(ctx, &lagboundv1.CountRequest{Filter: config.Filter})

@@ -50,7 +50,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr); err != nil {
 		return err
 	}
-	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema) (err error) {
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, _ []string) (err error) {
 		config.Cluster, config.Schema = connection, schema
 		options := rowformat.ReadOptions{Schema: config.Schema, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns}
 		if config.Input, err = transfer.OpenInput(source, format, options); err != nil {

@@ -165,3 +165,25 @@ func TestInitCreatesClusterOnce(t *testing.T) {
 	require.Contains(t, runCommand("", "get", "a").stderr, "NOT_FOUND")
 	require.NoError(t, cluster.Stop(t.Context()))
 }
+
+func TestDevRefusesAMinorityOfTheStoredNodes(t *testing.T) {
+	directory := t.TempDir()
+	startDev(t, "--data-dir", directory).stop(t, syscall.SIGTERM)
+	result := runCommand("", "dev", "--base-port", "0", "--nodes", "1", "--data-dir", directory)
+	require.Equal(t, exitFailure, result.status)
+	require.Contains(t, result.stderr, "expected --nodes 3")
+}
+
+func TestExportRefusesAPartlyRestoredCluster(t *testing.T) {
+	dev := startDev(t, "--nodes", "1")
+	body := strings.NewReader(`{"backup_id": "b1", "schema": {"dimensions": 64, "metric": "cosine"}}`)
+	response, err := http.Post("http://"+dev.httpAddresses[0]+"/v1/restore/begin", "application/json", body)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+
+	result := runCommand("", "export")
+	require.Equal(t, exitFailure, result.status)
+	require.Contains(t, result.stderr, "backup b1 is being restored")
+	require.Contains(t, requireSuccess(t, "status"), "backup b1 is being restored")
+}

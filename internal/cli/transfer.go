@@ -38,8 +38,8 @@ func (f *transferFlags) selectFormat(path string) (rowformat.Format, error) {
 	return format, nil
 }
 
-// withCluster connects, fetches the schema, calls run and closes the connection.
-func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema) error) error {
+// withCluster connects, fetches the schema and the warnings, calls run and closes the connection.
+func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema, []string) error) error {
 	connection, err := f.connect()
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client
 	if err != nil {
 		return err
 	}
-	return run(connection, schema)
+	return run(connection, schema, status.GetWarnings())
 }
 
 // printSummary prints summary with --json, and otherwise text.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/transport"
@@ -61,6 +62,9 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 	if 2*len(liveVoters) <= len(voters) {
 		warnings = append(warnings, fmt.Sprintf(
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
+	}
+	if err := state.CheckWritable(); err != nil {
+		warnings = append(warnings, apierror.From(err, apierror.Unavailable).Message)
 	}
 	for _, node := range state.Nodes {
 		warnings = append(warnings, listNodeWarnings(node.Name, reports[node.ID])...)

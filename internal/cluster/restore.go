@@ -1,6 +1,12 @@
 package cluster
 
-import "github.com/lagbound/lagbound/internal/apierror"
+import (
+	"strings"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+)
+
+const restoreMessageSuffix = " is being restored; if that was interrupted, run `lagbound restore` again"
 
 // Restore is the restore that is in progress or has finished. Its zero value
 // means that none has begun.
@@ -17,5 +23,8 @@ func (s *State) CheckWritable() error {
 	if s.Restore.BackupID == "" || s.Restore.Done {
 		return nil
 	}
-	return apierror.New(apierror.Unavailable, "backup %s is being restored; if that was interrupted, run `lagbound restore` again", s.Restore.BackupID)
+	return apierror.New(apierror.Unavailable, "backup %s"+restoreMessageSuffix, s.Restore.BackupID)
 }
+
+// IsRestoreWarning reports whether a status warning is that of an unfinished restore.
+func IsRestoreWarning(warning string) bool { return strings.HasSuffix(warning, restoreMessageSuffix) }
