@@ -1,0 +1,72 @@
+# Review of the defaults
+
+A model that wrote none of the code reread the warnings, caveats and safety options in the docs, the commands' flags, the log
+warnings, both clients and `deploy/`, and tried the default behavior on local clusters of 1 to 6 nodes. Figures are from shared
+cores of an AMD EPYC VM.
+
+## Faults fixed
+
+Each test failed before its fix.
+
+| fault | fix | test |
+|---|---|---|
+| A second `--filter` replaced the first, so a purge **matched 625 records instead of 14**. `LAGBOUND_FILTER` replaced a body's filter likewise. | Both are errors. | `TestAmbiguousArgumentsSendNothing` |
+| A flag without its value took the next flag, so `import --checkpoint $UNSET --dry-run` **wrote**, and `delete --idempotency-key $UNSET --if-version=1` was unconditional. | A usage error. | The same |
+| Two exports to one path shared a partial file. One exited with 0 and a **corrupt file**: 143,006 lines for 155,006 records. | The partial file is locked. | `TestConcurrentExportToOnePathIsRefused` |
+| `export --overwrite` turned mode 0600 into 0644. | It copies the owner and mode before it writes. | `TestExportKeepsThePermissionsOfTheFileThatItReplaces` |
+| An export destroyed an unrelated `FILE.partial`. | One without a checkpoint is refused. | `TestExportKeepsAPartialFileThatHasNoCheckpoint` |
+| After an interrupted restore, `export` exited with 0 and **43,520 of 155,006 records**. | `status` has a warning, and `export` refuses. | `TestExportRefusesAPartlyRestoredCluster` |
+| Ids that a spreadsheet had rounded to `1.23457E+11` **replaced each other** in a successful import. | Such a CSV id or keyword is rejected unless it is escaped. | `TestErrorsNameLineAndCause` |
+| A CSV export did not escape `SEPT2` or `3:30 PM`. | It does. | `TestCSVKeepsTextAsTextInSpreadsheets` |
+| A `bench` that was refused emptied its `--output`. | The file is truncated once there is a report. | `TestFailedBenchKeepsThePreviousReport` |
+| `dev --nodes 1` on the data of three nodes failed only after 2 minutes. | It fails at once, and names the count. | `TestDevRefusesAMinorityOfTheStoredNodes` |
+| Python: `if_version=nan` made a write **unconditional**. Infinity in a payload became `null`, a NaT field was dropped, and masked elements were stored. | They are errors. | `test_invalid_put_names_cause` |
+| Python: a DataFrame as `ids` or `payloads` stored its column names. | An error. | `test_invalid_columns_write_nothing` |
+| Python: a payload's integers beyond 64 bits were rounded, and one `1e999` made its whole page `UNAVAILABLE`. | Such responses use the standard parser. The check raises the parsing of 8.4 MB from 50-62 ms to 65-74 ms. | `test_large_payload_numbers_are_read` |
+| Python: a password in an endpoint was ignored, and quoted in connection errors. | The endpoint is refused. | `test_password_in_endpoint_is_refused_and_not_quoted` |
+
+## A schema change at another node
+
+On 6 nodes, 180 indexes were added and dropped, each followed at once by requests to another node.
+
+| request | before | after |
+|---|---|---|
+| `status` showed the old schema | 81 of 120 | 0 |
+| A query or count on the dropped index got `UNAVAILABLE`, after up to 3 s | 19 of 90 | 0 |
+| The same request was still answered, correctly | 45 of 90 | 0 |
+| A put, get, count or purge had a wrong result | 0 | 0 |
+
+The node that commits a schema change now sends it to every node, and waits up to 500 ms, before it acknowledges
+(`TestSchemaChangeReachesEveryNodeBeforeUpdateReturns`). A node that missed it refreshes when a peer reports a newer state
+(`TestCollectReportsFetchesAStateThatWasNotPublished`). The two were measured only together. A refresh in every `status`
+was rejected, since it would wait during each metadata election.
+
+## Found right
+
+| subject | tried |
+|---|---|
+| Purges | 20 empty, mistyped, contradictory or out-of-range filters. None deleted a record. |
+| Restore | A cluster with records, other dimensions or other fields is refused. One with more nodes and a further field has an identical export after an interrupted restore is repeated. |
+| Backup and export | Existing files are refused. An interrupted backup cannot be restored, and a killed export resumes without duplicates. |
+| Import | 114 variants of a CSV and a JSON Lines file. None was misread. CR line endings, title rows and formatted numbers are rejected. |
+| Numbers | Fields beyond 2^53 stay exact. NaN in an embedding or a filter is refused. |
+| Credentials | Secrets have mode 0600. No token was in a response or a debug log after malformed requests and a malformed tokens file. |
+| Data directories | Mode 0700. A second `dev` on one is refused. `bench` refuses a cluster with the sample records. |
+| Abandoned requests | After 600 dropped long polls, queries and partial bodies, a node had 233 goroutines instead of 231. |
+| Python's retries | 13,771 conditional increments across three pauses and a kill, without an error or a repeat. |
+
+Only read, with their existing tests: the refusal of addresses other than loopback, expiry of absent and zero fields, and the
+dashboard's text and integers. Not tried: S3, a real spreadsheet, and the systemd unit.
+
+## Left
+
+Each is documented, and a working program may depend on it.
+
+- An HTTP `PUT` with an empty body stores an empty record, and an import replaces whole records however few columns it has.
+- `--filter` replaces the filter of a body on the same command line.
+- While a tokens file is invalid or empty, a token that was removed from it stays valid.
+- Python stores NaN in a payload as `null`, since pandas marks missing values with it.
+- `expiry set` accepts any indexed int64 field, even `price`, whose values have all passed as Unix times.
+- Queries see part of the data during a restore.
+- `init` on an existing cluster compares only the schema, and ignores `--replicas` and `--lag-bound`.
+- Unlike the command and the Python client, the Go client sends a token without TLS to any address.
