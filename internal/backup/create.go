@@ -20,6 +20,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -27,6 +28,8 @@ const (
 	defaultPartBytes = 16 << 20
 	// maxSnapshotAttempts bounds how often one key range is started again.
 	maxSnapshotAttempts = 10
+	// A node closes a snapshot after a minute without a read.
+	defaultRenewalInterval = 15 * time.Second
 )
 
 // Config configures Create, Verify and Restore.
@@ -38,6 +41,8 @@ type Config struct {
 	Concurrency int
 	// PartBytes overrides the size at which a part ends.
 	PartBytes int
+	// RenewalInterval overrides how often a snapshot is read while a part is written.
+	RenewalInterval time.Duration
 	// OnProgress, if set, is called concurrently with the number of records done.
 	OnProgress func(doneCount, totalCount uint64)
 }
@@ -60,6 +65,9 @@ type writer struct {
 	config   Config
 	progress progress
 	backupID string
+	// partCount makes part names unique across attempts, so that a delayed write of a
+	// lost snapshot cannot replace a part of the next one.
+	partCount atomic.Int64
 	// mutex guards manifest.
 	mutex    sync.Mutex
 	manifest *Manifest
@@ -174,19 +182,35 @@ func (c *snapshotCopy) run(ctx context.Context) error {
 		}
 		isDone := page.GetNextCursor() == ""
 		if c.buffer.Len() >= cmp.Or(config.PartBytes, defaultPartBytes) || isDone && c.bufferedCount > 0 {
-			name := fmt.Sprintf("%s-%016x-%06d.part", c.writer.backupID, c.keyRange.First, len(c.parts))
-			part, err := writePart(ctx, config.Storage, name, c.buffer.Bytes(), c.bufferedCount)
-			if err != nil {
+			if err := c.flushPart(ctx, request); err != nil {
 				return err
 			}
-			c.parts, c.bufferedCount = append(c.parts, part), 0
-			c.buffer.Reset()
 		}
 		if isDone {
 			return nil
 		}
 		request = &lagboundv1.ReadBackupRequest{Cursor: page.GetNextCursor()}
 	}
+}
+
+// flushPart writes the buffered records. Meanwhile it repeats lastRequest, which keeps the snapshot open.
+func (c *snapshotCopy) flushPart(ctx context.Context, lastRequest *lagboundv1.ReadBackupRequest) error {
+	config := &c.writer.config
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for concurrent.Sleep(ctx, cmp.Or(config.RenewalInterval, defaultRenewalInterval)) {
+			_, _ = config.Client.ReadBackup(ctx, lastRequest) // The read of the next page reports a lost snapshot.
+		}
+	}()
+	name := fmt.Sprintf("%s-%016x-%06d.part", c.writer.backupID, c.keyRange.First, c.writer.partCount.Add(1)-1)
+	part, err := writePart(ctx, config.Storage, name, c.buffer.Bytes(), c.bufferedCount)
+	if err != nil {
+		return err
+	}
+	c.parts, c.bufferedCount = append(c.parts, part), 0
+	c.buffer.Reset()
+	return nil
 }
 
 func (c *snapshotCopy) addRecords(records []*lagboundv1.Record) error {

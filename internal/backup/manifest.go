@@ -118,10 +118,11 @@ func writePart(ctx context.Context, storage Storage, name string, records []byte
 		_, err := writer.Write(records)
 		return err
 	})
-	if err == nil {
-		err = storage.WriteObject(ctx, name, data.Bytes())
+	if err != nil {
+		return Part{}, err
 	}
-	return Part{Name: name, RecordCount: recordCount, SHA256: computeDigest(data.Bytes())}, err
+	part := Part{Name: name, RecordCount: recordCount, SHA256: computeDigest(data.Bytes())}
+	return part, storage.WriteObject(ctx, name, data.Bytes())
 }
 
 // readPart returns the content of a part if its digest is the manifest's.

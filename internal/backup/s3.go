@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -54,7 +56,7 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
 		return nil, errors.New("an s3:// location needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	base := &url.URL{Scheme: "https", Host: "s3." + config.Region + ".amazonaws.com"}
+	base := &url.URL{Scheme: "https", Host: getAmazonHost(config.Region)}
 	switch {
 	case config.Endpoint != "":
 		var err error
@@ -69,6 +71,17 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 	// A redirect would send the signed request to a host that the user did not name.
 	client := &http.Client{Timeout: s3RequestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return &s3Storage{config: config, location: "s3://" + strings.TrimSuffix(bucketAndPrefix, "/"), base: *base, client: client}, nil
+}
+
+func getAmazonHost(region string) string {
+	domain := "amazonaws.com"
+	switch prefix, _, _ := strings.Cut(region, "-"); prefix {
+	case "cn":
+		domain = "amazonaws.com.cn"
+	case "eusc":
+		domain = "amazonaws.eu"
+	}
+	return "s3." + region + "." + domain
 }
 
 func (s *s3Storage) String() string { return s.location }
@@ -107,6 +120,11 @@ func (s *s3Storage) send(ctx context.Context, method, name string, body []byte) 
 	}
 	digest := computeDigest(body)
 	request.Header.Set("X-Amz-Content-Sha256", digest)
+	if method == http.MethodPut {
+		// A bucket with Object Lock refuses a write without this header.
+		checksum := md5.Sum(body)
+		request.Header.Set("Content-MD5", base64.StdEncoding.EncodeToString(checksum[:]))
+	}
 	credentials := aws.Credentials{AccessKeyID: s.config.AccessKeyID, SecretAccessKey: s.config.SecretAccessKey, SessionToken: s.config.SessionToken}
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	if err := signer.SignHTTP(ctx, credentials, request, digest, "s3", s.config.Region, time.Now()); err != nil {
@@ -117,16 +135,32 @@ func (s *s3Storage) send(ctx context.Context, method, name string, body []byte) 
 		return nil, true, err
 	}
 	defer response.Body.Close()
-	if data, err = io.ReadAll(io.LimitReader(response.Body, maxObjectBytes)); err != nil || response.StatusCode == http.StatusOK {
-		return data, true, err
+	if data, err = io.ReadAll(io.LimitReader(response.Body, maxObjectBytes)); err != nil {
+		return nil, true, err
 	}
-	var failure struct{ Code, Message string }
-	if xml.Unmarshal(data, &failure) != nil {
-		return nil, response.StatusCode >= http.StatusInternalServerError, fmt.Errorf("status %s: %.200q", response.Status, data)
+	isRetryable, err = checkS3Response(response, data)
+	return data, isRetryable, err
+}
+
+// checkS3Response returns the error that a response reports. PutObject may report one with status 200.
+func checkS3Response(response *http.Response, body []byte) (isRetryable bool, err error) {
+	isOK := response.StatusCode == http.StatusOK
+	if isOK && response.Request.Method == http.MethodGet {
+		return false, nil
 	}
-	if failure.Code == "NoSuchKey" {
-		return nil, false, fs.ErrNotExist
+	var failure struct {
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
 	}
-	isRetryable = response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || failure.Code == "RequestTimeout"
-	return nil, isRetryable, fmt.Errorf("status %s: %s: %s", response.Status, failure.Code, failure.Message)
+	hasError := xml.Unmarshal(body, &failure) == nil
+	isRetryable = isOK || response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || failure.Code == "RequestTimeout"
+	switch {
+	case !hasError && isOK:
+		return false, nil
+	case !hasError:
+		return isRetryable, fmt.Errorf("status %s: %.200q", response.Status, body)
+	case failure.Code == "NoSuchKey":
+		return false, fs.ErrNotExist
+	}
+	return isRetryable, fmt.Errorf("status %s: %s: %s", response.Status, failure.Code, failure.Message)
 }

@@ -14,7 +14,7 @@ import (
 
 // Storage holds the objects of one backup. It is safe for concurrent use.
 type Storage interface {
-	// WriteObject replaces an object atomically and durably.
+	// WriteObject replaces an object atomically and durably. It may modify data.
 	WriteObject(ctx context.Context, name string, data []byte) error
 	// ReadObject returns an error that matches fs.ErrNotExist for a missing object.
 	ReadObject(ctx context.Context, name string) ([]byte, error)
