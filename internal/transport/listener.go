@@ -38,9 +38,16 @@ func (l grpcListener) Accept() (net.Conn, error) {
 type replayingConnection struct {
 	net.Conn
 	reader io.Reader
+	// cancel releases the context whose end closes the connection.
+	cancel context.CancelFunc
 }
 
 func (c replayingConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (c replayingConnection) Close() error {
+	defer c.cancel()
+	return c.Conn.Close()
+}
 
 // Serve blocks while it accepts calls, and returns nil after Close.
 func (t *Transport) Serve() error {
@@ -68,7 +75,9 @@ func (t *Transport) Serve() error {
 
 func (t *Transport) serveConnection(connection net.Conn, listener grpcListener) {
 	closeConnection := func() { _ = connection.Close() } // Fails only if already closed.
-	defer context.AfterFunc(t.ctx, closeConnection)()
+	// This also covers a gRPC connection, since Server.Stop would wait for its handshake.
+	ctx, cancel := context.WithCancel(t.ctx)
+	context.AfterFunc(ctx, closeConnection)
 	timeout := time.AfterFunc(helloTimeout, closeConnection)
 	defer timeout.Stop()
 	preface := make([]byte, len(streamPreface))
@@ -79,13 +88,13 @@ func (t *Transport) serveConnection(connection net.Conn, listener grpcListener) 
 		err = t.serveStream(newSocket(connection), timeout)
 	default:
 		select {
-		case listener.connections <- replayingConnection{connection, io.MultiReader(bytes.NewReader(preface), connection)}:
+		case listener.connections <- replayingConnection{connection, io.MultiReader(bytes.NewReader(preface), connection), cancel}:
 			return
 		case <-t.ctx.Done():
 		}
 	}
 	t.config.Logger.Debug("closed a peer connection", "address", connection.RemoteAddr(), "error", err)
-	closeConnection()
+	cancel()
 }
 
 func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {

@@ -125,6 +125,7 @@ func New(config Config) *Transport {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerPeer),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.ConnectionTimeout(helloTimeout),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),

@@ -191,3 +191,19 @@ func TestSendDoesNotBlockAndKeepsOrder(t *testing.T) {
 	sender.Close()
 	require.ErrorIs(t, receiver.Receive(nil), io.EOF)
 }
+
+// grpc.Server.Stop waits for every handshake in progress.
+func TestCloseInterruptsAGRPCHandshake(t *testing.T) {
+	node := startNode(t, Config{NodeID: 1})
+	connection, err := net.Dial("tcp", node.config.AdvertiseAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, "PRI ")
+	require.NoError(t, err)
+	_, err = connection.Read(make([]byte, 1)) // The gRPC server sends its settings.
+	require.NoError(t, err)
+	go node.Close()
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(helloTimeout/2)))
+	_, err = io.ReadAll(connection)
+	require.NoError(t, err)
+}
