@@ -39,7 +39,7 @@ func TestPlanStaysInsideTheLimit(t *testing.T) {
 		require.NoError(t, err)
 		require.Positive(t, plan.Records)
 		require.Less(t, plan.Records+plan.GoRuntime, limit)
-		require.Less(t, plan.Raft+plan.Requests+plan.Proposals, plan.GoRuntime)
+		require.Less(t, plan.Raft+plan.Requests+plan.Proposals+plan.Unindexed+plan.Scans, plan.GoRuntime*4/5)
 	}
 	_, err := NewPlan(MinLimit - 1)
 	require.ErrorContains(t, err, "at least 128 MiB")

@@ -2,6 +2,7 @@
 package architecture
 
 import (
+	"go/ast"
 	"go/parser"
 	"go/token"
 	"io/fs"
@@ -27,14 +28,19 @@ var (
 // layers maps a directory to its row in the table of packages, from 0 at the top.
 type layers map[string]int
 
-func readLayers(t *testing.T) layers {
+// readSection returns the section of docs/architecture.md with the given heading.
+func readSection(t *testing.T, heading string) string {
 	document, err := fs.ReadFile(repository, "docs/architecture.md")
 	require.NoError(t, err)
-	_, section, hasSection := strings.Cut(string(document), "\n## Packages\n")
-	require.True(t, hasSection, `docs/architecture.md has no section "Packages"`)
+	_, section, hasSection := strings.Cut(string(document), "\n## "+heading+"\n")
+	require.True(t, hasSection, "docs/architecture.md has no section %q", heading)
 	section, _, _ = strings.Cut(section, "\n## ")
+	return section
+}
+
+func readLayers(t *testing.T) layers {
 	rows := layers{}
-	for row, cell := range firstCell.FindAllStringSubmatch(section, -1) {
+	for row, cell := range firstCell.FindAllStringSubmatch(readSection(t, "Packages"), -1) {
 		for _, name := range quotedName.FindAllStringSubmatch(cell[1], -1) {
 			directory := name[1]
 			if _, err := fs.Stat(repository, directory); err != nil {
@@ -74,12 +80,16 @@ func listProductFiles(t *testing.T) (files []string) {
 	return files
 }
 
-func listModuleImports(t *testing.T, file string) (directories []string) {
+func parseFile(t *testing.T, file string) *ast.File {
 	source, err := fs.ReadFile(repository, file)
 	require.NoError(t, err)
-	parsed, err := parser.ParseFile(token.NewFileSet(), file, source, parser.ImportsOnly)
+	parsed, err := parser.ParseFile(token.NewFileSet(), file, source, parser.SkipObjectResolution)
 	require.NoError(t, err)
-	for _, imported := range parsed.Imports {
+	return parsed
+}
+
+func listModuleImports(t *testing.T, file string) (directories []string) {
+	for _, imported := range parseFile(t, file).Imports {
 		if directory, isInModule := strings.CutPrefix(strings.Trim(imported.Path.Value, `"`), modulePrefix); isInModule {
 			directories = append(directories, directory)
 		}
