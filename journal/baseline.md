@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit 8a9ff08d0834cbe50cb074e365af803ffdecdef7. It is the first version that runs the main job
+`baseline` is commit 8a9ff08d0834cbe50cb074e365af803ffdecdef7. It is the first version that runs the main job
 under the cap with a plain `go build`. It keeps base records in Pebble.
 
 Hardware: three AMD EPYC virtual machines of 8 cores and a fourth for the driver, with a round trip of

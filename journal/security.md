@@ -29,11 +29,19 @@ one as a node's. It is now refused explicitly.
 
 Three nodes and the driver on 4 cores of an AMD EPYC VM that other jobs loaded heavily (load average above 100 on 32 cores).
 
-- **End to end, TLS was not measurable.** `docs/security.md` has three alternating pairs. CPU time for the mixed run was
-  43.1 to 53.2 s in plaintext and 46.5 to 49.6 s with TLS and tokens.
+- **End to end, TLS was not measurable.** The table below has three alternating pairs of
+  `lagbound bench --nodes 3 [--secure] --records 100000 --duration 20s --rate 6000 --recall-queries 0`.
 - **A 20 s CPU profile** of one node under the same traffic, 11.78 s of samples: `crypto/tls` without its system calls
   2.5%, token checks 0.3%, request metrics 0.3%.
 - **Memory was the real cost,** and the benchmark's few connections hide it. 400 idle HTTP connections, each after a
   300 kB request and a 240 kB response, held 19 kB each in heap and stack without TLS, and 65 kB with it. The connection
   limit assumed 32 KiB, so at 512 MiB a full set of TLS connections would have taken about 30 MiB more than planned. The
   limit now counts 48 KiB more for each. The gRPC limit uses the same figure, unmeasured.
+
+| three alternating runs | plaintext | `--secure` |
+|---|---|---|
+| CPU per created record, all nodes (µs) | 194, 164, 191 | 180, 196, 166 |
+| CPU for 20 s of mixed traffic, all nodes (s) | 53.2, 43.1, 44.6 | 49.6, 46.5, 47.3 |
+| CPU per search (µs) | 1,296, 1,296, 1,218 | 1,187, 1,361, 1,262 |
+| Median write latency (ms) | 9.1, 9.7, 14.3 | 9.9, 8.4, 8.6 |
+| Peak RSS (MiB) | 174, 173, 175 | 174, 174, 174 |
