@@ -14,22 +14,46 @@ import (
 	"github.com/lagbound/lagbound/internal/inflight"
 )
 
+// prefaceBytes is a client's HTTP/2 preface and the header of its first frame.
+const prefaceBytes = 24 + 9
+
+// stopListener accepts no connection. Closing its listeners is the only sign that a
+// grpc.Server gives of a stop before it waits for all handshakes in progress.
+type stopListener struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (l stopListener) Accept() (net.Conn, error) {
+	<-l.ctx.Done()
+	return nil, net.ErrClosed
+}
+
+func (l stopListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (stopListener) Addr() net.Addr { return &net.TCPAddr{} }
+
 // limitingCredentials applies the connection limit in the handshake, which is
 // the only hook that a grpc.Server has before it allocates a transport.
 type limitingCredentials struct {
 	credentials.TransportCredentials
 	limiter *inflight.Limiter
+	// ctx ends when the server begins to stop.
+	ctx context.Context
 }
 
-func newCredentials(tlsConfig *tls.Config, limiter *inflight.Limiter) limitingCredentials {
+func newCredentials(ctx context.Context, tlsConfig *tls.Config, limiter *inflight.Limiter) limitingCredentials {
 	if tlsConfig == nil {
-		return limitingCredentials{insecure.NewCredentials(), limiter}
+		return limitingCredentials{insecure.NewCredentials(), limiter, ctx}
 	}
-	return limitingCredentials{credentials.NewTLS(tlsConfig), limiter}
+	return limitingCredentials{credentials.NewTLS(tlsConfig), limiter, ctx}
 }
 
 func (c limitingCredentials) Clone() credentials.TransportCredentials {
-	return limitingCredentials{c.TransportCredentials.Clone(), c.limiter}
+	return limitingCredentials{c.TransportCredentials.Clone(), c.limiter, c.ctx}
 }
 
 func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -37,12 +61,23 @@ func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 	if slot == nil {
 		return nil, nil, errors.New("the connection limit is reached, and no connection is idle")
 	}
+	// If grpc-go fails before it reads the preface, it may close only socket.
+	handshakeContext, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	stopAbort := context.AfterFunc(handshakeContext, func() {
+		_ = socket.Close() // Fails only if already closed.
+		slot.Remove()
+	})
+	endHandshake := func() {
+		stopAbort()
+		cancel()
+	}
 	securedSocket, authInfo, err := c.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
+		endHandshake()
 		slot.Remove()
 		return nil, nil, err
 	}
-	connection := &connection{Conn: securedSocket, AuthInfo: authInfo, socket: socket, slot: slot}
+	connection := &connection{Conn: securedSocket, AuthInfo: authInfo, socket: socket, slot: slot, endHandshake: endHandshake}
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
 	return connection, connection, nil
 }
@@ -57,6 +92,9 @@ type connection struct {
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// endHandshake is called when readBytes reaches prefaceBytes, or at Close.
+	endHandshake func()
+	readBytes    int
 	// hasBacklog is set if the latest read filled its buffer.
 	hasBacklog bool
 }
@@ -74,11 +112,17 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	count, err := c.Conn.Read(buffer)
 	c.hasBacklog = count == len(buffer)
+	if c.readBytes < prefaceBytes {
+		if c.readBytes += count; c.readBytes >= prefaceBytes {
+			c.endHandshake()
+		}
+	}
 	return count, err
 }
 
 func (c *connection) Close() error {
 	defer c.slot.Remove()
 	defer c.cancel()
+	c.endHandshake()
 	return c.Conn.Close()
 }

@@ -70,12 +70,13 @@ type server struct {
 	streamCount atomic.Int64
 }
 
-// NewServer returns a server with all its services registered.
+// NewServer returns a server with all its services registered. The caller must stop it.
 func NewServer(config Config) *grpc.Server {
 	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, inflight.GetConnectionLimit(config.Budget.Limit(), budgetBytesPerConnection, config.TLS != nil))}
 	s.limiter.AdmitWrite = config.AdmitWrite
+	ctx, cancel := context.WithCancel(context.Background())
 	grpcServer := grpc.NewServer(
-		grpc.Creds(newCredentials(config.TLS, s.limiter)),
+		grpc.Creds(newCredentials(ctx, config.TLS, s.limiter)),
 		grpc.ForceServerCodecV2(newCodec()),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -94,6 +95,7 @@ func NewServer(config Config) *grpc.Server {
 	grpcServer.RegisterService(s.wrapService(lagboundv1.Lagbound_ServiceDesc), config.Service)
 	grpcServer.RegisterService(s.wrapService(grpc_health_v1.Health_ServiceDesc), &healthServer{checkReady: config.CheckReady})
 	reflection.Register(grpcServer)
+	go func() { _ = grpcServer.Serve(stopListener{ctx, cancel}) }() // Fails only if the server has stopped.
 	return grpcServer
 }
 
