@@ -1,0 +1,65 @@
+# Library contracts
+
+A model that wrote none of the code compared Lagbound with the source of etcd raft 3.7.0, Pebble 2.1.7, grpc-go 1.85.0, the AWS
+signer 1.49.0 and the SDK's `PutObject` (`service/s3` 1.119.8). Source locations are in those modules. Each fault was reproduced before its fix.
+
+## Faults fixed
+
+| | source | fault | fix | test |
+|---|---|---|---|---|
+| 1 | raft `campaign`, `stepCandidate` | With asynchronous writes, the other votes elect a candidate before its term is durable. After a crash it won the same term again, and **replicas diverged at an acknowledged write**. | Votes are counted only after the pending writes. | `TestCandidateLeadsOnlyAfterItsTermIsStored` |
+| 2 | raft `send` | A vote request named entries that a crash could still discard. No wrong answer was shown. | It waits for them. | `TestVoteIsRequestedOnlyForStoredEntries` |
+| 3 | Pebble `versionSet.load` | An invalid manifest record ends the manifest without an error. **Flushed results were lost**, so that one replica would apply a retry again. | Each flush saves the manifest's checksum in `manifest-checksum`. | `TestDamageIsReportedAsCorruption` |
+| 4 | Pebble `findOrCreateBlob` | A damaged blob footer or a missing blob file **panicked** at each read of it. | Both are checked before Pebble reads them. | The same |
+| 5 | Pebble `checkConsistency`, `getInternal` | A truncated table, or a damaged blob value in a snapshot, gave an error that started no repair. | Both are corruption. | The same |
+| 6 | Pebble `Open` | A damaged `OPTIONS` file stopped the start. | It is deleted first. Pebble writes it again. | `TestDamagedOptionsFileIsIgnored` |
+| 7 | Pebble `blob.FileWriter.Close`, `Runner.WriteTable`, `DB.flush` | A full disk at the end of a blob file **panicked**. Earlier in the file, each immediate retry left its partial file. | Blob writes wait for space, and their other errors restart the node. Retries wait 500 ms. | `TestFullDiskDelaysAFlushAndLeavesNoFiles` |
+| 8 | S3 `api_op_PutObject.go` | An error with status 200 counted as success, so a **backup could lack a part**. Status 429 without XML was not retried. | Both are retried. | `TestTransientWriteFailuresAreRetried` |
+| 9 | The same | A bucket with Object Lock refuses a write without a checksum header. | `Content-MD5`. | `TestWriteHasTheChecksumThatObjectLockRequires` |
+| 10 | | A shard's second attempt reused part names, so a timed-out write that completed late could **replace a part**. | Names are never reused. | `TestDelayedWriteOfALostSnapshotReplacesNoPart` |
+| 11 | | A write may take two minutes, and a snapshot expired after one. On a slow link every attempt would fail. | The snapshot is read every 15 s during a write. | `TestSnapshotIsRenewedDuringASlowWrite` |
+| 12 | AWS `partitions.json` | The default host was wrong for `cn-*` and `eusc-*`. | Their own domains. | `TestDefaultEndpointIsInTheRegionsPartition` |
+| 13 | gRPC `Server.stop` | A stop waits for all handshakes before it sends GOAWAY: up to 10 s for a silent client, and 120 s for a peer. | A stop closes those connections. | `TestGracefulStopInterruptsAHandshake`, `TestCloseInterruptsAGRPCHandshake` |
+| 14 | gRPC `NewServerTransport` | An early failure closes the raw socket, not the credentials' wrapper. After 32 evictions at that moment, no connection was evicted again. | The handshake's timeout releases the slot. | `TestAbandonedHandshakesReleaseTheirSlots` |
+
+| experiment | before | after |
+|---|---|---|
+| A candidate's log writes hang, it leads and crashes, one follower misses its entries, and the other stores them late | 59 of 100 runs diverged | 0 of 100 |
+| One flipped bit in each byte of a 507-byte manifest | 468 lost results, 39 reported | 507 reported |
+| 2 s of `ENOSPC` during a flush of 200 KB | 227 log lines, 235 files | 4 lines, 8 files |
+
+A first attempt to show fault 1 gave no divergence in 100 runs. That follower had already stored the entries, which the vote floor covers.
+
+## Options
+
+- For fault 1, sending vote requests only after the candidate's own sync would put two syncs in series in every election. Delaying the count keeps them parallel.
+- For fault 3, scanning the manifest cannot tell a damaged last record from a torn one, and an older version would delete a counter inside Pebble as garbage.
+  The checksum file is optional, and Pebble ignores it. A store without one is unprotected until its first checkpoint that flushes results.
+- For faults 4 and 7, turning off blob files was not tried. Existing ones must stay readable either way.
+
+## Judged right
+
+| contract | source | why it holds |
+|---|---|---|
+| Response buffers | gRPC `http2Server.write`, `closeStream`, `preprocessData`, `cleanupStreamHandler`, `mem.NewBuffer` | A buffer is dropped unreleased only after its call is canceled or its connection closed. Both release the reservation. Capacities exceed the pooling threshold. |
+| Reading a request in chunks | gRPC `Stream.read`, `inFlow.maybeAdjust`, `writeStatus` | Each read widens the window by one chunk. `WriteStatus` takes a lock and cancels the read. |
+| Unary methods as streams | gRPC `processRPC` | The stream interceptor skips them, so they are admitted once. No compressor, tap handler or stats handler is registered. |
+| Transparent retries, and "not sent" | gRPC `shouldRetry`, `clientStream.finish` | Only an unprocessed stream is repeated. `grpc.Peer` is set whenever a stream was created. |
+| Keepalive | gRPC `handlePing` | Peers ping every 10 s against a minimum of 5 s. The Python client uses HTTP. |
+| Snapshot streams | gRPC `SendMsg`, `RecvMsg`, `finishStream` | The codec copies what it sends. A handler's return ends a pending `RecvMsg` with an error, and only `END_STREAM` gives `io.EOF`. |
+| Certificate reload | gRPC `credentials/tls.go` | The cloned configuration keeps the callbacks. |
+| Order of storage responses | raft `newStorageAppendRespMsg` | The dropped responses belong to outputs that write nothing. A change of term is always written. |
+| `Storage` errors and slices | raft `raftLog.slice`, `term`, `maybeSendAppend` | Sentinels are unwrapped where Raft compares them. `ErrCompacted` during a read-ahead sends nothing. Slices are fresh, and proposals are cloned. |
+| Placeholder entries | raft `acceptApplying`, `appliedTo` | Both count the same slice, because the applier loads into a copy. |
+| Membership | raft `stepLeader`, `hasUnappliedConfChanges` | A change is stored with a commit index that covers the previous one. |
+| Snapshots outside Raft | raft `maybeSendSnapshot`, `Progress.MaybeUpdate` | No follower enters `StateSnapshot`, so `ReportSnapshot` is not needed. |
+| ReadIndex | raft `read_only.go` | A heartbeat's context is bounded before Raft uses it as an index. A sole voter's index is raised. |
+| Iterators and values | Pebble `SeekPrefixGE`, `ValueAndErr`, `Iterator.Close` | Each scan returns the error of `Close`. No flipped bit in a table changed an answer. |
+| `SyncTo`, `DisableWAL` | Pebble `vfs/default_linux.go`, `applyInternal`, `AsyncFlush` | Durability comes only from `SyncData`, `Sync` and `Flush`. |
+| Signing | AWS `httpSigner.Build`, `EscapePath` | The path is escaped once, and is the one that is sent. A truncated body is retried. There is no listing or multipart upload. |
+
+## Left
+
+- Amazon S3 is untested. Faults 8 to 12 were shown with mocks, and the fixed client passes against SeaweedFS.
+- Two simultaneous backups to one location both succeed, and the later manifest wins. Each is complete by itself.
+- Some errors of admin calls repeat a name of any length, which can exceed a gRPC client's limit on trailers.
