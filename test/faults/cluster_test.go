@@ -40,6 +40,8 @@ type clusterConfig struct {
 	lagBound                time.Duration
 	memoryLimit             int64
 	binary                  string
+	// changeRetention is the nodes' --change-retention, or 0 for its default.
+	changeRetention time.Duration
 	// hotSetLifetime is how long an id stays hot, or 0 for the whole run. It bounds the
 	// writes with unknown outcomes on one id, in which linearization time is exponential.
 	hotSetLifetime time.Duration
@@ -63,6 +65,8 @@ type testCluster struct {
 	// workload is nil unless one was started.
 	workload      *workload
 	nextNodeIndex int
+	// onConnect, if set, is called with each new node before any client can use it.
+	onConnect func(*testNode)
 
 	mutex sync.Mutex
 	nodes []*testNode
@@ -89,9 +93,13 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	}
 	acquireClusterSlot(t)
 	c := newTestCluster(t, config)
+	var arguments []string
+	if config.changeRetention > 0 {
+		arguments = []string{"--change-retention", config.changeRetention.String()}
+	}
 	c.processes, err = localcluster.New(localcluster.Config{
 		Binary: config.binary, Directory: c.directory, NodeCount: config.nodeCount, MemoryLimit: config.memoryLimit,
-		Environment: []string{"GOMAXPROCS=4"},
+		Arguments: arguments, Environment: []string{"GOMAXPROCS=4"},
 	})
 	require.NoError(t, err)
 	t.Cleanup(c.finish)

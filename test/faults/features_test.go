@@ -40,26 +40,24 @@ type featureWorkload struct {
 // TestSeededFeatureSchedules runs the feature workload through two seeded faults, a
 // change of membership, and the loss of some shard's majority.
 func TestSeededFeatureSchedules(t *testing.T) {
-	t.Parallel()
-	first, last := parseSeedRange(t)
-	for seed := first; seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 2<<32))
-			config := []clusterConfig{{shardCount: 1}, {}, {nodeCount: 5}}[seed%3]
-			config.seed, config.lagBound = seed, 2*time.Second
-			faults := []fault{
-				faultCatalog[random.IntN(len(faultCatalog))], faultCatalog[random.IntN(len(faultCatalog))],
-				[]fault{{"join-node", (*testCluster).joinNode}, {"decommission-node", (*testCluster).decommissionNode}}[random.IntN(2)],
-				{"kill-two-nodes", (*testCluster).killTwoNodes},
-			}
-			random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-			f := &featureWorkload{testCluster: startCluster(t, config)}
-			f.startFeatures()
-			f.injectFaults(faults)
-			f.finishFeatures()
-		})
+	runSeeds(t, 3, 200, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 2<<32))
+		config := []clusterConfig{{shardCount: 1}, {}, {nodeCount: 5}}[seed%3]
+		config.seed, config.lagBound = seed, 2*time.Second
+		f := &featureWorkload{testCluster: startCluster(t, config)}
+		f.startFeatures()
+		f.injectFaults(drawFeatureFaults(random))
+		f.finishFeatures()
+	})
+}
+
+func drawFeatureFaults(random *rand.Rand) []fault {
+	faults := []fault{
+		faultCatalog[random.IntN(len(faultCatalog))], faultCatalog[random.IntN(len(faultCatalog))],
+		[]fault{joinFault, {"decommission-node", (*testCluster).decommissionNode}}[random.IntN(2)],
+		{"kill-two-nodes", (*testCluster).killTwoNodes},
 	}
+	return shuffleFaults(random, faults)
 }
 
 // killTwoNodes leaves the shards that both nodes hold without a majority, with their disks intact.
@@ -82,17 +80,20 @@ func (c *testCluster) listFirstHashes() (hashes []uint64) {
 	return hashes
 }
 
-func (f *featureWorkload) startFeatures() {
-	history := f.recorder.GetHistory()
-	history.InitialHashes, history.RebuiltIndexes = f.listFirstHashes(), slices.Sorted(maps.Keys(rebuiltIndexes))
-	f.currentFeed, f.delayedFeed = &checker.Feed{}, &checker.Feed{MayExpire: true}
-	f.drainFeed(f.currentFeed)
-	f.drainFeed(f.delayedFeed)
+func (f *featureWorkload) writeColdRecords() {
 	cold := make([]*checker.Write, coldCount)
 	for i := range cold {
 		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: generator{Rand: f.random}.generateContent()}
 	}
 	f.write(f.getNodes(), cold...)
+}
+
+// startFeeds writes the cold records, and starts the workload and the feeds' consumers.
+func (f *featureWorkload) startFeeds() {
+	f.currentFeed, f.delayedFeed = &checker.Feed{}, &checker.Feed{MayExpire: true}
+	f.drainFeed(f.currentFeed)
+	f.drainFeed(f.delayedFeed)
+	f.writeColdRecords()
 	// Only a cluster without writers is certain to give an empty page.
 	f.drainFeed(f.currentFeed)
 	f.startWorkload()
@@ -103,6 +104,13 @@ func (f *featureWorkload) startFeatures() {
 		node.client.ReadChanges(ctx, f.currentFeed, []uint32{3, 50, 1000, 1000}[random.IntN(4)])
 	})
 	w.startClient(nil, 100*time.Millisecond, f.readLateFeed)
+}
+
+func (f *featureWorkload) startFeatures() {
+	history := f.recorder.GetHistory()
+	history.InitialHashes, history.RebuiltIndexes = f.listFirstHashes(), slices.Sorted(maps.Keys(rebuiltIndexes))
+	f.startFeeds()
+	w := f.workload
 	w.startClient(nil, 150*time.Millisecond, f.changeIndex)
 	w.startClient(nil, 400*time.Millisecond, f.readSnapshot)
 	w.startClient(nil, 300*time.Millisecond, f.runBackup)
@@ -124,11 +132,17 @@ func (f *featureWorkload) finishFeatures() {
 		f.query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: checker.Filter{Categories: []string{"c1"}, MinPrice: 1}})
 	}
 	f.converge()
-	for _, feed := range append(f.lateFeeds, f.currentFeed, f.delayedFeed) {
-		f.drainFeed(feed)
-	}
+	f.drainFeeds()
 	f.restoreSlowestBackups()
 	f.summarizeFeatures()
+}
+
+func (f *featureWorkload) drainFeeds() {
+	for _, feed := range append(f.lateFeeds, f.currentFeed, f.delayedFeed) {
+		if feed != nil {
+			f.drainFeed(feed)
+		}
+	}
 }
 
 // drainFeed reads up to an empty page, or up to the cursor's expiry, which the checker judges.

@@ -94,13 +94,13 @@ func (c *testCluster) crashInTruncation() {
 	victim.restartAfterCrash(hasFired)
 }
 
+var shortRaftLog = patch{"internal/multiraft/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"}
+
 // TestTruncatedRaftLog retains so little log that the workload truncates it continually.
 func TestTruncatedRaftLog(t *testing.T) {
 	requireLong(t)
 	t.Parallel()
-	binary := buildPatched(t, "short-log", []patch{
-		{"internal/multiraft/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"},
-	})
+	binary := buildPatched(t, "short-log", []patch{shortRaftLog})
 	for seed := uint64(4000); seed < 4012; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c, _ := startScenario(t, clusterConfig{seed: seed, binary: binary, lagBound: 2 * time.Second})

@@ -25,7 +25,7 @@ const (
 
 var (
 	isLong       = flag.Bool("long", false, "run 200 seeds, the planted bugs and the clock jumps")
-	seedRange    = flag.String("seeds", "", "seeds of TestSeededSchedules and TestSeededFeatureSchedules, as N or FIRST-LAST (default 1-3, or 1-200 with -long)")
+	seedRange    = flag.String("seeds", "", "seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -long)")
 	clusterLimit = flag.Int("clusters", max(2, runtime.GOMAXPROCS(0)/coresPerCluster), "clusters that run at once")
 	keepFiles    = flag.Bool("keep", false, "keep the history and logs of passing runs too")
 	historyPath  = flag.String("history", "", "absolute path of the history.json that TestSavedHistory checks")

@@ -37,9 +37,13 @@ func (c *testCluster) startNewNode() *testNode {
 	require.NoError(c.t, err)
 	node := c.addNode(process)
 	node.start()
-	c.workload.startClients(node)
+	if c.workload != nil {
+		c.workload.startClients(node)
+	}
 	return node
 }
+
+var joinFault = fault{"join-node", (*testCluster).joinNode}
 
 // joinNode adds a node, and waits until replicas have moved to it.
 func (c *testCluster) joinNode() {

@@ -43,6 +43,9 @@ func (c *testCluster) connectNode(process *localcluster.Node) *testNode {
 	var err error
 	node.client, err = c.recorder.Connect(process.Name, process.GRPCAddress)
 	require.NoError(c.t, err)
+	if c.onConnect != nil {
+		c.onConnect(node)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.nodes = append(c.nodes, node)

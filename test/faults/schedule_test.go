@@ -52,7 +52,7 @@ var faultCatalog = []fault{
 	{"corrupt-table", (*testCluster).corruptTable},
 	{"kill-during-recovery", (*testCluster).killDuringRecovery},
 
-	{"join-node", (*testCluster).joinNode},
+	joinFault,
 	{"decommission-node", (*testCluster).decommissionNode},
 	{"crash-in-repair", (*testCluster).crashInRepair},
 }
@@ -82,6 +82,11 @@ func (c *testCluster) sleepBetween(minimum, maximum time.Duration) {
 
 func chooseOne[T any](c *testCluster, options ...T) T { return options[c.random.IntN(len(options))] }
 
+func shuffleFaults(random *rand.Rand, faults []fault) []fault {
+	random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	return faults
+}
+
 // TestEveryFault injects each fault of the catalog once.
 func TestEveryFault(t *testing.T) {
 	t.Parallel()
@@ -100,29 +105,37 @@ func TestEveryFault(t *testing.T) {
 // TestSeededSchedules derives the cluster, the faults and the requests from a seed.
 // The interleaving is up to the operating system, so a failure may need several runs to recur.
 func TestSeededSchedules(t *testing.T) {
+	runSeeds(t, 3, 200, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 1<<32))
+		config := []clusterConfig{{}, {nodeCount: 5}, {nodeCount: 5, replicaCount: 5}, {}, {shardCount: 1}, {}}[(seed+5)%6]
+		config.seed, config.lagBound = seed, []time.Duration{2 * time.Second, 5 * time.Second}[random.IntN(2)]
+		faults := make([]fault, faultsPerSchedule)
+		for i := range faults {
+			faults[i] = faultCatalog[random.IntN(len(faultCatalog))]
+		}
+		startCluster(t, config).runSchedule(faults)
+	})
+}
+
+// runSeeds runs a parallel subtest for each seed of -seeds. The default is 1 to
+// shortCount, or to longCount with -long.
+func runSeeds(t *testing.T, shortCount, longCount uint64, run func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	first, last := parseSeedRange(t)
+	first, last := parseSeedRange(t, shortCount, longCount)
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 1<<32))
-			config := []clusterConfig{{}, {nodeCount: 5}, {nodeCount: 5, replicaCount: 5}, {}, {shardCount: 1}, {}}[(seed+5)%6]
-			config.seed, config.lagBound = seed, []time.Duration{2 * time.Second, 5 * time.Second}[random.IntN(2)]
-			faults := make([]fault, faultsPerSchedule)
-			for i := range faults {
-				faults[i] = faultCatalog[random.IntN(len(faultCatalog))]
-			}
-			startCluster(t, config).runSchedule(faults)
+			run(t, seed)
 		})
 	}
 }
 
-func parseSeedRange(t *testing.T) (first, last uint64) {
+func parseSeedRange(t *testing.T, shortCount, longCount uint64) (first, last uint64) {
 	if *seedRange == "" {
 		if *isLong {
-			return 1, 200
+			return 1, longCount
 		}
-		return 1, 3
+		return 1, shortCount
 	}
 	firstText, lastText, isRange := strings.Cut(*seedRange, "-")
 	if !isRange {
