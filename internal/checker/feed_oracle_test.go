@@ -127,6 +127,9 @@ func (o *oracle) addFeed(pages []FeedPage) {
 		for _, change := range page.Changes {
 			o.changes, o.versions = append(o.changes, change), append(o.versions, change.Version)
 			minCount := len(o.changes)
+			if change.IsSuperseded {
+				minCount++
+			}
 			o.addAssertion(page.End, page.End, func(s oracleState) bool { return s.changeCount >= minCount })
 		}
 	}
@@ -143,12 +146,6 @@ func (o *oracle) listCommits(s oracleState, write *Write, acknowledgedVersion ui
 		isDelivered := s.isFeedOpen && s.changeCount < len(o.changes)
 		if isDelivered && o.changes[s.changeCount].IsSuperseded {
 			change.IsSuperseded, change.Content.Payload = true, ""
-		}
-		// Check accepts embedding_changed for any patch, and superseded without a later change.
-		if isDelivered && write.Kind == Patch && o.changes[s.changeCount].IsEmbeddingChanged {
-			change.IsEmbeddingChanged, change.Content.Embedding = true, record.Content.Embedding
-		} else if write.Kind == Patch && record.Content.Embedding == s.record.Content.Embedding {
-			change.IsEmbeddingChanged, change.Content.Embedding = false, 0
 		}
 		if version <= s.lastVersion || isDelivered && change != o.changes[s.changeCount] {
 			continue

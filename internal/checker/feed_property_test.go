@@ -101,10 +101,24 @@ func TestFeedCheckAgreesWithOracle(t *testing.T) {
 			rejectedCounts[name]++
 			continue
 		}
-		// Check requires only the versions that a client saw before an empty page, and the oracle requires all.
-		feed := history.Feeds[0]
-		feed.Pages = slices.Concat(feed.Pages[:1], slices.DeleteFunc(feed.Pages[1:], func(page FeedPage) bool { return len(page.Changes) == 0 }))
 		require.True(t, isValidHistory(history), "seed %d, mutation %q: Check accepts an invalid history", seed, name)
 	}
 	require.Len(t, rejectedCounts, len(mutations), "each mutation must make some history invalid")
+}
+
+// An exponential search would end in a violation, after linearizationTimeout.
+func TestFeedWithManyUnknownWrites(t *testing.T) {
+	require.Empty(t, checkScript(func(s *script) {
+		changes := []Change{{Record: recordA, IsEmbeddingChanged: true}}
+		for version := uint64(2); version < 200; version += 2 {
+			s.addWrite(Write{Kind: Put, ID: "a", Content: expensive}, NoResponse, 0, false)
+			s.addWrite(Write{Kind: Delete, ID: "a"}, NoResponse, 0, false)
+			s.addWrite(Write{Kind: Delete, ID: "a"}, NoResponse, 0, false)
+			s.addWrite(Write{Kind: Put, ID: "a", Content: cheap}, "", version+1, false)
+			changes = append(changes, Change{Record: Record{ID: "a", Version: version}, IsDeleted: true},
+				Change{Record: Record{ID: "a", Version: version + 1, Content: cheap}, IsEmbeddingChanged: true})
+		}
+		s.addRead(changes[len(changes)-1].Record)
+		s.addFeed(changes...)
+	}))
 }

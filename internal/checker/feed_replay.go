@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -19,49 +20,89 @@ func (c *feedCheck) replayChanges() error {
 		page := c.feed.Pages[c.pageIndexes[change.Version]]
 		deliveries = append(deliveries, &step{start: page.End, end: page.End, node: page.Node, delivered: &c.changes[i]})
 	}
-	if len(deliveries) == 0 || !c.isFromStart() {
+	if len(deliveries)+len(c.emptyPages) == 0 || !c.isFromStart() {
 		return nil
 	}
-	steps := slices.Concat(c.key.listMutations(), c.key.keyReads, c.key.indexReads, deliveries)
+	steps := slices.Concat(rankUnknownDeletes(c.key.listMutations()), c.key.keyReads, c.key.indexReads, deliveries, c.listEmptyPageSteps())
 	if failure := findLinearizationFailure(c.applyStep, steps); failure != "" {
 		return fmt.Errorf("its changes, writes and reads %s", failure)
 	}
 	return nil
 }
 
-// applyStep is register.apply, except that a step may change the register only as the
-// feed's next change does. After the feed's last change, any step may.
-func (c *feedCheck) applyStep(state register, s *step) (bool, register) {
-	isPossible, next := state.apply(s)
-	index := sort.Search(len(c.changes), func(i int) bool { return c.changes[i].Version > state.version })
-	if !isPossible || index == len(c.changes) {
-		return isPossible, next
+// rankUnknownDeletes sets deleteRank. These deletes are interchangeable, so the search tries one order of them.
+func rankUnknownDeletes(steps []*step) []*step {
+	deletes := slices.DeleteFunc(slices.Clone(steps), func(s *step) bool {
+		return s.write == nil || s.result != nil || s.write.Kind != Delete || s.write.IfVersion != nil
+	})
+	slices.SortFunc(deletes, func(a, b *step) int { return cmp.Compare(a.start, b.start) })
+	for i, s := range deletes {
+		s.deleteRank = i + 1
 	}
-	if next == state {
-		// An unknown write without an effect can be ordered last instead, which shortens the search.
-		return s.write == nil || s.result != nil, state
+	return steps
+}
+
+// listEmptyPageSteps returns a step for the last empty page before each change, and after the last change.
+func (c *feedCheck) listEmptyPageSteps() (steps []*step) {
+	for _, pageIndex := range slices.Backward(c.emptyPages) {
+		var version uint64
+		if count := sort.Search(len(c.changes), func(i int) bool { return c.pageIndexes[c.changes[i].Version] > pageIndex }); count > 0 {
+			version = c.changes[count-1].Version
+		}
+		if page := c.feed.Pages[pageIndex]; len(steps) == 0 || *steps[len(steps)-1].drainedVersion != version {
+			steps = append(steps, &step{start: page.Start, end: page.End, node: page.Node, drainedVersion: new(version)})
+		}
+	}
+	return steps
+}
+
+// feedState is the state of the linearization of a feed.
+type feedState struct {
+	register
+	unknownDeleteCount int
+	// isExhausted is set after the feed's last change and last empty page.
+	isExhausted bool
+}
+
+// applyStep is register.apply, except that a step may change the register only as the feed's next change does.
+func (c *feedCheck) applyStep(state feedState, s *step) (bool, feedState) {
+	index := sort.Search(len(c.changes), func(i int) bool { return c.changes[i].Version > state.version })
+	if s.drainedVersion != nil {
+		state.isExhausted = index == len(c.changes)
+		return state.version == *s.drainedVersion, state
+	}
+	isPossible, next := state.apply(s)
+	if state.isExhausted {
+		return isPossible, feedState{register: next, isExhausted: true}
+	}
+	if !isPossible || next == state.register {
+		// A step without an end or an effect can be ordered last instead, which shortens the search.
+		return isPossible && s.end != never, state
+	}
+	if s.deleteRank > 0 {
+		state.unknownDeleteCount++
+	}
+	if index == len(c.changes) || s.deleteRank > state.unknownDeleteCount {
+		return false, state
 	}
 	change, cause := c.changes[index], s.write
 	if s.purge != nil {
 		cause = &Write{Kind: Delete}
 	}
 	next.version, next.isVersionHidden = change.Version, false
-	return canCause(cause, state, change) && (s.result == nil || s.result.Version == change.Version), next
+	isExhausted := index == len(c.changes)-1 && (len(c.emptyPages) == 0 || c.emptyPages[len(c.emptyPages)-1] < c.pageIndexes[change.Version])
+	return canCause(cause, state.register, change) && s.result == c.acknowledgments[change.Version],
+		feedState{next, state.unknownDeleteCount, isExhausted}
 }
 
 // canCause reports whether write, which has an effect on state, turns it into the record of change.
 func canCause(write *Write, state register, change Change) bool {
-	if change.IsDeleted != (write.Kind == Delete) {
+	isEmbeddingChanged := write.Kind == Put || write.Parts&EmbeddingPart != 0
+	if change.IsDeleted != (write.Kind == Delete) || change.IsEmbeddingChanged != isEmbeddingChanged {
 		return false
-	}
-	if change.IsDeleted {
-		return true
 	}
 	expected := state.store(write).content
 	if !change.IsEmbeddingChanged {
-		if write.Kind == Put || expected.Embedding != state.content.Embedding {
-			return false
-		}
 		expected.Embedding = 0
 	}
 	if change.IsSuperseded {

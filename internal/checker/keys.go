@@ -127,10 +127,10 @@ func (a *analysis) checkKey(key *keyHistory) {
 }
 
 // findLinearizationFailure returns "" if steps are linearizable under the specification apply.
-func findLinearizationFailure(apply func(register, *step) (bool, register), steps []*step) string {
+func findLinearizationFailure[State comparable](apply func(State, *step) (bool, State), steps []*step) string {
 	model := porcupine.Model{
-		Init: func() any { return register{} },
-		Step: func(state, input, _ any) (bool, any) { return apply(state.(register), input.(*step)) },
+		Init: func() any { return *new(State) },
+		Step: func(state, input, _ any) (bool, any) { return apply(state.(State), input.(*step)) },
 	}
 	operations := make([]porcupine.Operation, len(steps))
 	for i, s := range steps {

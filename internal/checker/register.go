@@ -15,8 +15,8 @@ type register struct {
 	isVersionHidden bool
 }
 
-// step is one atomic action on a register. Exactly one of write, observed, purge
-// and delivered is set.
+// step is one atomic action on a register. Exactly one of write, observed, purge,
+// delivered and drainedVersion is set.
 type step struct {
 	start, end time.Duration
 	write      *Write
@@ -27,6 +27,10 @@ type step struct {
 	purge    *Filter
 	// delivered is a change that a feed has returned.
 	delivered *Change
+	// drainedVersion is the last version that a feed returned before an empty page.
+	drainedVersion *uint64
+	// deleteRank numbers the unconditional deletes with unknown outcomes from 1, by start.
+	deleteRank int
 }
 
 func (s *step) String() string {
@@ -41,6 +45,8 @@ func (s *step) String() string {
 		return interval + "node " + s.node + " returned " + formatJSON(s.observed)
 	case s.delivered != nil:
 		return interval + "node " + s.node + " delivered " + formatJSON(s.delivered)
+	case s.drainedVersion != nil:
+		return fmt.Sprintf("%snode %s had no change after version %d", interval, s.node, *s.drainedVersion)
 	default:
 		return interval + "purge " + formatJSON(s.purge)
 	}
@@ -52,7 +58,8 @@ func (r register) apply(s *step) (bool, register) {
 	case s.observed != nil:
 		return r.observe(s.observed)
 	case s.delivered != nil:
-		return r.version >= s.delivered.Version, r
+		isCurrent := r.exists && r.mayHaveVersion(s.delivered.Version)
+		return r.version >= s.delivered.Version && (!s.delivered.IsSuperseded || !isCurrent), r
 	case s.purge != nil:
 		if r.exists && s.purge.Matches(&r.content) {
 			return true, register{version: r.version}
