@@ -172,6 +172,9 @@ var invalidHistories = map[Promise]map[string]func(*script){
 		"version falls after a delete": func(s *script) { s.addDelete(); s.addCreate("a", cheap) },
 		"patch re-creates":             func(s *script) { s.addDelete(); s.addReprice(20, "", 6) },
 		"patch misses an existing id":  func(s *script) { s.addReprice(20, NotFound, 0) },
+		"if_version of an absent record is accepted": func(s *script) {
+			s.addWrite(Write{Kind: Delete, ID: "b", IfVersion: new(uint64(7))}, "", 8, false)
+		},
 		"wrong if_version is accepted": func(s *script) { s.addWrite(Write{Kind: Delete, ID: "a", IfVersion: new(uint64(7))}, "", 8, true) },
 		"matching if_version is refused": func(s *script) {
 			s.addWrite(Write{Kind: Put, ID: "a", IfVersion: new(uint64(1))}, VersionConflict, 0, false)

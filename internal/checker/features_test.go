@@ -12,6 +12,12 @@ func (s *script) addFeed(changes ...Change) {
 	s.Feeds = append(s.Feeds, &Feed{Pages: []FeedPage{{}, {Call: s.newCall(""), Changes: changes}, {Call: s.newCall("")}}})
 }
 
+// addLateFeed adds a feed that was opened after the create of "a".
+func (s *script) addLateFeed(changes ...Change) {
+	opening := s.Writes[0].Attempts[0].Call
+	s.Feeds = append(s.Feeds, &Feed{Pages: []FeedPage{{Call: opening}, {Call: s.newCall(""), Changes: changes}}})
+}
+
 // addSnapshot adds a snapshot of all ids that may be of any moment so far.
 func (s *script) addSnapshot(records ...Record) {
 	s.Snapshots = append(s.Snapshots, Snapshot{End: s.newCall("").End, LastHash: math.MaxUint64, Records: records})
@@ -108,6 +114,18 @@ func TestFeatureHistories(t *testing.T) {
 			s.addReprice(20, OutcomeUnknown, 0)
 			s.addFeed(created, repriced)
 			s.addRead(recordA)
+		}},
+		"late feed agrees with another": {valid, func(s *script) { s.addReprice(20, "", 2); s.addLateFeed(repriced); s.addFeed(created, repriced) }},
+		"late feed has other contents": {ChangeFeed, func(s *script) {
+			s.addReprice(20, "", 2)
+			s.addLateFeed(Change{Record: Record{ID: "a", Version: 2, Content: Content{Price: 21}}})
+			s.addFeed(created, repriced)
+		}},
+		"late feed skips an unknown write": {ChangeFeed, func(s *script) {
+			s.addReprice(20, OutcomeUnknown, 0)
+			s.addDelete()
+			s.addFeed(created, repriced, deleted)
+			s.addLateFeed(created, deleted)
 		}},
 		"feed has a change before its write is sent": {ChangeFeed, func(s *script) { s.addFeed(created, repriced); s.addReprice(20, OutcomeUnknown, 0) }},
 

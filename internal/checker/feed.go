@@ -92,7 +92,7 @@ func (a *analysis) checkFeed(feed *Feed) {
 	for _, key := range a.sortedKeys {
 		check := checks[key.id]
 		check.emptyPages = emptyPages
-		for _, find := range []func() error{check.findGap, check.replayChanges} {
+		for _, find := range []func() error{check.findGap, check.replayChanges, check.compareFeeds} {
 			if err := find(); err != nil {
 				a.report(ChangeFeed, "id %q in the feed opened at %s: %v", key.id, check.opening.Start, err)
 				break
@@ -104,6 +104,37 @@ func (a *analysis) checkFeed(feed *Feed) {
 // isFromStart reports whether the feed was opened before every write of the id.
 func (c *feedCheck) isFromStart() bool {
 	return !slices.ContainsFunc(c.key.writes, func(write *Write) bool { return write.getEarliestEffect() <= c.opening.End })
+}
+
+// compareFeeds requires the same changes as the earlier feeds, in the range of versions
+// that both cover. That extends replayChanges to the feeds that were opened late.
+func (c *feedCheck) compareFeeds() error {
+	if len(c.changes) == 0 {
+		return nil
+	}
+	for _, other := range c.key.feedChanges {
+		actual, expected := selectOverlap(c.changes, other), selectOverlap(other, c.changes)
+		if !slices.EqualFunc(actual, expected, isSameChange) {
+			return fmt.Errorf("it has %s where another feed has %s", formatJSON(actual), formatJSON(expected))
+		}
+	}
+	c.key.feedChanges = append(c.key.feedChanges, c.changes)
+	return nil
+}
+
+// selectOverlap returns the changes from the first to the last version of other.
+func selectOverlap(changes, other []Change) []Change {
+	return slices.DeleteFunc(slices.Clone(changes), func(change Change) bool {
+		return change.Version < other[0].Version || change.Version > other[len(other)-1].Version
+	})
+}
+
+// isSameChange ignores the payload if either change was superseded when it was read.
+func isSameChange(a, b Change) bool {
+	if a.IsSuperseded || b.IsSuperseded {
+		a.IsSuperseded, a.Content.Payload = b.IsSuperseded, b.Content.Payload
+	}
+	return a == b
 }
 
 // findGap requires each version that a client saw, from the opening on.

@@ -25,6 +25,8 @@ type keyHistory struct {
 	purges []*Purge
 	// keyReads come from Read, and indexReads from queries and searches.
 	keyReads, indexReads, snapshotReads []*step
+	// feedChanges has the changes of each feed that was checked so far.
+	feedChanges [][]Change
 	timeline
 }
 

@@ -100,8 +100,8 @@ func (r register) observe(record *Record) (bool, register) {
 }
 
 func (r register) mayAccept(write *Write) bool {
-	if !r.exists && write.Kind != Put {
-		return write.Kind == Delete
+	if !r.exists && write.Kind == Patch {
+		return false
 	}
 	return write.IfVersion == nil || r.mayHaveVersion(*write.IfVersion)
 }
