@@ -57,13 +57,28 @@ func TestRotation(t *testing.T) {
 		tokens, path, err := loadTokens(t, "read "+readToken+"\r\n")
 		require.NoError(t, err)
 		require.NoError(t, tokens.Authorize("bearer "+readToken, auth.Read))
-		for _, text := range []string{"write " + writeToken, "invalid", ""} {
+		for _, text := range []string{"write " + writeToken, "writer " + writeToken, "invalid\nread " + readToken + "\nwrite " + writeToken} {
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			time.Sleep(time.Second)
 			require.ErrorContains(t, tokens.Authorize("Bearer "+readToken, auth.Read), "UNAUTHENTICATED")
 			require.NoError(t, tokens.Authorize("Bearer "+writeToken, auth.Write))
 		}
 	})
+}
+
+func TestInvalidFileStillRevokesTokens(t *testing.T) {
+	for _, text := range []string{"", "# admin " + adminToken, "read short", "invalid\nread " + adminToken} {
+		synctest.Test(t, func(t *testing.T) {
+			tokens, path, err := loadTokens(t, "admin "+adminToken)
+			require.NoError(t, err)
+			require.NoError(t, os.Remove(path))
+			time.Sleep(time.Second)
+			require.NoError(t, tokens.Authorize("Bearer "+adminToken, auth.Admin))
+			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+			time.Sleep(time.Second)
+			require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "the bearer token", "file %q", text)
+		})
+	}
 }
 
 func TestBothServersEnforceRolesOverTLS(t *testing.T) {

@@ -1,7 +1,7 @@
 package auth
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -30,10 +30,12 @@ type grant struct {
 	role   Role
 }
 
+func newGrant(token string, role Role) grant { return grant{sha256.Sum256([]byte(token)), role} }
+
 // Tokens holds the tokens of a file with one "ROLE TOKEN" pair on each line.
 // Blank lines and lines that start with # are ignored. A change to the file takes
-// effect within a second; while it is unreadable or invalid, the previous tokens
-// stay in effect. A nil *Tokens allows everything.
+// effect within a second. An unreadable file changes nothing, and an invalid one
+// only revokes. A nil *Tokens allows everything.
 type Tokens struct {
 	path   string
 	logger *slog.Logger
@@ -48,6 +50,7 @@ type Tokens struct {
 // LoadTokens reads the token file at path.
 func LoadTokens(path string, logger *slog.Logger) (*Tokens, error) {
 	tokens := &Tokens{path: path, logger: logger}
+	tokens.grants.Store(new([]grant))
 	if err := tokens.load(); err != nil {
 		return nil, err
 	}
@@ -102,21 +105,41 @@ func (t *Tokens) reloadIfStale() {
 		t.lastFailure = ""
 	} else if err.Error() != t.lastFailure {
 		t.lastFailure = err.Error()
-		t.logger.Error("token file reload failed; the previous tokens stay in effect", "error", err)
+		t.logger.Error("token file reload failed; no token is added until the file is valid", "error", err)
 	}
 }
 
 func (t *Tokens) load() error {
 	defer t.loadedAt.Store(new(time.Now()))
-	grants, err := readGrants(t.path)
+	lines, err := readLines(t.path)
+	if err == nil {
+		var grants []grant
+		if grants, err = parseGrants(lines); err != nil {
+			grants = t.selectRemainingGrants(lines)
+		}
+		t.grants.Store(&grants)
+	}
 	if err != nil {
 		return fmt.Errorf("token file %s: %w", t.path, err)
 	}
-	t.grants.Store(&grants)
 	return nil
 }
 
-func readGrants(path string) ([]grant, error) {
+// selectRemainingGrants returns the current grants whose tokens the lines of an invalid file
+// still have, each with at most the role of its line. A typo must not undo a revocation.
+func (t *Tokens) selectRemainingGrants(lines [][]string) (grants []grant) {
+	for _, words := range lines {
+		for _, word := range words {
+			if role := t.findRole(word); role != Anonymous {
+				grants = append(grants, newGrant(word, min(role, cmp.Or(rolesByName[words[0]], role))))
+			}
+		}
+	}
+	return grants
+}
+
+// readLines returns the words of each line. A comment has none.
+func readLines(path string) (lines [][]string, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -129,17 +152,23 @@ func readGrants(path string) ([]grant, error) {
 	if len(data) > maxFileBytes {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileBytes)
 	}
-	return parseGrants(string(bytes.TrimPrefix(data, []byte("\xef\xbb\xbf"))))
+	for line := range strings.Lines(strings.TrimPrefix(string(data), "\ufeff")) {
+		words := strings.Fields(line)
+		if len(words) > 0 && words[0][0] == '#' {
+			words = nil
+		}
+		lines = append(lines, words)
+	}
+	return lines, nil
 }
 
 // parseGrants never quotes a line in an error, since it may hold a secret.
-func parseGrants(text string) ([]grant, error) {
+func parseGrants(lines [][]string) ([]grant, error) {
 	var grants []grant
 	lineNumbers := map[string]int{}
-	for index, line := range strings.Split(text, "\n") {
-		words := strings.Fields(line)
+	for index, words := range lines {
 		switch {
-		case len(words) == 0 || words[0][0] == '#':
+		case len(words) == 0:
 			continue
 		case len(words) != 2 || rolesByName[words[0]] == Anonymous:
 			return nil, fmt.Errorf(`line %d is not "ROLE TOKEN" with a ROLE of read, write or admin`, index+1)
@@ -149,7 +178,7 @@ func parseGrants(text string) ([]grant, error) {
 			return nil, fmt.Errorf("line %d repeats the token of line %d", index+1, lineNumbers[words[1]])
 		}
 		lineNumbers[words[1]] = index + 1
-		grants = append(grants, grant{digest: sha256.Sum256([]byte(words[1])), role: rolesByName[words[0]]})
+		grants = append(grants, newGrant(words[1], rolesByName[words[0]]))
 	}
 	if len(grants) == 0 {
 		return nil, errors.New(`no tokens, expected at least one "ROLE TOKEN" line`)
