@@ -223,6 +223,7 @@ func TestAmbiguousArgumentsSendNothing(t *testing.T) {
 		assert.Equal(t, exitUsage, result.status, commandLine)
 		assert.Contains(t, result.stderr, expected, commandLine)
 	}
+	assert.Contains(t, runCommand("", "purge", `{"filter":{"seller":"s"}}`, "--filter", `{"price":1}`).stderr, "both have a filter")
 	t.Setenv("LAGBOUND_FILTER", `{"price":1}`)
 	assert.Contains(t, runCommand("", "purge", `{"filter":{"seller":"s"}}`).stderr, "LAGBOUND_FILTER")
 	require.Empty(t, requests)

@@ -41,8 +41,12 @@ func (c *purgeStartCommand) Run(ctx context.Context, streams *streams, parent *p
 		return err
 	}
 	overrideWith(&request.DryRun, c.DryRun)
+	hasBodyFilter := len(request.Filter) > 0
 	if err := c.overrideFilter(streams, &request.Filter); err != nil {
 		return err
+	}
+	if hasBodyFilter && c.Filter != nil {
+		return newInvalidArgument("the body and --filter both have a filter, expected only one of them")
 	}
 	if len(request.Filter) == 0 {
 		return newInvalidArgument("the filter is empty, expected --filter with at least one condition")
