@@ -25,12 +25,18 @@ const (
 	MaxWriteTimeout = 5 * time.Minute
 )
 
+// ErrUnencryptedToken is returned by New if Config.Token would leave this machine without TLS.
+var ErrUnencryptedToken = errors.New("the token would be sent without TLS")
+
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
 	// Endpoints lists the gRPC addresses of one or more nodes, as host:port.
 	Endpoints []string
-	// Token is sent as a bearer token with every call. Without TLS it is not encrypted.
+	// Token is sent as a bearer token with every call. Without TLS it is sent
+	// only to loopback addresses, unless Insecure is set.
 	Token string
+	// Insecure allows sending Token without TLS to any address.
+	Insecure bool
 	// TLS secures the connections. Nil selects plaintext.
 	TLS *tls.Config
 	// Timeout limits a call, retries included, whose context has no deadline. For
@@ -89,6 +95,12 @@ func (c *Config) validate() error {
 		return fmt.Errorf("timeout is %s and connect timeout is %s, expected no negative duration", c.Timeout, c.ConnectTimeout)
 	}
 	return nil
+}
+
+// exposesToken reports whether a call to address would leave this machine with an unencrypted token.
+func (c *Config) exposesToken(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return c.Token != "" && c.TLS == nil && host != "localhost" && !net.ParseIP(host).IsLoopback()
 }
 
 func isValidPort(port string) bool {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"math"
 	"strings"
 	"testing"
@@ -115,6 +116,18 @@ func TestErrorCarriesRetryDelayAndRequestCarriesToken(t *testing.T) {
 	}}).start(t)
 	_, err := newTestClient(t, Config{DisableRetries: true, Token: "t1"}, node.address).Verify(t.Context(), &lagboundv1.VerifyRequest{})
 	require.Equal(t, &Error{Code: Overloaded, Message: "[Bearer t1]", RetryAfter: 120 * time.Millisecond}, err)
+}
+
+// New opens no connection, so nothing is sent to these addresses.
+func TestTokenLeavesMachineOnlyEncrypted(t *testing.T) {
+	remote := []string{"127.0.0.1:7401", "db1.invalid:7401"}
+	_, err := New(Config{Endpoints: remote, Token: "t1"})
+	require.ErrorIs(t, err, ErrUnencryptedToken)
+	require.ErrorContains(t, err, remote[1])
+	newTestClient(t, Config{Token: "t1", TLS: &tls.Config{}}, remote...)
+	newTestClient(t, Config{Token: "t1", Insecure: true}, remote...)
+	_, err = newTestClient(t, Config{Token: "t1"}, "localhost:7401", "[::1]:7401").pool.dial(remote[1])
+	require.ErrorIs(t, err, ErrUnencryptedToken, "the address of a route is checked too")
 }
 
 func TestUnreachableClusterEndsRetries(t *testing.T) {

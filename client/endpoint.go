@@ -109,6 +109,7 @@ func (e *endpoint) waitWhileResponsive(ctx context.Context, timeout time.Duratio
 
 // endpointPool owns the configured endpoints and those that routes name.
 type endpointPool struct {
+	config      Config
 	dialOptions []grpc.DialOption
 	configured  []*endpoint
 	rotation    atomic.Uint64
@@ -119,7 +120,7 @@ type endpointPool struct {
 }
 
 func newEndpointPool(config Config) (*endpointPool, error) {
-	pool := &endpointPool{dialOptions: buildDialOptions(config), discovered: map[string]*endpoint{}}
+	pool := &endpointPool{config: config, dialOptions: buildDialOptions(config), discovered: map[string]*endpoint{}}
 	pool.rotation.Store(uint64(rand.Uint32()))
 	for _, address := range config.Endpoints {
 		target, err := pool.dial(address)
@@ -163,6 +164,9 @@ func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]
 func (bearerToken) RequireTransportSecurity() bool { return false }
 
 func (p *endpointPool) dial(address string) (*endpoint, error) {
+	if p.config.exposesToken(address) && !p.config.Insecure {
+		return nil, fmt.Errorf("endpoint %q: %w", address, ErrUnencryptedToken)
+	}
 	connection, err := grpc.NewClient("passthrough:///"+address, p.dialOptions...)
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)

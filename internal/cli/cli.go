@@ -141,9 +141,12 @@ func printError(stderr io.Writer, err error, asJSON bool) {
 	}
 }
 
-// getConnectionHint explains gRPC's messages for the common mistakes in connection
-// flags, which have no error types. It returns "" for any other error.
+// getConnectionHint explains the common mistakes in connection flags, for which
+// gRPC has no error types. It returns "" for any other error.
 func getConnectionHint(err error) string {
+	if errors.Is(err, client.ErrUnencryptedToken) {
+		return "Pass --tls-ca, --tls or --insecure."
+	}
 	failure, ok := errors.AsType[*client.Error](err)
 	if !ok || !strings.HasPrefix(failure.Message, "endpoint ") {
 		return ""

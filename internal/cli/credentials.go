@@ -3,7 +3,6 @@ package cli
 import (
 	"crypto/tls"
 	"fmt"
-	"net"
 	"os"
 	"strings"
 
@@ -30,15 +29,9 @@ func (f *credentialFlags) addCredentials(config *client.Config) (err error) {
 	} else if f.TLS {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
 	}
-	if config.Token, err = f.readToken(); err != nil || config.Token == "" || config.TLS != nil || f.Insecure {
-		return err
-	}
-	for _, endpoint := range config.Endpoints {
-		if host, _, err := net.SplitHostPort(endpoint); err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return fmt.Errorf("the token would reach %s unencrypted; expected --tls-ca, --tls or --insecure", endpoint)
-		}
-	}
-	return nil
+	config.Insecure = f.Insecure
+	config.Token, err = f.readToken()
+	return err
 }
 
 // readToken never quotes the file in an error, since it holds secrets.
