@@ -111,8 +111,10 @@ func TestInvalidRequestsDoNotReachService(t *testing.T) {
 	}{
 		{"GET", "/v2/records", "", 404, `"code":"NOT_FOUND"`},
 		{"POST", "/v1/records/a", "", 405, "allows DELETE, GET, PATCH, PUT"},
-		{"PUT", "/v1/records/%FF", "", 400, "expected UTF-8"},
-		{"PUT", "/v1/records/a?if_version=1", "", 400, "is unknown"},
+		{"PUT", "/v1/records/%FF", "{}", 400, "expected UTF-8"},
+		{"PUT", "/v1/records/a", "", 400, "the body is empty"},
+		{"PUT", "/v1/records/a", " \n", 400, "the body is empty"},
+		{"PUT", "/v1/records/a?if_version=1", "{}", 400, "is unknown"},
 		{"PUT", "/v1/records/a", `{"fields":{"price":19.99}}`, 400, "fields.price is 19.99"},
 		{"PUT", "/v1/records/a", `{"payload":[` + edgetest.MaxPayload + `]}`, 413, "payload is 65538 bytes"},
 		{"DELETE", "/v1/records/a?if_version=", "", 400, "if_version is"},
@@ -136,7 +138,7 @@ func TestErrorStatuses(t *testing.T) {
 		504: errors.New("m"),
 		507: apierror.New(apierror.CapacityExceeded, "m"),
 	} {
-		actual := sendRequest(t, edgetest.Start(t, httpapi.Config{Service: &recordingService{err: err}}), "PUT", "/v1/records/a", "")
+		actual := sendRequest(t, edgetest.Start(t, httpapi.Config{Service: &recordingService{err: err}}), "PUT", "/v1/records/a", "{}")
 		requireReply(t, actual, status, `"message":"m"`)
 		if status == http.StatusTooManyRequests {
 			require.Equal(t, "2", actual.header.Get("Retry-After"))

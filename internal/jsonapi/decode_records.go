@@ -62,6 +62,7 @@ func (d *decoder) readDistance() (*float32, error) {
 // DecodePutRequest decodes the body of a put. The caller sets the id and the
 // idempotency key.
 func DecodePutRequest(input Input) (*lagboundv1.PutRequest, error) {
+	input.isRequired = true // A forgotten body must not erase the record's contents.
 	operation, err := decodeChange(input, putKind)
 	if err != nil {
 		return nil, err

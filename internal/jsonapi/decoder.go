@@ -32,7 +32,7 @@ type decoder struct {
 
 var decoderPool = sync.Pool{New: func() any { return &decoder{names: map[string]string{}} }}
 
-// decode runs read on the only value in input. Empty input counts as {}.
+// decode runs read on the only value in input. Empty input counts as {}, unless input.isRequired.
 func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	d := decoderPool.Get().(*decoder)
 	defer d.release()
@@ -50,6 +50,8 @@ func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	end := d.tokens.InputOffset()
 	_, err := d.tokens.ReadToken()
 	switch {
+	case errors.Is(err, io.EOF) && end == 0 && input.isRequired:
+		return nil, apierror.New(apierror.InvalidArgument, "the body is empty, expected a JSON object")
 	case errors.Is(err, io.EOF):
 		return result, nil
 	case end == 0 || d.fatalError != nil:

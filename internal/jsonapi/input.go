@@ -34,6 +34,8 @@ type Input struct {
 	// Charge, if not nil, receives the heap size of each part of the decoded
 	// message. An error from it ends the decoding.
 	Charge func(size int64) error
+	// isRequired makes an empty document an error.
+	isRequired bool
 }
 
 // NewInput returns an Input that reads data.

@@ -25,7 +25,7 @@ func TestPutReplacesAndPatchChangesOnlyWhatItNames(t *testing.T) {
 		{"PATCH", `{"embedding": null}`, `"fields": {"price": 0}, "payload": {"b": null}`},
 		{"PATCH", `{"embedding": [4,3,2,1], "payload": null, "fields": {"category": ""}}`, `"fields": {"price": 0, "category": ""}, "embedding": [4,3,2,1]`},
 		{"PUT", "\uFEFF" + `{"payload": false}`, `"fields": {}, "payload": false`},
-		{"PUT", ``, `"fields": {}`},
+		{"PUT", `{}`, `"fields": {}`},
 	} {
 		version := c.requireSuccess(step.method+" /v1/records/edited", step.body).Version
 		require.Greater(t, version, previous)
@@ -141,14 +141,14 @@ func TestRetryReturnsTheFirstResultAtAnyNode(t *testing.T) {
 	c.checkError(c.sendWithKey("PUT"+path, `{"if_version": 0, "fields": {"price": 2, "category": "a"}}`, key), 400)
 	c.checkError(c.sendWithKey("DELETE"+path, "", key), 400)
 	c.requireError("GET"+path, "", 404)
-	recreated := c.requireSuccess("PUT"+path, "").Version
+	recreated := c.requireSuccess("PUT"+path, "{}").Version
 	require.Equal(t, deleted.body, c.sendWithKey("DELETE"+path, "", deleteKey).body)
 	require.Equal(t, recreated, c.requireSuccess("GET"+path, "").Version)
 
 	// A delete that found nothing is not applied again to a later record.
 	key = generateKey()
 	deleted = c.sendWithKey("DELETE"+path+"-absent", "", key)
-	c.requireSuccess("PUT"+path+"-absent", "")
+	c.requireSuccess("PUT"+path+"-absent", "{}")
 	require.Equal(t, deleted.body, c.sendWithKey("DELETE"+path+"-absent", "", key).body)
 	c.requireSuccess("GET"+path+"-absent", "")
 }
