@@ -45,7 +45,9 @@ func (p *planner) findShortage(isLeaving func(NodeID) bool) (required, available
 		if shardRequired == 0 {
 			continue
 		}
-		if shardAvailable := p.sumFreeRecords(shard.hasReplica); shardRequired > shardAvailable {
+		// The source of a move in progress can take the shard again.
+		isTarget := func(id NodeID) bool { return slices.Contains(shard.Target, id) }
+		if shardAvailable := p.sumFreeRecords(isTarget); shardRequired > shardAvailable {
 			return shardRequired, shardAvailable
 		}
 		required += shardRequired

@@ -244,3 +244,11 @@ func BenchmarkIdleCluster(b *testing.B) {
 		}
 	})
 }
+
+func TestDecommissionIsAcceptedDuringAMove(t *testing.T) {
+	s := newSimulation(t, 1, nil, 3, 3).initialize(3, 1000)
+	s.addNodes(1, nil)
+	shard := &s.Shards[0]
+	shard.Target = []NodeID{shard.Voters[0], shard.Voters[1], s.Nodes[3].ID}
+	require.NoError(t, s.CheckDecommission(shard.Voters[0]))
+}
