@@ -96,7 +96,7 @@ func (c *Coordinator) findRestore(ctx context.Context, backupID string) (*cluste
 		}
 	}
 	if state.Restore.BackupID != backupID {
-		return nil, apierror.New(apierror.NotFound, "backup_id %q names no restore that has begun", backupID)
+		return nil, apierror.New(apierror.NotFound, "backup_id %.100q names no restore that has begun", backupID)
 	}
 	return state, nil
 }

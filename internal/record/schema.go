@@ -81,10 +81,10 @@ func (s *Schema) AddField(name, typeName string) error {
 	case Keyword.String():
 		field.Type = Keyword
 	default:
-		return fmt.Errorf("field %q has type %q, expected keyword or int64", name, typeName)
+		return fmt.Errorf("field %.100q has type %.16q, expected keyword or int64", name, typeName)
 	}
 	if !fieldNamePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
-		return fmt.Errorf("field name %q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -", name)
+		return fmt.Errorf("field name %.100q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -", name)
 	}
 	if _, exists := s.FindField(name); exists {
 		return fmt.Errorf("field %q is already declared", name)
