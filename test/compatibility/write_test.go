@@ -33,6 +33,7 @@ func TestWriteFixture(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "fixture.zip")
 	if *shouldSave {
 		path = filepath.Join("testdata", strings.Fields(runCommand(t, "version"))[1]+".zip")
+		require.NoFileExists(t, path, "the fixture of a release must not change")
 	}
 	writeFixture(t, path)
 	checkFixture(t, path)
