@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -23,7 +24,9 @@ import (
 )
 
 const (
-	probeTimeout = 5 * time.Second
+	// keepaliveInterval is the shortest that gRPC allows.
+	keepaliveInterval = 10 * time.Second
+	probeTimeout      = 5 * time.Second
 	// quarantineDuration is how long a failed endpoint is avoided before a probe may restore it.
 	quarantineDuration = time.Second
 	// discoveredEndpointTTL exceeds MaxWriteTimeout, so closing an expired endpoint interrupts no write.
@@ -143,6 +146,8 @@ func buildDialOptions(config Config) []grpc.DialOption {
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: probeTimeout,
 		}),
+		// TCP alone takes minutes to abandon a connection that a firewall has dropped.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		// Fixed windows turn off gRPC's bandwidth estimation, which sends a ping per response.
 		grpc.WithInitialWindowSize(windowBytes),
 		grpc.WithInitialConnWindowSize(4 * windowBytes),
