@@ -1,11 +1,12 @@
 # Independent check of the promises
 
 The tests here were written from the requirements, the public interface and `docs/` alone. The server's code was read only
-after a check had failed. The machine was a shared 32-core AMD EPYC VM, of which the tests used 4 cores.
+after a check had failed. The machine was a shared 32-core AMD EPYC VM, of which the tests used 4 cores. A [second check](#second-check),
+by another model that wrote none of the code, added the rows that name a `TestSeeded` test.
 
 ## Promises and their checks
 
-Tests without a package are in `test/conformance`. "History" is a check in `internal/checker`, fed by `test/faults`.
+The `TestSeeded` tests are in `test/faults`, and the others in `test/conformance`. "History" is a check in `internal/checker`, fed by `test/faults`.
 
 | promise | check |
 |---|---|
@@ -34,9 +35,14 @@ Tests without a package are in `test/conformance`. "History" is a check in `inte
 | The feed has each committed change once, in order for its id, across failover, splits and moves; an empty page means caught up | History (`feed.go`) |
 | A backup holds each shard at one moment after its start, and restores exactly | History (`snapshots.go`) |
 | A query on an index that is being built is refused or complete | History, while two indexes are dropped and added again |
-| Tokens, TLS, the dashboard, S3, import, export, expiry and the commands | not repeated here: `test/operations`, `test/features` and the packages' own tests |
+| P1 to P5 hold over HTTP, with the documented statuses, and through the Go client's retries and hedges | `TestSeededClientSchedules` |
+| Paging cursors and idempotency keys stay valid across splits, moves, snapshots and restarts | `TestSeededClientSchedules` |
+| Checkpoints, log truncation and cleaning change no answer, also with a crash at their steps | `TestSeededCleaningSchedules` |
+| `import`, `export` and `restore` resume; an id's last row wins; no row is applied twice; `backup` survives node failures | `TestSeededCommandSchedules` |
+| Purges, cancellations and expiry survive failovers and splits; `deleted_count` is exact; values below 1 never expire | `TestSeededPurgeSchedules` |
+| Tokens, TLS, the dashboard, S3, file formats and the other commands | not repeated here: `test/operations`, `test/features` and the packages' own tests |
 
-Not checked here: the full 10 minutes of an idempotency key, the 30 s for tombstones at a million records, and power loss.
+Not checked here: the 30 s for tombstones at a million records, recall and lag at full size, and power loss.
 The API does not give a missing shard's hash range, so the history check bounds how many ranges are incomplete, not which.
 
 ## What failed
@@ -78,3 +84,64 @@ schedule also waited for an empty feed page while writers ran, which timed out f
 `TestSeededFeatureSchedules` passed with seeds 7001 to 7006, before the keyword fix, and with 8101 to 8115 after it. A run has 10,000 to 25,000
 changes, 14 to 37 snapshots, 10 to 25 index drops, and 7 to 18 partial results. Consumers that did not keep up got `CURSOR_EXPIRED` after
 replicas were replaced, as documented, although the message names only retention. The new checks are tested on constructed histories, not on planted server bugs.
+
+## Second check
+
+This check of 0.2.0 read the code of writes, paging, purges, imports and restores before it wrote its tests. It ran on 16 cores of the
+same kind of VM, shared with other tests, mostly at load averages of 50 to 190.
+
+### The design's failures and hazards
+
+Tests without a package are in `test/faults`. Those of other packages were matched by name, and not read or run.
+
+| hazard | check |
+|---|---|
+| Tombstones exhaust memory (F1); a burst outruns the builders (F2) | At full size only `lagbound bench`. `TestGraphIsEmptiedAndRefilled`, `admission.TestBurstKeepsGoodputAndLag` |
+| A builder crashes in a batch (F3) | `TestEveryFault`, `TestRecreatedIDHasOneEntryAfterBuilderCrash` |
+| Creates block the deletes that would free slots | `TestFullNodesAcceptDeletesAndReuseMemory`, `operations.TestDeletesRecoverFromALowerMemoryLimit` |
+| A restored disk votes | `TestEveryFault`, `operations.TestReturningWitnessOfARestoredDiskIsFenced` |
+| A checkpoint does not match the store | `builder.TestCheckpointOlderThanAnInstalledSnapshot`, `TestSeededCleaningSchedules` |
+| A long reader stops slot reuse | `TestStalledMoveAndOpenBackupDoNotStopSlotReuse` |
+| Paging or a purge reads a lagging index | `TestPagingAndPurgeWaitForALaggingIndex` |
+| One builder lags and another replica dies | `TestWritesContinueWithOneServingReplica` |
+| A retry re-creates a deleted record | `TestRetryDoesNotRecreateDeletedRecord`, `TestSeededClientSchedules` |
+| A hot key is never indexed | `builder.TestHotKeyIsIndexedWhileNewerChangesWait` |
+| No survivor has room for a dead node's replicas | Only in simulation: `placement.TestShardThatFitsNowhereSplitsAndIsRepaired` |
+
+### What failed
+
+**A resumed restore reported success with records missing.** A restore's reservation is in the metadata, and each coordinator checks only
+its own copy. After `BeginRestore` had returned, other nodes each acknowledged one more put in a healthy cluster, and one node did so for 1.2 s
+in a partial partition. A repeated `restore` first asked the cluster to finish if it held the backup's record count, and such creates counted.
+With 48 of them and a backup of 24 records, it printed `Restored the backup`, exited with 0 and had loaded nothing, in 3 of 3 runs.
+Only a sealed shard proves that an earlier run has sent every record.
+
+**The new tests were wrong** twice. The HTTP adapter expected `found` from `PUT` and `PATCH`, which return only `version`.
+The cleaning schedule held a feed cursor beyond its retention of 2 s.
+
+### Deviations from the public interface
+
+| the interface says | the product |
+|---|---|
+| `go build ./cmd/lagbound` gives a static binary. | With a C compiler installed, it links libc dynamically unless `CGO_ENABLED=0` is set. |
+| A request may read 1,000 records with 64 KiB payloads. | Over gRPC, a response above three quarters of the request memory is `INVALID_ARGUMENT`. |
+| The same key with a different operation on the same id is `INVALID_ARGUMENT`. | Only if an applied operation had the same position among those on its id. After a patch got `NOT_FOUND`, a put under its key applies. So does a delete that is appended to a repeated put. |
+| An invalid operation fails alone. | Invalid UTF-8, a bare `NaN` or a value well above 1 MiB fails the whole HTTP batch. |
+| Nesting deeper than 64 is refused. | The depth counts from the payload, so a body may be deeper. |
+| `INVALID_ARGUMENT` is 400 or 413. | A wrong method gets it with 405. |
+| The listed limits. | There are more: `ef` 32,768; 64 fields; keys of 256 bytes; 16 running purges; a finished purge is `NOT_FOUND` after 100 later ones. |
+| A version rises with each change to its id. | A restore into a cluster that deletes have emptied brings back the backup's lower versions. |
+
+### Runs
+
+| test | passed with seeds |
+|---|---|
+| `TestSeededSchedules`, `TestSeededFeatureSchedules` | 20001 to 20030 |
+| `TestSeededClientSchedules`, before it had large payloads and snapshots | the 17 of 20101 to 20124 that had finished when the run was stopped |
+| `TestSeededCleaningSchedules` | likewise 13 of 20401 to 20430 |
+| `TestSeededCommandSchedules`, `TestSeededPurgeSchedules` | 20601 to 20608 |
+
+Two bugs were planted in a split, and seed 1 detected each: a child without its parent's saved results, and a child that keeps `deleted_count`.
+
+One run of 24 minutes, which is not a committed test, checked the lifetime of idempotency keys through 50 faults, among them two joins with splits and
+a decommission. All 9,408 batches that were repeated after 595 s returned their first results. All 5,646 that were repeated after 17 minutes applied again.
