@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"slices"
 	"strings"
@@ -74,11 +72,9 @@ type writer struct {
 }
 
 // Create writes a backup that holds each shard as of one moment after the call
-// began. It refuses a location that holds a complete backup.
+// began. It refuses a location that holds a complete backup, also one that completes meanwhile.
 func Create(ctx context.Context, config Config) (*Manifest, error) {
-	if _, err := config.Storage.ReadObject(ctx, manifestName); err == nil {
-		return nil, fmt.Errorf("%s holds a backup already, expected a new location", config.Storage)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := checkNoManifest(ctx, config.Storage); err != nil {
 		return nil, err
 	}
 	status, err := config.Client.Status(ctx, &lagboundv1.StatusRequest{})

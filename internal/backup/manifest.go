@@ -8,6 +8,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -77,6 +78,19 @@ func (m *Manifest) GetSchema() *lagboundv1.Schema {
 	return &lagboundv1.Schema{Dimensions: m.Dimensions, Metric: m.Metric, Fields: m.Fields}
 }
 
+func newBackupExistsError(storage Storage) error {
+	return fmt.Errorf("%s holds a backup already, expected a new location", storage)
+}
+
+func checkNoManifest(ctx context.Context, storage Storage) error {
+	_, err := storage.ReadObject(ctx, manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, newBackupExistsError(storage))
+}
+
+// writeManifest completes a backup, unless storage holds another.
 func writeManifest(ctx context.Context, storage Storage, manifest *Manifest) (err error) {
 	if manifest.SHA256, err = manifest.computeDigest(); err != nil {
 		return err
@@ -85,7 +99,18 @@ func writeManifest(ctx context.Context, storage Storage, manifest *Manifest) (er
 	if err != nil {
 		return err
 	}
-	return storage.WriteObject(ctx, manifestName, append(data, '\n'))
+	// This check is the only protection on an S3 service without conditional writes.
+	if err := checkNoManifest(ctx, storage); err != nil {
+		return err
+	}
+	if err := storage.CreateObject(ctx, manifestName, append(data, '\n')); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	stored, err := ReadManifest(ctx, storage)
+	if err == nil && stored.BackupID != manifest.BackupID {
+		return newBackupExistsError(storage)
+	}
+	return err
 }
 
 // ReadManifest returns the verified manifest of the backup in storage.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
@@ -87,17 +88,26 @@ func getAmazonHost(region string) string {
 func (s *s3Storage) String() string { return s.location }
 
 func (s *s3Storage) WriteObject(ctx context.Context, name string, data []byte) error {
-	_, err := s.sendWithRetries(ctx, http.MethodPut, name, data)
+	_, err := s.sendWithRetries(ctx, http.MethodPut, name, nil, data)
+	return err
+}
+
+// CreateObject is unconditional on a service that ignores or does not implement If-None-Match.
+func (s *s3Storage) CreateObject(ctx context.Context, name string, data []byte) error {
+	_, err := s.sendWithRetries(ctx, http.MethodPut, name, http.Header{"If-None-Match": {"*"}}, data)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return s.WriteObject(ctx, name, data)
+	}
 	return err
 }
 
 func (s *s3Storage) ReadObject(ctx context.Context, name string) ([]byte, error) {
-	return s.sendWithRetries(ctx, http.MethodGet, name, nil)
+	return s.sendWithRetries(ctx, http.MethodGet, name, nil, nil)
 }
 
-func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, body []byte) ([]byte, error) {
+func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, header http.Header, body []byte) ([]byte, error) {
 	for attempt := 1; ; attempt++ {
-		data, isRetryable, err := s.send(ctx, method, name, body)
+		data, isRetryable, err := s.send(ctx, method, name, header, body)
 		if err == nil {
 			return data, nil
 		}
@@ -110,7 +120,7 @@ func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, bo
 	}
 }
 
-func (s *s3Storage) send(ctx context.Context, method, name string, body []byte) (data []byte, isRetryable bool, err error) {
+func (s *s3Storage) send(ctx context.Context, method, name string, header http.Header, body []byte) (data []byte, isRetryable bool, err error) {
 	target := s.base
 	target.Path = path.Join(target.Path, name)
 	target.RawPath = httpbinding.EscapePath(target.Path, false)
@@ -118,6 +128,7 @@ func (s *s3Storage) send(ctx context.Context, method, name string, body []byte) 
 	if err != nil {
 		return nil, false, err
 	}
+	maps.Copy(request.Header, header)
 	digest := computeDigest(body)
 	request.Header.Set("X-Amz-Content-Sha256", digest)
 	if method == http.MethodPut {
@@ -153,8 +164,13 @@ func checkS3Response(response *http.Response, body []byte) (isRetryable bool, er
 		Code, Message string
 	}
 	hasError := xml.Unmarshal(body, &failure) == nil
-	isRetryable = isOK || response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || failure.Code == "RequestTimeout"
+	isRetryable = isOK || response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests ||
+		failure.Code == "RequestTimeout" || failure.Code == "ConditionalRequestConflict"
 	switch {
+	case response.StatusCode == http.StatusPreconditionFailed:
+		return false, fs.ErrExist
+	case response.StatusCode == http.StatusNotImplemented:
+		return false, fmt.Errorf("%w: status %s: %.200q", errors.ErrUnsupported, response.Status, body)
 	case !hasError && isOK:
 		return false, nil
 	case !hasError:

@@ -1,0 +1,142 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// openMockBucket stores objects in memory. If onCondition is set, it runs for each conditional
+// write with a function that stores the object, and reports whether it has handled the request.
+func openMockBucket(t *testing.T, onCondition func(writer http.ResponseWriter, storeObject func()) bool) Storage {
+	var mutex sync.Mutex
+	objects := map[string][]byte{}
+	return openMockS3(t, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		mutex.Lock()
+		defer mutex.Unlock()
+		stored, exists := objects[request.URL.Path]
+		storeObject := func() { objects[request.URL.Path] = body }
+		isConditional := request.Header.Get("If-None-Match") == "*"
+		switch {
+		case request.Method == http.MethodGet && exists:
+			_, _ = writer.Write(stored)
+		case request.Method == http.MethodGet:
+			http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+		case isConditional && onCondition != nil && onCondition(writer, storeObject):
+		case isConditional && exists:
+			http.Error(writer, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
+		default:
+			storeObject()
+		}
+	})
+}
+
+// delayedStorage calls afterRead between each read and its return.
+type delayedStorage struct {
+	Storage
+	afterRead func()
+}
+
+func (s delayedStorage) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	defer s.afterRead()
+	return s.Storage.ReadObject(ctx, name)
+}
+
+func newStorageConfig(t *testing.T, storage Storage) Config {
+	config := newTestConfig(t, &snapshotService{onPage: func(string) error { return nil }}, nil)
+	config.Storage = storage
+	return config
+}
+
+func requireStoredBackup(t *testing.T, config Config, expected *Manifest) {
+	stored, err := ReadManifest(t.Context(), config.Storage)
+	require.NoError(t, err)
+	require.Equal(t, expected.BackupID, stored.BackupID)
+	require.NoError(t, Verify(t.Context(), config, stored))
+}
+
+func TestCompleteBackupIsNotReplacedByAConcurrentOne(t *testing.T) {
+	ignoreCondition := func(_ http.ResponseWriter, storeObject func()) bool {
+		storeObject()
+		return true
+	}
+	rejectCondition := func(writer http.ResponseWriter, _ func()) bool {
+		http.Error(writer, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
+		return true
+	}
+	for name, test := range map[string]struct {
+		storage Storage
+		// One backup runs entirely after the other has found no manifest this many times.
+		checkCount int
+	}{
+		"directory, during the copy":      {directoryStorage{vfs.Default, t.TempDir()}, 1},
+		"directory, after the last check": {directoryStorage{vfs.Default, t.TempDir()}, 2},
+		"S3, after the last check":        {openMockBucket(t, nil), 2},
+		"S3 that ignores conditions":      {openMockBucket(t, ignoreCondition), 1},
+		"S3 that rejects conditions":      {openMockBucket(t, rejectCondition), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newStorageConfig(t, test.storage)
+			var completed *Manifest
+			_, err := Create(t.Context(), newStorageConfig(t, delayedStorage{test.storage, func() {
+				if test.checkCount--; test.checkCount == 0 {
+					var err error
+					completed, err = Create(t.Context(), config)
+					require.NoError(t, err)
+				}
+			}}))
+			require.ErrorContains(t, err, "holds a backup already")
+			requireStoredBackup(t, config, completed)
+		})
+	}
+}
+
+func TestRetriedManifestWriteSucceeds(t *testing.T) {
+	for code, statusCode := range map[string]int{"InternalError": http.StatusInternalServerError, "ConditionalRequestConflict": http.StatusConflict} {
+		t.Run(code, func(t *testing.T) {
+			var attemptCount atomic.Int32
+			config := newStorageConfig(t, openMockBucket(t, func(writer http.ResponseWriter, storeObject func()) bool {
+				if attemptCount.Add(1) > 1 {
+					return false
+				}
+				if statusCode == http.StatusInternalServerError {
+					storeObject()
+				}
+				http.Error(writer, "<Error><Code>"+code+"</Code></Error>", statusCode)
+				return true
+			}))
+			manifest, err := Create(t.Context(), config)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, attemptCount.Load())
+			requireStoredBackup(t, config, manifest)
+		})
+	}
+}
+
+type fileSystemWithoutLinks struct{ vfs.FS }
+
+func (fileSystemWithoutLinks) Link(string, string) error { return fs.ErrPermission }
+
+func TestFileIsCreatedOnceAndLeavesNoTemporaryFile(t *testing.T) {
+	for _, fileSystem := range []vfs.FS{vfs.Default, fileSystemWithoutLinks{vfs.Default}} {
+		storage := directoryStorage{fileSystem, t.TempDir()}
+		require.NoError(t, storage.CreateObject(t.Context(), "object", []byte("first")))
+		require.ErrorIs(t, storage.CreateObject(t.Context(), "object", []byte("second")), fs.ErrExist)
+		content, err := os.ReadFile(filepath.Join(storage.directory, "object"))
+		require.NoError(t, err)
+		require.Equal(t, "first", string(content))
+		names, err := fileSystem.List(storage.directory)
+		require.NoError(t, err)
+		require.Equal(t, []string{"object"}, names)
+	}
+}
