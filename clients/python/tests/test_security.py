@@ -1,8 +1,9 @@
 """TLS and tokens, against a real node."""
 
+import random
 import socket
 import subprocess
-from contextlib import ExitStack
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,11 +14,13 @@ from lagbound import Client
 
 
 def find_free_addresses(count: int) -> list[str]:
-    with ExitStack() as stack:
-        listeners = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+    """The ports are below the ephemeral range, so that no outgoing connection takes one."""
+    addresses: set[str] = set()
+    while len(addresses) < count:
+        port = random.randrange(31_000, 32_000)
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            addresses.add(f"127.0.0.1:{port}")
+    return list(addresses)
 
 
 def test_tls_and_tokens(binary: str, tmp_path: Path) -> None:

@@ -1,6 +1,5 @@
 """Argument types, and their conversion to and from JSON."""
 
-import contextlib
 import dataclasses
 import enum
 import json
@@ -20,9 +19,9 @@ Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
-# An integer outside 64 bits has at least 20 characters.
-_DIGIT_TABLE = bytes.maketrans(b"-123456789", b"0" * 10)
-_LONG_INTEGER = b"0" * 20
+# orjson would round integers outside 64 bits, and reject numbers outside float64.
+# Unlike int, Decimal parses more than 4,300 digits.
+_DECODER = json.JSONDecoder(parse_int=lambda digits: int(Decimal(digits)))
 
 
 class Unchanged(enum.Enum):
@@ -54,12 +53,7 @@ def encode_json(value: object) -> bytes:
 
 def decode_json(data: bytes) -> object:
     """Parse `data` with exact integers of any size, or raise ValueError."""
-    # orjson rounds integers outside 64 bits, and rejects numbers outside float64.
-    if _LONG_INTEGER not in data.translate(_DIGIT_TABLE):
-        with contextlib.suppress(orjson.JSONDecodeError):
-            return orjson.loads(data)
-    # Unlike int, Decimal parses more than 4,300 digits.
-    return json.loads(data, parse_int=lambda digits: int(Decimal(digits)))
+    return _DECODER.decode(data.decode())
 
 
 def encode_members(**members: object) -> bytes:
