@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -86,23 +85,6 @@ func (c *devCommand) buildInitRequest(streams *streams) (*lagboundv1.InitRequest
 		return nil, newInvalidArgument("--nodes is %d, expected at least --replicas and --expect-nodes: %d", c.Nodes, max(request.Replicas, request.ExpectNodes))
 	}
 	return request, nil
-}
-
-// checkStoredNodes rejects a --nodes that leaves the cluster in --data-dir without a majority.
-func (c *devCommand) checkStoredNodes() error {
-	if c.DataDir == "" {
-		return nil
-	}
-	storedCount := 0
-	for ; ; storedCount++ {
-		if _, err := os.Stat(filepath.Join(c.DataDir, fmt.Sprint("n", storedCount+1))); err != nil {
-			break
-		}
-	}
-	if 2*c.Nodes <= storedCount {
-		return newInvalidArgument("--nodes is %d, but --data-dir %s holds %d nodes; expected --nodes %[3]d, or no directories of decommissioned nodes", c.Nodes, c.DataDir, storedCount)
-	}
-	return nil
 }
 
 // prepareCluster initializes the cluster if it is new, loads the sample, and prints the instructions.

@@ -172,6 +172,21 @@ func TestDevRefusesAMinorityOfTheStoredNodes(t *testing.T) {
 	result := runCommand("", "dev", "--base-port", "0", "--nodes", "1", "--data-dir", directory)
 	require.Equal(t, exitFailure, result.status)
 	require.Contains(t, result.stderr, "expected --nodes 3")
+	startDev(t, "--data-dir", directory, "--nodes", "2")
+}
+
+func TestDevRefusesToOmitTheMajorityOfAShard(t *testing.T) {
+	directory := t.TempDir()
+	startDev(t, "--data-dir", directory, "--replicas", "1").stop(t, syscall.SIGTERM)
+	require.ErrorContains(t, (&devCommand{Nodes: 2, DataDir: directory}).checkStoredNodes(), "expected --nodes 3")
+}
+
+func TestDevAcceptsFewerNodesAfterAFailedInitialization(t *testing.T) {
+	directory := t.TempDir()
+	result := runCommand("", "dev", "--base-port", "0", "--dimensions", "999999", "--data-dir", directory)
+	require.Contains(t, result.stderr, "dimensions is 999999")
+	startDev(t, "--data-dir", directory, "--nodes", "1")
+	require.Equal(t, "0\n", requireSuccess(t, "count"))
 }
 
 func TestExportRefusesAPartlyRestoredCluster(t *testing.T) {

@@ -94,6 +94,9 @@ func Start(config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
+// FormatNodeName returns the name of the node at index, from 0.
+func FormatNodeName(index int) string { return fmt.Sprint("n", index+1) }
+
 // AddNode assigns the next name and ports to a node, without starting it.
 func (c *Cluster) AddNode() (*Node, error) {
 	c.mutex.Lock()
@@ -103,7 +106,7 @@ func (c *Cluster) AddNode() (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("n%d", index+1)
+	name := FormatNodeName(index)
 	node := &Node{
 		Name: name, HTTPAddress: addresses[0], GRPCAddress: addresses[1], PeerAddress: addresses[2],
 		DataDirectory:   filepath.Join(c.config.Directory, name),

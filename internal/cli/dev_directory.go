@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+// checkStoredNodes rejects a --nodes that leaves a Raft group of the cluster in --data-dir without a majority.
+func (c *devCommand) checkStoredNodes() error {
+	if c.DataDir == "" {
+		return nil
+	}
+	// The node itself handles a state that is unreadable.
+	state, _ := cluster.ReadStoredState(vfs.Default, filepath.Join(c.DataDir, localcluster.FormatNodeName(0), "current", "cluster"))
+	if state == nil {
+		return nil
+	}
+	// A node whose data is elsewhere may be running without dev.
+	isOmitted := map[transport.NodeID]bool{}
+	for _, node := range state.Nodes {
+		_, err := os.Stat(filepath.Join(c.DataDir, node.Name))
+		isOmitted[node.ID] = err == nil
+	}
+	for index := range c.Nodes {
+		if node := state.FindNodeByName(localcluster.FormatNodeName(index)); node != nil {
+			isOmitted[node.ID] = false
+		}
+	}
+	for _, group := range append(state.Shards, state.Metadata) {
+		remaining := slices.DeleteFunc(slices.Clone(group.Members), func(id transport.NodeID) bool { return isOmitted[id] })
+		if 2*len(remaining) <= len(group.Members) {
+			return newInvalidArgument("--nodes is %d, which leaves the cluster in --data-dir %s without a majority; expected --nodes %d", c.Nodes, c.DataDir, len(state.Nodes))
+		}
+	}
+	return nil
+}
