@@ -2,18 +2,10 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
-	"sync"
-	"time"
 
 	"github.com/lagbound/lagbound/internal/backup"
-)
-
-const (
-	maxBackupConcurrency   = 64
-	backupProgressInterval = 2 * time.Second
 )
 
 // backupFlags are the flags that backup and restore share.
@@ -27,8 +19,8 @@ type backupFlags struct {
 
 // newConfig returns a configuration without a client.
 func (f *backupFlags) newConfig() (backup.Config, error) {
-	if f.Concurrency < 1 || f.Concurrency > maxBackupConcurrency {
-		return backup.Config{}, newInvalidArgument("--concurrency is %d, expected 1 to %d", f.Concurrency, maxBackupConcurrency)
+	if err := checkConcurrency(f.Concurrency); err != nil {
+		return backup.Config{}, err
 	}
 	storage, err := backup.OpenStorage(f.Location, backup.S3Config{
 		Endpoint: f.S3Endpoint, Region: f.S3Region, AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"),
@@ -37,26 +29,9 @@ func (f *backupFlags) newConfig() (backup.Config, error) {
 	return backup.Config{Storage: storage, Concurrency: f.Concurrency}, err
 }
 
-// newRecordReporter returns a function that prints progress at intervals.
-func newRecordReporter(streams *streams, verb string) func(doneCount, totalCount uint64) {
-	var mutex sync.Mutex
-	previous := time.Now()
-	return func(doneCount, totalCount uint64) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if time.Since(previous) >= backupProgressInterval {
-			previous = time.Now()
-			fmt.Fprintf(streams.stderr, "%s %d of %d records.\n", verb, doneCount, max(doneCount, totalCount))
-		}
-	}
-}
-
 func (f *backupFlags) printResult(streams *streams, manifest *backup.Manifest, text string) error {
-	if f.JSON {
-		return json.NewEncoder(streams.stdout).Encode(map[string]any{"backup_id": manifest.BackupID, "record_count": manifest.RecordCount})
-	}
-	_, err := fmt.Fprintf(streams.stdout, "%s Backup ID: %s. Records: %d.\n", text, escapeText(manifest.BackupID), manifest.RecordCount)
-	return err
+	return f.printSummary(streams.stdout, map[string]any{"backup_id": manifest.BackupID, "record_count": manifest.RecordCount},
+		fmt.Sprintf("%s Backup ID: %s. Records: %d.", text, escapeText(manifest.BackupID), manifest.RecordCount))
 }
 
 type backupCommand struct {

@@ -9,7 +9,7 @@ import (
 )
 
 type countCommand struct {
-	indexFlags
+	queryFlags
 	clientFlags
 }
 

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +29,7 @@ type devCommand struct {
 }
 
 func (c *devCommand) Run(ctx context.Context, streams *streams) (err error) {
-	request, err := c.buildInitRequest(streams)
+	request, err := c.buildLocalRequest(streams, c.Nodes)
 	if err != nil {
 		return err
 	}
@@ -70,21 +69,6 @@ func (c *devCommand) Run(ctx context.Context, streams *streams) (err error) {
 		return nil
 	}
 	return err
-}
-
-func (c *devCommand) buildInitRequest(streams *streams) (*lagboundv1.InitRequest, error) {
-	if c.Nodes < 1 {
-		return nil, newInvalidArgument("--nodes is %d, expected at least 1", c.Nodes)
-	}
-	request, err := c.buildRequest(streams)
-	if err != nil {
-		return nil, err
-	}
-	request.Replicas = cmp.Or(request.Replicas, uint32(min(c.Nodes, defaultReplicaCount)))
-	if int(max(request.Replicas, request.ExpectNodes)) > c.Nodes {
-		return nil, newInvalidArgument("--nodes is %d, expected at least --replicas and --expect-nodes: %d", c.Nodes, max(request.Replicas, request.ExpectNodes))
-	}
-	return request, nil
 }
 
 // prepareCluster initializes the cluster if it is new, loads the sample, and prints the instructions.

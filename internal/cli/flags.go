@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"time"
 
@@ -62,6 +64,23 @@ func (f *clientFlags) printResponse(streams *streams, response proto.Message, te
 	}
 	_, err := fmt.Fprint(streams.stdout, text)
 	return err
+}
+
+// printSummary prints summary with --json, and otherwise text.
+func (f *clientFlags) printSummary(output io.Writer, summary any, text string) error {
+	if f.JSON {
+		return json.NewEncoder(output).Encode(summary)
+	}
+	_, err := fmt.Fprintln(output, text)
+	return err
+}
+
+func checkConcurrency(concurrency int) error {
+	const maxConcurrency = 64
+	if concurrency < 1 || concurrency > maxConcurrency {
+		return newInvalidArgument("--concurrency is %d, expected 1 to %d", concurrency, maxConcurrency)
+	}
+	return nil
 }
 
 // byteSize is a flag value such as 512MiB, 6.4GB or a plain number of bytes.

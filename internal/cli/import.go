@@ -16,8 +16,6 @@ import (
 	"github.com/lagbound/lagbound/internal/transfer/rowformat"
 )
 
-const maxImportConcurrency = 64
-
 type importCommand struct {
 	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, or - for standard input."`
 	transferFlags
@@ -30,8 +28,8 @@ type importCommand struct {
 }
 
 func (c *importCommand) Run(ctx context.Context, streams *streams) error {
-	if c.Concurrency < 1 || c.Concurrency > maxImportConcurrency {
-		return newInvalidArgument("--concurrency is %d, expected 1 to %d", c.Concurrency, maxImportConcurrency)
+	if err := checkConcurrency(c.Concurrency); err != nil {
+		return err
 	}
 	format, err := c.selectFormat(c.File)
 	if err != nil {
@@ -74,14 +72,14 @@ func (c *importCommand) importRows(ctx context.Context, streams *streams, config
 	if errors.Is(err, transfer.ErrNotResumable) {
 		return explainStop(ctx, err, false)
 	}
-	printError := c.printSummary(streams.stdout, summary, c.formatSummary(summary, unit, time.Since(start)))
+	outputError := c.printSummary(streams.stdout, summary, c.formatSummary(summary, unit, time.Since(start)))
 	switch {
 	case err != nil:
-		return errors.Join(fmt.Errorf("%s: %w", name, explainStop(ctx, err, config.CheckpointPath != "")), printError)
+		return errors.Join(fmt.Errorf("%s: %w", name, explainStop(ctx, err, config.CheckpointPath != "")), outputError)
 	case summary.RejectedCount > 0:
-		return errors.Join(fmt.Errorf("%s: %d of %d rows were rejected", name, summary.RejectedCount, summary.RejectedCount+summary.ImportedCount), printError)
+		return errors.Join(fmt.Errorf("%s: %d of %d rows were rejected", name, summary.RejectedCount, summary.RejectedCount+summary.ImportedCount), outputError)
 	}
-	return printError
+	return outputError
 }
 
 // selectCheckpoint returns the checkpoint's path, or the empty string for none.

@@ -54,7 +54,7 @@ func (c *indexAddCommand) waitUntilReady(ctx context.Context, streams *streams, 
 			case index.GetField() != c.Name:
 			case index.GetState() == lagboundv1.IndexState_INDEX_STATE_READY:
 				return nil
-			case time.Since(reportedAt) < backupProgressInterval:
+			case time.Since(reportedAt) < progressLineInterval:
 				// Until then, a node may also have yet to learn of the change.
 			case index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED:
 				return fmt.Errorf("the index on %s was dropped before it was ready", c.Name)
@@ -78,18 +78,6 @@ func formatIndex(index *lagboundv1.IndexStatus) string {
 		text += fmt.Sprintf(" (%d%%)", int(100*index.GetProgress()))
 	}
 	return text
-}
-
-// addSchemaRows adds the indexes that are not ready, and the expiry schedule.
-func addSchemaRows(summary *table, status *lagboundv1.StatusResponse) {
-	for _, index := range status.GetIndexes() {
-		if index.GetState() != lagboundv1.IndexState_INDEX_STATE_READY {
-			summary.addRow("Index", formatIndex(index))
-		}
-	}
-	if status.GetExpiry() != nil {
-		summary.addRow("Expiry", formatExpiry(status.GetExpiry()))
-	}
 }
 
 type indexDropCommand struct {

@@ -54,6 +54,22 @@ func (f *initFlags) buildRequest(streams *streams) (*lagboundv1.InitRequest, err
 	)
 }
 
+// buildLocalRequest is buildRequest for the nodeCount nodes that dev or bench starts.
+func (f *initFlags) buildLocalRequest(streams *streams, nodeCount int) (*lagboundv1.InitRequest, error) {
+	if nodeCount < 1 {
+		return nil, newInvalidArgument("--nodes is %d, expected at least 1", nodeCount)
+	}
+	request, err := f.buildRequest(streams)
+	if err != nil {
+		return nil, err
+	}
+	request.Replicas = cmp.Or(request.Replicas, uint32(min(nodeCount, defaultReplicaCount)))
+	if int(max(request.Replicas, request.ExpectNodes)) > nodeCount {
+		return nil, newInvalidArgument("--nodes is %d, expected at least --replicas and --expect-nodes: %d", nodeCount, max(request.Replicas, request.ExpectNodes))
+	}
+	return request, nil
+}
+
 // overrideCount rejects an explicit 0, which the cluster would replace with its default.
 func overrideCount(target *uint32, flagName string, value *uint32) error {
 	if value == nil {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -12,9 +13,10 @@ import (
 )
 
 const (
-	progressInterval = 200 * time.Millisecond
-	progressBarWidth = 24
-	clearLine        = "\r\x1b[K"
+	progressLineInterval = 2 * time.Second
+	progressBarInterval  = 200 * time.Millisecond
+	progressBarWidth     = 24
+	clearLine            = "\r\x1b[K"
 )
 
 // progressBar redraws one line of a terminal, and writes nothing to any other output.
@@ -42,7 +44,7 @@ func (b *progressBar) drawProgress(rowCount int64, fraction float64) {
 	if b.start.IsZero() {
 		b.start, b.lastDraw, b.startCount, b.startFraction = now, now, rowCount, fraction
 	}
-	if !b.isEnabled || now.Sub(b.lastDraw) < progressInterval {
+	if !b.isEnabled || now.Sub(b.lastDraw) < progressBarInterval {
 		return
 	}
 	b.lastDraw, fraction = now, min(fraction, 1)
@@ -59,5 +61,19 @@ func (b *progressBar) drawProgress(rowCount int64, fraction float64) {
 func (b *progressBar) clearProgress() {
 	if b.isEnabled {
 		fmt.Fprint(b.output, clearLine)
+	}
+}
+
+// newRecordReporter returns a function that prints progress at intervals.
+func newRecordReporter(streams *streams, verb string) func(doneCount, totalCount uint64) {
+	var mutex sync.Mutex
+	previous := time.Now()
+	return func(doneCount, totalCount uint64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(previous) >= progressLineInterval {
+			previous = time.Now()
+			fmt.Fprintf(streams.stderr, "%s %d of %d records.\n", verb, doneCount, max(doneCount, totalCount))
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 type queryCommand struct {
-	indexFlags
+	queryFlags
 	clientFlags
 	OrderBy       string  `once:"one field" placeholder:"FIELD" help:"Sort by this field."`
 	Descending    bool    `help:"Sort from the highest value."`

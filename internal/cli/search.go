@@ -9,7 +9,7 @@ import (
 )
 
 type searchCommand struct {
-	indexFlags
+	queryFlags
 	clientFlags
 	Embedding     *string `xor:"target" placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
 	LikeID        string  `once:"one id" xor:"target" placeholder:"ID" help:"Search near this record's embedding, and leave the record out."`

@@ -80,3 +80,15 @@ func formatShards(shards []*lagboundv1.ShardStatus) string {
 	}
 	return rows.String()
 }
+
+// addSchemaRows adds the indexes that are not ready, and the expiry schedule.
+func addSchemaRows(summary *table, status *lagboundv1.StatusResponse) {
+	for _, index := range status.GetIndexes() {
+		if index.GetState() != lagboundv1.IndexState_INDEX_STATE_READY {
+			summary.addRow("Index", formatIndex(index))
+		}
+	}
+	if status.GetExpiry() != nil {
+		summary.addRow("Expiry", formatExpiry(status.GetExpiry()))
+	}
+}

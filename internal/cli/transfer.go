@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
@@ -54,15 +52,6 @@ func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client
 		return err
 	}
 	return run(connection, schema, status.GetWarnings())
-}
-
-// printSummary prints summary with --json, and otherwise text.
-func (f *transferFlags) printSummary(output io.Writer, summary any, text string) error {
-	if f.JSON {
-		return json.NewEncoder(output).Encode(summary)
-	}
-	_, err := fmt.Fprintln(output, text)
-	return err
 }
 
 // explainStop adds the next step to the error that ended a transfer.

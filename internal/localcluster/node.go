@@ -51,18 +51,6 @@ type process struct {
 	exited chan struct{}
 }
 
-// ExitError reports that a node's process has ended.
-type ExitError struct {
-	Name  string
-	State *os.ProcessState
-	// LogTail is the end of the node's log.
-	LogTail string
-}
-
-func (e *ExitError) Error() string {
-	return fmt.Sprintf("node %s exited (%s); its log ends with:\n%s", e.Name, e.State, e.LogTail)
-}
-
 // GetCommandLine returns the binary and the arguments that Start runs.
 func (n *Node) GetCommandLine() []string {
 	var join []string
@@ -122,34 +110,6 @@ func (n *Node) superviseProcess(child *process, started chan<- error) {
 	if onExit := n.cluster.config.OnExit; onExit != nil && !child.isExitExpected.Load() {
 		onExit(n, n.describeExit(child))
 	}
-}
-
-func (n *Node) describeExit(child *process) *ExitError {
-	tail, err := readTail(n.LogPath)
-	if err != nil {
-		tail = err.Error()
-	}
-	return &ExitError{Name: n.Name, State: child.command.ProcessState, LogTail: tail}
-}
-
-// readTail returns the complete lines in the last logTailBytes of a file.
-func readTail(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return "", err
-	}
-	offset := max(0, info.Size()-logTailBytes)
-	data, err := io.ReadAll(io.NewSectionReader(file, offset, logTailBytes))
-	tail := strings.TrimSpace(string(data))
-	if _, rest, found := strings.Cut(tail, "\n"); found && offset > 0 {
-		tail = rest
-	}
-	return tail, err
 }
 
 // getRunning returns the node's process, or nil if it is not running.

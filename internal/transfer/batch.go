@@ -147,3 +147,12 @@ func (b *batch) writeOperations(ctx context.Context, cluster Cluster, idempotenc
 	}
 	return nil
 }
+
+func (b *batch) isFailed() bool {
+	select {
+	case <-b.done:
+		return b.err != nil
+	default:
+		return false
+	}
+}

@@ -24,9 +24,6 @@ const (
 
 var importCheckpointFormat = safefile.Format{Name: "import-checkpoint", Version: 1}
 
-// ErrNotResumable marks a checkpoint that does not match the input, output or cluster.
-var ErrNotResumable = errors.New("cannot resume")
-
 // ImportConfig configures Import. The callbacks are required, and run on the caller's goroutine.
 type ImportConfig struct {
 	Cluster Cluster
@@ -118,15 +115,6 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 		return summary, errors.Join(err, i.saveState())
 	}
 	return summary, i.checkpoint.removeState()
-}
-
-func (b *batch) isFailed() bool {
-	select {
-	case <-b.done:
-		return b.err != nil
-	default:
-		return false
-	}
 }
 
 func (i *importer) loadState(ctx context.Context) error {

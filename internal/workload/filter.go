@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
 )
 
 // Range is the interval [Min, End). The zero value means no restriction.
@@ -16,7 +17,7 @@ func (r Range) contains(value int64) bool {
 }
 
 func (r Range) toProto() *lagboundv1.Condition {
-	return &lagboundv1.Condition{Gte: NewInt64(r.Min), Lt: NewInt64(r.End)}
+	return client.InRange(r.Min, r.End)
 }
 
 // Filter is a conjunction over listing fields, evaluated independently of the
@@ -41,10 +42,10 @@ func (f *Filter) Matches(fields Fields) bool {
 func (f *Filter) ToProto() map[string]*lagboundv1.Condition {
 	conditions := map[string]*lagboundv1.Condition{}
 	if f.Seller != "" {
-		conditions[SellerField] = &lagboundv1.Condition{Eq: NewKeyword(f.Seller)}
+		conditions[SellerField] = client.Equal(f.Seller)
 	}
 	if len(f.Categories) > 0 {
-		conditions[CategoryField] = &lagboundv1.Condition{In: NewKeywordList(f.Categories)}
+		conditions[CategoryField] = client.In(f.Categories...)
 	}
 	if f.Price != (Range{}) {
 		conditions[PriceField] = f.Price.toProto()
@@ -53,15 +54,6 @@ func (f *Filter) ToProto() map[string]*lagboundv1.Condition {
 		conditions[ExpiresAtField] = f.ExpiresAt.toProto()
 	}
 	return conditions
-}
-
-// NewKeywordList returns the operand of an in or not_in condition.
-func NewKeywordList(keywords []string) *lagboundv1.ValueList {
-	list := &lagboundv1.ValueList{}
-	for _, keyword := range keywords {
-		list.Values = append(list.Values, NewKeyword(keyword))
-	}
-	return list
 }
 
 // BuildPartitionFilter matches every generated listing of partition and no other record.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
 )
 
 // The field names of the default schema.
@@ -82,19 +83,9 @@ func DecodeFields(values map[string]*lagboundv1.Value) Fields {
 // ToProto returns the fields as they appear in a request.
 func (f Fields) ToProto() map[string]*lagboundv1.Value {
 	return map[string]*lagboundv1.Value{
-		SellerField:    NewKeyword(f.Seller),
-		CategoryField:  NewKeyword(f.Category),
-		PriceField:     NewInt64(f.Price),
-		ExpiresAtField: NewInt64(f.ExpiresAt),
+		SellerField:    client.Keyword(f.Seller),
+		CategoryField:  client.Keyword(f.Category),
+		PriceField:     client.Int64(f.Price),
+		ExpiresAtField: client.Int64(f.ExpiresAt),
 	}
-}
-
-// NewKeyword returns the value of a keyword field.
-func NewKeyword(keyword string) *lagboundv1.Value {
-	return &lagboundv1.Value{Kind: &lagboundv1.Value_Keyword{Keyword: keyword}}
-}
-
-// NewInt64 returns the value of an int64 field.
-func NewInt64(number int64) *lagboundv1.Value {
-	return &lagboundv1.Value{Kind: &lagboundv1.Value_Int64{Int64: number}}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
 )
 
 // ChangeKind is a kind of write.
@@ -78,7 +79,7 @@ func (g *Generator) BuildOperation(kind ChangeKind, listing Listing) *lagboundv1
 	operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: listing.FormatID()}
 	switch kind {
 	case PriceEdit:
-		operation.Fields = map[string]*lagboundv1.Value{PriceField: NewInt64(g.ComputePrice(listing))}
+		operation.Fields = map[string]*lagboundv1.Value{PriceField: client.Int64(g.ComputePrice(listing))}
 	case EmbeddingEdit:
 		operation.Embedding = g.ComputeEmbedding(listing)
 	case Create:
