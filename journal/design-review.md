@@ -66,3 +66,55 @@ Two other designs were rejected by reasoning:
 - A parallel scan's extra goroutines do not count toward the limit on concurrent scans.
 - "Slot" means a graph node in `hnsw` and a segment number in `datalog`. "Row" means a record in `index` and an edge list in `hnsw`.
 - `hnsw` and `fieldindex` each have a bitset, one atomic and one not, and the five-line `convertToInt`.
+
+## Second review: commands, clients and protocol edges
+
+Another model, which also wrote none of the code, read `cli`, `backup`, `transfer`, `grpcapi`, `inflight`, `metrics`, `workload`,
+`localcluster` and the Python client. It read most of `client`, `httpapi` and `dashboard`, and parts of `bench`, `jsonapi` and `rowformat`.
+A search for declarations without a reference found only public interfaces, interface methods and test support.
+
+| finding | change |
+|---|---|
+| **Simultaneous backups to one location all succeeded, and only one was kept.** | The manifest is created exclusively. |
+| `dev` counted directories to find a missing majority. It refused a cluster that a bad flag had kept from being created, and accepted two of three nodes with `--replicas 1`. | It reads the stored placement. |
+| `workload` had its own copies of the client's value and condition constructors. | Removed. |
+| `cli` checked `--concurrency` and printed summaries in two ways each, and `bench` built a `dev` command to call one method. | One of each. |
+| `cli.go`, `input.go` and `output.go` in `cli`, `backup/create.go`, `transfer.go`, `export_file.go`, `inflight/limiter.go` and `localcluster/node.go` each had further jobs. | Divided. |
+| The Python client scanned each response to choose between two JSON parsers. | Only the standard parser, which is exact. |
+
+### Simultaneous backups
+
+Four commands started together, 15 times on a directory and 15 times on SeaweedFS 4.18. Before, two to four succeeded in each
+round. Now exactly one does, and it is the one that is stored. A directory uses a hard link, or `O_EXCL` where it has none, and S3 uses
+`If-None-Match`. A retried write can collide with itself, so a collision is settled by the stored backup ID. A lock taken at the start
+was not built, because an interrupted backup would leave it behind.
+
+### JSON parsing in Python
+
+CPU time of the client in µs, over three alternating runs against one node, with Python 3.11 on 16 heavily shared cores of an AMD EPYC VM:
+
+| call | dimensions | orjson, which rounds | either parser | standard parser |
+|---|---|---|---|---|
+| `get` | 64 | 402-502 | 458-486 | 424-485 |
+| `get` | 768 | 532-784 | 674-900 | 827-1,040 |
+| `search`, `k` = 10 | 64 | 552-679 | 529-655 | 628-715 |
+| `read` of 5,000, per record | 64 | 3.4-4.1 | 3.0-4.3 | 4.5-4.9 |
+| the same with embeddings | 64 | 12-18 | 13-17 | 18-24 |
+| the same with embeddings | 768 | 123-130 | 138-142 | 150-179 |
+
+### Recovery procedures
+
+The procedures of `docs/operations.md` ran on three local nodes. The product needed no change, but the text did.
+
+| procedure | finding |
+|---|---|
+| A lost majority | Nodes that had all moved found each other only with a new `--join`. A restore into two emptied nodes timed out while the old third one ran. |
+| A fenced replica | The text required a backup, which loses the writes since. Returning the restored node to its retired directory kept all 100 of them. |
+| A retired directory | Returning worked on two and on three nodes, with the cause removed. After the emptied node had joined, the node set the data aside again. |
+
+### Left by the second review
+
+- `client/write.go` and `coordinator/write.go` both convert a put, patch or delete to an operation.
+- `client/endpoint.go` holds the endpoint and the pool, and `httpapi/rpc_routes.go` the routes and their parsers.
+- `export` recognizes an unfinished restore by the text of a status warning.
+- A Parquet export that is killed between its last two deletions leaves a partial file, which the next export asks the user to delete.
