@@ -1,0 +1,61 @@
+package faults
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/backup"
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+// TestResumedRestoreIsCompleteAfterWritesAtAStaleNode sends creates through a node that
+// has not learned of an interrupted restore. They must not count as restored records.
+func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 20501})
+	stale, current, directory := nodes[0], nodes[1], filepath.Join(c.directory, "backup")
+	requireCommand := func(name string) {
+		output, err := c.runCommand(name, directory, "--endpoints", current.GRPCAddress, "--connect-timeout", recoveryTimeout.String())
+		require.NoError(t, err, "%s", output)
+		c.logEvent("%s", output)
+	}
+	records := generatePuts(1, probeCount/2)
+	c.write(nodes, records...)
+	requireCommand("backup")
+	c.write(nodes, generateDeletes(listWriteIDs(records)...)...)
+	storage, err := backup.OpenStorage(directory, backup.S3Config{})
+	require.NoError(t, err)
+	manifest, err := backup.ReadManifest(t.Context(), storage)
+	require.NoError(t, err)
+
+	// The restart moves the metadata leadership away. The failpoint then acts as a slow disk.
+	require.NoError(t, stale.stop())
+	stale.start()
+	c.waitUntilRepaired()
+	stale.inject(faultinject.Faults{PausedFailpoint: "cluster-state/before-rename"})
+	c.waitUntil("the restore has begun", func(ctx context.Context) error {
+		_, err := current.client.Service.BeginRestore(ctx, &lagboundv1.BeginRestoreRequest{
+			BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
+		})
+		return err
+	})
+	runWithTimeout(recoveryTimeout, func(ctx context.Context) { stale.client.Write(ctx, generateToken(), generateProbes()) })
+	stale.heal()
+
+	requireCommand("restore")
+	var response *lagboundv1.ReadResponse
+	c.waitUntil("the restored records are read", func(ctx context.Context) (err error) {
+		response, err = current.client.Service.Read(ctx, &lagboundv1.ReadRequest{Ids: listWriteIDs(records)})
+		return err
+	})
+	var missingIDs []string
+	for i, result := range response.Records {
+		if result.Record == nil {
+			missingIDs = append(missingIDs, records[i].ID)
+		}
+	}
+	require.Empty(t, missingIDs, "%d of the backup's %d records are absent", len(missingIDs), len(records))
+}
