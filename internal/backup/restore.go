@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -65,8 +66,10 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 			return false, err
 		}
 	}
-	// The first attempt to finish succeeds if an earlier run has sent every record.
-	finish := &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: manifest.RecordCount}
+	// No cluster has this count, so the call succeeds only if an earlier run has sent every
+	// record and sealed a shard. The real count would not prove that: it includes the
+	// creates of nodes that had yet to learn of the restore.
+	finish := &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: math.MaxUint64}
 	if _, err = config.Client.FinishRestore(ctx, finish); client.GetCode(err) != client.InvalidArgument {
 		return err == nil, err
 	}
@@ -77,6 +80,7 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 		return nil
 	})
 	if err == nil {
+		finish.RecordCount = manifest.RecordCount
 		_, err = config.Client.FinishRestore(ctx, finish)
 	}
 	return err == nil, err
