@@ -3,8 +3,10 @@ package routing
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
@@ -179,7 +181,8 @@ func (r *Router) stepShard(ctx context.Context, shard *Shard, step ShardStep) (b
 
 // NewShardError returns cause with the ID of the shard that it concerns.
 func NewShardError(shardID uint64, cause *apierror.Error) *apierror.Error {
-	err := apierror.New(cause.Code, "shard %d: %s", shardID, cause.Message)
+	prefix := fmt.Sprintf("shard %d: ", shardID)
+	err := apierror.New(cause.Code, "%s%s", prefix, strings.TrimPrefix(cause.Message, prefix))
 	err.RetryAfter = cause.RetryAfter
 	return err
 }
