@@ -114,7 +114,9 @@ Tests without a package are in `test/faults`. Those of other packages were match
 its own copy. After `BeginRestore` had returned, other nodes each acknowledged one more put in a healthy cluster, and one node did so for 1.2 s
 in a partial partition. A repeated `restore` first asked the cluster to finish if it held the backup's record count, and such creates counted.
 With 48 of them and a backup of 24 records, it printed `Restored the backup`, exited with 0 and had loaded nothing, in 3 of 3 runs.
-Only a sealed shard proves that an earlier run has sent every record.
+Only a sealed shard proves that an earlier run has sent every record, so the command now skips the load only then.
+`BeginRestore` also fails until every node has stored the reservation. That costs availability: a restore cannot start while a node is down.
+A lock in each shard's log would not, but needs a new entry version, and was not built.
 
 **The new tests were wrong** twice. The HTTP adapter expected `found` from `PUT` and `PATCH`, which return only `version`.
 The cleaning schedule held a feed cursor beyond its retention of 2 s.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/peerpb"
@@ -84,19 +85,20 @@ func (m *Manager) publishState(client peerpb.ClusterClient, state *encodedState)
 	return err == nil
 }
 
-// publishAndWait sends the local copy to every node, and waits up to pollTimeout.
-// The leader sends it again to the nodes that miss it.
-func (m *Manager) publishAndWait(ctx context.Context) {
+// PublishAndWait sends the local copy to every node, and returns those that have not
+// stored it within pollTimeout. The leader sends it to them again.
+func (m *Manager) PublishAndWait(ctx context.Context) (unconfirmed []Node) {
 	state := m.localCopy.current.Load()
-	_, err := callInParallel(ctx, pollTimeout, listNodeIDs(state.Nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+	responses, err := callInParallel(ctx, pollTimeout, listNodeIDs(state.Nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
 		if id == m.config.Self.ID {
 			return &peerpb.PublishResponse{}, nil
 		}
 		return m.getClient(id).Publish(ctx, newPublishRequest(state))
 	})
 	if err != nil {
-		m.config.Logger.Debug("a node did not take the new schema in time", "version", state.Version, "error", err)
+		m.config.Logger.Debug("a node did not take the new state in time", "version", state.Version, "error", err)
 	}
+	return slices.DeleteFunc(slices.Clone(state.Nodes), func(node Node) bool { return responses[node.ID] != nil })
 }
 
 func newPublishRequest(state *encodedState) *peerpb.PublishRequest {

@@ -38,7 +38,7 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 // starting over after a conflict. The mutation takes effect at most once, and
 // not at all after an error other than OutcomeUnknown. Errors from mutate are
 // returned unchanged. The returned state may include later updates. A new schema
-// version is on every responsive node when Update returns.
+// version or restore state is on every responsive node when Update returns.
 func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
 	select {
 	case m.updateToken <- struct{}{}:
@@ -59,8 +59,8 @@ func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State
 			return base, nil
 		}
 		if result, isApplied, err := m.swapState(ctx, base, next); isApplied || err != nil {
-			if isApplied && next.Schema.Version != base.Schema.Version {
-				m.publishAndWait(ctx)
+			if isApplied && (next.Schema.Version != base.Schema.Version || next.Restore != base.Restore) {
+				m.PublishAndWait(ctx)
 			}
 			return result, err
 		}

@@ -41,6 +41,8 @@ func (c fakeCluster) GetState() *cluster.State { return c.state.Load() }
 
 func (c fakeCluster) Refresh(context.Context) (*cluster.State, error) { return c.state.Load(), nil }
 
+func (fakeCluster) PublishAndWait(context.Context) []cluster.Node { return nil }
+
 func (c fakeCluster) IsLeader() bool { return c.leader.Load() == uint64(c.self) }
 
 func (c fakeCluster) Update(_ context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {

@@ -28,7 +28,7 @@ const (
 )
 
 // BeginRestore reserves an empty cluster for one backup, or reports how far the
-// restore of that backup is.
+// restore of that backup is. It succeeds only once every node refuses writes.
 func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
 	if _, err := c.getTable(); err != nil {
 		return nil, err
@@ -61,7 +61,14 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	if err != nil {
 		return nil, apierror.From(err, apierror.OutcomeUnknown)
 	}
-	return &lagboundv1.BeginRestoreResponse{Done: state.Restore.Done}, nil
+	if state.Restore.Done {
+		return &lagboundv1.BeginRestoreResponse{Done: true}, nil
+	}
+	// Each node checks its own copy of the state before a write.
+	if unconfirmed := c.cluster.PublishAndWait(ctx); len(unconfirmed) > 0 {
+		return nil, apierror.New(apierror.Unavailable, "node %s has not confirmed the restore, and could still accept writes; start it, or run `lagbound decommission %[1]s`", unconfirmed[0].Name)
+	}
+	return &lagboundv1.BeginRestoreResponse{}, nil
 }
 
 // checkRestoredSchema accepts a cluster that has further fields.

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,8 +13,8 @@ import (
 	"github.com/lagbound/lagbound/internal/faultinject"
 )
 
-// TestResumedRestoreIsCompleteAfterWritesAtAStaleNode sends creates through a node that
-// has not learned of an interrupted restore. They must not count as restored records.
+// TestResumedRestoreIsCompleteAfterWritesAtAStaleNode sends creates through a node that has
+// not learned of a restore. The restore must wait for it, and not count them as restored records.
 func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{seed: 20501})
 	stale, current, directory := nodes[0], nodes[1], filepath.Join(c.directory, "backup")
@@ -36,10 +37,14 @@ func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 	stale.start()
 	c.waitUntilRepaired()
 	stale.inject(faultinject.Faults{PausedFailpoint: "cluster-state/before-rename"})
-	c.waitUntil("the restore has begun", func(ctx context.Context) error {
+	c.waitUntil("the restore waits for the stale node", func(ctx context.Context) error {
 		_, err := current.client.Service.BeginRestore(ctx, &lagboundv1.BeginRestoreRequest{
 			BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
 		})
+		require.Error(t, err, "BeginRestore succeeded while a node accepts writes")
+		if strings.Contains(err.Error(), "lagbound decommission "+stale.Name) {
+			return nil
+		}
 		return err
 	})
 	runWithTimeout(recoveryTimeout, func(ctx context.Context) { stale.client.Write(ctx, generateToken(), generateProbes()) })
