@@ -58,15 +58,23 @@ was rejected, since it would wait during each metadata election.
 Only read, with their existing tests: the refusal of addresses other than loopback, expiry of absent and zero fields, and the
 dashboard's text and integers. Not tried: S3, a real spreadsheet, and the systemd unit.
 
+## Fixed at the cost of compatibility
+
+Each was documented, so CHANGELOG.md has an upgrade step.
+
+| fault | fix | test |
+|---|---|---|
+| An HTTP `PUT` without a body **erased the record's contents**. | It is refused. `{}` stores an empty record. | `TestInvalidRequestsDoNotReachService` |
+| `--filter` replaced the filter in a purge's body. | An error. Queries keep the precedence of flags. | `TestAmbiguousArgumentsSendNothing` |
+| While a tokens file was invalid or empty, a **removed token stayed valid**. | Such a file adds nothing, but revokes. Refusing every token was rejected: one typo would stop all clients. | `TestInvalidFileStillRevokesTokens` |
+| The Go client sent a **token without TLS** to any address. | It needs `Insecure`, also for the addresses in routes. | `TestTokenLeavesMachineOnlyEncrypted` |
+
 ## Left
 
 Each is documented, and a working program may depend on it.
 
-- An HTTP `PUT` with an empty body stores an empty record, and an import replaces whole records however few columns it has.
-- `--filter` replaces the filter of a body on the same command line.
-- While a tokens file is invalid or empty, a token that was removed from it stays valid.
+- An import replaces whole records however few columns it has.
 - Python stores NaN in a payload as `null`, since pandas marks missing values with it.
-- `expiry set` accepts any indexed int64 field, even `price`, whose values have all passed as Unix times.
+- `expiry set` accepts any indexed int64 field, even `price`, whose values have all passed as Unix times. No rule on values would catch a creation time.
 - Queries see part of the data during a restore.
 - `init` on an existing cluster compares only the schema, and ignores `--replicas` and `--lag-bound`.
-- Unlike the command and the Python client, the Go client sends a token without TLS to any address.
