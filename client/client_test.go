@@ -67,6 +67,22 @@ func TestCallsBypassPausedEndpoint(t *testing.T) {
 	}
 }
 
+func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
+	store := newFakeStore()
+	silentAddress := listenOnLoopback(t).Addr().String()
+	pool := newTestClient(t, Config{}, silentAddress, (&fakeNode{store: store}).start(t).address).pool
+	silent, slow := pool.configured[0], pool.configured[1]
+	silent.markDown()
+	slow.markDown()
+	remote := rpc[*lagboundv1.GetRequest, *lagboundv1.GetResponse]{method: lagboundv1.LagboundClient.Get, request: &lagboundv1.GetRequest{Id: "a"}}
+	require.Equal(t, NotFound, remote.send(t.Context(), slow).failure.Code)
+	for range pool.configured {
+		require.Same(t, slow, pool.selectEndpoint(nil))
+	}
+	require.Same(t, slow, routeTable{{leader: slow}}.findLeader("a"))
+	require.Nil(t, routeTable{{leader: silent}}.findLeader("a"))
+}
+
 func TestWaitBeforeHedgeEndsOnlyForSilentEndpoint(t *testing.T) {
 	proxy := startProxy(t, (&fakeNode{store: newFakeStore()}).start(t).address)
 	target := newTestClient(t, Config{}, proxy.address).pool.configured[0]

@@ -82,7 +82,7 @@ func splitIntoBatches(groups []*idGroup) [][]*idGroup {
 // those that fail retryably. A retry resends every operation of an affected id.
 func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
 	pool := w.client.pool
-	if target == nil || !target.checkHealth() {
+	if target == nil || !target.checkResponsive() {
 		target = pool.selectEndpoint(target)
 	}
 	retries := retrier{client: w.client}
@@ -124,6 +124,11 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)
 	} else {
 		attempt = remote.sendHedged(ctx, w.client.pool, target)
+	}
+	// An unavailable shard fails only its operations. A node that fails the whole
+	// request, as an isolated one does, would fail the next too.
+	if attempt.failure != nil && attempt.failure.Code == Unavailable && ctx.Err() == nil {
+		target.markDown()
 	}
 	results := attempt.response.GetResults()
 	if attempt.failure == nil && len(results) != len(states) {

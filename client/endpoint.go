@@ -47,7 +47,7 @@ type endpoint struct {
 
 	isDown       atomic.Bool
 	isProbing    atomic.Bool
-	nextProbe    atomic.Int64
+	lastFailure  atomic.Int64
 	lastResponse atomic.Int64
 	lastRouted   atomic.Int64
 	// minProbeDuration estimates the round-trip time. It is 0 until a probe succeeds.
@@ -55,8 +55,14 @@ type endpoint struct {
 }
 
 func (e *endpoint) markDown() {
-	e.nextProbe.Store(readClock() + int64(quarantineDuration))
+	e.lastFailure.Store(readClock())
 	e.isDown.Store(true)
+}
+
+// checkResponsive is like checkHealth, but includes an endpoint that has responded
+// since it was marked down, as one does that lost a hedge under load.
+func (e *endpoint) checkResponsive() bool {
+	return e.checkHealth() || e.lastResponse.Load() > e.lastFailure.Load()
 }
 
 // checkHealth reports whether e should receive requests, and probes it if it is down.
@@ -64,7 +70,7 @@ func (e *endpoint) checkHealth() bool {
 	if !e.isDown.Load() {
 		return true
 	}
-	if readClock() >= e.nextProbe.Load() {
+	if readClock()-e.lastFailure.Load() >= int64(quarantineDuration) {
 		e.startProbe()
 	}
 	return false
@@ -247,8 +253,13 @@ func (p *endpointPool) selectEndpoint(previous *endpoint) *endpoint {
 	if previous != nil && !previous.isDown.Load() {
 		return previous
 	}
-	start := p.rotation.Load()
-	return p.configured[start%uint64(len(p.configured))]
+	start, count := p.rotation.Load(), uint64(len(p.configured))
+	for offset := range count {
+		if target := p.configured[(start+offset)%count]; target.checkResponsive() {
+			return target
+		}
+	}
+	return p.configured[start%count]
 }
 
 func (p *endpointPool) hasResponded() bool {

@@ -25,11 +25,11 @@ type route struct {
 // routeTable is sorted by firstHash, and immutable.
 type routeTable []route
 
-// findLeader returns the healthy leader of the shard that owns id, or nil.
+// findLeader returns the responsive leader of the shard that owns id, or nil.
 func (t routeTable) findLeader(id string) *endpoint {
 	hash := record.NewKey(id).Hash()
 	index := sort.Search(len(t), func(i int) bool { return t[i].firstHash > hash }) - 1
-	if index < 0 || t[index].leader == nil || !t[index].leader.checkHealth() {
+	if index < 0 || t[index].leader == nil || !t[index].leader.checkResponsive() {
 		return nil
 	}
 	return t[index].leader

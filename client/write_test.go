@@ -142,6 +142,36 @@ func TestWriteBypassesNodeThatHoldsIt(t *testing.T) {
 	require.Equal(t, []string{"1"}, store.getPayloads("a"))
 }
 
+func TestWritesAvoidLeaderOnlyIfItFailsWholeRequestsAsUnavailable(t *testing.T) {
+	for name, test := range map[string]struct {
+		code                 Code
+		isPerOperation       bool
+		expectedFailureCount int64
+	}{
+		"isolated node":     {Unavailable, false, 1},
+		"overloaded node":   {Overloaded, false, 2},
+		"unavailable shard": {Unavailable, true, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, failure := newFakeStore(), apierror.New(test.code, "injected failure")
+			leader := (&fakeNode{store: store, onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+				if test.isPerOperation {
+					return store.applyWrite(request, func(*lagboundv1.Operation) *apierror.Error { return failure }), nil
+				}
+				return nil, failure
+			}}).start(t)
+			client := newTestClient(t, Config{DisableRetries: true}, leader.address, (&fakeNode{store: store}).start(t).address)
+			client.router.table.Store(&routeTable{{leader: client.pool.configured[0]}})
+			client.router.isRefreshing.Store(true) // Keeps the route stale.
+			for range 2 {
+				writeOperations(t, client, newPut("a", "1"))
+			}
+			require.Equal(t, test.expectedFailureCount, leader.callCount.Load())
+			require.Len(t, store.getPayloads("a"), 2-int(test.expectedFailureCount))
+		})
+	}
+}
+
 func TestWriteGoesToLeadersAndSurvivesTheirLoss(t *testing.T) {
 	store := newFakeStore()
 	var misroutedCount atomic.Int64

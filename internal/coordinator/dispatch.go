@@ -136,7 +136,7 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 		// The first retry after a wrong guess of the leader must not wait.
 		routeChanged := cause.Code != apierror.Overloaded && d.router.CheckRouteChanged(batch.shard)
 		if !isRetryable || ctx.Err() != nil || time.Now().After(current.deadline) {
-			batch.fail(routing.NewShardError(batch.shard.ID, cause))
+			batch.fail(routing.NewShardError(batch.shard.ID, routing.AddIsolationCause(ctx, cause)))
 			continue
 		}
 		remaining = append(remaining, batch.operations...)

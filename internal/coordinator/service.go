@@ -57,6 +57,12 @@ func (s Service) Search(ctx context.Context, message *lagboundv1.SearchRequest) 
 	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Search, message)
 }
 
+// GetRoutes implements lagboundv1.LagboundServer. An isolated node would name
+// itself as the leader of the shards that it led.
+func (s Service) GetRoutes(ctx context.Context, message *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
+	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).GetRoutes, message)
+}
+
 // CreatePurge implements lagboundv1.LagboundServer.
 func (s Service) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
 	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).CreatePurge, message)

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -19,13 +20,15 @@ const (
 
 // GuardIsolation returns a context that ends once this node is isolated, so that
 // its clients try another node instead of waiting for timeouts. It returns an
-// error if the node has just been found isolated. Otherwise the caller must call stop.
+// error if no frame has arrived since the node was found isolated. Otherwise the
+// caller must call stop.
 func (r *Router) GuardIsolation(ctx context.Context) (_ context.Context, stop func(), err error) {
 	// With one replica, a node serves its own shards without any peer.
 	if table := r.GetTable(); table == nil || table.State.ReplicaCount < 2 {
 		return ctx, func() {}, nil
 	}
-	if r.lastIsolation.getAge() < isolationTimeout && r.transport.GetSilence() > isolationTimeout {
+	if r.transport.GetSilence() > max(r.lastIsolation.getAge(), isolationTimeout) {
+		r.probeRandomShard()
 		return nil, nil, r.newIsolationError()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -51,11 +54,27 @@ func (r *Router) waitForIsolation(ctx context.Context) bool {
 			return true
 		default:
 			probeCount++
-			shards := r.GetTable().Shards
-			r.RefreshShard(&shards[rand.IntN(len(shards))])
+			r.probeRandomShard()
 		}
 	}
 	return false
+}
+
+func (r *Router) probeRandomShard() {
+	shards := r.GetTable().Shards
+	r.RefreshShard(&shards[rand.IntN(len(shards))])
+}
+
+// AddIsolationCause returns failure, with the cause in its message if GuardIsolation
+// ended ctx. The code stays, because it says whether a write may have been applied.
+func AddIsolationCause(ctx context.Context, failure *apierror.Error) *apierror.Error {
+	cause, isIsolated := errors.AsType[*apierror.Error](context.Cause(ctx))
+	if !isIsolated {
+		return failure
+	}
+	explained := *failure
+	explained.Message = cause.Message + ": " + failure.Message
+	return &explained
 }
 
 func (r *Router) newIsolationError() error {

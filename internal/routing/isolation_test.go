@@ -41,11 +41,19 @@ func TestRequestsEndOnlyOnceTheNodeIsIsolated(t *testing.T) {
 		<-ctx.Done()
 		require.Equal(t, isolationTimeout+isolationProbeInterval, time.Since(lastFrame))
 		require.ErrorContains(t, context.Cause(ctx), "no other node")
+		time.Sleep(time.Minute)
 		_, _, err = router.GuardIsolation(t.Context())
 		require.ErrorContains(t, err, "no other node")
+		synctest.Wait()
 
 		state.ReplicaCount = 1
 		_, _, err = router.GuardIsolation(t.Context())
 		require.NoError(t, err)
+
+		state.ReplicaCount, router.transport = 3, silentNode{lastFrame: time.Now()}
+		time.Sleep(time.Minute)
+		_, stop, err = router.GuardIsolation(t.Context())
+		require.NoError(t, err, "one frame ends the isolation")
+		stop()
 	})
 }
