@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/memory"
@@ -43,10 +44,15 @@ type process struct {
 	failures     chan error
 	machines     sync.Map
 	installCount atomic.Int32
+	logBlocker   logBlocker
+	// isApplyDurable makes each Apply flush, as the metadata group's does.
+	isApplyDurable atomic.Bool
+	// isCrashed ends dials to address, which a parallel test may reuse. cluster.mutex guards it.
+	isCrashed bool
 }
 
 func (p *process) addMachine(id GroupID, data machineData) *listMachine {
-	machine := &listMachine{fs: p.fs, path: getMachinePath(id), data: data, durableIndex: data.State.Index}
+	machine := &listMachine{fs: p.fs, path: getMachinePath(id), data: data, durableIndex: data.State.Index, isApplyDurable: &p.isApplyDurable}
 	p.machines.Store(id, machine)
 	return machine
 }
@@ -132,7 +138,7 @@ func (c *cluster) dial(ctx context.Context, from nodeID, address string) (net.Co
 		return nil, err
 	}
 	link := [2]nodeID{from, to}
-	if c.processes[to] == nil || c.isBlocked[link] {
+	if c.processes[to] == nil || c.processes[to].isCrashed || c.isBlocked[link] {
 		return nil, errors.New("the node is unreachable")
 	}
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", c.processes[to].address)
@@ -193,7 +199,8 @@ func (c *cluster) openProcess(node nodeID) *process {
 		p.transport.SetAddress(nodeID(other), fmt.Sprintf("node-%d", other))
 	}
 	config := Config{
-		FS: crashtest.FS{MemFS: p.fs}, Directory: "/raft", Transport: p.transport, Budget: p.budget, TickInterval: testTick, RetainedLogBytes: 64 << 10,
+		FS:        errorfs.Wrap(crashtest.FS{MemFS: p.fs}, errorfs.InjectorFunc(p.logBlocker.waitWhileBlocked)),
+		Directory: "/raft", Transport: p.transport, Budget: p.budget, TickInterval: testTick, RetainedLogBytes: 64 << 10,
 		OnFailure: func(err error) { p.failures <- err },
 		StageSnapshot: func(id GroupID, _ AppliedState, stream io.Reader) (StagedSnapshot, error) {
 			staged := stagedList{process: p, id: id}
@@ -239,9 +246,13 @@ func (c *cluster) crash(nodes ...nodeID) {
 	}
 	for _, node := range nodes {
 		p := c.getProcess(node)
+		c.mutex.Lock()
+		p.isCrashed = true
+		c.mutex.Unlock()
 		p.transport.Close()
 		// An Apply that began before the stop may still acknowledge a command.
 		c.disks[node] = c.copyDisk(node)
+		p.logBlocker.resume()
 		require.NoError(c.t, p.host.Close())
 		require.Zero(c.t, p.budget.Used())
 		c.mutex.Lock()

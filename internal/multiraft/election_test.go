@@ -1,9 +1,6 @@
 package multiraft
 
 import (
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -13,27 +10,10 @@ import (
 	"github.com/lagbound/lagbound/internal/wal"
 )
 
-// writeBlocker blocks the log writes of node 1 from isArmed until resume.
-type writeBlocker struct {
-	isArmed atomic.Bool
-	resume  func()
-}
-
-// startClusterWithWriteBlocker returns three nodes that node 2 leads. Node 1 has stored all its state.
-func startClusterWithWriteBlocker(t *testing.T) (*cluster, *writeBlocker) {
-	resumed := make(chan struct{})
-	c, blocker := newCluster(t), &writeBlocker{resume: sync.OnceFunc(func() { close(resumed) })}
-	t.Cleanup(blocker.resume)
-	c.configure = func(node nodeID, config *Config) {
-		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if node == 1 && blocker.isArmed.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "/raft/") {
-				<-resumed
-			}
-			return nil
-		}))
-	}
-	c.start(threeNodes...)
-	c.createGroup(testGroup, threeNodes...)
+// startIdleCluster returns three nodes that node 2 leads, and the log blocker of node 1,
+// which has stored all its state.
+func startIdleCluster(t *testing.T) (*cluster, *logBlocker) {
+	c := startCluster(t, threeNodes...)
 	c.moveLeader(2)
 	c.setTarget(nil, nil, 0)
 	c.requireAgreement(threeNodes)
@@ -42,16 +22,16 @@ func startClusterWithWriteBlocker(t *testing.T) (*cluster, *writeBlocker) {
 		g.run(func() { isStored = g.writes.pendingCount == 0 && g.log.GetState().Commit == g.lastIndex })
 		return isStored
 	})
-	return c, blocker
+	return c, &c.getProcess(1).logBlocker
 }
 
 // A leader whose term is not durable could win that term again after a crash, and
 // write other entries with the same indexes and term.
 func TestCandidateLeadsOnlyAfterItsTermIsStored(t *testing.T) {
-	c, blocker := startClusterWithWriteBlocker(t)
+	c, blocker := startIdleCluster(t)
 	leader, candidate := c.getGroup(2), c.getGroup(1)
 	term := leader.GetStatus().Term
-	blocker.isArmed.Store(true)
+	blocker.block(errorfs.OpFileWrite)
 	var successor nodeID
 	c.waitUntil("a later term has a leader", func() bool {
 		leader.run(func() {
@@ -74,9 +54,9 @@ func TestCandidateLeadsOnlyAfterItsTermIsStored(t *testing.T) {
 
 // A vote for unsynced entries could arrive after a crash has discarded them.
 func TestVoteIsRequestedOnlyForStoredEntries(t *testing.T) {
-	c, blocker := startClusterWithWriteBlocker(t)
+	c, blocker := startIdleCluster(t)
 	candidate := c.getGroup(1)
-	blocker.isArmed.Store(true)
+	blocker.block(errorfs.OpFileWrite)
 	c.write("unsynced")
 	c.waitUntil("node 1 has an unsynced entry", func() (isPending bool) {
 		candidate.run(func() { isPending = candidate.writes.pendingCount > 0 })

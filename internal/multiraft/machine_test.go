@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,7 +29,8 @@ type listMachine struct {
 	fs   vfs.FS
 	path string
 	// applyMutex lets a test pause Apply.
-	applyMutex sync.Mutex
+	applyMutex     sync.Mutex
+	isApplyDurable *atomic.Bool
 
 	mutex        sync.Mutex
 	data         machineData
@@ -41,6 +43,14 @@ func getMachinePath(id GroupID) string { return fmt.Sprintf("/group-%d", id) }
 func (m *listMachine) Apply(commands []Entry, state AppliedState) ([]any, error) {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
+	results, err := m.appendValues(commands, state)
+	if err == nil && m.isApplyDurable.Load() {
+		err = m.flush()
+	}
+	return results, err
+}
+
+func (m *listMachine) appendValues(commands []Entry, state AppliedState) ([]any, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if state.Index <= m.data.State.Index || (len(commands) > 0 && commands[0].Index <= m.data.State.Index) {
