@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	tableSuffix = ".sst"
-	blobSuffix  = ".blob"
+	tableSuffix      = ".sst"
+	blobSuffix       = ".blob"
+	markerNamePrefix = "marker."
 	// retryDelay follows a failed flush or compaction, which Pebble repeats at once.
 	retryDelay = 500 * time.Millisecond
 )
@@ -39,11 +40,30 @@ func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	if strings.HasSuffix(path, tableSuffix) && p.hasBackgroundError.Swap(false) {
 		time.Sleep(retryDelay)
 	}
+	if err := p.syncBeforeMarkerChange(path); err != nil {
+		return nil, err
+	}
 	file, err := p.FS.Create(path, category)
 	if err == nil && strings.HasSuffix(path, blobSuffix) {
 		file = blobFile{file, pebbleLogger{p.config}}
 	}
 	return file, err
+}
+
+func (p *pebbleFS) Remove(path string) error {
+	if err := p.syncBeforeMarkerChange(path); err != nil {
+		return err
+	}
+	return p.FS.Remove(path)
+}
+
+// syncBeforeMarkerChange orders the creation of a manifest, the creation of the marker that
+// names it, and the removal of the previous marker. Pebble syncs only after all three.
+func (p *pebbleFS) syncBeforeMarkerChange(path string) error {
+	if !strings.HasPrefix(p.PathBase(path), markerNamePrefix) {
+		return nil
+	}
+	return safefile.SyncDirectory(p.FS, p.config.Directory)
 }
 
 // Open reports a damaged blob footer, for which Pebble would panic.
