@@ -120,6 +120,10 @@ func Open(config Config) (*Manager, error) {
 	if err := safefile.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
 	}
+	// The previous process may have stopped between a file's rename and this sync.
+	if err := safefile.SyncDirectory(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	config.PollInterval = cmp.Or(config.PollInterval, defaultPollInterval)
 	m := &Manager{config: config, registerChanged: make(chan struct{}, 1), updateToken: make(chan struct{}, 1)}
