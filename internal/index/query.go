@@ -26,6 +26,9 @@ type QueryRequest struct {
 	Limit int
 	// Unindexed, if not nil, yields further versions of records to consider.
 	Unindexed iter.Seq2[record.Key, record.Fields]
+	// IsMaintenance exempts the query from Config.ScanBudget, so that clients' reads can
+	// neither delay nor fail the index's writer. The caller bounds the number of such queries.
+	IsMaintenance bool
 }
 
 // query is the state of one call of Query.

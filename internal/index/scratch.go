@@ -55,6 +55,9 @@ func (r *SearchRequest) estimateScratchBytes() int {
 }
 
 func (r *QueryRequest) estimateScratchBytes() int {
+	if r.IsMaintenance {
+		return 0
+	}
 	resultBytes := positionBytes
 	if r.Order.HasField {
 		resultBytes += 2 * record.MaxKeywordBytes
@@ -67,7 +70,8 @@ func (r *QueryRequest) estimateScratchBytes() int {
 func (x *Index) reserveScratch(ctx context.Context, size int) (int64, error) {
 	budget := x.config.ScanBudget
 	reservedBytes := min(int64(size), budget.Limit())
-	if budget.TryReserve(reservedBytes) == nil {
+	// Even an empty reservation would wait behind earlier ones.
+	if size == 0 || budget.TryReserve(reservedBytes) == nil {
 		return reservedBytes, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, scratchTimeout)

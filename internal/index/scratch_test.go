@@ -139,3 +139,13 @@ func TestReadsRunAloneInASmallScanBudgetAndFailInAFullOne(t *testing.T) {
 		require.Zero(t, budget.Used(), name)
 	}
 }
+
+func TestMaintenanceQueryIgnoresAFullScanBudget(t *testing.T) {
+	budget := memory.NewBudget("scan memory", readerBytes)
+	x, _ := newScanIndex(t, budget)
+	require.NoError(t, budget.TryReserve(budget.Limit()))
+	positions, err := x.Query(t.Context(), QueryRequest{Scope: fullScope, Limit: 10, IsMaintenance: true})
+	require.NoError(t, err)
+	require.Len(t, positions, 10)
+	require.Equal(t, budget.Limit(), budget.Used())
+}
