@@ -99,12 +99,16 @@ func startCluster(t testing.TB, nodes ...nodeID) *cluster {
 
 func (c *cluster) createGroup(id GroupID, nodes ...nodeID) {
 	for _, node := range nodes {
-		p, state := c.getProcess(node), NewInitialState(nodes)
-		machine := p.addMachine(id, machineData{State: state})
-		require.NoError(c.t, machine.flush())
-		_, err := p.host.StartGroup(id, machine, state)
-		require.NoError(c.t, err)
+		c.createReplica(node, id, NewInitialState(nodes))
 	}
+}
+
+func (c *cluster) createReplica(node nodeID, id GroupID, state AppliedState) {
+	p := c.getProcess(node)
+	machine := p.addMachine(id, machineData{State: state})
+	require.NoError(c.t, machine.flush())
+	_, err := p.host.StartGroup(id, machine, state)
+	require.NoError(c.t, err)
 }
 
 func (c *cluster) getProcess(node nodeID) *process {

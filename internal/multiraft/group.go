@@ -135,6 +135,7 @@ func (g *Group) containsEntry(state AppliedState) bool {
 func (g *Group) startNode() (err error) {
 	_, last := g.log.GetBounds()
 	g.raftView = raftView{hardState: g.log.GetState(), lastIndex: last.Index}
+	g.writes.storedTerm = g.hardState.Term
 	// The commit index is stored only along with other changes.
 	g.hardState.Commit = max(g.hardState.Commit, g.applied.Index)
 	if g.hardState.Commit > last.Index {
@@ -193,7 +194,7 @@ func (g *Group) runLocked(function func()) {
 
 // suspendLocked discards the Raft state machine and the work that depends on it.
 func (g *Group) suspendLocked() {
-	g.node, g.softState, g.applier.queue = nil, raft.SoftState{}, nil
+	g.node, g.softState, g.applier.queue, g.writes.heldMessages = nil, raft.SoftState{}, nil, nil
 	g.failProposals()
 	g.publishStatus()
 }

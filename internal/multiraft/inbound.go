@@ -116,7 +116,7 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 	case raftpb.MsgVoteResp:
 		// Raft would elect a candidate by the other votes alone, before its term is durable.
 		// After a crash, it could lead that term again and write different entries.
-		g.deliverAfterWrites(m)
+		g.deliverAfterTermIsStored(m)
 		return false
 	case raftpb.MsgTimeoutNow:
 		return !g.host.isDraining.Load()

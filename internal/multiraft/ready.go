@@ -15,6 +15,9 @@ type writeState struct {
 	pendingCount int
 	// progressTick is when a write last completed, or began with none pending.
 	progressTick int64
+	// storedTerm is durable. heldMessages wait until it is the current term.
+	storedTerm   uint64
+	heldMessages []*raftpb.Message
 	// The remaining fields describe the input being handled.
 	reservedBytes int64
 	// isAcknowledgment means that an empty append can only announce a commit.
@@ -53,7 +56,9 @@ func (g *Group) handleReady() {
 			case m.GetTo() == raft.LocalAppendThread:
 				g.queueWrite(m, ready.MustSync)
 			case m.GetTo() == raft.LocalApplyThread:
-				g.queueApply(m)
+				// A replica that kept an applied entry and lost the term that committed it
+				// would be fenced by a deposed leader.
+				g.deliverAfterTermIsStored(m)
 			case m.GetType() == raftpb.MsgVote:
 				// It names the last entry, which a crash could still discard.
 				g.deliverAfterWrites(m)
@@ -98,11 +103,11 @@ func (g *Group) queueWrite(m *raftpb.Message, mustSync bool) {
 			return
 		}
 	}
-	reservedBytes := g.writes.reservedBytes
+	reservedBytes, term := g.writes.reservedBytes, g.hardState.Term
 	g.writes.reservedBytes = 0
 	write.Done = func() {
 		g.host.unsyncedQuota.release(reservedBytes)
-		g.completeWrite(responses)
+		g.completeWrite(term, responses)
 	}
 	if g.writes.pendingCount++; g.writes.pendingCount == 1 {
 		g.host.isIdle.Store(false)
@@ -114,6 +119,27 @@ func (g *Group) queueWrite(m *raftpb.Message, mustSync bool) {
 // deliverAfterWrites sends or steps m once the pending writes are durable.
 func (g *Group) deliverAfterWrites(m *raftpb.Message) {
 	g.queueWrite(&raftpb.Message{Responses: []*raftpb.Message{m}}, false)
+}
+
+// deliverAfterTermIsStored applies or steps m, in order, once the current term is durable.
+func (g *Group) deliverAfterTermIsStored(m *raftpb.Message) {
+	g.writes.heldMessages = append(g.writes.heldMessages, m)
+	g.releaseHeldMessages()
+}
+
+func (g *Group) releaseHeldMessages() {
+	if g.writes.storedTerm < g.hardState.Term {
+		return
+	}
+	for _, m := range g.writes.heldMessages {
+		if m.GetTo() == raft.LocalApplyThread {
+			g.queueApply(m)
+		} else {
+			g.stepRaft(m)
+		}
+	}
+	clear(g.writes.heldMessages)
+	g.writes.heldMessages = g.writes.heldMessages[:0]
 }
 
 // storeIdleCommit stores the commit index when no further entry does. After a
@@ -130,14 +156,15 @@ func (g *Group) isRedundantResponse(m *raftpb.Message) bool {
 		(g.writes.isCommitNotice && m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() != 0)
 }
 
-func (g *Group) completeWrite(responses []*raftpb.Message) {
+func (g *Group) completeWrite(term uint64, responses []*raftpb.Message) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.writes.pendingCount--
-	g.writes.progressTick = g.host.tick.Load()
+	g.writes.progressTick, g.writes.storedTerm = g.host.tick.Load(), term
 	g.runLocked(func() {
 		g.writes.isAcknowledgment = true
 		g.deliverResponses(responses)
+		g.releaseHeldMessages()
 	})
 }
 

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -193,6 +194,7 @@ func (g *Group) installSnapshot(request *installRequest) error {
 	_, isInstalled := request.staged.(installedSnapshot)
 	if err != nil || (!isInstalled && (request.state.Index <= state.Index || g.containsEntry(request.state))) {
 		request.staged.Discard()
+		err = cmp.Or(err, g.storeCommit(request.state.Index))
 	} else {
 		failpoint.Reach("multiraft/before-install")
 		if machine, err = request.staged.Install(); err != nil {
@@ -213,6 +215,14 @@ func (g *Group) installSnapshot(request *installRequest) error {
 	}
 	g.runLocked(g.releaseBarriers)
 	return nil
+}
+
+// storeCommit keeps an earlier term's leader from replacing the entries through index,
+// which the snapshot's sender counts as acknowledged. The group must have no pending write.
+func (g *Group) storeCommit(index uint64) error {
+	stored := g.log.GetState()
+	stored.Commit = max(stored.Commit, index)
+	return g.log.SetState(stored)
 }
 
 // chunkReader reads a stream's messages as bytes. timeout runs while it waits.

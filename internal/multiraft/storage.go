@@ -43,7 +43,7 @@ func (s storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		return entries, err // The applier loads committed entries.
 	}
 	if status := g.node.BasicStatus(); status.RaftState == raft.StateLeader {
-		return g.getAppendEntries(entries, status.GetTerm())
+		return g.getAppendEntries(entries, high, status.GetTerm())
 	}
 	// Before a campaign, Raft looks for unapplied membership changes and cannot wait.
 	if err = s.LoadEntries(entries); err != nil && !errors.Is(err, raft.ErrCompacted) {
@@ -59,7 +59,7 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 
 // getAppendEntries returns the start of entries that is in memory. If there is
 // none it starts a read, and its error makes Raft send nothing for now.
-func (g *Group) getAppendEntries(entries []*raftpb.Entry, term uint64) ([]*raftpb.Entry, error) {
+func (g *Group) getAppendEntries(entries []*raftpb.Entry, high, term uint64) ([]*raftpb.Entry, error) {
 	state, low := &g.reads, entries[0].GetIndex()
 	if len(state.entries) > 0 && state.term == term && low >= state.entries[0].GetIndex() {
 		if offset := low - state.entries[0].GetIndex(); offset < uint64(len(state.entries)) {
@@ -71,19 +71,16 @@ func (g *Group) getAppendEntries(entries []*raftpb.Entry, term uint64) ([]*raftp
 	}
 	if !state.isReadingAhead {
 		state.entries = nil
-		state.isReadingAhead = g.host.tasks.Start(func(context.Context) { g.readAhead(low, term) })
+		state.isReadingAhead = g.host.tasks.Start(func(context.Context) { g.readAhead(low, high, term) })
 	}
 	return nil, raft.ErrCompacted
 }
 
 // readAhead reads entries from low, and then lets Raft send them. A leader's log
-// does not change within its term, so they stay valid for that term.
-func (g *Group) readAhead(low, term uint64) {
-	_, last := g.log.GetBounds()
-	entries, err := g.log.Entries(low, min(last.Index, g.GetStatus().CommitIndex)+1, readAheadBytes)
-	if err == nil && len(entries) == 0 {
-		entries, err = g.log.Entries(low, low+1, readAheadBytes)
-	}
+// does not change within its term, so they stay valid for that term. high must come
+// from Raft, because the log also lists entries that it has not written yet.
+func (g *Group) readAhead(low, high, term uint64) {
+	entries, err := g.log.Entries(low, high, readAheadBytes)
 	g.mutex.Lock()
 	g.reads.isReadingAhead = false
 	g.mutex.Unlock()

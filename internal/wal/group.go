@@ -58,6 +58,11 @@ func (g *GroupLog) GetState() State {
 	return g.state
 }
 
+// SetState durably stores state.
+func (g *GroupLog) SetState(state State) error {
+	return g.log.appendAndWait(Write{Group: g, State: state})
+}
+
 // GetBounds returns the entry before the first, and the last entry.
 func (g *GroupLog) GetBounds() (base, last EntryID) {
 	g.mutex.Lock()
