@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/wire"
@@ -67,10 +68,7 @@ func (r *register) storeValue(value *registerValue) error {
 	}
 	r.value.Store(value)
 	m.register.Store(r)
-	select {
-	case m.registerChanged <- struct{}{}:
-	default:
-	}
+	concurrent.Signal(m.registerChanged)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/wal"
 )
@@ -75,12 +76,7 @@ func (a *applierState) wakeIfQueued() {
 	}
 }
 
-func (a *applierState) wake() {
-	select {
-	case a.wakeup <- struct{}{}:
-	default:
-	}
-}
+func (a *applierState) wake() { concurrent.Signal(a.wakeup) }
 
 func (g *Group) runApplier(gate <-chan struct{}) {
 	defer g.stopApplier()

@@ -2,8 +2,6 @@ package multiraft
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/transport"
-	"github.com/lagbound/lagbound/internal/wal"
 )
 
 // MaxCommandBytes is the largest command that Propose accepts.
@@ -36,27 +33,6 @@ const (
 	// A follower drops appends beyond these limits, and the leader resends them.
 	maxUnappliedEntries = 128 << 10
 	maxPendingWrites    = 4096
-)
-
-var (
-	// ErrNotLeader reports a proposal to a replica that is not the leader. The
-	// command was not applied.
-	ErrNotLeader = errors.New("this replica is not the leader")
-	// ErrDropped reports a proposal that was not applied and never will be.
-	ErrDropped = errors.New("the proposal was dropped")
-	// ErrBacklogFull is the ErrDropped of a leader that has too many entries pending.
-	ErrBacklogFull = fmt.Errorf("%w: too many entries are waiting for the log or for Apply", ErrDropped)
-	// ErrOutcomeUnknown reports a proposal that may or may not be applied.
-	ErrOutcomeUnknown = errors.New("the outcome of the proposal is unknown")
-	// ErrStopped reports a closed or failed host, or a removed replica.
-	ErrStopped = errors.New("the replica has stopped")
-	// ErrGroupExists reports that StartGroup found the group running.
-	ErrGroupExists = errors.New("the group is already running")
-	// ErrStaleDisk reports that a peer saw writes that this disk does not have.
-	// The node must not take part in Raft under its node ID again.
-	ErrStaleDisk = errors.New("the data directory is older than the state that peers have seen")
-	// ErrCorrupt reports a damaged Raft log.
-	ErrCorrupt = wal.ErrCorrupt
 )
 
 // Config describes a Host.

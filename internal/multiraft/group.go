@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/transport"
 	"github.com/lagbound/lagbound/internal/wal"
 )
@@ -182,14 +182,14 @@ func (g *Group) runLocked(function func()) {
 		return
 	}
 	// The library panics on a broken invariant or a failed read.
-	defer func() {
-		if value := recover(); value != nil {
-			g.host.fail(fmt.Errorf("group %d: %v\n%s", g.id, value, debug.Stack()))
-			g.stopLocked(ErrStopped)
-		}
-	}()
-	function()
-	g.handleReady()
+	if err := concurrent.CatchPanic(func() error {
+		function()
+		g.handleReady()
+		return nil
+	}); err != nil {
+		g.reportFailure(err)
+		g.stopLocked(ErrStopped)
+	}
 }
 
 // suspendLocked discards the Raft state machine and the work that depends on it.

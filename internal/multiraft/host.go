@@ -19,7 +19,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/memory"
@@ -181,13 +180,8 @@ func (h *Host) HandOverLeadership(ctx context.Context) {
 		for _, g := range h.listGroups() {
 			g.run(func() { isPending = g.handOverLeadership() || isPending })
 		}
-		if !isPending {
+		if !isPending || !concurrent.Sleep(ctx, h.config.TickInterval/4) {
 			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(h.config.TickInterval / 4):
 		}
 	}
 }

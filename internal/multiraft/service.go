@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/transport"
-	"github.com/lagbound/lagbound/internal/wal"
 )
 
 const (
@@ -88,56 +87,4 @@ func describeStream(name string, serve func(h *Host, stream grpc.ServerStream, a
 
 func (h *Host) openStream(ctx context.Context, node transport.NodeID, method string) (grpc.ClientStream, error) {
 	return h.config.Transport.GetConnection(node).NewStream(ctx, &streamDescription, "/"+serviceName+"/"+method, grpc.CallContentSubtype(codecName))
-}
-
-// serveMessageStream runs receiveMessages on a goroutine that Close waits for.
-func (h *Host) serveMessageStream(_ context.Context, sender transport.NodeID, stream *transport.Stream) error {
-	result := make(chan error, 1)
-	if !h.tasks.Start(func(context.Context) { result <- h.receiveMessages(sender, stream) }) {
-		return errHostStopped
-	}
-	return <-result
-}
-
-// receiveMessages serves a peer's message stream. The peer sends nothing until
-// it has compared the handshake with its log, so every stamp and message here
-// comes from a disk that holds all that this node has counted.
-func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream) error {
-	defer context.AfterFunc(h.ctx, stream.Close)()
-	inbound := h.peers.getInbound(sender)
-	generation := inbound.replaceStream(stream.Close)
-	reply := handshake{h.log.GetWitnessedStamp(uint64(sender)), h.log.GetLastEntries()}
-	err := stream.Send(nil, reply.encode())
-
-	visitStamp := func(stamp wal.Stamp) { h.log.WitnessStamp(uint64(sender), stamp) }
-	visit := func(incoming message) {
-		if h.startup.isComplete() {
-			h.dispatchMessage(sender, incoming)
-		}
-	}
-	consume := func(frame []byte) error {
-		defer h.startRound() // It also sends the replies to the frame.
-		inbound.mutex.Lock()
-		defer inbound.mutex.Unlock()
-		if inbound.generation != generation {
-			return errHostStopped
-		}
-		inbound.hasNewFrame.Store(true)
-		err := decodeFrame(frame, visitStamp, visit)
-		if err != nil {
-			h.config.Logger.Warn("closing a peer's Raft stream", "peer", sender, "error", err)
-		}
-		return err
-	}
-	for err == nil {
-		err = stream.ReceiveOrSkip(h.inboundFrames, consume) // Raft repeats what is lost.
-	}
-	inbound.mutex.Lock()
-	defer inbound.mutex.Unlock()
-	if inbound.generation == generation {
-		for _, g := range h.listGroups() {
-			g.run(func() { g.handleStreamLoss(sender) })
-		}
-	}
-	return err
 }

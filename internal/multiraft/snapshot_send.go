@@ -36,7 +36,7 @@ func (g *Group) startTransfers(tick int64) {
 	for replicaID, f := range g.leadership.followers {
 		member := g.applied.findReplica(replicaID)
 		isMissing := tick-f.lastMissingTick <= responsiveTicks && (member.Learner || tick-f.firstMissingTick >= missingVoterTicks)
-		isTruncated := tick-f.responseTick <= responsiveTicks && f.next <= base.Index
+		isTruncated := g.isResponsive(f) && f.next <= base.Index
 		if (isMissing || isTruncated) && f.cancelTransfer == nil && tick >= f.nextSnapshotTick {
 			g.startTransfer(member, f, tick)
 		}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -49,7 +50,7 @@ func (c *startupCheck) isComplete() bool { return c.hasCompleted.Load() }
 func (h *Host) beginStartupCheck() {
 	nodes := h.collectMemberNodes()
 	h.startup.mutex.Lock()
-	h.startup.pending = h.collectMemberNodes()
+	h.startup.pending = maps.Clone(nodes)
 	h.startup.mutex.Unlock()
 	for node := range nodes {
 		h.getPeer(node)

@@ -87,26 +87,6 @@ func newConnectionError(err error) error {
 	return status.Errorf(codes.Unavailable, "the peer connection failed: %v", err)
 }
 
-func decodeResponse(response []byte, reply any) error {
-	if len(response) == 0 {
-		return status.Error(codes.Internal, "a peer response has 0 bytes, expected at least 1")
-	}
-	if responseKind(response[0]) == responseMessage {
-		return decodeMessage(response[1:], reply)
-	}
-	failure := status.New(codes.Unknown, "").Proto()
-	if err := decodeMessage(response[1:], failure); err != nil {
-		return err
-	}
-	if failure.GetCode() == int32(codes.OK) {
-		return status.Error(codes.Internal, "a peer's error has the code OK")
-	}
-	if responseKind(response[0]) == responseRefusal {
-		return notSentError{status.ErrorProto(failure)}
-	}
-	return status.ErrorProto(failure)
-}
-
 // connect returns a client whose stream is open.
 func (c *client) connect(ctx context.Context) (*callClient, error) {
 	if err := ctx.Err(); err != nil {

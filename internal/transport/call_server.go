@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/memory"
@@ -38,15 +37,6 @@ const (
 	overloadRetryDelay = 50 * time.Millisecond
 )
 
-type responseKind byte
-
-const (
-	responseMessage responseKind = iota
-	responseError
-	// responseRefusal is an error from before the handler.
-	responseRefusal
-)
-
 type unaryMethod struct {
 	handler        grpc.MethodHandler
 	implementation any
@@ -69,22 +59,6 @@ func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (e
 		err = server.readRequest(ctx)
 	}
 	return err
-}
-
-// readCallID starts a frame, and returns the number of bytes after its ID.
-func (s *Stream) readCallID() (id uint64, size int, err error) {
-	if size, err = s.readLength(MaxMessageBytes + maxHelloBytes); err != nil {
-		return 0, 0, err
-	}
-	if size < callIDBytes {
-		return 0, 0, fmt.Errorf("a call frame has %d bytes, expected at least %d", size, callIDBytes)
-	}
-	header, err := s.reader.Peek(callIDBytes)
-	if err != nil {
-		return 0, 0, err
-	}
-	id = binary.LittleEndian.Uint64(header)
-	return id, size - callIDBytes, s.skipBytes(callIDBytes)
 }
 
 // readRequest admits a request before it reads the message into memory.
@@ -210,36 +184,4 @@ func (s *callServer) sendResponse(id uint64, response any, err error) {
 	if withEncoding(convertToStatus(err).Proto(), func(body []byte) error { return s.stream.Send(header[:], body) }) != nil {
 		s.stream.Close()
 	}
-}
-
-// encodedMessage is a message that a relay passes on without decoding it.
-type encodedMessage []byte
-
-// withEncoding calls use with the encoding of message, which it must not retain.
-func withEncoding(message any, use func([]byte) error) error {
-	if encoded, ok := message.(*encodedMessage); ok {
-		return use(*encoded)
-	}
-	size := proto.Size(message.(proto.Message))
-	if size > MaxMessageBytes {
-		return status.Errorf(codes.ResourceExhausted, "a peer message has %d bytes, expected at most %d", size, MaxMessageBytes)
-	}
-	buffer := BufferPool.Get(size)
-	defer BufferPool.Put(buffer)
-	data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], message.(proto.Message))
-	if err != nil {
-		return status.Errorf(codes.Internal, "encode a peer message: %v", err)
-	}
-	return use(data)
-}
-
-func decodeMessage(data []byte, message any) error {
-	if encoded, ok := message.(*encodedMessage); ok {
-		*encoded = append((*encoded)[:0], data...)
-		return nil
-	}
-	if err := proto.Unmarshal(data, message.(proto.Message)); err != nil {
-		return status.Errorf(codes.Internal, "decode a peer message: %v", err)
-	}
-	return nil
 }

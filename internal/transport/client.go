@@ -64,13 +64,6 @@ func (c *client) findAddress() (string, error) {
 	return c.transport.findAddress(c.recipient)
 }
 
-func (t *Transport) findAddress(node NodeID) (string, error) {
-	if address := t.getAddress(node); address != "" {
-		return address, nil
-	}
-	return "", status.Errorf(codes.Unavailable, "node %s has no known address", node)
-}
-
 // NewStream implements grpc.ClientConnInterface.
 func (c *client) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	t := c.transport

@@ -1,0 +1,87 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+type responseKind byte
+
+const (
+	responseMessage responseKind = iota
+	responseError
+	// responseRefusal is an error from before the handler.
+	responseRefusal
+)
+
+// readCallID starts a frame, and returns the number of bytes after its ID.
+func (s *Stream) readCallID() (id uint64, size int, err error) {
+	if size, err = s.readLength(MaxMessageBytes + maxHelloBytes); err != nil {
+		return 0, 0, err
+	}
+	if size < callIDBytes {
+		return 0, 0, fmt.Errorf("a call frame has %d bytes, expected at least %d", size, callIDBytes)
+	}
+	header, err := s.reader.Peek(callIDBytes)
+	if err != nil {
+		return 0, 0, err
+	}
+	id = binary.LittleEndian.Uint64(header)
+	return id, size - callIDBytes, s.skipBytes(callIDBytes)
+}
+
+// encodedMessage is a message that a relay passes on without decoding it.
+type encodedMessage []byte
+
+// withEncoding calls use with the encoding of message, which it must not retain.
+func withEncoding(message any, use func([]byte) error) error {
+	if encoded, ok := message.(*encodedMessage); ok {
+		return use(*encoded)
+	}
+	size := proto.Size(message.(proto.Message))
+	if size > MaxMessageBytes {
+		return status.Errorf(codes.ResourceExhausted, "a peer message has %d bytes, expected at most %d", size, MaxMessageBytes)
+	}
+	buffer := BufferPool.Get(size)
+	defer BufferPool.Put(buffer)
+	data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], message.(proto.Message))
+	if err != nil {
+		return status.Errorf(codes.Internal, "encode a peer message: %v", err)
+	}
+	return use(data)
+}
+
+func decodeMessage(data []byte, message any) error {
+	if encoded, ok := message.(*encodedMessage); ok {
+		*encoded = append((*encoded)[:0], data...)
+		return nil
+	}
+	if err := proto.Unmarshal(data, message.(proto.Message)); err != nil {
+		return status.Errorf(codes.Internal, "decode a peer message: %v", err)
+	}
+	return nil
+}
+
+func decodeResponse(response []byte, reply any) error {
+	if len(response) == 0 {
+		return status.Error(codes.Internal, "a peer response has 0 bytes, expected at least 1")
+	}
+	if responseKind(response[0]) == responseMessage {
+		return decodeMessage(response[1:], reply)
+	}
+	failure := status.New(codes.Unknown, "").Proto()
+	if err := decodeMessage(response[1:], failure); err != nil {
+		return err
+	}
+	if failure.GetCode() == int32(codes.OK) {
+		return status.Error(codes.Internal, "a peer's error has the code OK")
+	}
+	if responseKind(response[0]) == responseRefusal {
+		return notSentError{status.ErrorProto(failure)}
+	}
+	return status.ErrorProto(failure)
+}
