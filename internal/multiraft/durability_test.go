@@ -139,3 +139,16 @@ func TestLeaderReadsAheadOnlyStoredEntries(t *testing.T) {
 	c.resumeLogs(nodes)
 	c.requireAgreement(nodes, "stored", "unwritten")
 }
+
+// A vote request is queued behind the earlier writes, but ahead of the write of its own term.
+func TestQueuedVoteRequestDoesNotStoreItsTerm(t *testing.T) {
+	c := startScriptedFollower(t, time.Hour)
+	p, g := c.getProcess(1), c.getGroup(1)
+	g.step(func() {
+		g.queueWrite(&raftpb.Message{}, true)
+		g.hardState.Term++
+		g.deliverAfterWrites(&raftpb.Message{Type: raftpb.MsgVote.Enum(), To: new(uint64(2))})
+	})
+	require.NoError(t, p.host.log.Sync())
+	g.step(func() { require.Equal(t, earlyEntry.Term, g.writes.storedTerm) })
+}

@@ -41,7 +41,7 @@ func (g *Group) queueWrite(m *raftpb.Message, mustSync bool) {
 			return
 		}
 	}
-	reservedBytes, term := g.writes.reservedBytes, g.hardState.Term
+	reservedBytes, term := g.writes.reservedBytes, write.State.Term
 	g.writes.reservedBytes = 0
 	write.Done = func() {
 		g.host.unsyncedQuota.release(reservedBytes)
@@ -94,11 +94,12 @@ func (g *Group) isRedundantResponse(m *raftpb.Message) bool {
 		(g.writes.isCommitNotice && m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() != 0)
 }
 
+// completeWrite follows a write that stored term, which is zero if it stored nothing.
 func (g *Group) completeWrite(term uint64, responses []*raftpb.Message) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.writes.pendingCount--
-	g.writes.progressTick, g.writes.storedTerm = g.host.tick.Load(), term
+	g.writes.progressTick, g.writes.storedTerm = g.host.tick.Load(), max(g.writes.storedTerm, term)
 	g.runLocked(func() {
 		g.writes.isAcknowledgment = true
 		g.deliverResponses(responses)
