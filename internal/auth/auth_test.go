@@ -76,6 +76,9 @@ func TestInvalidFileStillRevokesTokens(t *testing.T) {
 			require.NoError(t, tokens.Authorize("Bearer "+adminToken, auth.Admin))
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			time.Sleep(time.Second)
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+			require.NoError(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "the file may be partly written")
+			time.Sleep(time.Second)
 			require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "the bearer token", "file %q", text)
 		})
 	}

@@ -35,7 +35,7 @@ func newGrant(token string, role Role) grant { return grant{sha256.Sum256([]byte
 // Tokens holds the tokens of a file with one "ROLE TOKEN" pair on each line.
 // Blank lines and lines that start with # are ignored. A change to the file takes
 // effect within a second. An unreadable file changes nothing, and an invalid one
-// only revokes. A nil *Tokens allows everything.
+// only revokes, once it is a second old. A nil *Tokens allows everything.
 type Tokens struct {
 	path   string
 	logger *slog.Logger
@@ -117,12 +117,20 @@ func (t *Tokens) load() error {
 		if grants, err = parseGrants(lines); err != nil {
 			grants = t.selectRemainingGrants(lines)
 		}
-		t.grants.Store(&grants)
+		if err == nil || !mayBeIncomplete(t.path) {
+			t.grants.Store(&grants)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("token file %s: %w", t.path, err)
 	}
 	return nil
+}
+
+// mayBeIncomplete reports whether the file changed so recently that its writer may not have finished.
+func mayBeIncomplete(path string) bool {
+	info, err := os.Stat(path)
+	return err != nil || time.Since(info.ModTime()).Abs() < reloadInterval
 }
 
 // selectRemainingGrants returns the current grants whose tokens the lines of an invalid file
