@@ -102,7 +102,7 @@ func (c *Cluster) AddNode() (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.nodes)
-	addresses, reservation, err := allocateAddresses(c.config.BasePort, index)
+	addresses, reservation, err := AllocateAddresses(c.config.BasePort, index)
 	if err != nil {
 		return nil, err
 	}

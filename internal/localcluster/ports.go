@@ -16,10 +16,10 @@ const (
 	freePortCount = 21000
 )
 
-// allocateAddresses returns the HTTP, gRPC and peer addresses of the node at index.
+// AllocateAddresses returns the HTTP, gRPC and peer addresses of the node at index.
 // Free ports come with a reservation, a UDP socket on the first of them, which keeps
 // other clusters away while the node is not running.
-func allocateAddresses(basePort, index int) (addresses [portsPerNode]string, reservation net.PacketConn, err error) {
+func AllocateAddresses(basePort, index int) (addresses [portsPerNode]string, reservation net.PacketConn, err error) {
 	if basePort != 0 {
 		addresses, err = checkPorts(basePort + portStride*index)
 		return addresses, nil, err

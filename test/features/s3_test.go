@@ -3,7 +3,6 @@ package features_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,18 +33,15 @@ func startSeaweedFS(t *testing.T) string {
 		"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=50",
 		"-s3", "-s3.config=" + identitiesPath, "-s3.ip.bind=127.0.0.1", "-s3.port.iceberg=0",
 	}
-	ports := map[string]int{}
-	var listeners []net.Listener
+	ports := map[string]string{}
 	for _, server := range []string{"master", "volume", "filer", "s3"} {
-		for _, flag := range []string{server + ".port", server + ".port.grpc"} {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			require.NoError(t, err)
-			listeners, ports[flag] = append(listeners, listener), listener.Addr().(*net.TCPAddr).Port
-			arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, ports[flag]))
+		addresses, reservation, err := localcluster.AllocateAddresses(0, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, reservation.Close()) })
+		for i, flag := range []string{server + ".port", server + ".port.grpc"} {
+			_, ports[flag], _ = strings.Cut(addresses[i], ":")
+			arguments = append(arguments, fmt.Sprintf("-%s=%s", flag, ports[flag]))
 		}
-	}
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
 	}
 	server := exec.CommandContext(t.Context(), binary, arguments...)
 	server.Dir = directory
