@@ -22,7 +22,7 @@ Each test failed before its fix.
 | `dev --nodes 1` on the data of three nodes failed only after 2 minutes. | It fails at once, and names the count. | `TestDevRefusesAMinorityOfTheStoredNodes` |
 | Python: `if_version=nan` made a write **unconditional**. Infinity in a payload became `null`, a NaT field was dropped, and masked elements were stored. | They are errors. | `test_invalid_put_names_cause` |
 | Python: a DataFrame as `ids` or `payloads` stored its column names. | An error. | `test_invalid_columns_write_nothing` |
-| Python: a payload's integers beyond 64 bits were rounded, and one `1e999` made its whole page `UNAVAILABLE`. | Such responses use the standard parser. The check raises the parsing of 8.4 MB from 50-62 ms to 65-74 ms. | `test_large_payload_numbers_are_read` |
+| Python: a payload's integers beyond 64 bits were rounded, and one `1e999` made its whole page `UNAVAILABLE`. | Responses use the standard parser. [design-review.md](design-review.md) has the cost. | `test_large_payload_numbers_are_read` |
 | Python: a password in an endpoint was ignored, and quoted in connection errors. | The endpoint is refused. | `test_password_in_endpoint_is_refused_and_not_quoted` |
 
 ## A schema change at another node
