@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/safefile"
@@ -39,7 +40,7 @@ type process struct {
 	fs           *vfs.MemFS
 	host         *Host
 	transport    *transport.Transport
-	address      string
+	dial         dialFunc
 	budget       *memory.Budget
 	failures     chan error
 	machines     sync.Map
@@ -47,7 +48,7 @@ type process struct {
 	logBlocker   logBlocker
 	// isApplyDurable makes each Apply flush, as the metadata group's does.
 	isApplyDurable atomic.Bool
-	// isCrashed ends dials to address, which a parallel test may reuse. cluster.mutex guards it.
+	// isCrashed ends dials to the port, which a parallel test may reuse. cluster.mutex guards it.
 	isCrashed bool
 }
 
@@ -62,11 +63,30 @@ func (p *process) getMachine() *listMachine {
 	return machine.(*listMachine)
 }
 
-// cluster runs nodes in this process, over loopback connections that it can cut.
+type dialFunc func(context.Context) (net.Conn, error)
+
+// network returns a new listener, and the function that connects to it.
+type network func() (net.Listener, dialFunc, error)
+
+func listenOnLoopback() (net.Listener, dialFunc, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return listener, func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}, err
+}
+
+// listenInMemory lets thousands of seeds run without exhausting the ephemeral ports.
+func listenInMemory() (net.Listener, dialFunc, error) {
+	listener := bufconn.Listen(64 << 10)
+	return listener, listener.DialContext, nil
+}
+
+// cluster runs nodes in this process, over connections that it can cut.
 type cluster struct {
 	t testing.TB
 	// configure, if set, edits each node's Config.
 	configure func(nodeID, *Config)
+	network   network
 
 	mutex       sync.Mutex
 	processes   map[nodeID]*process
@@ -77,7 +97,7 @@ type cluster struct {
 
 func newCluster(t testing.TB) *cluster {
 	c := &cluster{
-		t: t, processes: map[nodeID]*process{}, disks: map[nodeID]*vfs.MemFS{},
+		t: t, network: listenOnLoopback, processes: map[nodeID]*process{}, disks: map[nodeID]*vfs.MemFS{},
 		isBlocked: map[[2]nodeID]bool{}, connections: map[[2]nodeID][]net.Conn{},
 	}
 	t.Cleanup(func() {
@@ -145,7 +165,7 @@ func (c *cluster) dial(ctx context.Context, from nodeID, address string) (net.Co
 	if c.processes[to] == nil || c.processes[to].isCrashed || c.isBlocked[link] {
 		return nil, errors.New("the node is unreachable")
 	}
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", c.processes[to].address)
+	connection, err := c.processes[to].dial(ctx)
 	if err == nil {
 		c.connections[link] = append(c.connections[link], connection)
 	}
@@ -183,15 +203,14 @@ func (c *cluster) start(nodes ...nodeID) {
 		started = append(started, c.openProcess(node))
 	}
 	for _, p := range started {
-		go p.transport.Serve() //nolint:errcheck // A failure makes the test time out.
 		p.host.Start()
 	}
 }
 
 func (c *cluster) openProcess(node nodeID) *process {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, dial, err := c.network()
 	require.NoError(c.t, err)
-	p := &process{fs: c.disks[node], address: listener.Addr().String(), budget: memory.NewBudget("raft", 16<<20), failures: make(chan error, 1)}
+	p := &process{fs: c.disks[node], dial: dial, budget: memory.NewBudget("raft", 16<<20), failures: make(chan error, 1)}
 	if p.fs == nil {
 		p.fs = vfs.NewCrashableMem()
 	}
@@ -220,6 +239,7 @@ func (c *cluster) openProcess(node nodeID) *process {
 	p.host, err = Open(config)
 	require.NoError(c.t, err)
 	c.startStoredGroup(p)
+	go p.transport.Serve() //nolint:errcheck // A failure makes the test time out.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.processes[node] = p

@@ -178,22 +178,28 @@ func (c *cluster) injectFaultsAround(random *rand.Rand, nodes []nodeID, node nod
 	time.Sleep(drawDuration(6))
 }
 
-func TestRandomFaults(t *testing.T) { runSeeds(t, 15, (*cluster).injectFault) }
+func TestRandomFaults(t *testing.T) { runSeeds(t, listenOnLoopback, 15, (*cluster).injectFault) }
 
-func TestRandomStallsBeforePowerLoss(t *testing.T) { runSeeds(t, 10, (*cluster).injectStall) }
+func TestRandomStallsBeforePowerLoss(t *testing.T) {
+	runSeeds(t, listenInMemory, 10, (*cluster).injectStall)
+}
 
 // runSeeds checks faultCount faults per seed. A seed fixes the faults, but not goroutine scheduling.
-func runSeeds(t *testing.T, faultCount int, injectFault func(*cluster, *rand.Rand, []nodeID)) {
+func runSeeds(t *testing.T, listen network, faultCount int, injectFault func(*cluster, *rand.Rand, []nodeID)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			nodes, h := []nodeID{1, 2, 3, 4}, &history{positions: map[string]int{}}
-			c := startCluster(t, threeNodes...)
+			c := newCluster(t)
+			c.network = listen
+			c.start(threeNodes...)
+			c.createGroup(testGroup, threeNodes...)
 			c.start(4)
 			ctx, cancel := context.WithCancel(context.Background())
 			var clients sync.WaitGroup
 			defer clients.Wait()
 			defer cancel()
+			defer func() { c.resumeLogs(c.listNodes()) }()
 			clients.Go(func() { c.checkLeaders(ctx, nodes) })
 			for i, node := range nodes {
 				clients.Go(func() { h.runWriter(ctx, c, i) })
