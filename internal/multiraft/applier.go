@@ -163,6 +163,9 @@ func (g *Group) applyQueue(queue []*raftpb.Message) error {
 		if err := g.applyBatch(entries[:count], completed); err != nil {
 			return err
 		}
+		if g.applied.Index < entries[count-1].GetIndex() {
+			return nil // The replica has stopped, and the next batch would store a stale membership.
+		}
 		entries = entries[count:]
 	}
 	return nil

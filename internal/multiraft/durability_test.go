@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/wal"
 )
 
@@ -151,4 +153,28 @@ func TestQueuedVoteRequestDoesNotStoreItsTerm(t *testing.T) {
 	})
 	require.NoError(t, p.host.log.Sync())
 	g.step(func() { require.Equal(t, earlyEntry.Term, g.writes.storedTerm) })
+}
+
+// A stopped host does not record a batch's state, so the next batch would store the earlier membership.
+func TestStopBetweenBatchesKeepsAMembershipChange(t *testing.T) {
+	c := startScriptedFollower(t, testTick)
+	p, changeIndex := c.getProcess(1), earlyEntry.Index+1
+	defer failpoint.SetHook(func(name string) {
+		if name == "multiraft/after-apply" && p.getMachine().getData().State.Index == changeIndex {
+			p.host.tasks.Cancel()
+		}
+	})()
+	learner := Member{ReplicaID: 5, Node: 5, Learner: true}
+	change, err := proto.Marshal(newMembershipChange(raftpb.ConfChangeAddLearnerNode, learner))
+	require.NoError(t, err)
+	c.injectMessage(2, earlyEntry.Term, raftpb.MsgApp, &raftpb.Message{
+		Index: &earlyEntry.Index, LogTerm: &earlyEntry.Term, Commit: new(changeIndex + 1),
+		Entries: []*raftpb.Entry{
+			wal.NewEntry(wal.EntryID{Index: changeIndex, Term: earlyEntry.Term}, raftpb.EntryConfChange, change),
+			wal.NewEntry(wal.EntryID{Index: changeIndex + 1, Term: earlyEntry.Term}, raftpb.EntryNormal, []byte("later")),
+		},
+	})
+	c.waitUntil("the host stops", func() bool { return p.host.ctx.Err() != nil })
+	require.NoError(t, p.host.Close())
+	require.Contains(t, p.getMachine().getData().State.Members, learner)
 }

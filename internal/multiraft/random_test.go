@@ -86,9 +86,9 @@ func (c *cluster) injectFault(random *rand.Rand, nodes []nodeID) {
 	c.heal()
 }
 
-// checkLeaders fails if two processes lead one term, even two of the same node.
+// checkLeaders fails if two processes lead one term, or if a replica forgets a term that it led.
 func (c *cluster) checkLeaders(ctx context.Context, nodes []nodeID) {
-	leaders := map[uint64]*Group{}
+	leaders, ledTerms := map[uint64]*Group{}, map[uint64]uint64{}
 	for ; ctx.Err() == nil; time.Sleep(testTick / 2) {
 		for _, node := range nodes {
 			g := c.getGroup(node)
@@ -99,7 +99,10 @@ func (c *cluster) checkLeaders(ctx context.Context, nodes []nodeID) {
 				if earlier := leaders[status.Term]; earlier != nil && earlier != g {
 					c.t.Errorf("replica %d leads term %d, which another process led as replica %d", g.replicaID, status.Term, earlier.replicaID)
 				}
-				leaders[status.Term] = g
+				leaders[status.Term], ledTerms[g.replicaID] = g, status.Term
+			} else if status.Term != 0 && status.Term < ledTerms[g.replicaID] {
+				c.t.Errorf("replica %d is in term %d after it led term %d", g.replicaID, status.Term, ledTerms[g.replicaID])
+				delete(ledTerms, g.replicaID)
 			}
 		}
 	}
