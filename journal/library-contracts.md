@@ -63,3 +63,49 @@ A first attempt to show fault 1 gave no divergence in 100 runs. That follower ha
 - Amazon S3 is untested. Faults 8 to 12 were shown with mocks, and the fixed client passes against SeaweedFS.
 - Two simultaneous backups to one location both succeed, and the later manifest wins. Each is complete by itself.
 - Some errors of admin calls repeat a name of any length, which can exceed a gRPC client's limit on trailers.
+
+## Second review: effects that precede durability
+
+Another model reviewed these fixes and the scan budget, and looked for more faults like fault 1. Each test failed before its fix.
+
+| | found by | fault | fix | test |
+|---|---|---|---|---|
+| 15 | 2 of 5,000 seeds | A node that stopped during a membership entry applied the next batch with the earlier membership. **That replica kept a wrong membership**, and so wrong quorums. | Apply ends at the stop. | `TestStopBetweenBatchesKeepsAMembershipChange` |
+| 16 | 4 of 2,000 seeds | A leader read ahead to its commit index, which included an entry that it had not written yet, and **reported corruption**. | It reads only what Raft knows is stable. | `TestLeaderReadsAheadOnlyStoredEntries` |
+| 17 | Reading | A follower applied an entry before the committing term was durable. After a crash, a deposed leader fenced it. | Apply waits for the term. | `TestEntryIsAppliedOnlyAfterTheCommittingTermIsStored` |
+| 18 | Reading | A discarded snapshot counted as an acknowledgment. An earlier term could replace its entry, and **the replacement was applied**. | The commit index is stored first. | `TestUnneededSnapshotCommitsItsEntry` |
+| 19 | Reading | The fix of fault 1 made votes wait for one more group commit. | They wait for the term's own sync. | `TestVotesAreCountedWithoutAnotherSync` |
+| 20 | Its test | Pebble creates a manifest and a marker and removes the old marker before one directory sync. A power loss that reorders them was **reported as corruption**. | The directory is synced between them. | `TestCrashBeforeAnyFileOperationIsNotCorruption` |
+| 21 | Reading | After a kill, the metadata register was trusted although its rename was not synced. | `Open` syncs the directory. | `TestOpenMakesARenamedRegisterDurable` |
+| 22 | Reading | Reconciliation shared the scan budget with clients. After 500 ms without room, **the builder failed and replaced its index**. | Its queries are exempt. | `TestMaintenanceQueryIgnoresAFullScanBudget` |
+
+Faults 17 and 18 were shown with scripted messages, not by a seed.
+
+`TestRandomStallsBeforePowerLoss` stalls a log's writes or syncs and then cuts the power, among leadership transfers, membership
+changes, cut links and delayed messages. It runs 4 seeds by default. A seed does not fix goroutine scheduling, so a failure may not repeat.
+
+```sh
+go test ./internal/multiraft -run RandomStalls -parallel 200 -first-seed 0 -seed-count 2500
+```
+
+| code | failed seeds |
+|---|---|
+| Without the fix of faults 1 and 2 | 163 of 400. A replica forgot a term that it had led, and twice led it again. No values diverged. |
+| With all fixes | 0 of 10,000 |
+
+A first version, with fewer cut links and no check for a forgotten term, found fault 1 in none of 100 seeds. Over TCP, thousands of seeds
+exhausted the ephemeral ports, and a reused port let parallel clusters exchange stamps. So the test uses in-memory connections.
+
+Judged right:
+
+- The manifest checksum reported no corruption after a crash before any file operation, with none, half or all of the unsynced data, and
+  with runs that save no checksum in between, as after a downgrade. Pebble writes a new manifest at each `Open`, before it deletes a file.
+- By reading: the handshake fixes, read barriers, splits, truncation and tombstones. A scan reserves memory before it takes a lock, and its helper goroutines never wait for memory.
+
+Left:
+
+- A snapshot does not carry its sender's term. If it ends before that term's first entry, a deposed leader that reaches the new replica
+  before the next heartbeat can fence it. The replica stops and answers nothing. A fix needs a new wire format.
+- Nothing detects or repairs a membership that fault 15 has already stored, short of a snapshot.
+- A file-by-file copy of a running node can pair an older manifest with a newer checksum, which is reported as corruption. That copy does lack flushed results.
+- A scan that needs the whole scan budget makes other scans wait, and then fail with `OVERLOADED`, while it runs.
