@@ -51,7 +51,7 @@ type comparison struct {
 // to the base store, for up to keyCount keys above after.
 func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, keyCount int, differences *batch) (comparison, error) {
 	rows, err := r.index.Query(ctx, index.QueryRequest{
-		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: keyCount,
+		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: keyCount, IsMaintenance: true,
 	})
 	if err != nil {
 		return comparison{}, err
