@@ -167,19 +167,38 @@ succeeded after 15 s. After it, all had within 12.4 s. Eight clients took 4.5 to
 | 80b5e1d, a purge that was done before a write | Stricter than its parent, but not yet as strict as the checker before c4f78ac: only an acknowledged write ruled out a finished purge. Now a write with an unknown outcome does too, from the earliest of those that fit. The new case fails with 80b5e1d, and passes before c4f78ac and now. |
 | 091df05, the planted bug under a partial partition | Yes: the patch, seed, lag bound and assertion are the same, and the suite runs that fault. It no longer shows that a symmetric partition exposes this bug. |
 
+## Reviews before 0.3.0
+
+Each was by a model that wrote none of the code: [library-contracts.md](library-contracts.md), [defaults.md](defaults.md),
+[design-review.md](design-review.md) and the second check in [independent-check.md](independent-check.md).
+They refuted two judgments above. Asynchronous storage writes did not make a candidate wait for its own term, and S3's requests were not
+safe to repeat with reused part names. Both had been judged by reading, and were refuted by tests that stall a write.
+
+### The change feed check
+
+The check attributed each change greedily to a write or a purge. Three patches each closed one invalid history and left others.
+It now linearizes the id's writes, purges and reads with Porcupine, and a step may change the record only as the feed's next change does.
+Another model compared the versions with an exhaustive oracle, on seeded histories of one id whose feed was opened first:
+
+| | 19d16eb | a0cd213 | first linearization | with empty pages and flags |
+|---|---|---|---|---|
+| invalid and accepted, of 83,677 | 7,827 | 6,735 | 5,674 | 239 |
+| valid and rejected, of 172,316 | 188 | 57 | 0 | 0 |
+
+The last 239 were conditional deletes of absent records. They are now rejected, and feeds that were opened late are compared with the others.
+Both changes have unit tests, but the comparison was not repeated. Wrong guess: that the feed's order keeps the search small. Twenty lost
+puts on one id took over 60 s, until steps without an effect were ordered last. Hundreds of unknown writes on one id can still
+cause a timeout, which is reported as a violation.
+
 ## Left
 
-- The change feed check is weaker than at 19d16eb. It can attribute a delete to a purge that cannot have caused it, and then use a delete with
-  an unknown outcome to explain a later delete that has no cause. Two such histories are accepted, both with the feed create, delete, put, delete:
-  the purge starts after the put is acknowledged; or a read returns the first version after the purge is done. The purge's start must be bounded by
-  the acknowledgments and reads of later versions, and `writtenAfter` raised by reads. The checks of P1 to P5 do not use this attribution.
 - A witness is not fenced if it returns after the new leader has truncated past the conflict or replaced it, or if it
   crashed within two ticks of its only lost commit. Each needs a failed majority. The restored node still stops with an error.
 - Once the witness is fenced and the restored node has stopped, a shard of three has no majority, and no command
   promotes a surviving replica. Recovery is from a backup.
 - A replica whose records do not fit in its index keeps its change log until they do. Its disk then grows until writes are refused.
 - A peer's response is charged to no budget between its arrival and its decoding, beyond its request's estimate.
-- A parallel scan's extra goroutines can occupy the processors that the limit on scans leaves to Raft. Their memory is bounded, but charged to no budget.
+- A parallel scan's extra goroutines can occupy the processors that the limit on scans leaves to Raft.
 - A repeated operation counts toward the admission windows, although it changes nothing.
 - The first failure of a full node's reads was not reproduced at its original concurrency of eight. A governor that withholds two thirds of
   the request budget also refuses large reads, for as long as the live heap stays near its limit.

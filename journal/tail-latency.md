@@ -109,3 +109,17 @@ whose builds also differ in a few other commits, with ranges over six drivers:
 | sorted query p50, p99, ms | 135-138, 2,040-2,101 | 170-177, 1,142-1,167 |
 | refused writes | 1.8-2.5% | 1.2-1.4% |
 | refused searches and queries | 0.2% and 1.7% | none |
+
+## A suspected regression
+
+One run of a 10x burst had a search p99 of 67 ms instead of 26. Three alternating pairs on an idle 32-core AMD EPYC VM, with `churn` from
+33,800 changes/s and a burst of 40 s, show that the older commit has such runs too:
+
+| during the burst | 68c5136 | d616c69 |
+|---|---|---|
+| goodput | 51,800-56,600 | 53,000-57,200 |
+| search p99, ms | 82, 25, 28 | 26, 34, 34 |
+| write p99, ms | 222, 110, 90 | 100, 106, 99 |
+| sorted query p99, ms | 69, 33, 37 | 90, 77, 161 |
+
+Sorted queries did get slower. The range includes the rule above that makes them wait for the builder, and was not bisected.
