@@ -7,7 +7,7 @@ import (
 )
 
 // version is that of the newest section of CHANGELOG.md.
-const version = "0.2.0"
+const version = "0.3.0"
 
 type versionCommand struct{}
 
