@@ -39,6 +39,8 @@ type collector struct {
 	// read is the template for validating candidates.
 	read        baseRead
 	callTimeout time.Duration
+	// awaitsIndex is routing.Gather.AwaitsIndex for the index scans.
+	awaitsIndex bool
 	resultLimit int
 	// firstBatchSize candidates are read at first, and firstScanLimit are fetched.
 	firstBatchSize, firstScanLimit int

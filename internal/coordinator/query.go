@@ -84,7 +84,7 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	// cursor when the index catches up.
 	query.Strong = query.Strong || query.Order.HasField && query.Cursor == nil
 	collector := &collector{
-		session: session, ranking: queryRanking{query}, callTimeout: session.indexTimeout,
+		session: session, ranking: queryRanking{query}, callTimeout: session.indexTimeout, awaitsIndex: query.Strong,
 		read:        baseRead{withEmbedding: message.WithEmbedding},
 		resultLimit: query.Limit, firstBatchSize: query.Limit, firstScanLimit: query.Limit + max(4, query.Limit/8),
 	}

@@ -67,7 +67,7 @@ func (c *collector) scanIndexes(ctx context.Context, assignments []routing.Assig
 		hedgeBytes = min(int64(planScan(assignments[0].Ranges).limit*candidateBytes), c.memory.budget.Limit()/8)
 	}
 	gather := routing.Gather[scanReply]{
-		Router: c.router, CallTimeout: c.callTimeout, RetryTimeout: c.retryTimeout,
+		Router: c.router, AwaitsIndex: c.awaitsIndex, CallTimeout: c.callTimeout, RetryTimeout: c.retryTimeout,
 		Budget: c.memory.budget, HedgeBytes: hedgeBytes,
 		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (scanReply, []*peerpb.Refusal, error) {
 			return ranking.fetchCandidates(ctx, client, ranges, planScan(ranges))

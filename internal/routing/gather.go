@@ -46,6 +46,9 @@ type Gather[T any] struct {
 	Call func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (T, []*peerpb.Refusal, error)
 	// PassesBarrier says that a reply to Call proves contact with shard leaders.
 	PassesBarrier bool
+	// AwaitsIndex says that a slow Call is probably waiting for its node's builder,
+	// and that a replica with less lag would answer at once.
+	AwaitsIndex bool
 	// CallTimeout bounds one Call to a responsive node.
 	CallTimeout time.Duration
 	// RetryTimeout is how long ranges that every replica refuses are retried.
@@ -203,7 +206,7 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []tr
 	ctx, cancel := context.WithDeadline(ctx, start.Add(g.CallTimeout))
 	defer cancel()
 	health := g.Router.getHealth(slow.Node)
-	g.Router.waitUntilHedgeIsDue(ctx, health, start)
+	g.Router.waitUntilHedgeIsDue(ctx, health, start, g.AwaitsIndex)
 	cause := apierror.New(apierror.Unavailable, "node %s did not answer in time", g.Router.GetTable().GetNodeName(slow.Node))
 	if g.Budget != nil {
 		for g.Budget.TryReserve(g.HedgeBytes) != nil {
@@ -221,9 +224,12 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []tr
 }
 
 // waitUntilHedgeIsDue applies the hedge budgets to a call that began at callStart.
-func (r *Router) waitUntilHedgeIsDue(ctx context.Context, health *nodeHealth, callStart time.Time) {
+func (r *Router) waitUntilHedgeIsDue(ctx context.Context, health *nodeHealth, callStart time.Time, awaitsIndex bool) {
 	remaining := hedgeDelay - time.Since(callStart)
 	if remaining > 0 && r.earlyHedges.trySpend() || !concurrent.Sleep(ctx, remaining) {
+		return
+	}
+	if awaitsIndex && r.earlyHedges.trySpend() {
 		return
 	}
 	for waited := hedgeDelay; waited < busyHedgeDelay; waited += silenceInterval {

@@ -39,3 +39,28 @@ func TestStragglerIsHedgedWithoutBecomingASuspect(t *testing.T) {
 		require.False(t, router.isSuspect(1))
 	})
 }
+
+func TestCallThatAwaitsAnIndexIsHedgedEarlyWithinTheBudget(t *testing.T) {
+	for _, test := range []struct{ awaitsIndex, hasBudget, isEarly bool }{{true, true, true}, {true, false, false}, {false, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			router := newTestRouter(t, newRingState(3))
+			if !test.hasBudget {
+				router.earlyHedges.debt.Store(2 * maxHedgeCount * callsPerHedge)
+			}
+			gather := Gather[bool]{
+				Router: router, AwaitsIndex: test.awaitsIndex, CallTimeout: time.Second,
+				Call: func(ctx context.Context, client peerpb.DataClient, _ []record.Range) (bool, []*peerpb.Refusal, error) {
+					// The local node holds this call, and answers others.
+					for client == router.local && concurrent.Sleep(ctx, time.Millisecond) {
+						router.getHealth(1).lastBarrier.setToNow()
+					}
+					return true, nil, ctx.Err()
+				},
+			}
+			start := time.Now()
+			_, failures := gather.Run(t.Context(), router.Assign([]record.Range{record.FullRange}))
+			require.Empty(t, failures)
+			require.Equal(t, test.isEarly, time.Since(start) == hedgeDelay, "%+v", test)
+		})
+	}
+}
