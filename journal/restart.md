@@ -63,6 +63,34 @@ shorter checkpoint period and the earlier write limit, those figures were over 2
 Ten seconds of such a backlog is 250,000 inserts, on cores that also apply the continuing writes. The limit never goes below
 half of the majority's drain rate, which leaves the node little to gain with.
 
+## Larger batches in a catch-up
+
+With `marketplace` at 80,000 changes/s, a restarted node had 650,000-870,000 changes to replay, and indexed 140,000 a second.
+The host withheld up to 25% of the CPU time in this section's runs, so the first comparison switched variants every 300 ms within
+three catch-ups. Cells are thousands of changes a second, the mean of 11-14 intervals.
+
+| | batches of 4,096 | of 16,384 |
+|---|---|---|
+| no other change | 127 | 161 |
+| no sweep beside the row writes | 120 | 155 |
+| workers never wait in the poller | 135 | 175 |
+| both | 157 | 201 |
+
+Only the larger batch was kept. It grows with the index budget, so a node of 128 MiB keeps the small one. The last row is worth
+trying again, but what it costs the requests that the node coordinates was not measured.
+
+Seconds until ready, for two kills in each of three alternating rounds of `--batch-size 250 --rate 110000 --kill n2@9s,n3@26s` or close to it.
+The first round had `--rate 100000` and was overloaded. In parentheses is the run's CPU time per change in us, which shows how much the host's speed varied.
+
+| variant | 1 | 2 | 3 |
+|---|---|---|---|
+| before | 17.5, 11.9 (118) | 9.9, 3.3 (80) | 9.1, 7.9 (84) |
+| **larger batches** | 11.5, 15.9 (118) | 2.4, 3.1 (62) | 4.8, 4.3 (80) |
+| those, and a checkpoint after 2 s of work instead of 4 | 6.5, 5.9 (93) | 3.0, 2.8 (64) | 9.8, 7.5 (92) |
+| those, and writes limited after 2 s to 40% of the node's rate | 15.4, 12.2 (110) | | |
+
+Neither of the last two showed a gain beyond that variation. The target is still missed when the two other nodes are saturated.
+
 ## Not built
 
 - **Serving before the replayed embeddings are linked,** with a scan of the unlinked slots in each search. It is the only

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -108,6 +109,11 @@ func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool
 // readBatch fills the batch with an equal share from each step's log.
 func (r *run) readBatch(steps []replayStep) (weight uint64, err error) {
 	r.batch.reset()
+	scale := r.getBatchScale()
+	if scale > 1 {
+		// The changes would keep every smaller arena alive. The last one may overshoot the limit.
+		r.batch.arena = slices.Grow(r.batch.arena, scale*maxBatchBytes+maxBatchBytes/16)
+	}
 	err = r.builder.config.Store.WithView(func(view *store.View) (err error) {
 		for i := range steps {
 			step := &steps[i]
@@ -116,7 +122,7 @@ func (r *run) readBatch(steps []replayStep) (weight uint64, err error) {
 			step.to, err = view.ScanChanges(step.from.state, step.from.watermark, func(change *store.Change) bool {
 				weight += admission.ComputeWeight(change.Deleted, len(change.Embedding) > 0, len(change.Fields))
 				r.batch.addLogged(change, &hints)
-				return change.Sequence < step.from.limit && r.batch.hasRoom(i+1, len(steps))
+				return change.Sequence < step.from.limit && r.batch.hasRoom(scale*(i+1), len(steps))
 			})
 			step.endChange = len(r.batch.changes)
 			if errors.Is(err, store.ErrChangesMissing) {

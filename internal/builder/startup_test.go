@@ -44,3 +44,22 @@ func TestPreloadedIndexIsUsedOrFreed(t *testing.T) {
 	config.Preload.Close()
 	require.Zero(t, budget.Used())
 }
+
+func TestRestartReplaysABacklogOfSeveralLargeBatches(t *testing.T) {
+	const budgetBytes, largestBatchChanges = 384 << 20, 16384
+	fs := vfs.NewMem()
+	node := startNode(t, fs)
+	entries := machinetest.GenerateLog(t, 5, 6000, 5000)
+	node.apply(entries[:100])
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	savedSequence := node.state.Sequence
+	node.apply(entries[100:])
+	require.NoError(t, node.store.Flush())
+	node.close()
+
+	node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	defer node.close()
+	require.Greater(t, node.state.Sequence-savedSequence, uint64(2*largestBatchChanges))
+	node.requireConsistent()
+}
