@@ -66,6 +66,9 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	}
 	if err == nil || failure != nil {
 		target.lastResponse.Store(readClock())
+		if failure != nil && failure.Code == Unavailable && target.isDown.Load() {
+			target.markDown() // This response must not count for checkResponsive.
+		}
 		return outcome[Response]{response: response, failure: failure}
 	}
 	if failure = checkRequest(any(r.request).(proto.Message), status.Code(err)); failure != nil {

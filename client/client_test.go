@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -81,6 +82,12 @@ func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
 	}
 	require.Same(t, slow, routeTable{{leader: slow}}.findLeader("a"))
 	require.Nil(t, routeTable{{leader: silent}}.findLeader("a"))
+
+	remote.method = func(lagboundv1.LagboundClient, context.Context, *lagboundv1.GetRequest, ...grpc.CallOption) (*lagboundv1.GetResponse, error) {
+		return nil, apierror.New(Unavailable, "injected failure")
+	}
+	remote.send(t.Context(), slow)
+	require.False(t, slow.checkResponsive())
 }
 
 func TestWaitBeforeHedgeEndsOnlyForSilentEndpoint(t *testing.T) {

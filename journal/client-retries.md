@@ -60,3 +60,30 @@ is hedged early only if that sends nothing for another 50 ms plus two round trip
 
 With `bench --nodes 3 --cpus-per-node 4 --shards 1 --pause follower@1s`, in three alternated runs on a 32-core AMD EPYC VM, the
 slowest key read took 1,033, 1,047 and 1,056 ms before (without hedging), and 103 ms in each run after.
+
+## Leaving a faulty leader at peak load
+
+Writes took 2-3 s after a leader's fault, although healthy nodes accepted them after 0.7 s. A log of each slow write's attempts
+showed four causes. `bench` sets `DisableRetries` and retries by itself, so its writes are never hedged.
+
+| cause | change |
+|---|---|
+| An isolated node answers probes and names itself as leader. One write went there 12 times. | A write that fails whole with `UNAVAILABLE` marks its endpoint down. `GetRoutes` fails on an isolated node. |
+| That node admitted requests again 600 ms after it found itself isolated, and held each for 400 ms. | It refuses them until a frame arrives. |
+| Retries returned to a paused node for another second. Reads that wait for the election can mark every endpoint down, and the choice was then blind. | An endpoint that has responded since is preferred, and keeps its routes. |
+| Two nodes cannot absorb the backlog. `bench` drops a refused write, but retries one with an unknown outcome, up to 15 times. | None. |
+
+Slowest write that was sent during the fault, in seconds. Runs alternated, with `--nodes 3 --cpus-per-node 4 --batch-size 250 --rate 110000
+--duration 22s --kill-downtime 3s --pause leader@3s --isolate leader@16s` on a busy 32-core AMD EPYC VM. The changes were not measured separately.
+
+| | before | after |
+|---|---|---|
+| isolated | 1.7, 2.5, 3.0 | 1.7, 0.9, 0.9 |
+| paused | 2.3, 1.1, 2.7 | 1.3, 2.2, 1.8 |
+| refused in the whole run | 14%, 9%, 14% | 16%, 11%, 10% |
+
+Three earlier pairs without the third change, on a slower host, gave 4.8, 2.2, 4.3 against 1.1, 1.3, 2.7 s for an isolation, and
+4.9, 5.0, 2.7 against 3.9, 2.9, 4.7 s for a pause. The slowest writes now leave a paused node after 1.0 s, and spend the rest on `OVERLOADED`.
+
+The third change at first counted `UNAVAILABLE` as a response, and in the 1.7 s run writes returned to the isolated node six times.
+It no longer counts. The table predates that correction.

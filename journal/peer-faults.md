@@ -36,3 +36,22 @@ Unsent calls had a bound of 4 MiB per connection, and inbound Raft frames one fr
 
 A large inbound frame waits 50 ms for a shared budget and is then skipped. Waiting longer would let a peer that pauses
 inside a frame hold back the heartbeats of others. One frame takes at most half of that budget, and has a read timeout.
+
+## Sorted queries beside a paused follower
+
+The slow sorted queries did not wait for the paused node. They came while another node's index lagged, and often took just over
+500 ms, the hedge delay for a node that answers other calls. A field query that needs a current index is now hedged after 80 ms.
+It uses the stragglers' budget of one call in ten, so the hedges around a failed node keep theirs.
+
+Alternating runs of `--nodes 3 --cpus-per-node 4 --batch-size 250 --shards 1 --rate 110000 --duration 24s --pause follower@4s,follower@16s`,
+on a busy 32-core AMD EPYC VM. That rate overloads one shard.
+
+| | before | after |
+|---|---|---|
+| slowest sorted query, ms | 681, 573, 403 | 314, 240, 417 |
+| its p99 during the pauses, ms | 579, 244, 161 | 199, 170, 276 |
+| slowest search, ms | 314, 251, 180 | 234, 168, 209 |
+| changes/s | 84,900, 80,000, 92,900 | 86,600, 89,700, 95,400 |
+
+That still misses 200 ms: a hedge gains nothing while both remaining indexes lag. At 70,000 changes/s with 300,000 records, the slowest
+query took 141 ms before and 122 ms after.
