@@ -86,4 +86,5 @@ Three earlier pairs without the third change, on a slower host, gave 4.8, 2.2, 4
 4.9, 5.0, 2.7 against 3.9, 2.9, 4.7 s for a pause. The slowest writes now leave a paused node after 1.0 s, and spend the rest on `OVERLOADED`.
 
 The third change at first counted `UNAVAILABLE` as a response, and in the 1.7 s run writes returned to the isolated node six times.
-It no longer counts. The table predates that correction.
+It no longer counts. Three later runs, which did not alternate with the old build, took 1.5, 1.1 and 0.9 s for the isolation, and
+1.8, 1.3 and 1.6 s for the pause. In the first, at least seven writes still reached the isolated node repeatedly.

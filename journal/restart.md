@@ -90,6 +90,7 @@ The first round had `--rate 100000` and was overloaded. In parentheses is the ru
 | those, and writes limited after 2 s to 40% of the node's rate | 15.4, 12.2 (110) | | |
 
 Neither of the last two showed a gain beyond that variation. The target is still missed when the two other nodes are saturated.
+With 1,480,000 records and an overload of `churn`, the restarted node took 16.5 s. Its peak RSS was 481 MiB, and that of the others 482-483 MiB.
 
 ## Not built
 
