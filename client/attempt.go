@@ -66,8 +66,8 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	}
 	if err == nil || failure != nil {
 		target.lastResponse.Store(readClock())
-		if failure != nil && failure.Code == Unavailable && target.isDown.Load() {
-			target.markDown() // This response must not count for checkResponsive.
+		if failure != nil && failure.Code == Unavailable {
+			target.lastUnavailable.Store(readClock())
 		}
 		return outcome[Response]{response: response, failure: failure}
 	}

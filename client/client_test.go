@@ -90,6 +90,21 @@ func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
 	require.False(t, slow.checkResponsive())
 }
 
+// If every endpoint stayed down while one shard is unavailable, no call would be hedged.
+func TestDownEndpointIsRestoredWhileItAnswersUnavailable(t *testing.T) {
+	target := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address).pool.configured[0]
+	remote := rpc[*lagboundv1.GetRequest, *lagboundv1.GetResponse]{
+		method: func(lagboundv1.LagboundClient, context.Context, *lagboundv1.GetRequest, ...grpc.CallOption) (*lagboundv1.GetResponse, error) {
+			return nil, apierror.New(Unavailable, "injected failure")
+		},
+	}
+	target.markDown()
+	require.Eventually(t, func() bool {
+		remote.send(t.Context(), target)
+		return target.checkHealth()
+	}, 10*quarantineDuration, 10*time.Millisecond)
+}
+
 func TestWaitBeforeHedgeEndsOnlyForSilentEndpoint(t *testing.T) {
 	proxy := startProxy(t, (&fakeNode{store: newFakeStore()}).start(t).address)
 	target := newTestClient(t, Config{}, proxy.address).pool.configured[0]

@@ -36,6 +36,8 @@ type endpoint struct {
 	lastFailure  atomic.Int64
 	lastResponse atomic.Int64
 	lastRouted   atomic.Int64
+	// lastUnavailable is the time of the last Unavailable response. Unlike lastFailure, it delays no probe.
+	lastUnavailable atomic.Int64
 	// minProbeDuration estimates the round-trip time. It is 0 until a probe succeeds.
 	minProbeDuration atomic.Int64
 }
@@ -48,7 +50,7 @@ func (e *endpoint) markDown() {
 // checkResponsive is like checkHealth, but includes an endpoint that has responded
 // since it was marked down, as one does that lost a hedge under load.
 func (e *endpoint) checkResponsive() bool {
-	return e.checkHealth() || e.lastResponse.Load() > e.lastFailure.Load()
+	return e.checkHealth() || e.lastResponse.Load() > max(e.lastFailure.Load(), e.lastUnavailable.Load())
 }
 
 // checkHealth reports whether e should receive requests, and probes it if it is down.
