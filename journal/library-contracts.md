@@ -106,6 +106,7 @@ Left:
 
 - A snapshot does not carry its sender's term. If it ends before that term's first entry, a deposed leader that reaches the new replica
   before the next heartbeat can fence it. The replica stops and answers nothing. A fix needs a new wire format.
+  An existing replica that discards the snapshot can be fenced in the same way.
 - Nothing detects or repairs a membership that fault 15 has already stored, short of a snapshot.
 - A file-by-file copy of a running node can pair an older manifest with a newer checksum, which is reported as corruption. That copy does lack flushed results.
 - A scan that needs the whole scan budget makes other scans wait, and then fail with `OVERLOADED`, while it runs.
