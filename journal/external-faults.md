@@ -49,3 +49,20 @@ search in ms: through the healthy nodes, and then for a client that knows all th
 
 The first measurement had only the second figures, and could not separate the election from the client. The election takes about
 0.5 s. The rest is time that requests spend at the failed node.
+
+## On separate machines
+
+A model that wrote none of the code ran the check at commit 530f0bd, on two clusters of six 2-core VMs, for three minutes a run.
+Each run also had a pause, two decommissions and a join, and disks limited to 10-50 IOPS before some power losses. All four passed at the first attempt.
+No node's log had a panic, a fence, a corruption report or a retired directory.
+
+| seed | 61 | 62 | 63 | 64 |
+|---|---|---|---|---|
+| acknowledged writes | 129,421 | 154,264 | 120,613 | 113,563 |
+| answered queries | 26,433 | 34,723 | 26,956 | 25,850 |
+| splits, moves | 2, 8 | 3, 7 | 2, 8 | 3, 7 |
+| backups, index backfills | 177, 65 | 180, 62 | 133, 59 | 125, 68 |
+| power losses of all nodes, and of one | 4, 4 | 4, 3 | 8, 3 | 8, 3 |
+| partitions | 5 | 5 | 5 | 5 |
+
+On one machine, that commit passed the whole long set: `TestSeededSchedules` with seeds 30001 to 30200, and the other five seeded tests with 31001 to 31030.
