@@ -4,12 +4,63 @@ The earlier figures for Weaviate came from single runs with another generator an
 could not support a ratio. Here one driver, `tools/peerbench`, sends the same listings and batches to
 both systems and reads their CPU time from `/proc`.
 
+## Alternated runs of `530f0bd`
+
+These runs supersede the Weaviate rows at 1,000,000 x 64 of the earlier results below.
+
+**Method.** Lagbound `530f0bd` and Weaviate 1.38.11 (the Go module) ran with the [settings below](#versions-and-settings) and an unchanged driver:
+3 nodes, 3 replicas, 1,000,000 x 64, seed 1. One cluster ran at a time, from empty data directories, in its own loopback-only network namespace.
+Each of three rounds ran Lagbound (`-phases load,search,price,mixed,purge`), Weaviate (`-phases load,price,mixed,purge`) and
+Weaviate again (`-phases load,search -ef-construction 128`), so each round searched new graphs. Two settings differ from the earlier runs:
+
+- Each node had 8 pinned cores instead of 3, and the driver 4, to shorten Weaviate's runs. Its `GOMAXPROCS` was 9, again one indexing worker per core.
+- Both systems purged after the mixed phase, without `TOMBSTONE_DELETION_MIN_PER_CYCLE`. Every Weaviate node logged
+  two cleanup cycles for the mixed phase and one for the purge.
+
+Hardware: one 32-core AMD EPYC VM (AVX-512, 32 MiB L3, 125 GiB), with these 28 cores reserved. The host was shared: steal time reached 11% of the VM's CPU time over 5 s, during Lagbound's second round.
+
+Cells are CPU in us per operation, summed over the nodes, in order of rounds. "Ratio" divides the medians. "Worst" compares Weaviate's best sample with Lagbound's worst, across rounds.
+
+| work | Weaviate | median | Lagbound | median | ratio | by round | worst | required | goal |
+|---|---|---|---|---|---|---|---|---|---|
+| create until searchable | 2,802 / 3,295 / 3,290 | 3,290 | 163.4 / 189.5 / 176.9 | 176.9 | **18.6x** | 17.1 / 17.4 / 18.6 | 14.8x | 10x | 20x |
+| search, both return fields | 1,669 / 1,663 / 1,343 | 1,663 | 350.2 / 439.2 / 372.3 | 367.9 | **4.5x** | 4.8 / 3.8 / 3.6 | 3.1x | 3x | 5x |
+| search, Weaviate returns only ids | 1,546 / 1,509 / 1,219 | 1,509 | 313.5 / 432.9 / 363.4 | 367.9 | **4.1x** | 4.9 / 3.5 / 3.4 | **2.8x** | 3x | 5x |
+| batched price edit until indexed | 565 / 587 / 659 | 587 | 38.5 / 45.3 / 42.5 | 42.5 | **13.8x** | 14.7 / 13.0 / 15.5 | 12.5x | 5x | 10x |
+| mixed writes until reclaimed | 5,364 / 5,932 / 5,469 | 5,469 | 143.1 / 165.7 / 167.1 | 165.7 | **33.0x** | 37.5 / 35.8 / 32.7 | 32.1x | 12x | 25x |
+| 8% purge until reclaimed, per record | 6,226 / 7,295 / 7,075 | 7,075 | 146.9 / 148.7 / 132.3 | 146.9 | **48.2x** | 42.4 / 49.1 / 53.5 | 41.9x | 25x | 50x |
+
+Lagbound returns fields in both search passes, so its search median and worst sample cover all six.
+
+| other samples | Weaviate | Weaviate, efConstruction 128 | Lagbound |
+|---|---|---|---|
+| start | 03:01 / 03:12 / 03:23 | 03:06 / 03:18 / 03:30 | 02:59 / 03:10 / 03:22 |
+| mean steal time, % | 0.0 / 1.3 / 0.8 | 0.9 / 0.6 / 1.6 | 0.0 / 4.2 / 1.4 |
+| load until searchable, s | 122 / 149 / 146 | 208 / 215 / 224 | 15.9 / 17.9 / 16.3 |
+| create until searchable, us | above | 4,499 / 4,907 / 5,090 | above |
+| mixed writes until indexed, us | 3,109 / 3,272 / 3,404 | | 132 / 153 / 156 |
+| purge until indexed, us | 968 / 727 / 763 | | 109 / 97 / 89 |
+| ef | | 36 / 40 / 38 | 22 / 22 / 24 |
+| recall, measured again at that ef | | 0.952 / 0.946 / 0.949 | 0.949 / 0.953 / 0.956 |
+| searches a second, with fields | | 11,500 / 12,900 / 14,500 | 29,900 / 16,800 / 24,600 |
+| peak RSS, MiB | 8,402 / 9,858 / 7,767 | 8,897 / 6,876 / 6,080 | 359 / 363 / 360 |
+
+- **Every median and every round meets its requirement. The worst pairing of ids-only search does not.** Create, search and purge miss their goals.
+- **The search ratios are below the earlier 5.6x and 4.7x.** Lagbound took 368 us here, and 279 us on 3 cores per node.
+- **The ratios of elapsed time are about half of the CPU ratios:** 9.0x for the load, and 1.9x for searches a second.
+  With 8 batches or 64 searches in flight, Weaviate uses about 20 of its 24 cores, and Lagbound 7 to 11.
+- After the mixed phase, Weaviate's count exceeded the model's by 4, 8 and 0 records, and after the purge by 3, 6 and 0 (anti-entropy was off). Lagbound's count was exact in every phase.
+- The loaded listings and the queries are equal in all runs. The later changes are not exactly equal: the purges deleted 79,987 to 80,297 records.
+- Not repeated: 768 dimensions, the memory row and the graph libraries. The [caveats](#caveats) apply, except those about load averages, phase order, alternation and shared builds.
+
+## Earlier results
+
+This section and the following ones describe the earlier runs.
+
 Hardware: one 32-core AMD EPYC VM (AVX-512, one shared 32 MiB L3, 125 GiB). **The machine was never
 idle.** During the writes, other jobs ran on the same cores, at a load average of 18 to 113, and identical runs differ by up
 to 1.7x. Searches and graph queries alternated with their peers on reserved cores, but other jobs used 14 more cores and the
 shared cache, and identical runs differ by up to 1.5x. Repeat on an idle machine before relying on a result that is near its threshold.
-
-## Results
 
 3 nodes, 3 replicas, 1,000,000 x 64, CPU summed over the nodes. A cell is the median (range; number of
 samples). "Worst" compares the peer's best sample with Lagbound's worst. `baseline` ran once. Lagbound's write samples are runs 4 to 6 below.
