@@ -53,6 +53,17 @@ Lagbound returns fields in both search passes, so its search median and worst sa
 - The loaded listings and the queries are equal in all runs. The later changes are not exactly equal: the purges deleted 79,987 to 80,297 records.
 - Not repeated: 768 dimensions, the memory row and the graph libraries. The [caveats](#caveats) apply, except those about load averages, phase order, alternation and shared builds.
 
+**Control on 3 cores per node** (`GOMAXPROCS=4`), one run each. Two sets of 12 cores ran concurrently, one for the writes and one for the searches,
+and each ran Weaviate and then Lagbound. The create and ids-only ratios are the same as on 8 cores. The price edit's is lower.
+
+| work, us | Weaviate | Lagbound | ratio |
+|---|---|---|---|
+| create until searchable | 3,206 (376 s) | 172.0 (42 s) | 18.6x |
+| batched price edit until indexed | 501 | 41.5 | 12.1x |
+| search, both return fields | 1,459 (ef 36, recall 0.960) | 297.8 (ef 22, recall 0.951) | 4.9x |
+| search, Weaviate returns only ids | 1,123 | 275.4 | 4.1x |
+| create before the searches, Weaviate with efConstruction 128 | 5,052 (594 s) | 164.3 (40 s) | |
+
 ## Earlier results
 
 This section and the following ones describe the earlier runs.
