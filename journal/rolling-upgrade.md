@@ -26,3 +26,5 @@ with 20,000 records, 2,000 changes/s of `churn` and a purge. Each node was stopp
 | n3 downgraded afterwards, in an idle cluster | It started, and applied a later write. `verify` passed. |
 | n3 downgraded afterwards, under load | It exited at the first entry of version 2, and kept its data. With 0.2.0 it caught up, with no violation. |
 | A backup of 0.2.0 restored into a new 0.1.0 cluster | Every record was restored, and `verify` passed. |
+
+The first step was repeated from 0.2.0 (9d7d1e6) to 0.3.0: no violation, no refusal, and a longest write of 124 ms.
