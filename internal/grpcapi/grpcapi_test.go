@@ -137,6 +137,8 @@ func TestStalledClientsReleaseMemory(t *testing.T) {
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 	sender, err := servers.Dial(t).NewStream(t.Context(), description, lagboundv1.Lagbound_Write_FullMethodName)
 	require.NoError(t, err)
+	// Under the pressure below, a write that is not admitted yet would be refused instead of timing out.
+	require.Eventually(t, func() bool { return servers.Budget.Used() > 0 }, 10*time.Second, time.Millisecond)
 	reader, err := connection.NewStream(t.Context(), description, lagboundv1.Lagbound_Read_FullMethodName)
 	require.NoError(t, err)
 	require.NoError(t, reader.SendMsg(&lagboundv1.ReadRequest{Ids: make([]string, 16)}))
