@@ -121,14 +121,7 @@ func (b *Builder) supervise(ctx context.Context) {
 	}
 }
 
-func (b *Builder) notify() { signalChannel(b.wake) }
-
-func signalChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
+func (b *Builder) notify() { concurrent.Signal(b.wake) }
 
 // GetIndex returns the index for reading, or ErrNotLoaded. What it holds for a
 // range is defined only while that range's Feed is ready.

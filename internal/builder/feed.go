@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
 )
@@ -215,7 +216,7 @@ func (f *Feed) checkWatermark(sequence uint64) (<-chan struct{}, error) {
 		return nil, nil
 	}
 	f.awaitedSequence = max(f.awaitedSequence, sequence)
-	signalChannel(f.builder.urgent)
+	concurrent.Signal(f.builder.urgent)
 	if f.changed == nil {
 		f.changed = make(chan struct{})
 	}

@@ -63,10 +63,7 @@ func (s *sender) enqueue(hints *peerpb.ShardHints) {
 	}
 	s.queue, s.queueBytes = append(s.queue, hints), s.queueBytes+size
 	s.exchange.queuedBytes.Add(size)
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	concurrent.Signal(s.wake)
 }
 
 func (s *sender) takeQueue() []*peerpb.ShardHints {
