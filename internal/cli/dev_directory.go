@@ -5,10 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/node"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -18,19 +16,19 @@ func (c *devCommand) checkStoredNodes() error {
 		return nil
 	}
 	// The node itself handles a state that is unreadable.
-	state, _ := cluster.ReadStoredState(vfs.Default, filepath.Join(c.DataDir, localcluster.FormatNodeName(0), "current", "cluster"))
+	state, _ := node.ReadClusterState(filepath.Join(c.DataDir, localcluster.FormatNodeName(0)))
 	if state == nil {
 		return nil
 	}
 	// A node whose data is elsewhere may be running without dev.
 	isOmitted := map[transport.NodeID]bool{}
-	for _, node := range state.Nodes {
-		_, err := os.Stat(filepath.Join(c.DataDir, node.Name))
-		isOmitted[node.ID] = err == nil
+	for _, stored := range state.Nodes {
+		_, err := os.Stat(filepath.Join(c.DataDir, stored.Name))
+		isOmitted[stored.ID] = err == nil
 	}
 	for index := range c.Nodes {
-		if node := state.FindNodeByName(localcluster.FormatNodeName(index)); node != nil {
-			isOmitted[node.ID] = false
+		if started := state.FindNodeByName(localcluster.FormatNodeName(index)); started != nil {
+			isOmitted[started.ID] = false
 		}
 	}
 	for _, group := range append(state.Shards, state.Metadata) {

@@ -49,6 +49,12 @@ func lockDataDirectory(fileSystem vfs.FS, root string) (*dataDirectory, error) {
 
 func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.root, currentName, name) }
 
+// ReadClusterState returns the state in the data directory at root, without locking it,
+// or nil if that node has not joined a cluster.
+func ReadClusterState(root string) (*cluster.State, error) {
+	return (&dataDirectory{fs: vfs.Default, root: root}).readClusterState()
+}
+
 // readClusterState returns nil if the current data has not joined a cluster.
 func (d *dataDirectory) readClusterState() (*cluster.State, error) {
 	return cluster.ReadStoredState(d.fs, d.getPath(clusterName))
