@@ -60,8 +60,6 @@ type feedCheck struct {
 	feed        *Feed
 	// emptyPages are the indexes of the successful pages without changes, after opening.
 	emptyPages []int
-	// acknowledgments maps the version of each acknowledged change to its result. findGap fills it.
-	acknowledgments map[uint64]*Attempt
 }
 
 func (a *analysis) checkFeed(feed *Feed) {
@@ -139,13 +137,11 @@ func isSameChange(a, b Change) bool {
 
 // findGap requires each version that a client saw, from the opening on.
 func (c *feedCheck) findGap() error {
-	c.acknowledgments = map[uint64]*Attempt{}
 	for _, write := range c.key.writes {
 		result := write.GetAcknowledgment()
 		if result == nil || write.Kind == Delete && !result.Found {
 			continue
 		}
-		c.acknowledgments[result.Version] = result
 		if write.getEarliestEffect() > c.opening.End || len(c.changes) > 0 && result.Version > c.changes[0].Version {
 			if err := c.requireVersion(result.Version, result.End); err != nil {
 				return fmt.Errorf("%w: %s", err, formatJSON(write))

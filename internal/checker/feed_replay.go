@@ -91,7 +91,7 @@ func (c *feedCheck) applyStep(state feedState, s *step) (bool, feedState) {
 	}
 	next.version, next.isVersionHidden = change.Version, false
 	isExhausted := index == len(c.changes)-1 && (len(c.emptyPages) == 0 || c.emptyPages[len(c.emptyPages)-1] < c.pageIndexes[change.Version])
-	return canCause(cause, state.register, change) && s.result == c.acknowledgments[change.Version],
+	return canCause(cause, state.register, change) && s.result == c.key.acknowledgments[change.Version],
 		feedState{next, state.unknownDeleteCount, isExhausted}
 }
 

@@ -9,7 +9,11 @@ import (
 
 // timeline bounds the states that one id can have had in any interval. It may
 // include a state that never occurred, but omits none that did.
-type timeline struct{ versions []version }
+type timeline struct {
+	versions []version
+	// acknowledgments maps the version of each acknowledged change to its result.
+	acknowledgments map[uint64]*Attempt
+}
 
 // version is the initial absence or an acknowledged change, with the states that
 // can have followed it before the next acknowledged change.
@@ -32,9 +36,11 @@ type possibleState struct {
 
 func (k *keyHistory) buildTimeline() {
 	var changes, unknown []*Write
+	k.acknowledgments = map[uint64]*Attempt{}
 	for _, write := range k.writes {
 		if result := write.GetAcknowledgment(); result != nil && (write.Kind != Delete || result.Found) {
 			changes = append(changes, write)
+			k.acknowledgments[result.Version] = result
 		} else if write.IsUnknown() {
 			unknown = append(unknown, write)
 		}
