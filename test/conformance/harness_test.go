@@ -34,6 +34,8 @@ const (
 	waitTimeout  = time.Minute
 	pollInterval = 20 * time.Millisecond
 	dimensions   = 4
+	// lagBound is the default of init.
+	lagBound = 5 * time.Second
 )
 
 var (

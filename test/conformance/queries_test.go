@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -172,6 +173,8 @@ func TestBoundedResultsAreCurrentAndReplaceDeletedCandidates(t *testing.T) {
 	c.write(generateListings("current", 220)...)
 	filter, deleted := object{"seller": "current"}, map[string]bool{}
 	require.Equal(t, 220, c.countRecords(filter))
+	// The count waits for one replica of each shard. The others may lack the puts until lagBound has elapsed.
+	time.Sleep(lagBound)
 	for round := range 10 {
 		for route, request := range map[string]object{
 			"POST /v1/search": {"filter": filter, "embedding": []int{1, 0, 0, 0}},
