@@ -19,13 +19,17 @@ type expirySetCommand struct {
 	Field   string        `arg:"" help:"An indexed int64 field, such as expires_at."`
 	Every   time.Duration `xor:"schedule" required:"" placeholder:"DURATION" help:"Interval between purges, in whole seconds."`
 	DailyAt string        `xor:"schedule" required:"" placeholder:"HH:MM" help:"UTC time of a daily purge."`
+
+	AllowExpiredMajority bool `help:"Accept a new field although more than half of its positive values have passed. Those records are deleted."`
 }
 
 func (c *expirySetCommand) Run(ctx context.Context, streams *streams, parent *expiryCommand) error {
 	if c.DailyAt == "" && (c.Every < time.Second || c.Every%time.Second != 0) {
 		return newInvalidArgument("--every is %s, expected a positive number of whole seconds", c.Every)
 	}
-	request := &lagboundv1.SetExpiryRequest{Field: c.Field, IntervalSeconds: uint64(c.Every / time.Second), DailyAt: c.DailyAt}
+	request := &lagboundv1.SetExpiryRequest{
+		Field: c.Field, IntervalSeconds: uint64(c.Every / time.Second), DailyAt: c.DailyAt, AllowExpiredMajority: c.AllowExpiredMajority,
+	}
 	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).SetExpiry, request)
 	if err != nil {
 		return err

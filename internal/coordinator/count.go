@@ -23,6 +23,16 @@ func (c *Coordinator) Count(ctx context.Context, message *lagboundv1.CountReques
 	return session.countMatches(ctx, &selection)
 }
 
+// countByFilter is Count for a filter that is already validated.
+func (c *Coordinator) countByFilter(ctx context.Context, filter record.Filter) (uint64, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return 0, err
+	}
+	response, err := session.countMatches(ctx, &request.Selection{Filter: filter, EncodedFilter: filter.Encode()})
+	return response.GetCount(), err
+}
+
 func (s *session) countMatches(ctx context.Context, selection *request.Selection) (*lagboundv1.CountResponse, error) {
 	// Counted rows are not validated against the base store, so only an index that
 	// has caught up counts no deleted record.

@@ -20,20 +20,20 @@ var purgeStates = map[cluster.PurgeState]lagboundv1.PurgeState{
 
 // CreatePurge starts a purge, or with dry_run counts what it would delete.
 func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
-	session, err := c.startSession()
+	table, err := c.getTable()
 	if err != nil {
 		return nil, err
 	}
-	filter, err := request.ParsePurgeFilter(session.schema, message.Filter)
+	filter, err := request.ParsePurgeFilter(table.State.Schema, message.Filter)
 	if err != nil {
 		return nil, err
 	}
 	if message.DryRun {
-		response, err := session.countMatches(ctx, &request.Selection{Filter: filter, EncodedFilter: filter.Encode()})
+		count, err := c.countByFilter(ctx, filter)
 		if err != nil {
 			return nil, err
 		}
-		return &lagboundv1.CreatePurgeResponse{Count: response.Count}, nil
+		return &lagboundv1.CreatePurgeResponse{Count: count}, nil
 	}
 	id, err := c.purges.CreateJob(ctx, filter)
 	if err != nil {

@@ -37,6 +37,9 @@ func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpi
 		return nil, err
 	}
 	expiry, err := purge.NewExpiry(message.Field, message.IntervalSeconds, message.DailyAt)
+	if err == nil && !message.AllowExpiredMajority {
+		err = c.purges.CheckExpiryField(ctx, expiry.Field, c.countByFilter)
+	}
 	if err == nil {
 		expiry, err = c.purges.SetExpiry(ctx, expiry)
 	}

@@ -15,7 +15,7 @@ func DecodeAddIndexRequest(input Input) (*lagboundv1.AddIndexRequest, error) {
 // DecodeSetExpiryRequest decodes the body that schedules expiry.
 func DecodeSetExpiryRequest(input Input) (*lagboundv1.SetExpiryRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.SetExpiryRequest) error {
-		return d.readOptions([]string{"field", "interval_seconds", "daily_at"}, func(key string) (err error) {
+		return d.readOptions([]string{"field", "interval_seconds", "daily_at", "allow_expired_majority"}, func(key string) (err error) {
 			switch key {
 			case "field":
 				request.Field, err = d.readString()
@@ -23,6 +23,8 @@ func DecodeSetExpiryRequest(input Input) (*lagboundv1.SetExpiryRequest, error) {
 				request.IntervalSeconds, err = readUnsigned[uint64](d)
 			case "daily_at":
 				request.DailyAt, err = d.readString()
+			case "allow_expired_majority":
+				request.AllowExpiredMajority, err = d.readBool()
 			}
 			return err
 		})

@@ -51,9 +51,8 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 		if state.Expiry = expiry; expiry.Field == "" {
 			return nil
 		}
-		field, _ := state.Schema.FindField(expiry.Field)
-		if field.Type != record.Int64 || state.Schema.Dropped.Contains(field.ID) {
-			return apierror.New(apierror.InvalidArgument, "field is %.64q, expected an int64 field that has an index", expiry.Field)
+		if _, err := findExpiryField(state.Schema, expiry.Field); err != nil {
+			return err
 		}
 		// Setting the same schedule again must not skip a purge that is due.
 		state.Expiry.LastPurgeID, state.Expiry.NextRunAt = previous.LastPurgeID, previous.NextRunAt
@@ -66,6 +65,14 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 		return cluster.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
 	}
 	return state.Expiry, nil
+}
+
+func findExpiryField(schema *record.Schema, name string) (record.Field, error) {
+	field, _ := schema.FindField(name)
+	if field.Type != record.Int64 || schema.Dropped.Contains(field.ID) {
+		return field, apierror.New(apierror.InvalidArgument, "field is %.64q, expected an int64 field that has an index", name)
+	}
+	return field, nil
 }
 
 // superviseExpiry starts the scheduled purges while this node leads.
@@ -127,15 +134,20 @@ func isExpiryDue(state *cluster.State, now time.Time) bool {
 }
 
 // startExpiry adds the purge that is due at now, if one is. Several missed due
-// times give one purge. Values below 1 commonly mean "never", so they are kept.
+// times give one purge.
 func startExpiry(state *cluster.State, now time.Time) (err error) {
 	if !isExpiryDue(state, now) {
 		return nil
 	}
 	field, _ := state.Schema.FindField(state.Expiry.Field)
-	state.Expiry.LastPurgeID, err = addJob(state, record.Filter{{
-		Field: field.ID, Lower: record.Bound{Value: record.NewInt64(0)}, Upper: record.Bound{Value: record.NewInt64(now.Unix()), Inclusive: true},
-	}})
+	state.Expiry.LastPurgeID, err = addJob(state, newExpiredFilter(field, now))
 	state.Expiry.ScheduleAfter(now)
 	return err
+}
+
+// newExpiredFilter excludes values below 1, which commonly mean "never".
+func newExpiredFilter(field record.Field, now time.Time) record.Filter {
+	return record.Filter{{
+		Field: field.ID, Lower: record.Bound{Value: record.NewInt64(0)}, Upper: record.Bound{Value: record.NewInt64(now.Unix()), Inclusive: true},
+	}}
 }

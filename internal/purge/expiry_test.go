@@ -2,6 +2,7 @@ package purge
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -43,6 +44,8 @@ type clockCluster struct {
 
 func (c *clockCluster) GetState() *cluster.State { return c.state }
 
+func (c *clockCluster) Refresh(context.Context) (*cluster.State, error) { return c.state, nil }
+
 func (c *clockCluster) CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport {
 	return c.reports
 }
@@ -79,4 +82,20 @@ func TestClockOfAMinorityExpiresNoRecordEarly(t *testing.T) {
 	filter, err := record.DecodeFilter(metadata.state.Purges[0].Filter)
 	require.NoError(t, err)
 	require.Zero(t, filter[0].Upper.Value.Compare(record.NewInt64(trueTime+5)))
+}
+
+func TestExpiryFieldIsRefusedIfItsRecordsCannotBeCounted(t *testing.T) {
+	schema := &record.Schema{Fields: []record.Field{{Name: "price", Type: record.Int64}}}
+	manager := &Manager{cluster: &clockCluster{
+		state:   &cluster.State{Schema: schema, Metadata: cluster.Shard{Members: []transport.NodeID{1}}},
+		reports: map[transport.NodeID]*peerpb.NodeReport{1: {UnixSeconds: 1}},
+	}}
+	countError := errors.New("shard 1 is unavailable")
+	failCount := func(context.Context, record.Filter) (uint64, error) { return 0, countError }
+	require.ErrorIs(t, manager.CheckExpiryField(t.Context(), "price", failCount), countError)
+
+	schema.Building = record.Filter{{Field: schema.Fields[0].ID}}.GetFieldSet()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorContains(t, manager.CheckExpiryField(ctx, "price", failCount), "still being built")
 }

@@ -34,7 +34,7 @@ func TestSeededPurgeSchedules(t *testing.T) {
 		c.writePurgeSets()
 		forEach(c.getNodes(), func(node *testNode) { node.inject(faultinject.Faults{SyncDelay: purgeSyncDelay}) })
 		finished, canceled := c.createPurge(connection, "purged"), c.createPurge(connection, "canceled")
-		_, err := connection.SetExpiry(t.Context(), &lagboundv1.SetExpiryRequest{Field: "expires_at", IntervalSeconds: 1})
+		_, err := connection.SetExpiry(t.Context(), &lagboundv1.SetExpiryRequest{Field: "expires_at", IntervalSeconds: 1, AllowExpiredMajority: true})
 		require.NoError(t, err)
 
 		var cancellation *lagboundv1.CancelPurgeResponse

@@ -110,3 +110,48 @@ func TestExpiryRunsOncePerDueTimeAcrossFailovers(t *testing.T) {
 	c.requireSuccess("get never")
 	c.waitUntil("no schedule is reported", func() bool { return c.getStatus().Expiry == nil })
 }
+
+func TestExpiryRefusesAFieldWhoseValuesHaveMostlyPassed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 2)
+	c.putListings(100)
+	c.requireFailure("expiry set price --every 1s", `99 of the 99 records with a positive "price"`)
+	status, response := c.sendHTTP(http.MethodPut, "/v1/expiry", `{"field": "price", "interval_seconds": 1}`)
+	require.Equal(t, http.StatusBadRequest, status, response)
+
+	// The values of an index that is being built are checked too.
+	c.requireSuccess("index drop price")
+	c.requireFailure("expiry set price --every 1s", "expected an int64 field that has an index")
+	c.requireSuccess("index add price int64 --no-wait")
+	c.requireFailure("expiry set price --every 1s", "99 of the 99")
+	require.Nil(t, c.getStatus().Expiry)
+
+	c.requireSuccess("index add ends_at int64 --no-wait")
+	c.requireSuccess("expiry set ends_at --every 1s")
+	now := time.Now().Unix()
+	for i, value := range []int64{now - 3600, now, now + 3600} {
+		c.requireSuccess(fmt.Sprintf("patch m%d -f expires_at=%d", i, value))
+	}
+	c.requireFailure("expiry set expires_at --every 1s", "2 of the 3")
+	require.Equal(t, "ends_at", c.getStatus().Expiry.Field)
+	require.Equal(t, "100\n", c.requireSuccess("count"))
+
+	c.requireSuccess(fmt.Sprint("patch m3 -f expires_at=", now+3600))
+	c.requireSuccess("expiry set expires_at --every 1s")
+	c.waitUntil("the expired half is deleted", func() bool { return c.requireSuccess("count") == "98\n" })
+}
+
+func TestExpiredMajorityIsAllowedExplicitlyOrOnTheScheduledField(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	c.requireSuccess("put expired -f expires_at=1")
+	dailyAt := time.Now().UTC().Add(12 * time.Hour).Format("15:04")
+	status, response := c.sendHTTP(http.MethodPut, "/v1/expiry", fmt.Sprintf(`{"field": "expires_at", "daily_at": %q, "allow_expired_majority": true}`, dailyAt))
+	require.Equal(t, http.StatusOK, status, response)
+	c.requireSuccess("expiry clear")
+	c.requireFailure("expiry set expires_at --daily-at "+dailyAt, "--allow-expired-majority")
+	c.requireSuccess("expiry set expires_at --allow-expired-majority --daily-at " + dailyAt)
+	require.Equal(t, "1\n", c.requireSuccess("count"))
+	c.requireSuccess("expiry set expires_at --every 1s")
+	c.waitUntil("the expired record is deleted", func() bool { return c.requireSuccess("count") == "0\n" })
+}

@@ -4360,9 +4360,12 @@ type SetExpiryRequest struct {
 	// Exactly one of interval_seconds and daily_at is set.
 	IntervalSeconds uint64 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
 	// A UTC time such as "03:30".
-	DailyAt       string `protobuf:"bytes,3,opt,name=daily_at,json=dailyAt,proto3" json:"daily_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DailyAt string `protobuf:"bytes,3,opt,name=daily_at,json=dailyAt,proto3" json:"daily_at,omitempty"`
+	// Without this, a field other than the scheduled one is INVALID_ARGUMENT if more
+	// than half of its positive values have passed already.
+	AllowExpiredMajority bool `protobuf:"varint,4,opt,name=allow_expired_majority,json=allowExpiredMajority,proto3" json:"allow_expired_majority,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SetExpiryRequest) Reset() {
@@ -4414,6 +4417,13 @@ func (x *SetExpiryRequest) GetDailyAt() string {
 		return x.DailyAt
 	}
 	return ""
+}
+
+func (x *SetExpiryRequest) GetAllowExpiredMajority() bool {
+	if x != nil {
+		return x.AllowExpiredMajority
+	}
+	return false
 }
 
 type Expiry struct {
@@ -4939,11 +4949,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x10AddIndexResponse\"(\n" +
 	"\x10DropIndexRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\"\x13\n" +
-	"\x11DropIndexResponse\"n\n" +
+	"\x11DropIndexResponse\"\xa4\x01\n" +
 	"\x10SetExpiryRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12\x19\n" +
-	"\bdaily_at\x18\x03 \x01(\tR\adailyAt\"\xa8\x01\n" +
+	"\bdaily_at\x18\x03 \x01(\tR\adailyAt\x124\n" +
+	"\x16allow_expired_majority\x18\x04 \x01(\bR\x14allowExpiredMajority\"\xa8\x01\n" +
 	"\x06Expiry\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12\x19\n" +

@@ -42,13 +42,26 @@ class Administration:
         self._call_index("DELETE", field, None)
 
     def set_expiry(
-        self, field: str, *, interval_seconds: int | None = None, daily_at: str | None = None
+        self,
+        field: str,
+        *,
+        interval_seconds: int | None = None,
+        daily_at: str | None = None,
+        allow_expired_majority: bool = False,
     ) -> Expiry:
         """Schedule purges of the records whose int64 `field`, in Unix seconds, has passed.
 
         Give either `interval_seconds`, or `daily_at` as a UTC time such as "03:30".
+        A `field` other than the scheduled one raises InvalidArgumentError if more than half of
+        its positive values have passed, unless `allow_expired_majority` is set.
         """
-        body = encode_members(field=field, interval_seconds=interval_seconds, daily_at=daily_at)
+        body = encode_members(
+            field=field,
+            interval_seconds=interval_seconds,
+            daily_at=daily_at,
+            # Nodes before 0.3.0 reject the key.
+            allow_expired_majority=allow_expired_majority or None,
+        )
         response = self._transport.send("PUT", "/v1/expiry", body, Policy.IDEMPOTENT)
         return cast(Expiry, response["expiry"])
 
