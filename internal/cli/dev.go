@@ -80,12 +80,7 @@ func (c *devCommand) prepareCluster(ctx context.Context, streams *streams, clust
 		return err
 	}
 	defer connection.Close()
-	_, err = cluster.Init(ctx, request)
-	if client.GetCode(err) == client.InvalidArgument && c.initFlags == (initFlags{}) {
-		// The defaults are invalid only for an existing cluster with another schema, which it keeps.
-		err = cluster.WaitUntilReady(ctx)
-	}
-	if err != nil {
+	if err := c.initializeCluster(ctx, cluster, request); err != nil {
 		return err
 	}
 	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
@@ -98,6 +93,21 @@ func (c *devCommand) prepareCluster(ctx context.Context, streams *streams, clust
 		}
 	}
 	_, err = fmt.Fprint(streams.stdout, c.formatInstructions(cluster, status.GetSchema()))
+	return err
+}
+
+// initializeCluster creates the cluster if it is new, and otherwise compares it with the flags.
+func (c *devCommand) initializeCluster(ctx context.Context, cluster *localcluster.Cluster, request *lagboundv1.InitRequest) error {
+	_, err := cluster.Init(ctx, request)
+	if client.GetCode(err) == client.InvalidArgument && c.Replicas == nil && request.ExpectNodes >= request.Replicas {
+		// The replica count that --nodes implies applies only to a new cluster.
+		request.Replicas, request.ExpectNodes = 0, max(request.ExpectNodes, defaultReplicaCount)
+		_, err = cluster.Init(ctx, request)
+	}
+	if client.GetCode(err) == client.InvalidArgument && c.initFlags == (initFlags{}) {
+		// The defaults are invalid only for an existing cluster with another schema, which it keeps.
+		return cluster.WaitUntilReady(ctx)
+	}
 	return err
 }
 

@@ -166,6 +166,30 @@ func TestInitCreatesClusterOnce(t *testing.T) {
 	require.NoError(t, cluster.Stop(t.Context()))
 }
 
+func TestRestartedDevComparesOnlyAnExplicitReplicaCount(t *testing.T) {
+	directory := t.TempDir()
+	startDev(t, "--data-dir", directory, "--nodes", "1", "--dimensions", "2").stop(t, syscall.SIGTERM)
+	dev := startDev(t, "--data-dir", directory, "--nodes", "2", "--dimensions", "2")
+	const expectedMessage = "replicas is 2, but the cluster exists already with 1"
+	require.Contains(t, runCommand("", "init", "--dimensions", "2", "--replicas", "2").stderr, expectedMessage)
+	dev.stop(t, syscall.SIGTERM)
+	result := runCommand("", "dev", "--base-port", "0", "--data-dir", directory, "--nodes", "2", "--dimensions", "2", "--replicas", "2")
+	require.Equal(t, exitFailure, result.status)
+	require.Contains(t, result.stderr, expectedMessage)
+}
+
+func TestRestoreComparesOnlyAnExplicitLagBound(t *testing.T) {
+	directory := t.TempDir()
+	source := startDev(t, "--nodes", "1")
+	requireSuccess(t, "put a {}")
+	requireSuccess(t, "backup "+directory)
+	source.stop(t, syscall.SIGTERM)
+
+	startDev(t, "--nodes", "1", "--lag-bound", "7s")
+	require.Contains(t, runCommand("", "restore", directory, "--lag-bound", "5s").stderr, "lag_bound_ms is 5000, but the cluster exists already with 7000")
+	require.Contains(t, requireSuccess(t, "restore "+directory), "Restored the backup.")
+}
+
 func TestDevRefusesAMinorityOfTheStoredNodes(t *testing.T) {
 	directory := t.TempDir()
 	startDev(t, "--data-dir", directory).stop(t, syscall.SIGTERM)
@@ -185,6 +209,8 @@ func TestDevAcceptsFewerNodesAfterAFailedInitialization(t *testing.T) {
 	directory := t.TempDir()
 	result := runCommand("", "dev", "--base-port", "0", "--dimensions", "999999", "--data-dir", directory)
 	require.Contains(t, result.stderr, "dimensions is 999999")
+	result = runCommand("", "dev", "--base-port", "0", "--nodes", "2", "--expect-nodes", "1", "--data-dir", directory)
+	require.Contains(t, result.stderr, "expect_nodes is 1")
 	startDev(t, "--data-dir", directory, "--nodes", "1")
 	require.Equal(t, "0\n", requireSuccess(t, "count"))
 }

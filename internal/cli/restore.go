@@ -56,7 +56,7 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	}
 }
 
-// initializeCluster creates the cluster if it is new, and otherwise compares schemas.
+// initializeCluster creates the cluster if it is new, and otherwise compares it with the backup's schema and the flags.
 func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams, manifest *backup.Manifest) error {
 	flags := initFlags{Shards: c.Shards, Replicas: c.Replicas, LagBound: c.LagBound, ExpectNodes: c.ExpectNodes}
 	request, err := flags.buildRequest(streams)
@@ -67,7 +67,13 @@ func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams
 	if c.LagBound == nil {
 		request.LagBoundMs = manifest.LagBoundMs
 	}
-	if _, err := callCluster(ctx, &c.clientFlags, (*client.Client).Init, request); err != nil {
+	_, err = callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
+	if client.GetCode(err) == client.InvalidArgument && c.LagBound == nil {
+		// The backup's lag bound applies only to a new cluster.
+		request.LagBoundMs = 0
+		_, err = callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
+	}
+	if err != nil {
 		return fmt.Errorf("initialize the cluster with the backup's schema: %w", err)
 	}
 	return nil

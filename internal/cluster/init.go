@@ -103,7 +103,7 @@ func (m *Manager) Init(ctx context.Context, request *lagboundv1.InitRequest) (cr
 		}
 	}
 	state := m.GetState()
-	if err := checkSchema(state.Schema, options.schema); err != nil {
+	if err := cmp.Or(checkSchema(state.Schema, options.schema), checkExplicitOptions(state, request)); err != nil {
 		return false, err
 	}
 	return state.ClusterID == clusterID, m.waitUntilServing(ctx)
@@ -173,6 +173,17 @@ func checkSchema(existing, requested *record.Schema) error {
 		if declared, _ := existing.FindField(field.Name); declared.Type != field.Type {
 			return apierror.New(apierror.InvalidArgument, "the cluster exists already, without the %s field %q", field.Type, field.Name)
 		}
+	}
+	return nil
+}
+
+// checkExplicitOptions ignores the counts of shards and nodes, which change after init.
+func checkExplicitOptions(existing *State, request *lagboundv1.InitRequest) error {
+	if count := int(request.GetReplicas()); count != 0 && count != existing.ReplicaCount {
+		return apierror.New(apierror.InvalidArgument, "replicas is %d, but the cluster exists already with %d", count, existing.ReplicaCount)
+	}
+	if boundMs := int64(request.GetLagBoundMs()); boundMs != 0 && boundMs != existing.LagBound.Milliseconds() {
+		return apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, but the cluster exists already with %d", boundMs, existing.LagBound.Milliseconds())
 	}
 	return nil
 }

@@ -87,6 +87,28 @@ func TestInitWaitsForNodesAndIsIdempotent(t *testing.T) {
 	requireCode(t, err, apierror.InvalidArgument, "exists already with 64")
 }
 
+func TestRepeatedInitComparesExplicitOptions(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2).start()
+	original := &lagboundv1.InitRequest{Replicas: 1, LagBoundMs: 2000, Shards: 2, ExpectNodes: 2}
+	_, err := c.nodes[0].Init(c.newContext(), original)
+	require.NoError(t, err)
+	added := c.addNode().start()
+	for message, request := range map[string]*lagboundv1.InitRequest{
+		"replicas is 3, but the cluster exists already with 1":           {Replicas: 3},
+		"lag_bound_ms is 5000, but the cluster exists already with 2000": {LagBoundMs: 5000},
+	} {
+		_, err := added.Init(c.newContext(), request)
+		requireCode(t, err, apierror.InvalidArgument, message)
+	}
+	// The counts of shards and nodes change while a cluster runs.
+	for _, request := range []*lagboundv1.InitRequest{original, {}, {Shards: 1}} {
+		created, err := added.Init(c.newContext(), request)
+		require.NoError(t, err)
+		require.False(t, created)
+	}
+}
+
 func TestInitRefusesDuplicateNames(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3)
@@ -119,7 +141,7 @@ func TestInitOnEmptyNodesJoinsTheReachableCluster(t *testing.T) {
 	c := newTestCluster(t, 3).initialize()
 	clusterID := c.nodes[0].GetState().ClusterID
 	created, err := c.addNode().start().Init(c.newContext(), &lagboundv1.InitRequest{Replicas: 1})
-	require.NoError(t, err)
+	requireCode(t, err, apierror.InvalidArgument, "replicas is 1, but the cluster exists already with 3")
 	require.False(t, created)
 	require.Equal(t, clusterID, c.nodes[3].GetState().ClusterID)
 }

@@ -3285,7 +3285,8 @@ func (x *GetRoutesResponse) GetRoutes() []*Route {
 
 // Zero values select the defaults: 64 dimensions, cosine, the four listing
 // fields, one shard per node, 3 replicas, a 5 s lag bound, and as many nodes as
-// replicas.
+// replicas. An existing cluster must have the schema, and any nonzero replicas
+// and lag_bound_ms.
 type InitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schema        *Schema                `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
