@@ -68,6 +68,22 @@ Each was documented, so CHANGELOG.md has an upgrade step.
 | `--filter` replaced the filter in a purge's body. | An error. Queries keep the precedence of flags. | `TestAmbiguousArgumentsSendNothing` |
 | While a tokens file was invalid or empty, a **removed token stayed valid**. | Such a file adds nothing, but revokes. Refusing every token was rejected: one typo would stop all clients. | `TestInvalidFileStillRevokesTokens` |
 | The Go client sent a **token without TLS** to any address. | It needs `Insecure`, also for the addresses in routes. | `TestTokenLeavesMachineOnlyEncrypted` |
+| `expiry set price`, or a creation time, was accepted, and would **delete every record** that had a value. | A new field is refused if more than half of its positive values have passed, unless `allow_expired_majority` is set. | `TestExpiryRefusesAFieldWhoseValuesHaveMostlyPassed` |
+| `init --replicas 3` exited with 0 on a cluster with **one replica**. | An explicit replica count or lag bound that differs is refused. | `TestRepeatedInitComparesExplicitOptions` |
+
+For expiry, three other rules were rejected without being built. A lower limit on values misses a creation time. Counting at the first due
+time refuses a daily purge of records that live for an hour. A limit of 90% needs no option for the fault test's backlog of 75%, but
+accepts a field such as a start time, of which a part lies ahead.
+
+The check in `init` alone broke `dev` with another `--nodes`, and `restore` into a cluster with another lag bound, since both
+send derived defaults as explicit values. Each now repeats a refused call without that value.
+
+## The state of a restore
+
+`export` recognized an unfinished restore by the text of a warning, and now reads `restoring_backup_id`. `restore` probed for a sealed
+shard with an impossible record count, which a Python program did not know to do. `BeginRestore` now completes such a restore itself, and
+returns `done` and `resumed` (`TestBeginRestoreCompletesAnInterruptedFinish`). A 0.2.0 node does not, so there that one case needs the 0.2.0 command.
+A first `BeginRestore` still publishes the state twice: taking that out of `Update` would only move a call into `FinishRestore`.
 
 ## Left
 
@@ -75,6 +91,5 @@ Each is documented, and a working program may depend on it.
 
 - An import replaces whole records however few columns it has.
 - Python stores NaN in a payload as `null`, since pandas marks missing values with it.
-- `expiry set` accepts any indexed int64 field, even `price`, whose values have all passed as Unix times. No rule on values would catch a creation time.
+- `expiry set` accepts any indexed int64 field that has no values yet, even `price`.
 - Queries see part of the data during a restore.
-- `init` on an existing cluster compares only the schema, and ignores `--replicas` and `--lag-bound`.

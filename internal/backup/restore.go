@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -59,19 +58,12 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 		BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
 	})
 	if err != nil || begun.GetDone() {
-		return false, err
+		return begun.GetResumed(), err
 	}
 	for _, field := range manifest.UnindexedFields {
 		if _, err := config.Client.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err != nil {
 			return false, err
 		}
-	}
-	// No cluster has this count, so the call succeeds only if an earlier run has sent every
-	// record and sealed a shard. The real count would not prove that: it includes the
-	// creates of nodes that had yet to learn of the restore.
-	finish := &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: math.MaxUint64}
-	if _, err = config.Client.FinishRestore(ctx, finish); client.GetCode(err) != client.InvalidArgument {
-		return err == nil, err
 	}
 	err = visitParts(ctx, config, manifest, func(ctx context.Context, counter *progress, part Part, data []byte) error {
 		if err := restorePart(ctx, config.Client, manifest.BackupID, counter, data); err != nil {
@@ -80,8 +72,7 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 		return nil
 	})
 	if err == nil {
-		finish.RecordCount = manifest.RecordCount
-		_, err = config.Client.FinishRestore(ctx, finish)
+		_, err = config.Client.FinishRestore(ctx, &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: manifest.RecordCount})
 	}
 	return err == nil, err
 }

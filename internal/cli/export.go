@@ -7,13 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transfer"
 	"github.com/lagbound/lagbound/internal/transfer/rowformat"
@@ -44,9 +42,9 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 	if err := c.overrideFilter(streams, &config.Filter); err != nil {
 		return err
 	}
-	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, warnings []string) (err error) {
-		if i := slices.IndexFunc(warnings, cluster.IsRestoreWarning); i >= 0 {
-			return apierror.New(apierror.Unavailable, "the export would be incomplete: %s", warnings[i])
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, status *lagboundv1.StatusResponse) (err error) {
+		if id := status.GetRestoringBackupId(); id != "" {
+			return apierror.New(apierror.Unavailable, "the export would be incomplete: backup %s is being restored; finish `lagbound restore` first", id)
 		}
 		config.Cluster, config.Schema = connection, schema
 		// The count also validates the filter before a file is created.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/transfer"
@@ -48,7 +49,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr); err != nil {
 		return err
 	}
-	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, _ []string) (err error) {
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, _ *lagboundv1.StatusResponse) (err error) {
 		config.Cluster, config.Schema = connection, schema
 		options := rowformat.ReadOptions{Schema: config.Schema, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns}
 		if config.Input, err = transfer.OpenInput(source, format, options); err != nil {

@@ -227,4 +227,5 @@ func TestExportRefusesAPartlyRestoredCluster(t *testing.T) {
 	require.Equal(t, exitFailure, result.status)
 	require.Contains(t, result.stderr, "backup b1 is being restored")
 	require.Contains(t, requireSuccess(t, "status"), "backup b1 is being restored")
+	require.Contains(t, requireSuccess(t, "status --json"), `"restoring_backup_id":"b1"`)
 }

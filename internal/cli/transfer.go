@@ -36,8 +36,8 @@ func (f *transferFlags) selectFormat(path string) (rowformat.Format, error) {
 	return format, nil
 }
 
-// withCluster connects, fetches the schema and the warnings, calls run and closes the connection.
-func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema, []string) error) error {
+// withCluster connects, fetches the status and its schema, calls run and closes the connection.
+func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema, *lagboundv1.StatusResponse) error) error {
 	connection, err := f.connect()
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client
 	if err != nil {
 		return err
 	}
-	return run(connection, schema, status.GetWarnings())
+	return run(connection, schema, status)
 }
 
 // explainStop adds the next step to the error that ended a transfer.

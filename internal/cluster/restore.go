@@ -1,12 +1,6 @@
 package cluster
 
-import (
-	"strings"
-
-	"github.com/lagbound/lagbound/internal/apierror"
-)
-
-const restoreMessageSuffix = " is being restored; if that was interrupted, run `lagbound restore` again"
+import "github.com/lagbound/lagbound/internal/apierror"
 
 // Restore is the restore that is in progress or has finished. Its zero value
 // means that none has begun.
@@ -18,13 +12,18 @@ type Restore struct {
 	Done         bool   `json:"done"`
 }
 
-// CheckWritable returns an error while a restore is in progress.
-func (s *State) CheckWritable() error {
-	if s.Restore.BackupID == "" || s.Restore.Done {
-		return nil
+// GetRestoringBackupID returns the backup whose restore is in progress, or "".
+func (s *State) GetRestoringBackupID() string {
+	if s.Restore.Done {
+		return ""
 	}
-	return apierror.New(apierror.Unavailable, "backup %s"+restoreMessageSuffix, s.Restore.BackupID)
+	return s.Restore.BackupID
 }
 
-// IsRestoreWarning reports whether a status warning is that of an unfinished restore.
-func IsRestoreWarning(warning string) bool { return strings.HasSuffix(warning, restoreMessageSuffix) }
+// CheckWritable returns an error while a restore is in progress.
+func (s *State) CheckWritable() error {
+	if id := s.GetRestoringBackupID(); id != "" {
+		return apierror.New(apierror.Unavailable, "backup %s is being restored; if that was interrupted, run `lagbound restore` again", id)
+	}
+	return nil
+}

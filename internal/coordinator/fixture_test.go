@@ -84,6 +84,7 @@ type fixture struct {
 	t          *testing.T
 	data       *fakeData
 	metadata   *fakeMetadata
+	backups    fakeBackupServer
 	transports map[transport.NodeID]*transport.Transport
 }
 
@@ -118,6 +119,7 @@ func (f *fixture) startTransports(nodes []cluster.Node) {
 		require.NoError(f.t, err)
 		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listener})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
+		peerpb.RegisterBackupServer(peer, &f.backups)
 		f.transports[node.ID], addresses[node.ID] = peer, listener.Addr().String()
 		served := make(chan error, 1)
 		go func() { served <- peer.Serve() }()

@@ -29,6 +29,7 @@ const (
 
 // BeginRestore reserves an empty cluster for one backup, or reports how far the
 // restore of that backup is. It succeeds only once every node refuses writes.
+// It completes a FinishRestore that was interrupted, since a sealed shard takes no records.
 func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
 	if _, err := c.getTable(); err != nil {
 		return nil, err
@@ -68,7 +69,24 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	if unconfirmed := c.cluster.PublishAndWait(ctx); len(unconfirmed) > 0 {
 		return nil, apierror.New(apierror.Unavailable, "node %s has not confirmed the restore, and could still accept writes; start it, or run `lagbound decommission %[1]s`", unconfirmed[0].Name)
 	}
-	return &lagboundv1.BeginRestoreResponse{}, nil
+	totals, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	// Only a sealed shard proves that every record was sent. The record count includes
+	// the creates of nodes that had yet to learn of the restore.
+	if totals.MaxVersion < getVersionLimit(state.Restore) {
+		return &lagboundv1.BeginRestoreResponse{}, nil
+	}
+	if err := c.sealRestore(ctx, state.Restore); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.BeginRestoreResponse{Done: true, Resumed: true}, nil
+}
+
+// getVersionLimit returns the version at which a shard is sealed, and refuses restored records.
+func getVersionLimit(restore cluster.Restore) uint64 {
+	return restore.VersionFloor + restoreVersionGap
 }
 
 // checkRestoredSchema accepts a cluster that has further fields.
@@ -121,7 +139,7 @@ func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.Re
 	}
 	if len(records) > 0 {
 		keyRange := record.Range{First: records[0].Hash, Last: records[len(records)-1].Hash}
-		_, err = c.stepRestore(ctx, keyRange, &peerpb.RestoreRequest{VersionFloor: floor, VersionLimit: floor + restoreVersionGap}, records)
+		_, err = c.stepRestore(ctx, keyRange, &peerpb.RestoreRequest{VersionFloor: floor, VersionLimit: getVersionLimit(state.Restore)}, records)
 	}
 	if err != nil {
 		return nil, err
@@ -140,23 +158,30 @@ func (c *Coordinator) FinishRestore(ctx context.Context, message *lagboundv1.Fin
 		return nil, err
 	}
 	// Until a shard is sealed, the missing records can still be sent.
-	limit := state.Restore.VersionFloor + restoreVersionGap
-	if totals.RecordCount < message.RecordCount && totals.MaxVersion < limit {
+	if totals.RecordCount < message.RecordCount && totals.MaxVersion < getVersionLimit(state.Restore) {
 		return nil, apierror.New(apierror.InvalidArgument, "record_count is %d, but the cluster holds only %d records", message.RecordCount, totals.RecordCount)
 	}
-	if _, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{VersionFloor: limit}, nil); err != nil {
+	if err := c.sealRestore(ctx, state.Restore); err != nil {
 		return nil, err
+	}
+	return &lagboundv1.FinishRestoreResponse{RecordCount: totals.RecordCount}, nil
+}
+
+// sealRestore seals every shard, and then marks the restore as done.
+func (c *Coordinator) sealRestore(ctx context.Context, restore cluster.Restore) error {
+	if _, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{VersionFloor: getVersionLimit(restore)}, nil); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	_, err = c.cluster.Update(ctx, func(state *cluster.State) error {
-		state.Restore.Done = state.Restore.Done || state.Restore.BackupID == message.BackupId
+	_, err := c.cluster.Update(ctx, func(state *cluster.State) error {
+		state.Restore.Done = state.Restore.Done || state.Restore.BackupID == restore.BackupID
 		return nil
 	})
 	if err != nil {
-		return nil, apierror.From(err, apierror.OutcomeUnknown)
+		return apierror.From(err, apierror.OutcomeUnknown)
 	}
-	return &lagboundv1.FinishRestoreResponse{RecordCount: totals.RecordCount}, nil
+	return nil
 }
 
 // stepRestore sends the versions in template to the shards in keyRange, each with

@@ -36,6 +36,7 @@ func (c *Coordinator) Status(ctx context.Context, _ *lagboundv1.StatusRequest) (
 	response := &lagboundv1.StatusResponse{
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
 		Warnings: c.cluster.GetWarnings(reports), Purges: describePurges(table.State.Purges),
+		RestoringBackupId: table.State.GetRestoringBackupID(),
 	}
 	c.addSchemaStatus(ctx, table.State, response)
 	replicaCounts := map[string]uint32{}

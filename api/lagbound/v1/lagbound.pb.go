@@ -3036,9 +3036,11 @@ type StatusResponse struct {
 	// Unset if no expiry is scheduled.
 	Expiry *Expiry `protobuf:"bytes,10,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// The running purges and the five newest finished ones, newest first.
-	Purges        []*PurgeStatus `protobuf:"bytes,12,rep,name=purges,proto3" json:"purges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Purges []*PurgeStatus `protobuf:"bytes,12,rep,name=purges,proto3" json:"purges,omitempty"`
+	// The backup whose restore has begun and not finished, or empty.
+	RestoringBackupId string `protobuf:"bytes,13,opt,name=restoring_backup_id,json=restoringBackupId,proto3" json:"restoring_backup_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -3146,6 +3148,13 @@ func (x *StatusResponse) GetPurges() []*PurgeStatus {
 		return x.Purges
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetRestoringBackupId() string {
+	if x != nil {
+		return x.RestoringBackupId
+	}
+	return ""
 }
 
 type GetRoutesRequest struct {
@@ -3894,8 +3903,10 @@ func (x *BeginRestoreRequest) GetMaxVersion() uint64 {
 
 type BeginRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cluster has finished restoring this backup before.
-	Done          bool `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	// The restore of this backup is finished, so no records are to be sent.
+	Done bool `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	// With done: this call completed a FinishRestore that was interrupted.
+	Resumed       bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3933,6 +3944,13 @@ func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
 func (x *BeginRestoreResponse) GetDone() bool {
 	if x != nil {
 		return x.Done
+	}
+	return false
+}
+
+func (x *BeginRestoreResponse) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
 	}
 	return false
 }
@@ -4861,7 +4879,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
 	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\"\x0f\n" +
-	"\rStatusRequest\"\xe4\x03\n" +
+	"\rStatusRequest\"\x94\x04\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -4875,7 +4893,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\aindexes\x18\t \x03(\v2\x18.lagbound.v1.IndexStatusR\aindexes\x12+\n" +
 	"\x06expiry\x18\n" +
 	" \x01(\v2\x13.lagbound.v1.ExpiryR\x06expiry\x120\n" +
-	"\x06purges\x18\f \x03(\v2\x18.lagbound.v1.PurgeStatusR\x06purges\"\x12\n" +
+	"\x06purges\x18\f \x03(\v2\x18.lagbound.v1.PurgeStatusR\x06purges\x12.\n" +
+	"\x13restoring_backup_id\x18\r \x01(\tR\x11restoringBackupId\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -4928,9 +4947,10 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12+\n" +
 	"\x06schema\x18\x02 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12\x1f\n" +
 	"\vmax_version\x18\x03 \x01(\x04R\n" +
-	"maxVersion\"*\n" +
+	"maxVersion\"D\n" +
 	"\x14BeginRestoreResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"c\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
+	"\aresumed\x18\x02 \x01(\bR\aresumed\"c\n" +
 	"\x15RestoreRecordsRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.lagbound.v1.RecordR\arecords\"\x18\n" +

@@ -181,6 +181,7 @@ class Status(TypedDict):
     indexes: list[IndexStatus]
     expiry: Expiry | None
     purges: list[PurgeStatus]
+    restoring_backup_id: str
 
 
 class Verification(TypedDict):

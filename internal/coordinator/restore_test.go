@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/record"
+)
+
+// fakeBackupServer keeps the version of each shard, and no records.
+type fakeBackupServer struct {
+	peerpb.UnimplementedBackupServer
+	mutex    sync.Mutex
+	versions map[record.Range]uint64
+}
+
+func (s *fakeBackupServer) Restore(_ context.Context, request *peerpb.RestoreRequest) (*peerpb.RestoreResponse, error) {
+	return &peerpb.RestoreResponse{MaxVersion: s.raiseVersion(request.Range.ToRange(), request.VersionFloor)}, nil
+}
+
+func (s *fakeBackupServer) raiseVersion(keyRange record.Range, floor uint64) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.versions == nil {
+		s.versions = map[record.Range]uint64{}
+	}
+	s.versions[keyRange] = max(s.versions[keyRange], floor)
+	return s.versions[keyRange]
+}
+
+func TestBeginRestoreCompletesAnInterruptedFinish(t *testing.T) {
+	f := newFixture(t, 3)
+	state := f.metadata.state.Load()
+	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 100}
+	limit := request.MaxVersion + restoreVersionGap
+	requireBegin := func(isDone, isResumed bool, expectedBackupID string) {
+		t.Helper()
+		response, err := f.BeginRestore(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, isDone, response.Done, "done")
+		require.Equal(t, isResumed, response.Resumed, "resumed")
+		status, err := f.Status(t.Context(), &lagboundv1.StatusRequest{})
+		require.NoError(t, err)
+		require.Equal(t, expectedBackupID, status.RestoringBackupId)
+	}
+	requireBegin(false, false, "b1")
+	f.backups.raiseVersion(state.Shards[1].Range, limit-1)
+	requireBegin(false, false, "b1")
+
+	// FinishRestore has sealed one shard, and then failed.
+	f.backups.raiseVersion(state.Shards[1].Range, limit)
+	requireBegin(true, true, "")
+	for _, shard := range state.Shards {
+		require.Equal(t, limit, f.backups.raiseVersion(shard.Range, 0))
+	}
+	requireBegin(true, false, "")
+}
