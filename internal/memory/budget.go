@@ -44,9 +44,10 @@ func (b *Budget) TryReserve(size int64) error {
 }
 
 // Reserve waits in FIFO order until size bytes are available. It returns
-// ErrExhausted if ctx ends first or size exceeds the limit.
+// ErrExhausted if it must wait and ctx ends first, or if size exceeds the limit.
 func (b *Budget) Reserve(ctx context.Context, size int64) error {
-	if size > b.limit || b.available.Acquire(ctx, size) != nil {
+	// Acquire alone would refuse available bytes to a goroutine that was descheduled past its timeout.
+	if size > b.limit || !b.available.TryAcquire(size) && b.available.Acquire(ctx, size) != nil {
 		return b.newExhaustedError(size)
 	}
 	b.used.Add(size)

@@ -21,6 +21,14 @@ func TestBudgetRefusesBeyondItsLimit(t *testing.T) {
 	require.EqualValues(t, 100, budget.Used())
 }
 
+func TestReserveTakesAvailableBytesAfterItsTimeout(t *testing.T) {
+	budget := NewBudget("test", 100)
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.NoError(t, budget.Reserve(expired, 100))
+	require.EqualValues(t, 100, budget.Used())
+}
+
 func TestArrayReturnsWhatItCharged(t *testing.T) {
 	budget := NewBudget("test", 8*mebibyte)
 	array, err := NewArray[uint64](budget, 1<<24)
