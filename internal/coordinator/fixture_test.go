@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -143,7 +144,8 @@ func (f *fixture) startCoordinator(node transport.NodeID) *Coordinator {
 	})
 	f.t.Cleanup(func() {
 		started.Close()
-		require.Zero(f.t, budget.Used(), "leaked reservation")
+		// A hedge that lost releases its reservation after the request has returned.
+		require.Eventually(f.t, func() bool { return budget.Used() == 0 }, 20*time.Second, time.Millisecond, "leaked reservation")
 	})
 	return started
 }

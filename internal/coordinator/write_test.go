@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -38,7 +39,12 @@ func refuseAll(code apierror.Code) func(transport.NodeID, *fakeShard) *apierror.
 func TestWriteSendsOneCallPerLeader(t *testing.T) {
 	f := newFixture(t, 3)
 	f.change(func(data *fakeData) { data.splitShard(1); data.shards[2].electLeader(1) })
-	f.loadListings(200)
+	// This batch updates the routes. Without a key, a slow call to the deposed leader has an unknown outcome.
+	var puts []*lagboundv1.Operation
+	for _, id := range listIDs(0, 200) {
+		puts = append(puts, newPut(id, 0))
+	}
+	require.Equal(t, []apierror.Code{noError}, slices.Compact(listCodes(f.writeBatch("key", puts...))))
 	takeCalls[*peerpb.WriteRequest](f)
 	f.loadListings(200)
 	calls := takeCalls[*peerpb.WriteRequest](f)
