@@ -15,6 +15,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/ports/porttest"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -70,7 +71,7 @@ func TestCallsBypassPausedEndpoint(t *testing.T) {
 
 func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
 	store := newFakeStore()
-	silentAddress := listenOnLoopback(t).Addr().String()
+	silentAddress := porttest.Listen(t).Addr().String()
 	pool := newTestClient(t, Config{}, silentAddress, (&fakeNode{store: store}).start(t).address).pool
 	silent, slow := pool.configured[0], pool.configured[1]
 	silent.markDown()

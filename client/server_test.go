@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/ports/porttest"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -77,7 +78,7 @@ type fakeNode struct {
 }
 
 func (n *fakeNode) start(t testing.TB) *fakeNode {
-	listener := listenOnLoopback(t)
+	listener := porttest.Listen(t)
 	n.address, n.server = listener.Addr().String(), grpc.NewServer(grpc.MaxRecvMsgSize(record.MaxRequestBytes))
 	lagboundv1.RegisterLagboundServer(n.server, n)
 	go func() { _ = n.server.Serve(listener) }()
@@ -123,13 +124,6 @@ func (n *fakeNode) CreatePurge(context.Context, *lagboundv1.CreatePurgeRequest) 
 	return nil, apierror.New(apierror.OutcomeUnknown, "leadership was lost")
 }
 
-func listenOnLoopback(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener
-}
-
 // pausableProxy forwards TCP connections, and discards all data once isPaused is set.
 type pausableProxy struct {
 	address  string
@@ -149,7 +143,7 @@ func (w pausableWriter) Write(data []byte) (int, error) {
 }
 
 func startProxy(t *testing.T, targetAddress string) *pausableProxy {
-	listener := listenOnLoopback(t)
+	listener := porttest.Listen(t)
 	proxy := &pausableProxy{address: listener.Addr().String()}
 	forward := func(destination, source net.Conn) {
 		_, _ = io.Copy(pausableWriter{proxy, destination}, source)

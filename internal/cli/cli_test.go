@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -22,6 +21,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/ports/porttest"
 	"github.com/lagbound/lagbound/internal/record"
 )
 
@@ -51,8 +51,7 @@ func startFakeNode(t *testing.T, response proto.Message, failure error) (*grpc.S
 		return response, failure
 	}))
 	lagboundv1.RegisterLagboundServer(server, lagboundv1.UnimplementedLagboundServer{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := porttest.Listen(t)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	t.Setenv("LAGBOUND_ENDPOINTS", listener.Addr().String())

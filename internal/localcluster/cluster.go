@@ -18,6 +18,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/ports"
 )
 
 const (
@@ -102,7 +103,7 @@ func (c *Cluster) AddNode() (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.nodes)
-	addresses, reservation, err := AllocateAddresses(c.config.BasePort, index)
+	addresses, reservation, err := ports.AllocateAddresses(c.config.BasePort, index)
 	if err != nil {
 		return nil, err
 	}

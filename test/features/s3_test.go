@@ -14,6 +14,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/backup"
 	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/ports"
 	"github.com/lagbound/lagbound/test/clustertest"
 )
 
@@ -33,14 +34,14 @@ func startSeaweedFS(t *testing.T) string {
 		"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=50",
 		"-s3", "-s3.config=" + identitiesPath, "-s3.ip.bind=127.0.0.1", "-s3.port.iceberg=0",
 	}
-	ports := map[string]string{}
+	portsByFlag := map[string]string{}
 	for _, server := range []string{"master", "volume", "filer", "s3"} {
-		addresses, reservation, err := localcluster.AllocateAddresses(0, 0)
+		addresses, reservation, err := ports.AllocateAddresses(0, 0)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, reservation.Close()) })
 		for i, flag := range []string{server + ".port", server + ".port.grpc"} {
-			_, ports[flag], _ = strings.Cut(addresses[i], ":")
-			arguments = append(arguments, fmt.Sprintf("-%s=%s", flag, ports[flag]))
+			_, portsByFlag[flag], _ = strings.Cut(addresses[i], ":")
+			arguments = append(arguments, fmt.Sprintf("-%s=%s", flag, portsByFlag[flag]))
 		}
 	}
 	server := exec.CommandContext(t.Context(), binary, arguments...)
@@ -48,7 +49,7 @@ func startSeaweedFS(t *testing.T) string {
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
 
-	endpoint := fmt.Sprint("http://127.0.0.1:", ports["s3.port"])
+	endpoint := fmt.Sprint("http://127.0.0.1:", portsByFlag["s3.port"])
 	// PUT on the path of a bucket creates it.
 	root, err := backup.OpenStorage("s3://backups", backup.S3Config{Endpoint: endpoint, Region: "us-east-1", AccessKeyID: "test-key", SecretAccessKey: "test-secret"})
 	require.NoError(t, err)

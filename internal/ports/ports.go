@@ -1,4 +1,5 @@
-package localcluster
+// Package ports allocates the loopback addresses of local nodes.
+package ports
 
 import (
 	"fmt"
