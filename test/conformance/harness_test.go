@@ -313,6 +313,10 @@ func (c *testClient) countRecords(filter object) int {
 	return c.requireSuccess("POST /v1/count", object{"filter": filter, "consistency": "strong"}).Count
 }
 
+// waitForLagBound returns once bounded requests must cover every earlier write. A strong
+// request does not ensure that, because it waits for only one replica of each shard.
+func waitForLagBound() { time.Sleep(lagBound) }
+
 // listPages follows every cursor. It calls betweenPages, unless nil, before each later page.
 func (c *testClient) listPages(request object, betweenPages func()) (records []*record) {
 	c.t.Helper()

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -144,6 +143,7 @@ func TestDefaultsAndCursorScope(t *testing.T) {
 func TestPagingReturnsEachUnchangedRecordOnce(t *testing.T) {
 	c := connectShared(t)
 	c.write(generateListings("paged", 400)...)
+	waitForLagBound()
 	random := rand.New(rand.NewPCG(5, 6))
 	for _, order := range []any{nil, object{"field": "price"}, object{"field": "price", "descending": true}} {
 		query := object{"filter": object{"seller": "paged"}, "limit": 20}
@@ -173,8 +173,7 @@ func TestBoundedResultsAreCurrentAndReplaceDeletedCandidates(t *testing.T) {
 	c.write(generateListings("current", 220)...)
 	filter, deleted := object{"seller": "current"}, map[string]bool{}
 	require.Equal(t, 220, c.countRecords(filter))
-	// The count waits for one replica of each shard. The others may lack the puts until lagBound has elapsed.
-	time.Sleep(lagBound)
+	waitForLagBound()
 	for round := range 10 {
 		for route, request := range map[string]object{
 			"POST /v1/search": {"filter": filter, "embedding": []int{1, 0, 0, 0}},
