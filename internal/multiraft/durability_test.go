@@ -36,8 +36,12 @@ func startScriptedFollower(t *testing.T, tickInterval time.Duration) *cluster {
 
 // injectMessage delivers m to node 1.
 func (c *cluster) injectMessage(sender nodeID, term uint64, kind raftpb.MessageType, m *raftpb.Message) {
-	m.Type, m.From, m.To, m.Term = &kind, new(uint64(sender)), new(uint64(1)), &term
-	c.getProcess(1).host.dispatchMessage(sender, message{group: testGroup, raft: m})
+	c.injectMessageTo(1, sender, term, kind, m)
+}
+
+func (c *cluster) injectMessageTo(recipient, sender nodeID, term uint64, kind raftpb.MessageType, m *raftpb.Message) {
+	m.Type, m.From, m.To, m.Term = &kind, new(uint64(sender)), new(uint64(recipient)), &term
+	c.getProcess(recipient).host.dispatchMessage(sender, message{group: testGroup, raft: m})
 }
 
 func (c *cluster) injectAppend(sender nodeID, previous, id wal.EntryID, command string, commitIndex uint64) {
@@ -83,7 +87,7 @@ func TestUnneededSnapshotCommitsItsEntry(t *testing.T) {
 	p, state := c.getProcess(1), c.getProcess(1).getMachine().getData().State
 	state.Index, state.Term = earlyEntry.Index, earlyEntry.Term
 	staged := stagedList{process: p, id: testGroup, data: machineData{state, []string{"early"}}}
-	require.NoError(t, p.host.deliverSnapshot(snapshotHeader{testGroup, 1, state}, staged))
+	require.NoError(t, p.host.deliverSnapshot(snapshotHeader{group: testGroup, replicaID: 1, state: state}, staged))
 	require.Zero(t, p.installCount.Load())
 	c.crash(1)
 	c.start(1)

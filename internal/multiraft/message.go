@@ -205,6 +205,8 @@ type snapshotHeader struct {
 	group     GroupID
 	replicaID uint64
 	state     AppliedState
+	// senderTerm is not encoded: it is sent as senderTermHeader.
+	senderTerm uint64
 }
 
 func (s snapshotHeader) encode() []byte {

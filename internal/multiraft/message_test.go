@@ -50,7 +50,7 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 func FuzzDecodeHeaders(f *testing.F) {
-	f.Add(snapshotHeader{testGroup, 1, NewInitialState(threeNodes)}.encode())
+	f.Add(snapshotHeader{testGroup, 1, NewInitialState(threeNodes), 0}.encode())
 	f.Add(handshake{wal.Stamp{Epoch: 1, Counter: 2}, map[uint64]wal.EntryID{3: {Index: 4, Term: 5}}}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var header, headerAgain snapshotHeader

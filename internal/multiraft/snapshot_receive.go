@@ -46,7 +46,7 @@ func (s *snapshotSlots) release(id GroupID) {
 
 // installRequest asks a group's apply goroutine to install a snapshot.
 type installRequest struct {
-	state  AppliedState
+	snapshotHeader
 	staged StagedSnapshot
 	result chan error
 }
@@ -58,11 +58,15 @@ func (s installedSnapshot) Install() (StateMachine, error) { return s.machine, n
 func (s installedSnapshot) Discard()                       {}
 
 // receiveSnapshot replies once the replica durably holds the snapshot's index.
-// A snapshot holds only committed state, so the sender's term does not matter.
+// A snapshot holds only committed state, so it is accepted from a deposed leader too.
 func (h *Host) receiveSnapshot(stream grpc.ServerStream, abort func()) error {
 	reader := &chunkReader{stream: stream, timeout: time.AfterFunc(snapshotStallTimeout, abort)}
 	defer reader.timeout.Stop()
-	var header snapshotHeader
+	senderTerm, err := readSenderTerm(stream.Context())
+	if err != nil {
+		return err
+	}
+	header := snapshotHeader{senderTerm: senderTerm}
 	if err := stream.RecvMsg(consumer(header.decode)); err != nil {
 		return err
 	}
@@ -115,7 +119,7 @@ func (h *Host) deliverSnapshot(header snapshotHeader, staged StagedSnapshot) err
 		return err
 	}
 	if g != nil {
-		return <-g.requestInstall(header.state, staged)
+		return <-g.requestInstall(header, staged)
 	}
 	failpoint.Reach("multiraft/before-install")
 	machine, err := staged.Install()
@@ -143,6 +147,9 @@ func (h *Host) prepareReplica(header snapshotHeader) (*Group, error) {
 	} else if base, _ := log.GetBounds(); header.state.Index < base.Index {
 		return nil, fmt.Errorf("the snapshot has index %d, and the log starts after %d", header.state.Index, base.Index)
 	}
+	if err := storeSenderTerm(log, header.senderTerm); err != nil {
+		return nil, err
+	}
 	h.snapshots.creating[header.group] = make(chan struct{})
 	return nil, nil
 }
@@ -156,7 +163,7 @@ func (h *Host) finishReplica(header snapshotHeader, machine StateMachine, err er
 	if err == nil {
 		if g := h.findGroup(header.group); g != nil {
 			// StartGroup ran during Install. That replica has applied nothing.
-			return g.requestInstall(header.state, installedSnapshot{machine})
+			return g.requestInstall(header, installedSnapshot{machine})
 		}
 		if _, err = h.startGroupLocked(header.group, machine, header.state, nil); err != nil {
 			h.fail(err)
@@ -167,8 +174,8 @@ func (h *Host) finishReplica(header snapshotHeader, machine StateMachine, err er
 	return result
 }
 
-func (g *Group) requestInstall(state AppliedState, staged StagedSnapshot) <-chan error {
-	request := &installRequest{state, staged, make(chan error, 1)}
+func (g *Group) requestInstall(header snapshotHeader, staged StagedSnapshot) <-chan error {
+	request := &installRequest{header, staged, make(chan error, 1)}
 	g.mutex.Lock()
 	err := g.stopErr
 	if err == nil {
@@ -191,6 +198,9 @@ func (g *Group) installSnapshot(request *installRequest) error {
 	g.mutex.Unlock()
 	machine, state := g.applier.machine, g.applied
 	err := g.host.log.Sync()
+	if err == nil {
+		err = storeSenderTerm(g.log, request.senderTerm)
+	}
 	_, isInstalled := request.staged.(installedSnapshot)
 	if err != nil || (!isInstalled && (request.state.Index <= state.Index || g.containsEntry(request.state))) {
 		request.staged.Discard()
@@ -218,7 +228,8 @@ func (g *Group) installSnapshot(request *installRequest) error {
 }
 
 // storeCommit keeps an earlier term's leader from replacing the entries through index,
-// which the snapshot's sender counts as acknowledged. The group must have no pending write.
+// which the snapshot's sender counts as acknowledged. A sender of release 0.2.0 gives
+// no term that would do so. The group must have no pending write.
 func (g *Group) storeCommit(index uint64) error {
 	stored := g.log.GetState()
 	stored.Commit = max(stored.Commit, index)

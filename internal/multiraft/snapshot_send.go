@@ -119,7 +119,8 @@ func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, member M
 		return 0, fmt.Errorf("open the snapshot: %w", err)
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
-	header := snapshotHeader{g.id, member.ReplicaID, snapshot.GetState()}
+	// A term is stored before what it commits is applied, so it must be read after OpenSnapshot.
+	header := snapshotHeader{g.id, member.ReplicaID, snapshot.GetState(), g.log.GetState().Term}
 	if header.state.findReplica(member.ReplicaID).ReplicaID == 0 {
 		machine.RequestFlush()
 		return 0, fmt.Errorf("the snapshot at index %d predates replica %d", header.state.Index, member.ReplicaID)
@@ -128,7 +129,7 @@ func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, member M
 	defer cancel()
 	timeout := time.AfterFunc(snapshotStallTimeout, cancel)
 	defer timeout.Stop()
-	stream, err := g.host.openStream(ctx, member.Node, snapshotMethod)
+	stream, err := g.host.openStream(appendSenderTerm(ctx, header.senderTerm), member.Node, snapshotMethod)
 	if err != nil {
 		return 0, err
 	}
