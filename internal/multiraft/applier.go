@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -126,6 +127,9 @@ func (g *Group) runApplierWork() error {
 		// The restarted Raft state machine delivers the queued entries again.
 		err := g.installSnapshot(install)
 		install.result <- err
+		if errors.Is(err, errFenced) {
+			return nil // The node's other groups keep running.
+		}
 		return err
 	}
 	if err := g.applyQueue(queue); err != nil {

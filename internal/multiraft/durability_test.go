@@ -28,7 +28,7 @@ func startScriptedFollower(t *testing.T, tickInterval time.Duration) *cluster {
 	c := newCluster(t)
 	c.configure = func(_ nodeID, config *Config) { config.TickInterval = tickInterval }
 	c.start(1)
-	c.createReplica(1, testGroup, NewInitialState([]nodeID{1, 2, 3, 4, 5}))
+	c.createReplica(1, testGroup, fiveVoterState)
 	c.injectAppend(2, initialEntry, earlyEntry, "early", initialIndex)
 	require.NoError(t, c.getProcess(1).host.log.Sync())
 	return c
@@ -95,6 +95,29 @@ func TestUnneededSnapshotCommitsItsEntry(t *testing.T) {
 	c.injectMessage(2, committingEntry.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: &earlyEntry.Index})
 	c.waitForApplyTicks()
 	require.NotContains(t, c.getProcess(1).getMachine().getData().Values, "conflicting")
+}
+
+// A fenced replica may hold the only copy of acknowledged writes.
+func TestFencedReplicaDiscardsAQueuedSnapshot(t *testing.T) {
+	c := startScriptedFollower(t, time.Hour)
+	p, g := c.getProcess(1), c.getGroup(1)
+	machine, state := p.getMachine(), fiveVoterState
+	state.Index, state.Term = conflictingEntry.Index+1, conflictingEntry.Term
+	machine.applyMutex.Lock()
+	c.injectMessage(2, earlyEntry.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: &earlyEntry.Index})
+	c.waitUntil("the applier dequeues the entry", func() (isQueueEmpty bool) {
+		g.applier.wake()
+		g.step(func() { isQueueEmpty = len(g.applier.queue) == 0 })
+		return isQueueEmpty
+	})
+	result := g.requestInstall(snapshotHeader{state: state}, stagedList{p, testGroup, machineData{state, []string{"conflicting"}}})
+	c.injectAppend(3, initialEntry, conflictingEntry, "conflicting", initialIndex)
+	machine.applyMutex.Unlock()
+
+	err := <-result
+	require.True(t, g.GetStatus().IsFenced)
+	require.Equal(t, []string{"early"}, p.getMachine().getData().Values)
+	require.ErrorIs(t, err, errFenced)
 }
 
 // On a slow disk, one more sync could outlast the election timeout.

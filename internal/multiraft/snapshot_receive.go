@@ -191,11 +191,16 @@ func (g *Group) requestInstall(header snapshotHeader, staged StagedSnapshot) <-c
 }
 
 // installSnapshot suspends Raft, moves the state machine ahead, and then
-// restarts Raft in the same way as after a crash.
+// restarts Raft in the same way as after a crash. It returns errFenced, and keeps
+// the data, if the replica was fenced while request was queued.
 func (g *Group) installSnapshot(request *installRequest) error {
 	g.mutex.Lock()
 	g.suspendLocked()
 	g.mutex.Unlock()
+	if g.GetStatus().IsFenced {
+		request.staged.Discard()
+		return errFenced
+	}
 	machine, state := g.applier.machine, g.applied
 	err := g.host.log.Sync()
 	if err == nil {
