@@ -106,7 +106,43 @@ Left:
 
 - A snapshot does not carry its sender's term. If it ends before that term's first entry, a deposed leader that reaches the new replica
   before the next heartbeat can fence it. The replica stops and answers nothing. A fix needs a new wire format.
-  An existing replica that discards the snapshot can be fenced in the same way.
+  An existing replica that discards the snapshot can be fenced in the same way. Since fixed, as fault 23.
 - Nothing detects or repairs a membership that fault 15 has already stored, short of a snapshot.
 - A file-by-file copy of a running node can pair an older manifest with a newer checksum, which is reported as corruption. That copy does lack flushed results.
 - A scan that needs the whole scan budget makes other scans wait, and then fail with `OVERLOADED`, while it runs.
+
+## The term of a snapshot's sender
+
+Both faults were shown with scripted messages, not by a seed. Each test case failed in 20 of 20 runs before its fix.
+
+| | fault | fix | test |
+|---|---|---|---|
+| 23 | A snapshot ended at an entry of term 2 that term 4 had committed. The recipient stayed in term 2, so an append from the deposed leader of term 3 **fenced a healthy replica**, whether the snapshot created it, replaced its data or was discarded. | The transfer carries the sender's stored term, read after the snapshot is opened. The recipient stores it before it installs or commits anything. | `TestDeposedLeaderDoesNotFenceASnapshotRecipient` |
+| 24 | A replica that was fenced while a snapshot waited for its applier still installed it, which **replaced the data that a fence preserves**. | It discards the snapshot. | `TestFencedReplicaDiscardsAQueuedSnapshot` |
+
+The first test also fails if the term is read before the snapshot is opened, or stored after the install.
+A snapshot from a lower term is still accepted, because it holds only committed state. It changes neither the term nor the vote.
+
+Only the last option was built.
+
+| option for fault 23 | outcome |
+|---|---|
+| Another field in the stream's first message | 0.2.0 refuses trailing bytes there. |
+| A second gRPC method, with a fallback | Needs two methods and a second attempt, and protects no more transfers. |
+| Use the term of the last heartbeat | Needs no wire change, but a transfer can outlive that term, and a crash can lose it. |
+| Optional gRPC metadata | Chosen. 0.2.0 ignores it, and its absence means term 0. |
+
+A cluster of three processes and three shards, with 21,000 to 25,300 records, mixed this code with 0.2.0 (9d7d1e6). In each row,
+the recipient installed a snapshot of every shard, and `verify` passed with the expected record count.
+
+| senders | recipient | its data directory |
+|---|---|---|
+| 0.2.0 | 0.3.0 | emptied |
+| 0.2.0 | 0.3.0 | behind the truncated Raft log |
+| 0.3.0 | 0.2.0 | emptied |
+| 0.3.0 | 0.2.0 | behind the truncated Raft log |
+| 0.3.0 | 0.3.0 | emptied |
+
+With both fixes, `TestRandomStallsBeforePowerLoss` passed seeds 100,001 to 105,000, the package passed 10 runs with `-race`, and the short set of `test/faults` passed.
+
+Left: fault 23 remains possible in a transfer to or from a 0.2.0 node.
