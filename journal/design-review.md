@@ -116,5 +116,4 @@ The procedures of `docs/operations.md` ran on three local nodes. The product nee
 
 - `client/write.go` and `coordinator/write.go` both convert a put, patch or delete to an operation.
 - `client/endpoint.go` holds the endpoint and the pool, and `httpapi/rpc_routes.go` the routes and their parsers.
-- `export` recognizes an unfinished restore by the text of a status warning.
 - A Parquet export that is killed between its last two deletions leaves a partial file, which the next export asks the user to delete.
