@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -28,6 +29,24 @@ func startWithStageHook(t *testing.T, hook func() error) *cluster {
 	return c
 }
 
+const markerValue = "marker"
+
+// writeOnce commits value exactly once. write repeats a proposal whose outcome is unknown,
+// and on a starved machine each copy of a large value can cause the next election.
+// The group should have two voters: more can elect a leader without value every time.
+func (c *cluster) writeOnce(value string) {
+	c.t.Helper()
+	c.waitUntil("the value is committed", func() bool {
+		leader := c.waitForLeader()
+		_, err := proposeAndWait(c.getGroup(leader), value)
+		if !errors.Is(err, ErrOutcomeUnknown) {
+			return err == nil
+		}
+		c.write(markerValue) // The proposal commits before this entry, or never.
+		return slices.Contains(c.read(leader), value)
+	})
+}
+
 func TestRefusedSnapshotIsRetried(t *testing.T) {
 	var attemptCount atomic.Int32
 	c := startWithStageHook(t, func() error {
@@ -37,9 +56,11 @@ func TestRefusedSnapshotIsRetried(t *testing.T) {
 		return nil
 	})
 	value := fmt.Sprintf("%03000000d", 1) // Larger than a stream's window.
-	c.write(value)
+	c.writeOnce(value)
 	c.moveGroup(threeNodes, nil)
-	require.True(t, c.read(3)[0] == value)
+	values := slices.DeleteFunc(slices.Clone(c.read(3)), func(stored string) bool { return stored == markerValue })
+	require.True(t, slices.Equal(values, []string{value}), "node 3 has %d values, expected one intact copy", len(values))
+	require.GreaterOrEqual(t, attemptCount.Load(), int32(3))
 }
 
 func TestLogIsKeptForSnapshotInTransfer(t *testing.T) {
