@@ -118,6 +118,16 @@ func TestFencedReplicaDiscardsAQueuedSnapshot(t *testing.T) {
 	require.True(t, g.GetStatus().IsFenced)
 	require.Equal(t, []string{"early"}, p.getMachine().getData().Values)
 	require.ErrorIs(t, err, errFenced)
+
+	require.NoError(t, p.host.log.Sync())
+	c.crash(1)
+	require.Empty(t, p.failures)
+	c.start(1)
+	c.getProcess(1).host.completeStartupCheck()
+	require.ErrorIs(t, c.getProcess(1).host.deliverSnapshot(c.stageEarlySnapshot()), errFenced)
+	require.Zero(t, c.getProcess(1).installCount.Load())
+	_, last := c.getGroup(1).log.GetBounds()
+	require.Equal(t, earlyEntry, last)
 }
 
 // On a slow disk, one more sync could outlast the election timeout.
