@@ -146,3 +146,41 @@ the recipient installed a snapshot of every shard, and `verify` passed with the 
 With both fixes, `TestRandomStallsBeforePowerLoss` passed seeds 100,001 to 105,000, the package passed 10 runs with `-race`, and the short set of `test/faults` passed.
 
 Left: fault 23 remains possible in a transfer to or from a 0.2.0 node.
+
+### Review of faults 23 and 24
+
+A model that wrote neither fix found no fault in them.
+
+| suspicion | why it does not hold | test |
+|---|---|---|
+| The sender's term overwrites a queued vote | The install suspends Raft and syncs the log before it reads the stored state. | `TestVoteQueuedBeforeInstallIsKept`, which fails without that sync |
+| A group that starts during `Install` loses the term or its vote | The term is stored first, under the creation mutex, and an equal term changes nothing. | `TestVoteOfAGroupStartedDuringInstallIsKept` |
+| A fenced replica stops its node, or accepts a snapshot after a restart | The applier does not report `errFenced`, and the fence is stored. | `TestFencedReplicaDiscardsAQueuedSnapshot` |
+| Storing the term hides a restored disk | It raises only the counter of the new epoch, and a witnessed stamp names its own epoch. | Judged by reading |
+
+## A timeout of `TestRefusedSnapshotIsRetried`
+
+It failed once with `-race` at a load average of 280: the learner had no replica after 30 s. The test was wrong.
+On a starved machine, a 3 MB entry delays heartbeats past the tests' 100 ms election timeout. The proposal's outcome is then unknown,
+and the test repeated it. In four traced failures it had committed 9 to 12 copies. Each of the two refused attempts took 5 to 11 s,
+because the test's state machine encodes all of its JSON before it writes, and the third was in progress at the timeout.
+The test now learns the outcome from a later entry, and requires exactly one copy.
+
+Sixteen race-enabled processes with `GOMAXPROCS=32`, half of each version, shared 8 cores of a loaded VM with 25 to 100 busy loops:
+
+| test | runs | timed out in the transfer | timed out in the write |
+|---|---|---|---|
+| old | 32 | 10 | 19 |
+| new | 32 | 0 | 0 |
+
+The new test fails if a transfer is not retried, either slot leaks, a chunk is lost, or frames above 2 MiB are skipped.
+
+Wrong guesses:
+
+- That skipped frames were the cause. After 78d7a9c, the old test still failed in 7 of 8 runs.
+- That a group which committed nothing for 30 s was stuck. The retries added entries as fast as they were replicated.
+  Without new proposals, a backlog of eight such entries committed in 8 of 8 starved runs, at about one entry per term.
+- That `TestProposalErrors` should commit its 4 MiB command in the same way. That timed out in 8 of 8 starved runs, in which the
+  original passed: with three voters, each election discarded the entry.
+
+Left: heartbeats share a stream and the group's mutex with appends, so an append that takes longer than the election timeout costs an election.
