@@ -54,6 +54,21 @@ func TestWriteSendsOneCallPerLeader(t *testing.T) {
 		require.Len(t, calls[node][0].Writes, 2)
 	}
 	f.change(func(data *fakeData) { require.EqualValues(t, 400, data.version) })
+	require.Zero(t, f.budget.Used(), "a write's reservation outlived it")
+}
+
+func TestRefusedWriteIsRetriedWithoutAKey(t *testing.T) {
+	f, attemptCount := newFixture(t, 1), 0
+	f.change(func(data *fakeData) {
+		data.refuse = func(transport.NodeID, *fakeShard) *apierror.Error {
+			if attemptCount++; attemptCount > 1 {
+				return nil
+			}
+			return apierror.New(apierror.Unavailable, "injected")
+		}
+	})
+	f.mustWrite(newPut("a", 1))
+	require.Len(t, takeCalls[*peerpb.WriteRequest](f)[1], 2)
 }
 
 func TestWriteKeepsOrderAndOrdinalsAcrossChunks(t *testing.T) {
