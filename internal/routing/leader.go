@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/apierror"
@@ -24,6 +25,8 @@ const (
 	leaderCallTimeout   = 5 * time.Second
 	// leaderIdleInterval without a reply makes a leader's liveness doubtful.
 	leaderIdleInterval = 250 * time.Millisecond
+	// formerLeaderTimeout is how long a call that cannot be repeated outlasts its node's leadership.
+	formerLeaderTimeout = time.Second
 )
 
 // LeaderCall is one call to the node that leads Shards.
@@ -51,17 +54,23 @@ func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(cont
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	health := r.getHealth(node)
+	var isSent atomic.Bool
 	timer := time.AfterFunc(leaderCheckDelay, func() {
 		r.waitForOtherRoute(callContext, call, relay != 0)
+		// A leader that handed over its shards still reports the results of the entries that it logged.
+		if !call.Repeatable && isSent.Load() && !health.failedProbe.Load() {
+			concurrent.Sleep(callContext, formerLeaderTimeout)
+		}
 		cancel()
 	})
 	defer timer.Stop()
 	// A call to a paused node has an unknown outcome. If it cannot be repeated, a
 	// probe takes that risk in its place.
-	health := r.getHealth(node)
 	if !call.Repeatable && node != r.self && health.lastLeaderReply.getAge() > leaderIdleInterval && !r.probeLeader(callContext, node, relay != 0, client) {
 		return apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond", r.GetTable().GetNodeName(node))
 	}
+	isSent.Store(true)
 	err := send(callContext, client)
 	if err == nil {
 		health.lastLeaderReply.setToNow()
