@@ -20,6 +20,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
 )
@@ -106,14 +107,17 @@ func (b *Builder) Close() {
 // supervise replaces the index after every failure. The base store is intact,
 // so a failure costs only time.
 func (b *Builder) supervise(ctx context.Context) {
-	useCheckpoint := true
+	useCheckpoint, wasExhausted := true, false
 	for isFirstRun := true; ; isFirstRun = false {
 		start := time.Now()
 		err := b.runUntilFailure(ctx, useCheckpoint)
 		if ctx.Err() != nil {
 			return
 		}
-		useCheckpoint = isFirstRun || time.Since(start) >= stableRunDuration
+		// The replay after a checkpoint may exhaust the memory in every run, however long it takes.
+		isExhausted := errors.Is(err, memory.ErrExhausted)
+		useCheckpoint = (isFirstRun || time.Since(start) >= stableRunDuration) && (!isExhausted || !wasExhausted)
+		wasExhausted = isExhausted
 		b.config.Logger.Error("the index builder failed, and replaces its index", "error", err, "use_checkpoint", useCheckpoint)
 		if !concurrent.Sleep(ctx, restartDelay) {
 			return

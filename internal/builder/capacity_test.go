@@ -93,3 +93,33 @@ func TestFullIndexRecoversFromItsCheckpoint(t *testing.T) {
 	require.NotSame(t, fragmented, replacement)
 	require.False(t, node.feeds[0].GetProgress().IndexFull)
 }
+
+// The replay gives all memory to keywords, and no pass fails, because the kept records fit.
+func TestExhaustedIndexRegainsCapacityAfterDeletes(t *testing.T) {
+	const budgetBytes, keptCount, deletedCount = 4 << 20, 2_000, 24_000
+	fs := vfs.NewMem()
+	node := startNode(t, fs)
+	node.waitUntilIndexed()
+	var puts, deletes []record.Operation
+	for number := range keptCount + deletedCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+		put.Embedding = put.Embedding.AppendValues([]float32{100, float32(number % 50), 0, 0, 0, 0, 0, 0})
+		if puts = append(puts, put); number >= keptCount {
+			deletes = append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+		}
+	}
+	node.applyInBatches(puts[:keptCount])
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	node.applyInBatches(slices.Concat(puts[keptCount:], deletes))
+	require.NoError(t, node.store.Flush())
+	node.close()
+
+	node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	defer node.close()
+	require.Eventually(t, func() bool {
+		return node.feeds[0].GetProgress().Ready && node.builder.GetIndexStats().RecordCapacity > keptCount
+	}, waitTimeout, time.Millisecond)
+	node.requireConsistent()
+}

@@ -143,6 +143,11 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 			return true, r.reconcileFeed(feed, from)
 		}
 	}
+	if isOvercommitted(r.index.GetStats()) {
+		if err := r.checkFragmentation(); err != nil {
+			return false, err
+		}
+	}
 	return r.advanceBackfill()
 }
 
@@ -155,7 +160,7 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 	isDone, err := r.advanceReconciliation(from.reconciliation)
 	switch {
 	case isDone:
-		if stats := r.index.GetStats(); feed.GetProgress().IndexFull && stats.RowCount >= stats.RecordCapacity {
+		if stats := r.index.GetStats(); feed.GetProgress().IndexFull && stats.RowCount >= stats.RecordCapacity || isOvercommitted(stats) {
 			err = r.checkFragmentation()
 		}
 		if err == nil {
@@ -166,6 +171,12 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 		err = r.checkFragmentation()
 	}
 	return err
+}
+
+// isOvercommitted reports whether creates are refused and no memory is unassigned. Admission
+// prevents that, but a load or replay under a lower limit does not. It ignores a capacity of 0.
+func isOvercommitted(stats index.Stats) bool {
+	return stats.RecordCapacity > 0 && stats.RowCount >= stats.RecordCapacity && stats.KeywordBytesAvailable == stats.FreeKeywordBytes
 }
 
 // checkFragmentation fails a full index that holds much memory for deleted

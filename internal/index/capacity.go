@@ -52,6 +52,10 @@ func (x *Index) GetStats() Stats {
 		stats.SpareSlotCount = x.countSpareSlots(graph, stats.RecordCapacity)
 		chargedBytes, freeBytes := x.table.GetKeywordBytes()
 		stats.FreeKeywordBytes = freeBytes
+		if rowLimit := x.table.GetRowLimit(); stats.RecordCapacity < rowLimit {
+			// Keywords have taken the reserve. For allocated rows, deleted keywords count toward it.
+			stats.RecordCapacity = max(stats.RecordCapacity, min(rowLimit, x.countFittingRecords(graph, max(0, stats.KeywordReserveBytes-freeBytes))))
+		}
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.config.Budget.Limit()-chargedBytes-x.estimateBytes(stats.RowCount, graph))
 		return nil
 	})
@@ -87,11 +91,15 @@ func (x *Index) getKeywordReserveBytes() int64 {
 	return min(maxKeywordReserveBytes, x.config.Budget.Limit()/32)
 }
 
-func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
+// countFittingRecords returns the number of records that leave reserveBytes of the budget.
+func (x *Index) countFittingRecords(graph hnsw.Stats, reserveBytes int64) int {
 	keywordBytes, _ := x.table.GetKeywordBytes()
-	available := x.config.Budget.Limit() - keywordBytes - x.getKeywordReserveBytes()
-	capacity := sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool { return x.estimateBytes(count+1, graph) > available })
-	if capacity > 0 {
+	available := x.config.Budget.Limit() - keywordBytes - reserveBytes
+	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool { return x.estimateBytes(count+1, graph) > available })
+}
+
+func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
+	if capacity := x.countFittingRecords(graph, x.getKeywordReserveBytes()); capacity > 0 {
 		return capacity
 	}
 	// Keywords have taken the reserve, but allocated rows and slots stay usable.
