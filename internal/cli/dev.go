@@ -88,7 +88,7 @@ func (c *devCommand) prepareCluster(ctx context.Context, streams *streams, clust
 		return err
 	}
 	if c.Sample {
-		if err := loadSample(ctx, connection, status.GetSchema()); err != nil {
+		if err := loadSample(ctx, connection, cluster.GetEndpoints(), status.GetSchema()); err != nil {
 			return fmt.Errorf("load the sample: %w", err)
 		}
 	}

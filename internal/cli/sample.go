@@ -88,7 +88,7 @@ func generateListings(count, dimensions int, now time.Time) []sampleListing {
 
 // loadSample creates the sample listings that are absent, with the fields that
 // schema declares, and returns when they are searchable.
-func loadSample(ctx context.Context, connection *client.Client, schema *lagboundv1.Schema) error {
+func loadSample(ctx context.Context, connection *client.Client, endpoints []string, schema *lagboundv1.Schema) error {
 	request := &lagboundv1.WriteRequest{}
 	for _, listing := range generateListings(sampleListingCount, int(schema.GetDimensions()), time.Now()) {
 		maps.DeleteFunc(listing.fields, func(name string, _ *lagboundv1.Value) bool {
@@ -108,6 +108,21 @@ func loadSample(ctx context.Context, connection *client.Client, schema *lagbound
 			return err
 		}
 	}
+	for _, endpoint := range endpoints {
+		if err := waitForIndexes(ctx, endpoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForIndexes returns when the replicas that endpoint queries have indexed every acknowledged write.
+func waitForIndexes(ctx context.Context, endpoint string) error {
+	connection, err := client.New(client.Config{Endpoints: []string{endpoint}, DisableRouting: true})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
 	_, err = connection.Count(ctx, &lagboundv1.CountRequest{Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
 	return err
 }
