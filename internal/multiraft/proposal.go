@@ -11,7 +11,7 @@ import (
 
 // proposalGraceTicks is how long a former leader waits to learn the outcome of
 // its proposals from the next leader.
-const proposalGraceTicks = 6
+const proposalGraceTicks = 2 * electionTicks
 
 var (
 	errTransferring = fmt.Errorf("%w: the leadership is being transferred", ErrDropped)
