@@ -123,3 +123,30 @@ func TestExhaustedIndexRegainsCapacityAfterDeletes(t *testing.T) {
 	}, waitTimeout, time.Millisecond)
 	node.requireConsistent()
 }
+
+// All replicas reach this state together, so a replacement would leave none to answer queries.
+func TestIndexThatFillsWhileServingIsNotReplaced(t *testing.T) {
+	const budgetBytes, keywordCount = 4 << 20, 1_000
+	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, budgetBytes)
+	defer node.close()
+	node.waitUntilIndexed()
+	epoch := node.feeds[0].GetProgress().Epoch
+	var puts, deletes []record.Operation
+	for number := range node.builder.GetIndexStats().RecordCapacity + keywordCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		if number < keywordCount {
+			put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+			deletes = append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+		}
+		puts = append(puts, put)
+	}
+	for _, operations := range [][]record.Operation{puts, deletes, puts[len(puts)-1:]} {
+		node.applyInBatches(operations)
+		node.waitUntilIndexed()
+	}
+	require.Equal(t, epoch, node.feeds[0].GetProgress().Epoch)
+	stats := node.builder.GetIndexStats()
+	require.GreaterOrEqual(t, stats.RowCount, stats.RecordCapacity)
+	require.Equal(t, stats.FreeKeywordBytes, stats.KeywordBytesAvailable)
+	require.Greater(t, stats.FreeKeywordBytes, int64(budgetBytes/64))
+}

@@ -143,7 +143,7 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 			return true, r.reconcileFeed(feed, from)
 		}
 	}
-	if isOvercommitted(r.index.GetStats()) {
+	if r.isOvercommitted() {
 		if err := r.checkFragmentation(); err != nil {
 			return false, err
 		}
@@ -160,7 +160,7 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 	isDone, err := r.advanceReconciliation(from.reconciliation)
 	switch {
 	case isDone:
-		if stats := r.index.GetStats(); feed.GetProgress().IndexFull && stats.RowCount >= stats.RecordCapacity || isOvercommitted(stats) {
+		if stats := r.index.GetStats(); feed.GetProgress().IndexFull && stats.RowCount >= stats.RecordCapacity || r.isOvercommitted() {
 			err = r.checkFragmentation()
 		}
 		if err == nil {
@@ -173,10 +173,17 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 	return err
 }
 
-// isOvercommitted reports whether creates are refused and no memory is unassigned. Admission
-// prevents that, but a load or replay under a lower limit does not. It ignores a capacity of 0.
-func isOvercommitted(stats index.Stats) bool {
-	return stats.RecordCapacity > 0 && stats.RowCount >= stats.RecordCapacity && stats.KeywordBytesAvailable == stats.FreeKeywordBytes
+// isOvercommitted reports whether creates are refused after a catch-up that assigned all memory,
+// as under a lower limit. It ignores an index that filled while serving, because every
+// replica would be replaced at once.
+func (r *run) isOvercommitted() bool {
+	if !r.catchUp.isActive && !r.isFilledByCatchUp {
+		return false
+	}
+	stats := r.index.GetStats()
+	isAllAssigned := stats.KeywordBytesAvailable == stats.FreeKeywordBytes
+	r.isFilledByCatchUp = r.isFilledByCatchUp || isAllAssigned
+	return isAllAssigned && stats.RecordCapacity > 0 && stats.RowCount >= stats.RecordCapacity
 }
 
 // checkFragmentation fails a full index that holds much memory for deleted

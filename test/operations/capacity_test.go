@@ -16,6 +16,13 @@ import (
 )
 
 func TestDeletesRecoverFromALowerMemoryLimit(t *testing.T) {
+	// A checkpoint of 4,150 records fits the lower limit, and the replay after it does not.
+	for _, checkpointedCount := range []int{0, 4150} {
+		t.Run(fmt.Sprint("checkpointed-", checkpointedCount), func(t *testing.T) { checkRecoveryByDeletes(t, checkpointedCount) })
+	}
+}
+
+func checkRecoveryByDeletes(t *testing.T, checkpointedCount int) {
 	// Long distinct keywords make few records exceed the smallest limit.
 	const fieldCount, recordCount, keptCount, batchSize = 12, 7_000, 3_000, 50
 	schema := &lagboundv1.Schema{Dimensions: 2, Fields: map[string]string{}}
@@ -42,7 +49,14 @@ func TestDeletesRecoverFromALowerMemoryLimit(t *testing.T) {
 			c.writeAll(request)
 		}
 	}
-	writeRange(lagboundv1.OperationKind_OPERATION_KIND_PUT, 0, recordCount)
+	if checkpointedCount > 0 {
+		writeRange(lagboundv1.OperationKind_OPERATION_KIND_PUT, 0, checkpointedCount)
+		c.requireHealthy(checkpointedCount)
+		require.NoError(t, c.Stop(newContext(t)))
+		require.NoError(t, c.StartNodes())
+		require.NoError(t, c.WaitUntilReady(newContext(t)))
+	}
+	writeRange(lagboundv1.OperationKind_OPERATION_KIND_PUT, checkpointedCount, recordCount)
 	for _, node := range c.nodes {
 		node.Kill()
 		node.MemoryLimit = memory.MinLimit
