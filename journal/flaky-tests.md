@@ -1,0 +1,32 @@
+# Tests that failed under CPU starvation
+
+CI failed once in `TestBoundedResultsAreCurrentAndReplaceDeletedCandidates`: after an edit of a search's first result, another record was
+first. That looked like a lost pending edit. In fact the second answer was exact, and the first lacked puts that were under 2 s old.
+All tests were then repeated on a 32-core AMD EPYC VM, at load averages of up to 420. Counts are failures of runs, under uneven load.
+A model that had not written a test's change checked it, with planted bugs or by reading.
+
+## Faults of the product
+
+| symptom | cause and fix | before | after |
+|---|---|---|---|
+| Creates stayed refused after a lower `--memory-limit` and deletes. | The replay gave all memory to keywords, and no pass failed, so nothing replaced the index. It is now replaced. | 3 of 29; 51 of 51 from a checkpoint | 0 of 96, each with both cases |
+| A rolling restart gave `OUTCOME_UNKNOWN` for writes without a key. | The call was canceled once a new leader was known, and the former leader gave up after 300 ms. Both now wait 1 s. The second change was not measured alone. | 5 of 373 | 0 of 467 |
+| Bounded queries lacked listings right after `dev --sample`. | It waited for one replica of each shard. It now asks every node. Checked by a script, not by a committed test. | 10 of 20 | 0 of 20 |
+| `TestStalledFramesDoNotBlockOtherStreams` timed out. | `semaphore.Acquire` fails after its context ends, even if the bytes are free, so a descheduled receiver skipped its frame. A unit test shows that fault; that it caused this failure is inferred. | once | none |
+
+The first index fix replaced any full index without unassigned memory. A test without admission control showed that it also replaced
+one that had filled while serving, which all replicas would do together. The trigger now needs a catch-up to have filled the index.
+
+## Faults of the tests
+
+| test | wrong assumption | before | after |
+|---|---|---|---|
+| `TestBoundedResultsAreCurrentAndReplaceDeletedCandidates` | A strong count brings every replica's index up to date. | 58 of 400 | 0 of 400 |
+| `TestPagingReturnsEachUnchangedRecordOnce` | The same. Measured with a slowed builder. | 17 of 77 | 0 of 64 |
+| `TestRefusedSnapshotIsRetried` | A 3 MB value is committed once: see [library-contracts.md](library-contracts.md). | 29 of 32 | 0 of 32 |
+| `TestReturningWitnessOfARestoredDiskIsFenced` | The witness always has the lower term. | once | 0 of 196 |
+| `TestWriteSendsOneCallPerLeader` | A deposed leader answers within 200 ms. | once, and with an injected delay | none |
+| The coordinator tests' leak check | A hedge that lost ends before its request returns. | once | none |
+| `TestUnreachableClusterEndsRetries` | No other test takes a closed port. This cause is inferred. | once | none |
+
+With six planted bugs, 50 runs each, the first test failed 292 of 300 runs after its change, and 294 before, false failures included.
