@@ -17,6 +17,10 @@ A model that had not written a test's change checked it, with planted bugs or by
 The first index fix replaced any full index without unassigned memory. A test without admission control showed that it also replaced
 one that had filled while serving, which all replicas would do together. The trigger now needs a catch-up to have filled the index.
 
+The longer waits did not slow a failover. In four alternated pairs of `bench` runs, with three 4-core nodes at 40,000 changes a second and a
+leader that was paused, cut off and killed, the longest write outage was 1,019 to 1,071 ms at 5e8d37f and 1,020 to 1,084 ms at 7f8bf8b.
+A change cost 129 to 159 and 121 to 144 µs of CPU, and 0.6 to 1.6% and 0.5 to 1.2% of the writes were refused or unsent.
+
 ## Faults of the tests
 
 | test | wrong assumption | before | after |
