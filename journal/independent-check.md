@@ -147,3 +147,29 @@ Two bugs were planted in a split, and seed 1 detected each: a child without its 
 
 One run of 24 minutes, which is not a committed test, checked the lifetime of idempotency keys through 50 faults, among them two joins with splits and
 a decommission. All 9,408 batches that were repeated after 595 s returned their first results. All 5,646 that were repeated after 17 minutes applied again.
+
+## Third check
+
+A third model that wrote none of the code repeated the runs at commit 7f8bf8b, once each.
+
+| test | seeds | result |
+|---|---|---|
+| `TestSeededSchedules` | 40001 to 40200 | passed |
+| The rest of the long set | 41001 to 41030 | passed, and detected all 7 planted bugs |
+| `TestExternalCluster`, on six 2-core VMs for 3 or 4 minutes | 65 and 68 | passed |
+| The same | 66 and 67 | failed: the feed check timed out on 3 and 2 ids, and reported nothing else |
+
+Each external run had 4 power losses of all nodes and 2 or 4 of one, 4 partitions, 2 pauses, slow disks, a join, 3 decommissions,
+and 6 or 7 starts on an emptied directory. Together they acknowledged 657,827 writes and installed 146 shard snapshots.
+No node logged an error, a panic or a fenced replica.
+
+**The timeouts were the checker's.** Each change of a feed page is a step at the same instant. With about 25 simultaneous steps of one id,
+a backtrack tries all their subsets. With one step for each page, both saved histories pass the whole check.
+
+A review of the capacity fixes reproduced two faults at that commit. Both need a restart with a lower `--memory-limit`, and
+records that fit it but exceed its record capacity, here because most or all lack embeddings. Each record had a unique keyword.
+
+- If the restart rebuilt the indexes, later deletes replace the index of every replica at once. At 512 MiB and 1,500,000 records,
+  a query got `UNAVAILABLE` after 3 s with no node failed. Before c5f8c98, the slowest took 11 ms.
+- If it loaded current checkpoints, deletes do not restore the capacity. At 128 MiB, 30,000 remaining records of 210,000 left a capacity
+  of 3,828, and 934 before c5f8c98. Another restart gave 114,688.
