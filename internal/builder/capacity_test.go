@@ -125,12 +125,17 @@ func TestExhaustedIndexRegainsCapacityAfterDeletes(t *testing.T) {
 }
 
 // All replicas reach this state together, so a replacement would leave none to answer queries.
-func TestIndexThatFillsWhileServingIsNotReplaced(t *testing.T) {
+func TestDeletesDoNotReplaceAServingIndex(t *testing.T) {
+	t.Run("filled while serving", func(t *testing.T) { checkServingIndexIsKept(t, false) })
+	t.Run("filled by a catch-up", func(t *testing.T) { checkServingIndexIsKept(t, true) })
+}
+
+func checkServingIndexIsKept(t *testing.T, restarts bool) {
 	const budgetBytes, keywordCount = 4 << 20, 1_000
-	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, budgetBytes)
-	defer node.close()
+	fs := vfs.NewMem()
+	node := startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	defer func() { node.close() }()
 	node.waitUntilIndexed()
-	epoch := node.feeds[0].GetProgress().Epoch
 	var puts, deletes []record.Operation
 	for number := range node.builder.GetIndexStats().RecordCapacity + keywordCount {
 		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
@@ -140,7 +145,16 @@ func TestIndexThatFillsWhileServingIsNotReplaced(t *testing.T) {
 		}
 		puts = append(puts, put)
 	}
-	for _, operations := range [][]record.Operation{puts, deletes, puts[len(puts)-1:]} {
+	node.applyInBatches(puts)
+	if restarts {
+		require.NoError(t, node.store.Flush())
+		node.close()
+		node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	}
+	node.waitUntilIndexed()
+	epoch := node.feeds[0].GetProgress().Epoch
+	// The repeated puts make the builder finish a turn before and after the deletes.
+	for _, operations := range [][]record.Operation{puts[len(puts)-1:], deletes, puts[len(puts)-1:]} {
 		node.applyInBatches(operations)
 		node.waitUntilIndexed()
 	}

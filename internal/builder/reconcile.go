@@ -173,17 +173,15 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 	return err
 }
 
-// isOvercommitted reports whether creates are refused after a catch-up that assigned all memory,
-// as under a lower limit. It ignores an index that filled while serving, because every
-// replica would be replaced at once.
+// isOvercommitted reports whether a catch-up has assigned all memory and left no room for creates,
+// as under a lower limit. It is false after the catch-up, because the same deletes
+// would then replace every replica's serving index at once.
 func (r *run) isOvercommitted() bool {
-	if !r.catchUp.isActive && !r.isFilledByCatchUp {
+	if !r.catchUp.isActive {
 		return false
 	}
 	stats := r.index.GetStats()
-	isAllAssigned := stats.KeywordBytesAvailable == stats.FreeKeywordBytes
-	r.isFilledByCatchUp = r.isFilledByCatchUp || isAllAssigned
-	return isAllAssigned && stats.RecordCapacity > 0 && stats.RowCount >= stats.RecordCapacity
+	return stats.KeywordBytesAvailable == stats.FreeKeywordBytes && stats.RecordCapacity > 0 && stats.RowCount >= stats.RecordCapacity
 }
 
 // checkFragmentation fails a full index that holds much memory for deleted

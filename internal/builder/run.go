@@ -40,8 +40,6 @@ type run struct {
 	background backgroundShare
 	backfill   backfill
 	catchUp    catchUp
-	// isFilledByCatchUp says that the index had no unassigned memory during a catch-up.
-	isFilledByCatchUp bool
 	// busyTime sums the turns that a restart from the checkpoint would repeat.
 	busyTime time.Duration
 
