@@ -153,3 +153,19 @@ func TestFeatureHistories(t *testing.T) {
 		})
 	}
 }
+
+// The search first orders the last write before the read, and then backtracks across the page.
+func TestFeedPageWithManyChangesOfOneID(t *testing.T) {
+	const changeCount = 40
+	require.Empty(t, checkScript(func(s *script) {
+		changes := []Change{{Record: recordA, IsEmbeddingChanged: true}}
+		var call Call
+		for version := uint64(2); version <= changeCount+1; version++ {
+			call = s.addReprice(20, "", version).Attempts[0].Call
+			changes = append(changes, Change{Record: Record{ID: "a", Version: version, Content: Content{Price: 20}}})
+		}
+		call.Start, call.End = call.Start+1, call.End-1
+		s.Reads = append(s.Reads, Read{Call: call, Records: []Record{newRepriced(20, changeCount)}})
+		s.Feeds = append(s.Feeds, &Feed{Pages: []FeedPage{{}, {Call: call, Changes: changes[:changeCount]}}})
+	}))
+}

@@ -17,8 +17,13 @@ func (c *feedCheck) replayChanges() error {
 			return fmt.Errorf("version %d follows version %d", change.Version, previousVersion)
 		}
 		previousVersion = change.Version
-		page := c.feed.Pages[c.pageIndexes[change.Version]]
-		deliveries = append(deliveries, &step{start: page.End, end: page.End, node: page.Node, delivered: &c.changes[i]})
+		// A page is one step, since the search would try every subset of simultaneous steps.
+		if pageIndex := c.pageIndexes[change.Version]; i == 0 || pageIndex != c.pageIndexes[c.changes[i-1].Version] {
+			page := c.feed.Pages[pageIndex]
+			deliveries = append(deliveries, &step{start: page.End, end: page.End, node: page.Node})
+		}
+		last := deliveries[len(deliveries)-1]
+		last.delivered = append(last.delivered, change)
 	}
 	if len(deliveries)+len(c.emptyPages) == 0 || !c.isFromStart() {
 		return nil

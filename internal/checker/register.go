@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -25,8 +26,8 @@ type step struct {
 	observed *Record
 	node     string
 	purge    *Filter
-	// delivered is a change that a feed has returned.
-	delivered *Change
+	// delivered has the id's changes in one page of a feed.
+	delivered []Change
 	// drainedVersion is the last version that a feed returned before an empty page.
 	drainedVersion *uint64
 	// deleteRank numbers the unconditional deletes with unknown outcomes from 1, by start.
@@ -58,8 +59,9 @@ func (r register) apply(s *step) (bool, register) {
 	case s.observed != nil:
 		return r.observe(s.observed)
 	case s.delivered != nil:
-		isCurrent := r.exists && r.mayHaveVersion(s.delivered.Version)
-		return r.version >= s.delivered.Version && (!s.delivered.IsSuperseded || !isCurrent), r
+		return !slices.ContainsFunc(s.delivered, func(change Change) bool {
+			return change.Version > r.version || change.IsSuperseded && r.exists && r.mayHaveVersion(change.Version)
+		}), r
 	case s.purge != nil:
 		if r.exists && s.purge.Matches(&r.content) {
 			return true, register{version: r.version}
