@@ -15,7 +15,9 @@ A model that had not written a test's change checked it, with planted bugs or by
 | `TestStalledFramesDoNotBlockOtherStreams` timed out. | `semaphore.Acquire` fails after its context ends, even if the bytes are free, so a descheduled receiver skipped its frame. A unit test shows that fault; that it caused this failure is inferred. | once | none |
 
 The first index fix replaced any full index without unassigned memory. A test without admission control showed that it also replaced
-one that had filled while serving, which all replicas would do together. The trigger now needs a catch-up to have filled the index.
+one that had filled while serving, which all replicas would do together. The second required that a catch-up had filled the index, and
+[still did so](independent-check.md#third-check). Now only a running catch-up replaces an index, so later deletes need a restart to restore the capacity.
+A complete fix would compact the keyword cells, or replace one replica's index at a time.
 
 The longer waits did not slow a failover. In four alternated pairs of `bench` runs, with three 4-core nodes at 40,000 changes a second and a
 leader that was paused, cut off and killed, the longest write outage was 1,019 to 1,071 ms at 5e8d37f and 1,020 to 1,084 ms at 7f8bf8b.
