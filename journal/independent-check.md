@@ -163,13 +163,26 @@ Each external run had 4 power losses of all nodes and 2 or 4 of one, 4 partition
 and 6 or 7 starts on an emptied directory. Together they acknowledged 657,827 writes and installed 146 shard snapshots.
 No node logged an error, a panic or a fenced replica.
 
-**The timeouts were the checker's.** Each change of a feed page is a step at the same instant. With about 25 simultaneous steps of one id,
-a backtrack tries all their subsets. With one step for each page, both saved histories pass the whole check.
+**The timeouts were the checker's (fixed).** Each change of a feed page was a step at the same instant. With about 25 simultaneous steps of one id,
+a backtrack tried all their subsets. A page is now one step with the same conditions, and both saved histories pass the whole check.
 
 A review of the capacity fixes reproduced two faults at that commit. Both need a restart with a lower `--memory-limit`, and
 records that fit it but exceed its record capacity, here because most or all lack embeddings. Each record had a unique keyword.
 
-- If the restart rebuilt the indexes, later deletes replace the index of every replica at once. At 512 MiB and 1,500,000 records,
+- If the restart rebuilt the indexes, later deletes replaced the index of every replica at once. At 512 MiB and 1,500,000 records,
   a query got `UNAVAILABLE` after 3 s with no node failed. Before c5f8c98, the slowest took 11 ms.
+  Since ff07ce9, an index is replaced for capacity only during a catch-up. In a run by that fix's author, the same case had
+  no replacement and no failure in 1,650 queries, and the slowest took 3.4 ms.
 - If it loaded current checkpoints, deletes do not restore the capacity. At 128 MiB, 30,000 remaining records of 210,000 left a capacity
-  of 3,828, and 934 before c5f8c98. Another restart gave 114,688.
+  of 3,828, and 934 before c5f8c98. Another restart gave 114,688. This fault remains: that author measured the same figures after ff07ce9.
+
+The check was repeated after both fixes, at commit 41bd17f, by a model that wrote none of the code. Each test ran once.
+
+| test | seeds | result |
+|---|---|---|
+| `TestSeededSchedules` | 42001 to 42150 | passed |
+| The rest of the long set | 43001 to 43020 | passed, and detected all 7 planted bugs |
+| `TestExternalCluster`, on six 2-core VMs for 3 or 4 minutes | 69 to 72 | passed |
+
+Each external run had the faults above, with 2 power losses of one node and 5 or 6 starts on an emptied directory.
+Together they acknowledged 678,021 writes. No node logged an error, a panic or a fenced replica.
