@@ -71,10 +71,8 @@ func (x *Index) reserveScratch(ctx context.Context, size int) (int64, error) {
 	budget := x.config.ScanBudget
 	reservedBytes := min(int64(size), budget.Limit())
 	// Even an empty reservation would wait behind earlier ones.
-	if size == 0 || budget.TryReserve(reservedBytes) == nil {
-		return reservedBytes, nil
+	if size == 0 {
+		return 0, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, scratchTimeout)
-	defer cancel()
-	return reservedBytes, budget.Reserve(ctx, reservedBytes)
+	return reservedBytes, budget.Reserve(ctx, reservedBytes, scratchTimeout)
 }

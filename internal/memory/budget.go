@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
 )
 
 // ErrExhausted reports that a reservation does not fit in its budget.
@@ -44,10 +47,9 @@ func (b *Budget) TryReserve(size int64) error {
 }
 
 // Reserve waits in FIFO order until size bytes are available. It returns
-// ErrExhausted if it must wait and ctx ends first, or if size exceeds the limit.
-func (b *Budget) Reserve(ctx context.Context, size int64) error {
-	// Acquire alone would refuse available bytes to a goroutine that was descheduled past its timeout.
-	if size > b.limit || !b.available.TryAcquire(size) && b.available.Acquire(ctx, size) != nil {
+// ErrExhausted if it must wait beyond timeout or the end of ctx, or if size exceeds the limit.
+func (b *Budget) Reserve(ctx context.Context, size int64, timeout time.Duration) error {
+	if size > b.limit || !concurrent.AcquireWithin(ctx, b.available, size, timeout) {
 		return b.newExhaustedError(size)
 	}
 	b.used.Add(size)

@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -11,13 +12,13 @@ func TestBudgetRefusesBeyondItsLimit(t *testing.T) {
 	budget := NewBudget("test", 100)
 	require.NoError(t, budget.TryReserve(60))
 	require.ErrorIs(t, budget.TryReserve(41), ErrExhausted)
-	require.ErrorIs(t, budget.Reserve(t.Context(), 101), ErrExhausted)
+	require.ErrorIs(t, budget.Reserve(t.Context(), 101, time.Hour), ErrExhausted)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, budget.Reserve(canceled, 41), ErrExhausted)
+	require.ErrorIs(t, budget.Reserve(canceled, 41, time.Hour), ErrExhausted)
 
 	go budget.Release(60)
-	require.NoError(t, budget.Reserve(t.Context(), 100))
+	require.NoError(t, budget.Reserve(t.Context(), 100, time.Hour))
 	require.EqualValues(t, 100, budget.Used())
 }
 
@@ -25,7 +26,7 @@ func TestReserveTakesAvailableBytesAfterItsTimeout(t *testing.T) {
 	budget := NewBudget("test", 100)
 	expired, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
-	require.NoError(t, budget.Reserve(expired, 100))
+	require.NoError(t, budget.Reserve(expired, 100, 0))
 	require.EqualValues(t, 100, budget.Used())
 }
 

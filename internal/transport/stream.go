@@ -118,9 +118,7 @@ func (s *Stream) ReceiveOrSkip(budget *memory.Budget, consume func(frame []byte)
 		return s.readBody(size, consume)
 	}
 	charge := computeCharge(budget, size)
-	ctx, cancel := context.WithTimeout(context.Background(), frameBudgetTimeout)
-	defer cancel()
-	if budget.Reserve(ctx, charge) != nil {
+	if budget.Reserve(context.Background(), charge, frameBudgetTimeout) != nil {
 		return s.skipBytes(size)
 	}
 	defer budget.Release(charge)
