@@ -10,7 +10,7 @@ import (
 
 func TestVersionMatchesReleaseFiles(t *testing.T) {
 	for path, pattern := range map[string]string{
-		"../../CHANGELOG.md":                  `(?m)^## (\S+)`,
+		"../../CHANGELOG.md":                  `(?m)^## (\d\S+)`,
 		"../../README.md":                     `lagbound-(\S+)-linux-amd64\.tar\.gz`,
 		"../../clients/python/pyproject.toml": `(?m)^version = "(.*)"`,
 	} {
