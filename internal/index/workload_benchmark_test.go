@@ -1,97 +1,16 @@
 package index
 
 import (
-	"bytes"
-	"flag"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/vector"
 	"github.com/lagbound/lagbound/internal/workload"
 )
-
-var (
-	workloadRowCount   = flag.Int("workload-rows", benchmarkRowCount, "number of listings in BenchmarkWorkload")
-	workloadDimensions = flag.Int("workload-dimensions", 64, "dimensions of the embeddings in BenchmarkWorkload")
-	workloadFashion    = flag.Bool("workload-fashion-mnist", false, "use the images of Fashion-MNIST in BenchmarkWorkload")
-	workloadCheckpoint = flag.String("workload-checkpoint", "", "file in which BenchmarkWorkload caches its index between runs")
-)
-
-// workloadFixture is an index of the listings that `lagbound bench` generates.
-type workloadFixture struct {
-	generator  *workload.Generator
-	config     Config
-	checkpoint []byte
-	index      *Index
-}
-
-func newWorkloadFixture(b *testing.B) *workloadFixture {
-	var err error
-	dataset := workload.NewClusteredDataset(1, *workloadDimensions)
-	if *workloadFashion {
-		dataset, err = workload.LoadFashionMNIST(workload.FashionMNISTDirectory)
-		require.NoError(b, err)
-		*workloadRowCount = workload.FashionMNISTRecordCount
-	}
-	f := &workloadFixture{
-		generator: workload.NewGenerator(workload.Config{Seed: 1, PartitionCount: 1, Dataset: dataset}),
-		config:    newConfig(b, dataset.GetDimensions(), int64(*workloadRowCount*(dataset.GetDimensions()+280)+16<<20)),
-	}
-	f.config.Workers, f.config.Schema.Metric = 4, vector.Cosine
-	if f.checkpoint, err = os.ReadFile(*workloadCheckpoint); err != nil {
-		f.checkpoint = f.buildCheckpoint(b)
-		if *workloadCheckpoint != "" {
-			require.NoError(b, os.WriteFile(*workloadCheckpoint, f.checkpoint, 0o600))
-		}
-	}
-	f.index = f.loadIndex(b)
-	b.Cleanup(f.index.Close)
-	return f
-}
-
-func getListing(number int) workload.Listing {
-	return workload.Listing{Identity: workload.Identity{Slot: uint32(number)}}
-}
-
-// buildChange returns the change that results in listing.
-func (f *workloadFixture) buildChange(listing workload.Listing, hasEmbedding bool) Change {
-	change := Change{Key: getKey(int(listing.Generation)<<32 | int(listing.Slot)), Version: 1, EmbeddingChanged: hasEmbedding}
-	fields := f.generator.ComputeFields(listing)
-	change.Fields = change.Fields.Append(categoryField, record.NewKeyword(fields.Category)).Append(expiresField, record.NewInt64(fields.ExpiresAt)).
-		Append(priceField, record.NewInt64(fields.Price)).Append(sellerField, record.NewKeyword(fields.Seller))
-	if hasEmbedding {
-		change.Embedding = change.Embedding.AppendValues(f.generator.ComputeEmbedding(listing))
-	}
-	return change
-}
-
-func (f *workloadFixture) buildCheckpoint(b *testing.B) []byte {
-	x := newIndex(b, f.config)
-	defer x.Close()
-	var changes []Change
-	for number := range *workloadRowCount {
-		if changes = append(changes, f.buildChange(getListing(number), true)); len(changes) == 2000 || number == *workloadRowCount-1 {
-			require.NoError(b, x.Apply(changes))
-			changes = changes[:0]
-		}
-	}
-	return writeCheckpoint(x, 1<<20, func() {})
-}
-
-func (f *workloadFixture) loadIndex(b *testing.B) *Index {
-	config := f.config
-	config.Budget = memory.NewBudget("loaded index", config.Budget.Limit())
-	x, err := Load(config, bytes.NewReader(f.checkpoint), bytes.NewReader(f.checkpoint))
-	require.NoError(b, err)
-	return x
-}
 
 func convertFilter(filter workload.Filter) Scope {
 	var conditions []record.Condition

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/vector"
 )
 
 const (
@@ -100,6 +102,21 @@ func (d *fashionDataset) fillEmbedding(embedding []float32, listing Listing, num
 func (d *fashionDataset) fillQuery(embedding []float32, index uint64, _ stream) {
 	fillPixels(embedding, d.queries, int(index%uint64(len(d.queries)/FashionMNISTDimensions)))
 }
+
+// computeQueryCategory returns the label of the nearest among the first training images.
+func (d *fashionDataset) computeQueryCategory(index uint64, source stream) int {
+	const sampleSize = 256
+	query, image := make([]float32, FashionMNISTDimensions), make([]float32, FashionMNISTDimensions)
+	d.fillQuery(query, index, source)
+	distances := make([]float32, min(sampleSize, len(d.labels)))
+	for i := range distances {
+		fillPixels(image, d.images, i)
+		distances[i] = vector.ComputeDistance(vector.L2, query, image)
+	}
+	return int(d.labels[slices.Index(distances, slices.Min(distances))])
+}
+
+func (d *fashionDataset) isLargestSellerSpecialized() bool { return false }
 
 func fillPixels(embedding []float32, images []byte, index int) {
 	for i, pixel := range images[index*FashionMNISTDimensions:][:FashionMNISTDimensions] {

@@ -39,10 +39,12 @@ const (
 	coordinateLabel
 	revisionLabel
 	directionLabel
+	meanLabel
+	shiftLabel
 )
 
 // Dataset supplies embeddings and the categories that correlate with them.
-// LoadFashionMNIST and NewClusteredDataset return one.
+// LoadFashionMNIST and NewSyntheticDataset return one.
 type Dataset interface {
 	// GetDimensions returns the length of every embedding.
 	GetDimensions() int
@@ -53,6 +55,8 @@ type Dataset interface {
 	computeCategory(listing Listing, number uint64, source stream) int
 	fillEmbedding(embedding []float32, listing Listing, number uint64, source stream)
 	fillQuery(embedding []float32, index uint64, source stream)
+	computeQueryCategory(index uint64, source stream) int
+	isLargestSellerSpecialized() bool
 }
 
 // Config defines a data set. Drivers that share a cluster use equal values.
@@ -124,12 +128,25 @@ func (g *Generator) deriveSource(identity Identity) stream {
 // ComputeFields returns the indexed values of listing.
 func (g *Generator) ComputeFields(listing Listing) Fields {
 	source := g.deriveSource(listing.Identity)
-	seller := source.deriveStream(sellerLabel)
+	category := g.config.Dataset.computeCategory(listing, g.computeNumber(listing.Identity), source)
 	return Fields{
-		Seller:    g.sellers[ComputeZipfRank(seller.nextUniform(), sellerCount)],
-		Category:  g.categories[g.config.Dataset.computeCategory(listing, g.computeNumber(listing.Identity), source)],
+		Seller:    g.sellers[g.computeSeller(source.deriveStream(sellerLabel), category)],
+		Category:  g.categories[category],
 		Price:     g.ComputePrice(listing),
 		ExpiresAt: g.ComputeExpiry(listing),
+	}
+}
+
+// computeSeller draws a Zipf rank. A specialized seller 0 has a quarter of categories 2 to 4, or 3% of all listings.
+func (g *Generator) computeSeller(source stream, category int) int {
+	rank := ComputeZipfRank(source.nextUniform(), sellerCount)
+	switch {
+	case !g.config.Dataset.isLargestSellerSpecialized():
+		return rank
+	case category >= 2 && category <= 4 && source.nextUniform() < 0.25:
+		return 0
+	default:
+		return min(rank+1, sellerCount-1)
 	}
 }
 
