@@ -22,6 +22,10 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/auth"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/safefile"
 )
 
 // The names of files in a credentials directory.
@@ -169,7 +173,7 @@ func createCertificate(name string, template *x509.Certificate, authority *tls.C
 
 // createFiles creates all of files or none.
 func createFiles(directory string, files []file) (paths []string, err error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := safefile.CreateDirectory(vfs.Default, directory); err != nil {
 		return nil, err
 	}
 	for _, next := range files {
@@ -189,5 +193,5 @@ func createFiles(directory string, files []file) (paths []string, err error) {
 			return nil, err
 		}
 	}
-	return paths, nil
+	return paths, safefile.SyncDirectory(vfs.Default, directory)
 }

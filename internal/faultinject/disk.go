@@ -17,7 +17,27 @@ type faultyFS struct {
 
 // WrapFS returns base with the disk faults.
 func (i *Injector) WrapFS(base vfs.FS) vfs.FS {
-	return faultyFS{FS: errorfs.Wrap(base, errorfs.InjectorFunc(i.injectDiskFault)), injector: i}
+	return faultyFS{FS: InterceptFS(base, i.injectDiskFault), injector: i}
+}
+
+// InterceptFS returns base with a call of inject before every operation, which fails
+// with its error. Unlike errorfs.Wrap, it also covers recycled files.
+func InterceptFS(base vfs.FS, inject errorfs.InjectorFunc) vfs.FS {
+	return interceptedFS{errorfs.Wrap(base, inject)}
+}
+
+type interceptedFS struct{ vfs.FS }
+
+// ReuseForWrite reopens the file, which errorfs returns unwrapped.
+func (f interceptedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	unwrapped, err := f.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	if err := unwrapped.Close(); err != nil {
+		return nil, err
+	}
+	return f.OpenReadWrite(newName, category)
 }
 
 func (f faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
@@ -41,6 +61,9 @@ func (i *Injector) injectDiskFault(operation errorfs.Op) error {
 			case <-time.After(faults.SyncDelay):
 			case <-faults.replaced:
 			}
+		}
+		if faults.IsSyncFailing {
+			return &fs.PathError{Op: "sync", Path: operation.Path, Err: syscall.EIO}
 		}
 	}
 	return nil

@@ -37,6 +37,8 @@ type Faults struct {
 	IsDiskFull bool `json:",omitzero"`
 	// IsDiskReportedFull reports no free space, but lets writes succeed.
 	IsDiskReportedFull bool `json:",omitzero"`
+	// IsSyncFailing fails every sync of a file or directory with EIO.
+	IsSyncFailing bool `json:",omitzero"`
 	// SyncDelay is added to every sync of a file or directory.
 	SyncDelay time.Duration `json:",omitzero"`
 	// WallClockOffset takes effect only in a build that sets SetWallClockOffset.

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/lagbound/lagbound/internal/faultinject"
 	"github.com/lagbound/lagbound/internal/memory"
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/safefile/crashtest"
@@ -222,7 +223,7 @@ func (c *cluster) openProcess(node nodeID) *process {
 		p.transport.SetAddress(nodeID(other), fmt.Sprintf("node-%d", other))
 	}
 	config := Config{
-		FS:        errorfs.Wrap(crashtest.FS{MemFS: p.fs}, errorfs.InjectorFunc(p.logBlocker.waitWhileBlocked)),
+		FS:        faultinject.InterceptFS(crashtest.FS{MemFS: p.fs}, errorfs.InjectorFunc(p.logBlocker.waitWhileBlocked)),
 		Directory: "/raft", Transport: p.transport, Budget: p.budget, TickInterval: testTick, RetainedLogBytes: 64 << 10,
 		OnFailure: func(err error) { p.failures <- err },
 		StageSnapshot: func(id GroupID, _ AppliedState, stream io.Reader) (StagedSnapshot, error) {

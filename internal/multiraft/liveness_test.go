@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/faultinject"
 )
 
 func TestResignationStartsAnElectionWithoutATimeout(t *testing.T) {
@@ -39,7 +41,7 @@ func TestBlockedLogReadDoesNotBlockTheLeader(t *testing.T) {
 	c := newCluster(t)
 	c.configure = func(node nodeID, config *Config) {
 		config.RetainedLogBytes = 0
-		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		config.FS = faultinject.InterceptFS(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if node != 3 && isArmed.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".wal") {
 				isBlocked.Store(true)
 				<-resumed

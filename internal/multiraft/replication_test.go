@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/faultinject"
 )
 
 var threeNodes = []nodeID{1, 2, 3}
@@ -186,7 +188,7 @@ func startWithLogFault(t *testing.T, inject func() error) *cluster {
 	c := newCluster(t)
 	c.configure = func(node nodeID, config *Config) {
 		if node == 1 {
-			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			config.FS = faultinject.InterceptFS(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileWrite {
 					return inject()
 				}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -64,6 +65,9 @@ func (v *manifestVerifier) saveChecksum() error {
 // verifyChecksum accepts a store without a checksum, and one whose manifest Pebble has
 // since replaced: a manifest's first record holds all tables, and Pebble requires it.
 func (v *manifestVerifier) verifyChecksum() error {
+	if err := v.persistManifests(); err != nil {
+		return err
+	}
 	var expected, actual manifestPrefix
 	content, err := safefile.ReadBytes(v.fs, v.getPath(checksumName), checksumFormat)
 	if err == nil {
@@ -93,4 +97,31 @@ func (v *manifestVerifier) readPrefix(name string, maxBytes int64) (manifestPref
 	digest := xxhash.New()
 	size, err := io.Copy(digest, io.LimitReader(file, maxBytes))
 	return manifestPrefix{name, uint64(size), digest.Sum64()}, errors.Join(err, file.Sync(), file.Close())
+}
+
+// persistManifests makes a record durable whose sync failed in an earlier process, before
+// Pebble reads it from the page cache and deletes the tables that it replaces.
+func (v *manifestVerifier) persistManifests() error {
+	names, err := v.fs.List(v.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") {
+			err = errors.Join(err, v.rewriteFile(v.getPath(name)))
+		}
+	}
+	return err
+}
+
+func (v *manifestVerifier) rewriteFile(path string) error {
+	file, err := v.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return safefile.Rewrite(v.fs, path, content, 0)
 }

@@ -48,6 +48,8 @@ type fileExporter struct {
 	checkpoint checkpointFile
 	state      exportState
 	partial    *os.File
+	// syncPartial syncs partial, and never succeeds after a failure.
+	syncPartial func() error
 }
 
 // ExportFile is ExportStream to a file that appears at path only when it is complete.
@@ -60,6 +62,7 @@ func ExportFile(ctx context.Context, config ExportConfig, path string, resume bo
 		return 0, err
 	}
 	defer e.partial.Close() // Everything that matters is synced.
+	e.syncPartial = safefile.LatchSyncError(e.partial.Sync)
 	if err := e.rewindPartial(resume); err != nil {
 		return 0, err
 	}
@@ -142,7 +145,7 @@ func (e *fileExporter) appendPages(ctx context.Context) (err error) {
 }
 
 func (e *fileExporter) saveState() error {
-	if err := e.partial.Sync(); err != nil {
+	if err := e.syncPartial(); err != nil {
 		return err
 	}
 	return e.checkpoint.saveState(e.state)

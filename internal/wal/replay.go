@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/wire"
 )
@@ -23,10 +21,6 @@ func (l *Log) replaySegments() error {
 	if err != nil {
 		return err
 	}
-	// After a process crash, what is replayed may be only in the page cache.
-	if err := l.syncSegment(newest.number); err != nil {
-		return err
-	}
 	reader, err := newFrameReader(newest)
 	if err != nil {
 		return err
@@ -35,6 +29,9 @@ func (l *Log) replaySegments() error {
 		return err
 	}
 	if err := l.replayNewestSegment(reader); err != nil {
+		return err
+	}
+	if err := l.persistLastFrame(reader); err != nil {
 		return err
 	}
 	for _, number := range numbers {
@@ -69,12 +66,18 @@ func (l *Log) openSegment(number uint32, size int64) (*segment, error) {
 	return opened, nil
 }
 
-func (l *Log) syncSegment(number uint32) error {
-	file, err := l.config.FS.OpenReadWrite(l.getPath(formatSegmentName(number)), vfs.WriteCategoryUnspecified)
+// persistLastFrame makes the replayed frames durable. Each was synced before the next was
+// written, but after a process crash or a failed sync the last may be only in the page cache.
+func (l *Log) persistLastFrame(reader *frameReader) error {
+	frame, err := reader.rereadFrame()
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), safefile.SyncDirectory(l.config.FS, l.config.Directory))
+	path := l.getPath(formatSegmentName(reader.segment.number))
+	if err := safefile.Rewrite(l.config.FS, path, frame, reader.frameOffset); err != nil {
+		return err
+	}
+	return safefile.SyncDirectory(l.config.FS, l.config.Directory)
 }
 
 func (l *Log) loadCheckpoint(payload []byte, number uint32) error {

@@ -92,16 +92,20 @@ func isValidHeader(header []byte) bool {
 	return len(header) >= frameHeaderBytes && crc32.Checksum(header[:24], castagnoli) == binary.LittleEndian.Uint32(header[24:])
 }
 
+func isValidPayload(header, payload []byte) bool {
+	return crc32.Checksum(payload, castagnoli) == binary.LittleEndian.Uint32(header[20:])
+}
+
 // frameReader reads a segment's frames in order.
 type frameReader struct {
 	segment  *segment
 	source   *bufio.Reader
 	fileSize int64
 	salt     []byte
-	// offset is the end of the last frame read, which has payload and counter.
-	offset  int64
-	payload []byte
-	counter uint64
+	// The last frame read extends from frameOffset to offset, and has payload and counter.
+	frameOffset, offset int64
+	payload             []byte
+	counter             uint64
 }
 
 // newFrameReader returns a reader whose current frame is the checkpoint.
@@ -147,12 +151,25 @@ func (r *frameReader) readFrame() error {
 	if _, err := io.ReadFull(r.source, r.payload); err != nil {
 		return err
 	}
-	if crc32.Checksum(r.payload, castagnoli) != binary.LittleEndian.Uint32(header[20:]) {
+	if !isValidPayload(header[:], r.payload) {
 		return errInvalidFrame
 	}
 	r.counter = binary.LittleEndian.Uint64(header[8:])
-	r.offset += frameHeaderBytes + size
+	r.frameOffset, r.offset = r.offset, r.offset+frameHeaderBytes+size
 	return nil
+}
+
+// rereadFrame returns the last intact frame with its header. If the kernel has since evicted
+// pages that it never wrote, the error is not ErrCorrupt: the next replay finds a torn frame.
+func (r *frameReader) rereadFrame() ([]byte, error) {
+	frame := make([]byte, r.offset-r.frameOffset)
+	if err := r.segment.readAt(frame, r.frameOffset); err != nil {
+		return nil, err
+	}
+	if !isValidHeader(frame) || !bytes.HasPrefix(frame, r.salt) || !isValidPayload(frame, frame[frameHeaderBytes:]) {
+		return nil, fmt.Errorf("the frame at offset %d of segment %d changed during replay", r.frameOffset, r.segment.number)
+	}
+	return frame, nil
 }
 
 // readSyncedFrame reads a frame that is known to have been synced.
