@@ -225,7 +225,7 @@ func (c *Client) Patch(ctx context.Context, request *lagboundv1.PatchRequest) (*
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: request.Id, IfVersion: request.IfVersion,
 		Fields: request.Fields, Embedding: request.Embedding, Payload: request.Payload,
-		ClearEmbedding: request.ClearEmbedding, ClearPayload: request.ClearPayload,
+		ClearEmbedding: request.ClearEmbedding, ClearPayload: request.ClearPayload, Upsert: request.Upsert,
 	}, request.IdempotencyKey)
 	if err != nil {
 		return nil, err

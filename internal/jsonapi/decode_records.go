@@ -16,8 +16,9 @@ const (
 )
 
 var (
-	changeKeys    = []string{"fields", "embedding", "payload", "if_version"}
-	operationKeys = []string{"op", "id", "fields", "embedding", "payload", "if_version"}
+	putKeys       = []string{"fields", "embedding", "payload", "if_version"}
+	patchKeys     = []string{"fields", "embedding", "payload", "if_version", "upsert"}
+	operationKeys = []string{"op", "id", "fields", "embedding", "payload", "if_version", "upsert"}
 	recordKeys    = []string{"id", "version", "fields", "embedding", "payload", "distance"}
 
 	operationKinds = map[string]lagboundv1.OperationKind{
@@ -63,7 +64,7 @@ func (d *decoder) readDistance() (*float32, error) {
 // idempotency key.
 func DecodePutRequest(input Input) (*lagboundv1.PutRequest, error) {
 	input.isRequired = true // A forgotten body must not erase the record's contents.
-	operation, err := decodeChange(input, putKind)
+	operation, err := decodeChange(input, putKind, putKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -75,13 +76,13 @@ func DecodePutRequest(input Input) (*lagboundv1.PutRequest, error) {
 // DecodePatchRequest decodes the body of a patch, in which null clears a value.
 // The caller sets the id and the idempotency key.
 func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
-	operation, err := decodeChange(input, patchKind)
+	operation, err := decodeChange(input, patchKind, patchKeys)
 	if err != nil {
 		return nil, err
 	}
 	return &lagboundv1.PatchRequest{
 		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
-		ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload,
+		ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload, Upsert: operation.Upsert,
 	}, nil
 }
 
@@ -91,11 +92,11 @@ type change struct {
 	hasNullFields bool
 }
 
-func decodeChange(input Input, kind lagboundv1.OperationKind) (*lagboundv1.Operation, error) {
+func decodeChange(input Input, kind lagboundv1.OperationKind, keys []string) (*lagboundv1.Operation, error) {
 	return decode(input, func(d *decoder, operation *lagboundv1.Operation) error {
 		operation.Op = kind
 		change := change{Operation: operation}
-		if err := d.readObject(changeKeys, func(key string) error { return d.readChangeValue(key, &change) }); err != nil {
+		if err := d.readObject(keys, func(key string) error { return d.readChangeValue(key, &change) }); err != nil {
 			return err
 		}
 		return change.resolveNulls()
@@ -119,6 +120,8 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 		change.Embedding, err = d.readEmbedding()
 	case key == "payload":
 		change.Payload, err = d.readPayload()
+	case key == "upsert":
+		change.Upsert, err = d.readBool()
 	case key == "if_version":
 		change.IfVersion, err = readOptionalUnsigned[uint64](d)
 	}

@@ -23,6 +23,9 @@ const (
 	hasIfVersionFlag = 1 << (iota + 1)
 	clearEmbeddingFlag
 	clearPayloadFlag
+	// upsertFlag stands in for the kind, whose bits are then 0. Releases without
+	// upserts reject that kind, whereas they would ignore an unknown flag.
+	upsertFlag
 )
 
 // Operation is one validated write. Equal operations have equal encodings. A
@@ -41,11 +44,16 @@ type Operation struct {
 	Payload        []byte
 	ClearEmbedding bool
 	ClearPayload   bool
+	// Upsert makes a Patch create an absent record.
+	Upsert bool
 }
 
 // Append appends the encoding that ReadOperation reads.
 func (o *Operation) Append(buffer []byte) []byte {
 	flags := byte(o.Kind)
+	if o.Upsert {
+		flags = upsertFlag
+	}
 	if o.HasIfVersion {
 		flags |= hasIfVersionFlag
 	}
@@ -64,11 +72,16 @@ func (o *Operation) Append(buffer []byte) []byte {
 // ReadOperation reads one operation from decoder.
 func ReadOperation(decoder *wire.Decoder) Operation {
 	flags := decoder.ReadUint8()
-	if flags&kindMask == 0 {
+	kind, isUpsert := OperationKind(flags&kindMask), flags&upsertFlag != 0
+	if isUpsert != (kind == 0) {
 		decoder.Fail()
 	}
+	if isUpsert {
+		kind = Patch
+	}
 	return Operation{
-		Kind:           OperationKind(flags & kindMask),
+		Kind:           kind,
+		Upsert:         isUpsert,
 		HasIfVersion:   flags&hasIfVersionFlag != 0,
 		ClearEmbedding: flags&clearEmbeddingFlag != 0,
 		ClearPayload:   flags&clearPayloadFlag != 0,

@@ -128,6 +128,10 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 	weight, size := proposal.command.GetWeight(), int64(proposalCopies*proposal.command.GetSize())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if required := statemachine.GetRequiredVersion(proposal.command); required > max(p.gate.Policy.EntryVersion, 1) {
+		return apierror.New(apierror.Unavailable, "shard %d: the request needs log entry version %d, which not every replica "+
+			"is known to support: finish upgrading the nodes", r.id, required)
+	}
 	if weight > 0 && float64(p.pendingWeight) > r.GetApplyRate()*maxApplyBacklog.Seconds() {
 		config.OnRefusal("apply_backlog")
 		return apierror.NewOverloaded(backlogRetry, "shard %d has more than %s of writes waiting to be applied", r.id, maxApplyBacklog)

@@ -11,8 +11,8 @@ import (
 
 // EntryVersion is the newest version of a log entry, which is a Header and
 // a sequence of commands. A command's first byte is its kind. Version 2 has the
-// encoding of version 1, and expires saved results sooner.
-const EntryVersion = 2
+// encoding of version 1, and expires saved results sooner. Version 3 adds upserts.
+const EntryVersion = 3
 
 const (
 	writeKind = iota + 1
@@ -58,6 +58,14 @@ func IsExclusive(command Command) bool {
 	}
 }
 
+// GetRequiredVersion returns the oldest entry version that can hold command.
+func GetRequiredVersion(command Command) uint8 {
+	if versioned, isVersioned := command.(interface{ getRequiredVersion() uint8 }); isVersioned {
+		return versioned.getRequiredVersion()
+	}
+	return 1
+}
+
 // IsDeleteOnly reports whether command is a Write whose operations are all deletes.
 func IsDeleteOnly(command Command) bool {
 	write, isWrite := command.(*Write)
@@ -79,13 +87,15 @@ func SumKeywordCosts(command Command, getCost func(length int) int) (total uint6
 	return total
 }
 
-// EncodeEntry returns the log entry that Machine.Apply reads.
+// EncodeEntry returns the log entry that Machine.Apply reads. Its version is at least
+// the one that commands require, so a replica that is too old stops at the entry.
 func EncodeEntry(header Header, commands []Command) []byte {
-	size := 64
+	size, version := 64, max(header.Version, 1)
 	for _, command := range commands {
 		size += command.GetSize()
+		version = max(version, GetRequiredVersion(command))
 	}
-	buffer := append(make([]byte, 0, size), max(header.Version, 1))
+	buffer := append(make([]byte, 0, size), version)
 	buffer = wire.AppendUvarints(buffer, header.Term, header.ElapsedMillis, header.RecordLimit)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, header.KeywordsFull), header.DiskFull)
 	for _, command := range commands {

@@ -33,7 +33,7 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 
 func checkCondition(operation *record.Operation, target *row) *apierror.Error {
 	switch {
-	case operation.Kind == record.Patch && !target.exists:
+	case operation.Kind == record.Patch && !operation.Upsert && !target.exists:
 		return apierror.New(apierror.NotFound, "record %q does not exist", operation.ID)
 	case !operation.HasIfVersion || operation.IfVersion == target.record.Version:
 		return nil

@@ -17,8 +17,9 @@ type Write struct {
 	ordinals       []uint32
 	operations     []record.Operation
 	// ends[i] is the offset in encoded at which operation i ends.
-	ends   []int
-	weight uint64
+	ends      []int
+	weight    uint64
+	hasUpsert bool
 }
 
 // NewWrite decodes concatenated operations, and retains its arguments. See
@@ -41,6 +42,7 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 		write.operations[i] = record.ReadOperation(&decoder)
 		write.ends[i] = len(encoded) - len(decoder.Remaining())
 		write.weight += computeWeight(&write.operations[i])
+		write.hasUpsert = write.hasUpsert || write.operations[i].Upsert
 	}
 	return write, nil
 }
@@ -61,6 +63,13 @@ func (w *Write) GetWeight() uint64 { return w.weight }
 
 // GetSize implements Command.
 func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + 32 }
+
+func (w *Write) getRequiredVersion() uint8 {
+	if w.hasUpsert {
+		return 3
+	}
+	return 1
+}
 
 func (w *Write) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, writeKind), w.encoded), w.idempotencyKey)

@@ -779,8 +779,10 @@ type PatchRequest struct {
 	IdempotencyKey string                 `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	ClearEmbedding bool                   `protobuf:"varint,7,opt,name=clear_embedding,json=clearEmbedding,proto3" json:"clear_embedding,omitempty"`
 	ClearPayload   bool                   `protobuf:"varint,8,opt,name=clear_payload,json=clearPayload,proto3" json:"clear_payload,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Creates the record if it is absent, instead of failing with NOT_FOUND.
+	Upsert        bool `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PatchRequest) Reset() {
@@ -865,6 +867,13 @@ func (x *PatchRequest) GetClearEmbedding() bool {
 func (x *PatchRequest) GetClearPayload() bool {
 	if x != nil {
 		return x.ClearPayload
+	}
+	return false
+}
+
+func (x *PatchRequest) GetUpsert() bool {
+	if x != nil {
+		return x.Upsert
 	}
 	return false
 }
@@ -1125,6 +1134,7 @@ type Operation struct {
 	IfVersion      *uint64                `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	ClearEmbedding bool                   `protobuf:"varint,7,opt,name=clear_embedding,json=clearEmbedding,proto3" json:"clear_embedding,omitempty"`
 	ClearPayload   bool                   `protobuf:"varint,8,opt,name=clear_payload,json=clearPayload,proto3" json:"clear_payload,omitempty"`
+	Upsert         bool                   `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1211,6 +1221,13 @@ func (x *Operation) GetClearEmbedding() bool {
 func (x *Operation) GetClearPayload() bool {
 	if x != nil {
 		return x.ClearPayload
+	}
+	return false
+}
+
+func (x *Operation) GetUpsert() bool {
+	if x != nil {
+		return x.Upsert
 	}
 	return false
 }
@@ -4677,7 +4694,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
 	"\v_if_version\"'\n" +
 	"\vPutResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x8e\x03\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xa6\x03\n" +
 	"\fPatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12=\n" +
 	"\x06fields\x18\x02 \x03(\v2%.lagbound.v1.PatchRequest.FieldsEntryR\x06fields\x12\x1c\n" +
@@ -4687,7 +4704,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"if_version\x18\x05 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12'\n" +
 	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x12#\n" +
-	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x1aM\n" +
+	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x12\x16\n" +
+	"\x06upsert\x18\t \x01(\bR\x06upsert\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
@@ -4707,7 +4725,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\x8b\x03\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xa3\x03\n" +
 	"\tOperation\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.lagbound.v1.OperationKindR\x02op\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12:\n" +
@@ -4717,7 +4735,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x06 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12'\n" +
 	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x12#\n" +
-	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x1aM\n" +
+	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x12\x16\n" +
+	"\x06upsert\x18\t \x01(\bR\x06upsert\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
