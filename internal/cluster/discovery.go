@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -83,6 +84,10 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 		if request.StateVersion != 0 && request.StateVersion < current.Version {
 			response.State = current.data
 		}
+		if request.StateVersion != 0 {
+			// A member that has moved does not dial the addresses in its own state.
+			response.PeerAddresses = append(response.PeerAddresses, sampleAddresses(m.listMemberAddresses())...)
+		}
 		m.addresses.addAddresses(callerAddress)
 	case request.StateVersion == 0:
 		m.addresses.addAddresses(callerAddress)
@@ -90,6 +95,16 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 		m.addresses.swapMember(callerAddress)
 	}
 	return response, nil
+}
+
+// listMemberAddresses returns the recorded addresses of the other members that this node may dial.
+func (m *Manager) listMemberAddresses() (addresses []string) {
+	for _, node := range m.GetState().Nodes {
+		if node.ID != m.config.Self.ID && !m.hasFormerAddress(node) {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	return addresses
 }
 
 // discoverNodes contacts addresses in parallel, and learns from the responses.
@@ -159,16 +174,21 @@ func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.Dis
 // while the metadata leader polls this node. Otherwise it finds the members' new
 // addresses, and the state that says why the leader is silent.
 func (m *Manager) runDiscoveryLoop() {
-	interval := minDiscoveryInterval
+	interval, lastWarning := minDiscoveryInterval, time.Now()
 	for round := 0; ; round++ {
-		if state := m.GetState(); state == nil {
-			m.seekCluster(round)
-		} else if !m.hasLeaderContact() {
-			others := m.addresses.listAddresses()
-			for _, node := range state.Nodes {
-				others = append(others, node.PeerAddress)
+		if m.GetState() == nil {
+			if err := m.seekCluster(round); err != nil {
+				m.config.Logger.Error("cannot join a cluster", "error", m.fail(err))
+				return
 			}
+		} else if !m.hasLeaderContact() || len(m.listUnlocatedNodes()) > 0 {
+			others := append(m.addresses.listAddresses(), m.listMemberAddresses()...)
 			m.discoverNodes(m.lifetime, append(m.selectSeeds(round), sampleAddresses(others)...))
+			if names := m.reviewFormerAddresses(); len(names) > 0 && time.Since(lastWarning) > discoveryWarningInterval {
+				lastWarning = time.Now()
+				m.config.Logger.Warn("this node has a new peer address, and --join does not lead to some members",
+					"members", names, "join", m.config.Join)
+			}
 		}
 		if !concurrent.WaitForTick(m.lifetime, interval) {
 			return
@@ -177,7 +197,7 @@ func (m *Manager) runDiscoveryLoop() {
 	}
 }
 
-func (m *Manager) seekCluster(round int) {
+func (m *Manager) seekCluster(round int) error {
 	member := m.addresses.swapMember("")
 	if member == "" {
 		hasAnswer := false
@@ -191,9 +211,36 @@ func (m *Manager) seekCluster(round int) {
 		}
 		member = m.addresses.swapMember("")
 	}
-	if member != "" && m.GetState() == nil {
+	if member == "" || m.GetState() != nil {
+		return nil
+	}
+	member, err := m.selectJoinAddress(member)
+	if err == nil {
 		m.joinCluster(member)
 	}
+	return err
+}
+
+// selectJoinAddress asks every address of Config.Join for its cluster, and fails if they
+// name two. It returns candidate, unless they name a cluster that candidate is not in.
+func (m *Manager) selectJoinAddress(candidate string) (string, error) {
+	addresses := slices.Compact(slices.Sorted(slices.Values(append([]string{candidate}, m.config.Join...))))
+	responses := m.discoverNodes(m.lifetime, addresses)
+	seed, seedClusterID := "", uint64(0)
+	for _, address := range m.config.Join {
+		switch clusterID := responses[address].GetClusterId(); {
+		case clusterID == 0:
+		case seedClusterID == 0:
+			seed, seedClusterID = address, clusterID
+		case clusterID != seedClusterID:
+			return "", fmt.Errorf("%w: --join names two clusters: %s is in cluster %016x, and %s is in cluster %016x",
+				ErrJoinRefused, seed, seedClusterID, address, clusterID)
+		}
+	}
+	if seedClusterID != 0 && responses[candidate].GetClusterId() != seedClusterID {
+		return seed, nil
+	}
+	return candidate, nil
 }
 
 // selectSeeds returns the part of Config.Join for a round.

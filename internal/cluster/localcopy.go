@@ -84,10 +84,15 @@ func ReadStoredState(fileSystem vfs.FS, directory string) (*State, error) {
 func (m *Manager) loadLocalCopy() (err error) {
 	local := &m.localCopy
 	local.changed.Store(new(make(chan struct{})))
-	if local.file, local.loaded, err = readLocalCopy(m.config.FS, m.config.Directory); local.loaded != nil {
-		m.updateTransport(nil, local.loaded.State)
+	local.file, local.loaded, err = readLocalCopy(m.config.FS, m.config.Directory)
+	if local.loaded == nil {
+		return err
 	}
-	return err
+	if err := m.loadFormerAddresses(local.loaded.State); err != nil {
+		return err
+	}
+	m.updateTransport(nil, local.loaded.State)
+	return nil
 }
 
 func (m *Manager) writeLocalCopyLocked(file *peerpb.LocalCopy) error {
@@ -212,7 +217,7 @@ func (m *Manager) updateTransport(previous, state *State) {
 		if node.ID == m.config.Self.ID {
 			m.config.Transport.SetAddress(node.ID, m.config.Self.PeerAddress)
 		} else if node.PeerAddress != previousAddresses[node.ID] {
-			m.config.Transport.SetAddress(node.ID, node.PeerAddress)
+			m.applyRecordedAddress(node)
 		}
 		delete(previousAddresses, node.ID)
 	}

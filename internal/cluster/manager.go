@@ -95,6 +95,8 @@ type Manager struct {
 	registerChanged chan struct{}
 	addresses       addressBook
 	publisher       publisher
+	// formerAddresses is nil if this node never changed its peer address.
+	formerAddresses atomic.Pointer[formerAddresses]
 
 	// leaderHint is the node last known to lead the metadata group.
 	leaderHint atomic.Uint64

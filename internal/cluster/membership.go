@@ -92,7 +92,7 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 	var downIDs []transport.NodeID
 	if namesake := state.FindNodeByName(node.Name); namesake != nil && namesake.ID != node.ID && !state.HasDeparted(node.ID) {
 		// Two live nodes cannot have one address.
-		if namesake.PeerAddress != node.PeerAddress && m.probeNode(ctx, namesake.ID) {
+		if namesake.PeerAddress != node.PeerAddress && m.probeNode(ctx, *namesake) {
 			return nil, apierror.New(apierror.InvalidArgument,
 				"the name %s belongs to the live node at %s; choose another --name", node.Name, namesake.PeerAddress)
 		}
@@ -105,12 +105,14 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().data}, nil
 }
 
-// probeNode reports whether the node with the given id answers.
-func (m *Manager) probeNode(ctx context.Context, id transport.NodeID) bool {
+// probeNode reports whether node answers.
+func (m *Manager) probeNode(ctx context.Context, node Node) bool {
 	for range probeCount {
-		if len(m.pollNodes(ctx, []transport.NodeID{id}, false)) > 0 {
+		if len(m.pollNodes(ctx, []transport.NodeID{node.ID}, false)) > 0 {
 			return true
 		}
+		// The transport may have learned the address of a process that ran on a copy of the node's data.
+		m.applyRecordedAddress(node)
 		waitForEvent(ctx, nil, probeInterval)
 	}
 	return false
@@ -182,6 +184,12 @@ func (m *Manager) runDescriptorLoop() {
 			*recorded = self.inheritFrom(recorded)
 		}
 		return nil
+	}
+	// An outdated copy must not replace the addresses of its original.
+	for !m.host.HasPassedStartupCheck() {
+		if !concurrent.Sleep(m.lifetime, minDiscoveryInterval) {
+			return
+		}
 	}
 	for {
 		if state := m.GetState(); state != nil && isOutdated(state) {

@@ -44,7 +44,7 @@ func (m *Manager) publishToMembers(previous, state *State) {
 		return
 	}
 	for _, node := range previous.Nodes {
-		if state.FindNode(node.ID) == nil && state.FindNodeByName(node.Name) == nil {
+		if state.FindNode(node.ID) == nil && state.FindNodeByName(node.Name) == nil && !m.hasFormerAddress(node) {
 			m.loops.Go(func() { m.publishState(m.getClientByAddress(node.PeerAddress), m.localCopy.current.Load()) })
 		}
 	}

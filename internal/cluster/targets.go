@@ -33,6 +33,7 @@ func (m *Manager) applyTargets(state *State) (lastErr error) {
 			continue
 		}
 		group.SetTarget(shard.Target, departed, shard.PreferredLeader)
+		group.SetObservedVoters(shard.ObservedIndex, shard.Members)
 		// A retired node leaves its data directory as it is.
 		if shard.NextReplicaID != 0 && !shard.hasReplica(m.config.Self.ID) && !slices.Contains(state.RetiredNodes, m.config.Self.ID) {
 			if err := m.host.RemoveGroup(id, shard.NextReplicaID); err != nil {

@@ -25,6 +25,7 @@ type electionState struct {
 	voteFloor        wal.EntryID
 	voteFloorEndTick int64
 	hasSkippedTerms  bool
+	copyCheck        copyCheck
 }
 
 // getVoterRank returns how many voters other than excluded precede this replica.
@@ -76,7 +77,7 @@ func (g *Group) suspectLeader() {
 }
 
 func (g *Group) campaignEarly() {
-	if !g.applied.findReplica(g.replicaID).isVoter() {
+	if !g.applied.findReplica(g.replicaID).isVoter() || g.isUnconfirmedCopy() {
 		return
 	}
 	if err := g.node.Campaign(); err != nil {
@@ -87,6 +88,7 @@ func (g *Group) campaignEarly() {
 func (g *Group) tickFollower(tick int64) {
 	hasLeader, elapsed := g.softState.Lead != raft.None, tick-g.election.startTick
 	switch {
+	case g.isUnconfirmedCopy():
 	case hasLeader && tick-g.election.leaderTick >= electionTicks:
 		g.suspectLeader()
 	case hasLeader || elapsed >= electionTicks || g.hardState.Term != g.election.term:

@@ -49,7 +49,7 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 
 	visitStamp := func(stamp wal.Stamp) { h.log.WitnessStamp(uint64(sender), stamp) }
 	visit := func(incoming message) {
-		if h.startup.isComplete() {
+		if h.acceptsMessages(incoming.group) {
 			h.dispatchMessage(sender, incoming)
 		}
 	}

@@ -33,6 +33,9 @@ type startupCheck struct {
 	hasCompleted atomic.Bool
 	// isLogNew means that this process created the log, so it cannot be a copy.
 	isLogNew bool
+	// isUnconfirmedCopy is set from RequireConfirmation until onCopyConfirmed has returned.
+	isUnconfirmedCopy atomic.Bool
+	onCopyConfirmed   func() error
 
 	mutex sync.Mutex
 	// pending are the awaited nodes, and confirmed those whose handshake has passed.
@@ -47,7 +50,13 @@ func (c *startupCheck) isConfirmedBy(node transport.NodeID) bool {
 
 func (c *startupCheck) isComplete() bool { return c.hasCompleted.Load() }
 
+// HasPassedStartupCheck reports whether the peers that answered in time found the log current.
+func (h *Host) HasPassedStartupCheck() bool { return h.startup.isComplete() && h.ctx.Err() == nil }
+
 func (h *Host) beginStartupCheck() {
+	if h.startup.isUnconfirmedCopy.Load() {
+		h.tasks.Start(h.runCopyCheck)
+	}
 	nodes := h.collectMemberNodes()
 	h.startup.mutex.Lock()
 	h.startup.pending = maps.Clone(nodes)
@@ -105,7 +114,8 @@ func (g *Group) raiseVoteFloor(node transport.NodeID, last wal.EntryID) {
 // vote yet. Peers store a stamp shortly after they count its append, so after a
 // crash of all nodes this node may lack an entry that no stamp proves it had.
 func (g *Group) isBelowVoteFloor(last wal.EntryID) bool {
-	return g.host.tick.Load() < g.election.voteFloorEndTick && isBehind(last, g.election.voteFloor)
+	isActive := g.isUnconfirmedCopy() || g.host.tick.Load() < g.election.voteFloorEndTick
+	return isActive && isBehind(last, g.election.voteFloor)
 }
 
 // skipTerms precedes a replica's first election while a voter has not confirmed its

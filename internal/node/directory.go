@@ -18,6 +18,7 @@ const (
 
 	identityName        = "identity"
 	retirementName      = "retirement"
+	unconfirmedName     = "unconfirmed"
 	raftName            = "raft"
 	storeName           = "store"
 	clusterName         = "cluster"
@@ -34,6 +35,8 @@ type dataDirectory struct {
 	identity identity
 	// isNew means that the identity is not saved yet.
 	isNew bool
+	// isCopy means that the node started on a copy that its peers had not confirmed.
+	isCopy bool
 }
 
 func lockDataDirectory(fileSystem vfs.FS, root string) (*dataDirectory, error) {

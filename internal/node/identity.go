@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/copycheck"
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -61,7 +62,7 @@ func (d *dataDirectory) loadIdentity(name string) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if len(entries) == 0 {
+		if len(slices.DeleteFunc(entries, copycheck.IsMarkerFile)) == 0 {
 			return fmt.Errorf("%w: %s is missing or empty", safefile.ErrCorrupt, d.getPath(part))
 		}
 	}

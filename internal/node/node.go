@@ -93,8 +93,14 @@ func (n *node) start(sockets listeners) error {
 		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger, Budget: n.requests,
 		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(), Dial: dialPeer,
 	})
+	if err := n.checkForCopy(self.peer, sockets.peer); err != nil {
+		return err
+	}
 	if err := n.openStorage(); err != nil {
 		return err
+	}
+	if n.directory.isCopy {
+		n.host.RequireConfirmation(n.confirmCopy)
 	}
 	n.cluster, err = cluster.Open(cluster.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(clusterName), Join: n.config.Join, ReplaceAfter: n.config.ReplaceAfter,

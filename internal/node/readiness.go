@@ -21,6 +21,9 @@ func (n *node) checkReady() error {
 	if state == nil || data == nil {
 		return errNotInitialized
 	}
+	if err := n.checkCopyIsConfirmed(state); err != nil {
+		return err
+	}
 	if n.isAwaitingVote(cluster.MetadataGroup, state.Metadata) {
 		return errors.New("the replica of the metadata is recovering")
 	}

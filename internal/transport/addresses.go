@@ -7,7 +7,7 @@ import (
 
 // SetAddress sets the peer address of node.
 func (t *Transport) SetAddress(node NodeID, address string) {
-	if t.getAddress(node) == address {
+	if t.GetAddress(node) == address {
 		return
 	}
 	t.mutex.Lock()
@@ -27,7 +27,8 @@ func (t *Transport) RemoveNode(node NodeID) {
 	t.closeIfUnusedLocked(address)
 }
 
-func (t *Transport) getAddress(node NodeID) string {
+// GetAddress returns the peer address of node, or "" if it is unknown.
+func (t *Transport) GetAddress(node NodeID) string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.addresses[node]
@@ -58,7 +59,7 @@ func (t *Transport) closeConnectionLocked(address string) {
 }
 
 func (t *Transport) findAddress(node NodeID) (string, error) {
-	if address := t.getAddress(node); address != "" {
+	if address := t.GetAddress(node); address != "" {
 		return address, nil
 	}
 	return "", status.Errorf(codes.Unavailable, "node %s has no known address", node)

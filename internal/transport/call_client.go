@@ -170,7 +170,7 @@ func (t *Transport) getCallClient(address string) (*callClient, error) {
 func (c *callClient) run(ctx context.Context, t *Transport, address string) {
 	defer c.cancel()
 	var err error
-	if c.stream, err = t.dialStream(ctx, address, 0, callStreamName); err != nil {
+	if c.stream, err = t.dialStream(ctx, address, t.encodeIdentity(0), callStreamName); err != nil {
 		c.failCalls(err)
 		close(c.dialed)
 		return

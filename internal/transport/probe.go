@@ -27,6 +27,16 @@ func (t *Transport) ProbeIfSilent(node NodeID, timeout time.Duration) bool {
 	return true
 }
 
+// ProbeAddress reports whether node answers at address. The probe names no sender,
+// so its recipient learns no address from it.
+func (t *Transport) ProbeAddress(ctx context.Context, node NodeID, address string) bool {
+	stream, err := t.dialStream(ctx, address, identity{recipient: node}.encode(), callStreamName)
+	if err == nil {
+		stream.Close()
+	}
+	return err == nil
+}
+
 // frameClock records when any of a transport's streams last received a frame.
 type frameClock struct {
 	origin time.Time

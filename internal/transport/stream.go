@@ -161,10 +161,10 @@ func (t *Transport) OpenStream(ctx context.Context, node NodeID, name string) (*
 	if err != nil {
 		return nil, err
 	}
-	return t.dialStream(ctx, address, node, name)
+	return t.dialStream(ctx, address, t.encodeIdentity(node), name)
 }
 
-func (t *Transport) dialStream(ctx context.Context, address string, recipient NodeID, name string) (*Stream, error) {
+func (t *Transport) dialStream(ctx context.Context, address, header, name string) (*Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	connection, err := t.config.Dial(ctx, address)
@@ -174,7 +174,7 @@ func (t *Transport) dialStream(ctx context.Context, address string, recipient No
 	base := newSocket(connection)
 	stream := newStream(base, t.wrapClientTLS(base, address), &t.frames)
 	stop := context.AfterFunc(ctx, stream.Close)
-	err = t.sendHello(stream, recipient, name)
+	err = sendHello(stream, header, name)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -198,14 +198,14 @@ func (t *Transport) wrapClientTLS(base *socket, address string) net.Conn {
 }
 
 // sendHello names the handler and the caller. The reply is empty, or a refusal.
-func (t *Transport) sendHello(stream *Stream, recipient NodeID, name string) error {
+func sendHello(stream *Stream, header, name string) error {
 	if err := setUserTimeout(stream.socket.Conn); err != nil {
 		return err
 	}
 	if _, err := io.WriteString(stream.socket, streamPreface); err != nil {
 		return err
 	}
-	if err := stream.Send(wire.AppendBytes(nil, name), []byte(t.encodeIdentity(recipient))); err != nil {
+	if err := stream.Send(wire.AppendBytes(nil, name), []byte(header)); err != nil {
 		return err
 	}
 	return stream.Receive(func(refusal []byte) error {

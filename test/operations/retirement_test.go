@@ -94,7 +94,7 @@ func getLastTerm(t *testing.T, node *localcluster.Node, shardID int) int {
 	return term
 }
 
-// A restored disk and its only witness are a failed majority. The witness must keep
+// An undetected copy and its only witness are a failed majority. The witness must keep
 // the acknowledged writes that the others lost, and the divergence must be reported.
 func TestReturningWitnessOfARestoredDiskIsFenced(t *testing.T) {
 	t.Parallel()
@@ -113,6 +113,7 @@ func TestReturningWitnessOfARestoredDiskIsFenced(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(restored.DataDirectory))
 	require.NoError(t, os.CopyFS(restored.DataDirectory, os.DirFS(olderCopy)))
+	c.overrideCopyCheck(restored)
 	require.NoError(t, lagging.Start())
 	require.NoError(t, restored.Start())
 	require.NoError(t, lagging.WaitUntilReady(newContext(t)))

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/copycheck"
+	"github.com/lagbound/lagbound/internal/safefile"
+)
+
+var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 1}
+
+// checkForCopy sets n.directory.isCopy, and fails if the original node is running.
+// It precedes every message to a peer, and every write to the Raft log.
+func (n *node) checkForCopy(peerAddress string, listener net.Listener) error {
+	d := n.directory
+	raftDirectory := copycheck.Directory{FS: d.fs, Path: d.getPath(raftName)}
+	if err := d.detectCopy(raftDirectory); err != nil {
+		return err
+	}
+	if err := n.refuseDuplicate(peerAddress, listener); err != nil {
+		return err
+	}
+	if err := raftDirectory.Mark(); err != nil {
+		return err
+	}
+	n.registerCloser("Raft directory", raftDirectory.Seal)
+	if d.isCopy {
+		n.config.Logger.Warn("the data directory is a copy, so each replica waits for all other voters of its group")
+	}
+	return nil
+}
+
+// detectCopy stores a positive result, which holds across restarts until confirmCopy.
+func (d *dataDirectory) detectCopy(raftDirectory copycheck.Directory) error {
+	if d.isNew {
+		return safefile.CreateDirectory(d.fs, raftDirectory.Path)
+	}
+	isCopy, err := raftDirectory.IsCopy()
+	if err != nil {
+		return err
+	}
+	_, err = d.fs.Stat(d.getPath(unconfirmedName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.isCopy = isCopy || err == nil
+	if !d.isCopy {
+		return nil
+	}
+	return safefile.WriteBytes(d.fs, d.getPath(unconfirmedName), unconfirmedFormat, nil)
+}
+
+// confirmCopy makes the next start an ordinary restart.
+func (n *node) confirmCopy() error {
+	d := n.directory
+	path := d.getPath(unconfirmedName)
+	if err := errors.Join(d.fs.RemoveAll(path), safefile.SyncDirectory(d.fs, d.fs.PathDir(path))); err != nil {
+		return err
+	}
+	n.config.Logger.Info("all voters have confirmed that the copied data directory is current")
+	return nil
+}
+
+// refuseDuplicate fails if this node's ID answers at its recorded address. This
+// process does not serve yet, so the answer is another's.
+func (n *node) refuseDuplicate(peerAddress string, listener net.Listener) error {
+	state, err := n.directory.readClusterState()
+	if state == nil {
+		return err
+	}
+	recorded := state.FindNode(n.transport.NodeID())
+	if recorded == nil || recorded.PeerAddress == listener.Addr().String() {
+		return nil
+	}
+	mayBeDuplicate := n.directory.isCopy || recorded.PeerAddress != peerAddress
+	if mayBeDuplicate && n.transport.ProbeAddress(context.Background(), recorded.ID, recorded.PeerAddress) {
+		return fmt.Errorf("%w: --data-dir %s is a copy of the directory of node %s, which is running at %s; "+
+			"stop that node to move it, or restore a backup to create a second cluster",
+			cluster.ErrJoinRefused, n.directory.root, recorded.Name, recorded.PeerAddress)
+	}
+	return nil
+}
+
+// checkCopyIsConfirmed returns an error that names the voters which a copied directory awaits.
+func (n *node) checkCopyIsConfirmed(state *cluster.State) error {
+	awaited, isConfirmed := n.host.GetCopyStatus()
+	if isConfirmed {
+		return nil
+	}
+	names := make([]string, len(awaited))
+	for i, id := range awaited {
+		names[i] = id.String()
+		if member := state.FindNode(id); member != nil {
+			names[i] = member.Name
+		}
+	}
+	return fmt.Errorf("the data directory is a copy, and the nodes %v have not confirmed that it is current", names)
+}

@@ -1,0 +1,212 @@
+package operations
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+const copyWarning = "the data directory is a copy, so"
+
+// replaceDirectory makes destination a copy of source that consists of new files.
+func replaceDirectory(t require.TestingT, destination, source string) {
+	require.NoError(t, os.RemoveAll(destination))
+	require.NoError(t, os.CopyFS(destination, os.DirFS(source)))
+}
+
+// overwriteDirectory copies source over the files of destination, which keep their inodes.
+func overwriteDirectory(t require.TestingT, destination, source string) {
+	output, err := exec.Command("cp", "-a", source+"/.", destination).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// copyDataDirectory returns a copy from one moment. It pauses node if that is running.
+func copyDataDirectory(t *testing.T, node *localcluster.Node) string {
+	directory := t.TempDir()
+	if node.IsRunning() {
+		require.NoError(t, node.Signal(syscall.SIGSTOP))
+		defer func() { require.NoError(t, node.Signal(syscall.SIGCONT)) }()
+	}
+	// A pause takes effect asynchronously, so a file can disappear during the first attempt.
+	waitUntil(t, func(t *assert.CollectT) { replaceDirectory(t, directory, node.DataDirectory) })
+	return directory
+}
+
+// copyCluster stops c, and returns a stopped copy of it with its own addresses and --join.
+func (c *testCluster) copyCluster() *testCluster {
+	require.NoError(c.t, c.Stop(newContext(c.t)))
+	copied := newCluster(c.t, localcluster.Config{NodeCount: len(c.nodes)})
+	for i, node := range c.nodes {
+		replaceDirectory(c.t, copied.nodes[i].DataDirectory, node.DataDirectory)
+	}
+	return copied
+}
+
+// newNodeOnCopy returns a stopped node n1 on directory, with new addresses and c's nodes in --join.
+func (c *testCluster) newNodeOnCopy(directory string) *localcluster.Node {
+	node := newCluster(c.t, localcluster.Config{NodeCount: 1}).nodes[0]
+	node.DataDirectory = directory
+	node.Arguments = []string{"--join", c.nodes[1].PeerAddress + "," + c.nodes[2].PeerAddress}
+	return node
+}
+
+// overrideCopyCheck follows docs/operations.md to let a stopped node vote on an unconfirmed copy.
+func (c *testCluster) overrideCopyCheck(node *localcluster.Node) {
+	require.NoError(c.t, node.Start())
+	waitForLog(c.t, node, "(?s)"+copyWarning+".*msg=started")
+	require.NoError(c.t, node.Stop(newContext(c.t)))
+	require.NoError(c.t, os.Remove(filepath.Join(node.DataDirectory, "current", "unconfirmed")))
+}
+
+func (c *testCluster) requireNoRetiredData() {
+	for _, node := range c.nodes {
+		require.Empty(c.t, listRetired(c.t, node, ""))
+	}
+}
+
+func requireRefusedStart(t *testing.T, node *localcluster.Node, expected string) {
+	t.Helper()
+	require.NoError(t, node.Start())
+	var exit *localcluster.ExitError
+	require.ErrorAs(t, node.Wait(newContext(t)), &exit)
+	require.False(t, exit.State.Success())
+	require.Contains(t, readFile(t, node.LogPath), expected)
+}
+
+func TestOldCopyWaitsForItsOnlyWitness(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isStoppedForCopy bool
+		restore          func(t require.TestingT, destination, source string)
+	}{
+		"stopped node, new files":      {true, replaceDirectory},
+		"running node, existing files": {false, overwriteDirectory},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, localcluster.Config{NodeCount: 3})
+			witness, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+			c.putRecords("before", 10)
+			require.NoError(t, lagging.Stop(newContext(t)))
+			if test.isStoppedForCopy {
+				require.NoError(t, restored.Stop(newContext(t)))
+			}
+			olderCopy := copyDataDirectory(t, restored)
+			if test.isStoppedForCopy {
+				require.NoError(t, restored.Start())
+			}
+			c.putRecords("acknowledged", 10)
+			require.NoError(t, witness.Stop(newContext(t)))
+			restored.Kill()
+
+			test.restore(t, restored.DataDirectory, olderCopy)
+			require.NoError(t, lagging.Start())
+			require.NoError(t, restored.Start())
+			waitForLog(t, restored, "(?s)"+copyWarning+".*msg=started")
+			// A restart must not turn the copy into an original.
+			require.NoError(t, restored.Stop(newContext(t)))
+			require.NoError(t, restored.Start())
+			waitUntil(t, func(t *assert.CollectT) {
+				_, body := c.sendRequest("GET", restored.GetURL("/readyz"), "", "")
+				require.Contains(t, body, "the nodes [n1] have not confirmed")
+			})
+			status, body := c.sendRequest("POST", restored.GetURL("/v1/query"), "", `{"consistency":"strong"}`)
+			require.Equal(t, http.StatusServiceUnavailable, status, body)
+
+			require.NoError(t, witness.Start())
+			waitForLog(t, restored, "(?s)is set aside.*msg=ready")
+			c.requireHealthy(20)
+		})
+	}
+}
+
+func TestMovedClusterServesAndRestartsWithAMinorityDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("before", 10)
+	moved := c.copyCluster()
+	require.NoError(t, moved.StartNodes())
+	require.NoError(t, moved.WaitUntilReady(newContext(t)))
+	moved.requireHealthy(10)
+
+	require.NoError(t, moved.nodes[0].Stop(newContext(t)))
+	moved.Kill()
+	for _, node := range moved.nodes[:2] {
+		renamed := node.DataDirectory + ".renamed"
+		require.NoError(t, os.Rename(node.DataDirectory, renamed))
+		node.DataDirectory = renamed
+		require.NoError(t, node.Start())
+	}
+	for _, node := range moved.nodes[:2] {
+		require.NoError(t, node.WaitUntilReady(newContext(t)))
+		require.Equal(t, 1, strings.Count(readFile(t, node.LogPath), copyWarning))
+	}
+	moved.putRecords("after", 10)
+}
+
+func TestMovedNodeKeepsItsData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("before", 10)
+	require.NoError(t, c.nodes[0].Stop(newContext(t)))
+	moved := c.newNodeOnCopy(copyDataDirectory(t, c.nodes[0]))
+	c.putRecords("after", 10)
+	require.NoError(t, moved.Start())
+	require.NoError(t, moved.WaitUntilReady(newContext(t)))
+	c.requireHealthy(20)
+	require.Empty(t, listRetired(t, moved, ""))
+}
+
+func TestCopyOfARunningNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	original := c.nodes[0]
+	duplicate := c.newNodeOnCopy(copyDataDirectory(t, original))
+	c.putRecords("after", 10)
+	requireRefusedStart(t, duplicate, "which is running at "+original.PeerAddress)
+
+	require.NoError(t, os.Remove(duplicate.LogPath))
+	duplicate.Arguments = append(duplicate.Arguments, "--advertise-peer-addr", original.PeerAddress)
+	requireRefusedStart(t, duplicate, "which is running at "+original.PeerAddress)
+	c.requireHealthy(10)
+	c.requireNoRetiredData()
+}
+
+func TestCopiedClusterNeverContactsTheOriginal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("before", 10)
+	staging := c.copyCluster()
+
+	// The original n1 is down, so its copy starts, with the addresses of the original n2 and n3.
+	for _, node := range c.nodes[1:] {
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, c.nodes[1].WaitUntilReady(newContext(t)))
+	c.putRecords("original", 10)
+	require.NoError(t, staging.nodes[0].Start())
+	requireRefusedStart(t, staging.nodes[1], "which is running at "+c.nodes[1].PeerAddress)
+	waitForLog(t, staging.nodes[0], `--join does not lead to some members" members="\[n2 n3\]"`)
+	require.NoError(t, c.nodes[0].Start())
+	c.requireHealthy(20)
+
+	// Copies that start while the originals are down form a cluster of their own.
+	require.NoError(t, c.Stop(newContext(t)))
+	require.NoError(t, staging.StartNodes())
+	require.NoError(t, staging.WaitUntilReady(newContext(t)))
+	staging.putRecords("staging", 5)
+	require.NoError(t, c.StartNodes())
+	staging.requireHealthy(15)
+	c.requireHealthy(20)
+	staging.requireNoRetiredData()
+	c.requireNoRetiredData()
+}
