@@ -142,12 +142,20 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 		case failure == nil && results[index].GetError() == nil:
 			state.result = results[index]
 			continue
+		case failure == nil && state.operation.GetUpsert() && results[index].GetError().GetCode() == NotFound &&
+			!followsFailure(states, index):
+			failure = newError(Unavailable, "endpoint %s ignored upsert: upgrade that node", target.address)
 		case failure == nil:
 			failure = decodeError(results[index].GetError())
 		}
 		state.mayBeApplied = state.mayBeApplied || attempt.isDuplicated || failure.Code == OutcomeUnknown
 		state.failure = selectFailure(ctx, state.failure, failure)
 	}
+}
+
+// followsFailure reports whether states[index] comes after a failed operation on its id, whose code it then shares.
+func followsFailure(states []*operationState, index int) bool {
+	return index > 0 && states[index-1].result == nil && states[index-1].operation.GetId() == states[index].operation.GetId()
 }
 
 func findRetryableResult(response *lagboundv1.WriteResponse) *Error {

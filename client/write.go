@@ -208,7 +208,8 @@ func (c *Client) writeOne(ctx context.Context, operation *lagboundv1.Operation, 
 	return result, nil
 }
 
-// Put creates or replaces a record. It is retried like a Write.
+// Put creates or replaces a whole record. It is retried like a Write. To write back
+// a record that was read, use Update.
 func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: request.Id, IfVersion: request.IfVersion,
@@ -220,13 +221,19 @@ func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagb
 	return &lagboundv1.PutResponse{Version: result.GetVersion()}, nil
 }
 
-// Patch changes the named parts of an existing record. It is retried like a Write.
+// Patch changes the named parts of a record, which must exist unless Upsert is set.
+// It is retried like a Write.
 func (c *Client) Patch(ctx context.Context, request *lagboundv1.PatchRequest) (*lagboundv1.PatchResponse, error) {
-	result, err := c.writeOne(ctx, &lagboundv1.Operation{
+	return c.writePatch(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: request.Id, IfVersion: request.IfVersion,
 		Fields: request.Fields, Embedding: request.Embedding, Payload: request.Payload,
-		ClearEmbedding: request.ClearEmbedding, ClearPayload: request.ClearPayload, Upsert: request.Upsert,
+		ClearEmbedding: request.ClearEmbedding, ClearPayload: request.ClearPayload,
+		Upsert: request.Upsert, ReplaceFields: request.ReplaceFields,
 	}, request.IdempotencyKey)
+}
+
+func (c *Client) writePatch(ctx context.Context, patch *lagboundv1.Operation, key string) (*lagboundv1.PatchResponse, error) {
+	result, err := c.writeOne(ctx, patch, key)
 	if err != nil {
 		return nil, err
 	}

@@ -20,12 +20,13 @@ import (
 type importCommand struct {
 	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, or - for standard input."`
 	transferFlags
-	IgnoreColumns  []string `placeholder:"NAME" help:"Columns to drop."`
-	PayloadColumns []string `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
-	DryRun         bool     `help:"Check every row, and write nothing."`
-	MaxErrors      uint32   `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
-	Checkpoint     string   `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for -."`
-	Concurrency    int      `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
+	Mode           rowformat.Mode `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
+	IgnoreColumns  []string       `placeholder:"NAME" help:"Columns to drop."`
+	PayloadColumns []string       `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
+	DryRun         bool           `help:"Check every row, and write nothing."`
+	MaxErrors      uint32         `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
+	Checkpoint     string         `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for -."`
+	Concurrency    int            `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
 }
 
 func (c *importCommand) Run(ctx context.Context, streams *streams) error {
@@ -51,7 +52,9 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, _ *lagboundv1.StatusResponse) (err error) {
 		config.Cluster, config.Schema = connection, schema
-		options := rowformat.ReadOptions{Schema: config.Schema, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns}
+		options := rowformat.ReadOptions{
+			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
+		}
 		if config.Input, err = transfer.OpenInput(source, format, options); err != nil {
 			return fmt.Errorf("%s: %w; nothing was imported", name, err)
 		}

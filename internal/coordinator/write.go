@@ -113,7 +113,8 @@ func (c *Coordinator) Patch(ctx context.Context, message *lagboundv1.PatchReques
 	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: message.Id, IfVersion: message.IfVersion,
 		Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
-		ClearEmbedding: message.ClearEmbedding, ClearPayload: message.ClearPayload, Upsert: message.Upsert,
+		ClearEmbedding: message.ClearEmbedding, ClearPayload: message.ClearPayload,
+		Upsert: message.Upsert, ReplaceFields: message.ReplaceFields,
 	}, message.IdempotencyKey)
 	if err != nil {
 		return nil, err

@@ -17,8 +17,8 @@ const (
 
 var (
 	putKeys       = []string{"fields", "embedding", "payload", "if_version"}
-	patchKeys     = []string{"fields", "embedding", "payload", "if_version", "upsert"}
-	operationKeys = []string{"op", "id", "fields", "embedding", "payload", "if_version", "upsert"}
+	patchKeys     = []string{"fields", "embedding", "payload", "if_version", "upsert", "replace_fields"}
+	operationKeys = []string{"op", "id", "fields", "embedding", "payload", "if_version", "upsert", "replace_fields"}
 	recordKeys    = []string{"id", "version", "fields", "embedding", "payload", "distance"}
 
 	operationKinds = map[string]lagboundv1.OperationKind{
@@ -82,7 +82,8 @@ func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
 	}
 	return &lagboundv1.PatchRequest{
 		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
-		ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload, Upsert: operation.Upsert,
+		ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload,
+		Upsert: operation.Upsert, ReplaceFields: operation.ReplaceFields,
 	}, nil
 }
 
@@ -122,6 +123,8 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 		change.Payload, err = d.readPayload()
 	case key == "upsert":
 		change.Upsert, err = d.readBool()
+	case key == "replace_fields":
+		change.ReplaceFields, err = d.readBool()
 	case key == "if_version":
 		change.IfVersion, err = readOptionalUnsigned[uint64](d)
 	}

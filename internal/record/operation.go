@@ -23,10 +23,16 @@ const (
 	hasIfVersionFlag = 1 << (iota + 1)
 	clearEmbeddingFlag
 	clearPayloadFlag
-	// upsertFlag stands in for the kind, whose bits are then 0. Releases without
-	// upserts reject that kind, whereas they would ignore an unknown flag.
 	upsertFlag
+	replaceFieldsFlag
+	// A Patch with one of patchOptionFlags is encoded with kind 0. Releases without
+	// these options reject that kind, whereas they would ignore an unknown flag.
+	patchOptionFlags = upsertFlag | replaceFieldsFlag
 )
+
+// ReusedKeyMessage starts the error for an operation that differs from the one
+// that was applied to its id under the same idempotency key.
+const ReusedKeyMessage = "the idempotency key was already used for a different operation"
 
 // Operation is one validated write. Equal operations have equal encodings. A
 // decoded Operation aliases its input.
@@ -46,13 +52,24 @@ type Operation struct {
 	ClearPayload   bool
 	// Upsert makes a Patch create an absent record.
 	Upsert bool
+	// ReplaceFields makes a Patch clear the fields that are not in Fields.
+	ReplaceFields bool
 }
+
+// HasPatchOptions reports whether releases before 0.4.0 cannot decode o.
+func (o *Operation) HasPatchOptions() bool { return o.Upsert || o.ReplaceFields }
 
 // Append appends the encoding that ReadOperation reads.
 func (o *Operation) Append(buffer []byte) []byte {
 	flags := byte(o.Kind)
+	if o.HasPatchOptions() {
+		flags = 0
+	}
 	if o.Upsert {
-		flags = upsertFlag
+		flags |= upsertFlag
+	}
+	if o.ReplaceFields {
+		flags |= replaceFieldsFlag
 	}
 	if o.HasIfVersion {
 		flags |= hasIfVersionFlag
@@ -72,16 +89,17 @@ func (o *Operation) Append(buffer []byte) []byte {
 // ReadOperation reads one operation from decoder.
 func ReadOperation(decoder *wire.Decoder) Operation {
 	flags := decoder.ReadUint8()
-	kind, isUpsert := OperationKind(flags&kindMask), flags&upsertFlag != 0
-	if isUpsert != (kind == 0) {
+	kind, hasPatchOptions := OperationKind(flags&kindMask), flags&patchOptionFlags != 0
+	if hasPatchOptions != (kind == 0) {
 		decoder.Fail()
 	}
-	if isUpsert {
+	if hasPatchOptions {
 		kind = Patch
 	}
 	return Operation{
 		Kind:           kind,
-		Upsert:         isUpsert,
+		Upsert:         flags&upsertFlag != 0,
+		ReplaceFields:  flags&replaceFieldsFlag != 0,
 		HasIfVersion:   flags&hasIfVersionFlag != 0,
 		ClearEmbedding: flags&clearEmbeddingFlag != 0,
 		ClearPayload:   flags&clearPayloadFlag != 0,

@@ -41,11 +41,11 @@ func (e *OperationEncoder) Append(buffer []byte, schema *record.Schema, key reco
 	if err := ValidateID("id", message.GetId()); err != nil {
 		return buffer, err
 	}
-	if message.Upsert && message.Op != lagboundv1.OperationKind_OPERATION_KIND_PATCH {
-		return buffer, newInvalidError("upsert is true, which requires op to be patch")
+	if (message.Upsert || message.ReplaceFields) && message.Op != lagboundv1.OperationKind_OPERATION_KIND_PATCH {
+		return buffer, newInvalidError("upsert or replace_fields is true, which requires op to be patch")
 	}
 	operation := record.Operation{
-		Key: key, ID: append(e.id[:0], message.Id...), Upsert: message.Upsert,
+		Key: key, ID: append(e.id[:0], message.Id...), Upsert: message.Upsert, ReplaceFields: message.ReplaceFields,
 		HasIfVersion: message.IfVersion != nil, IfVersion: message.GetIfVersion(),
 	}
 	var err error

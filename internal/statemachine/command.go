@@ -11,7 +11,7 @@ import (
 
 // EntryVersion is the newest version of a log entry, which is a Header and
 // a sequence of commands. A command's first byte is its kind. Version 2 has the
-// encoding of version 1, and expires saved results sooner. Version 3 adds upserts.
+// encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch.
 const EntryVersion = 3
 
 const (

@@ -167,7 +167,7 @@ func (h *history) applyOnce(t *transaction, i int) (outcome, *apierror.Error) {
 	fingerprint := crc32.Checksum(write.encoded[start:write.ends[i]], castagnoli)
 	if saved, exists := h.saved[identity]; exists {
 		if saved.fingerprint != fingerprint {
-			return outcome{}, apierror.New(apierror.InvalidArgument, "the idempotency key was already used for a different operation on id %q", operation.ID)
+			return outcome{}, apierror.New(apierror.InvalidArgument, "%s on id %q", record.ReusedKeyMessage, operation.ID)
 		}
 		return saved.outcome, nil
 	}

@@ -78,7 +78,7 @@ func (t *transaction) updateRow(target *row, operation *record.Operation) {
 		t.state.RecordCount++
 	}
 	stored := &target.record
-	if isPut {
+	if isPut || operation.ReplaceFields {
 		stored.Fields = nil
 	}
 	start := len(t.arena)

@@ -17,9 +17,9 @@ type Write struct {
 	ordinals       []uint32
 	operations     []record.Operation
 	// ends[i] is the offset in encoded at which operation i ends.
-	ends      []int
-	weight    uint64
-	hasUpsert bool
+	ends            []int
+	weight          uint64
+	hasPatchOptions bool
 }
 
 // NewWrite decodes concatenated operations, and retains its arguments. See
@@ -42,7 +42,7 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 		write.operations[i] = record.ReadOperation(&decoder)
 		write.ends[i] = len(encoded) - len(decoder.Remaining())
 		write.weight += computeWeight(&write.operations[i])
-		write.hasUpsert = write.hasUpsert || write.operations[i].Upsert
+		write.hasPatchOptions = write.hasPatchOptions || write.operations[i].HasPatchOptions()
 	}
 	return write, nil
 }
@@ -65,7 +65,7 @@ func (w *Write) GetWeight() uint64 { return w.weight }
 func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + 32 }
 
 func (w *Write) getRequiredVersion() uint8 {
-	if w.hasUpsert {
+	if w.hasPatchOptions {
 		return 3
 	}
 	return 1

@@ -8,8 +8,6 @@ import (
 	"hash"
 	"io"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/request"
@@ -28,10 +26,8 @@ type Rejection struct {
 // batch is a run of consecutive rows. Its boundaries depend only on the input, so
 // a resumed import builds the same batches.
 type batch struct {
-	// operations holds the last valid row of each id, since a put replaces the whole
-	// record, and positions holds the position of each.
-	operations []*lagboundv1.Operation
-	positions  []int64
+	// updates has one element for each id.
+	updates    []*update
 	rejections []Rejection
 	rowCount   int64
 	end        inputMark
@@ -84,7 +80,7 @@ func (r *batchReader) streamBatches(ctx context.Context) <-chan *batch {
 
 func (r *batchReader) readBatch() *batch {
 	result := &batch{done: make(chan struct{})}
-	indexByID := make(map[string]int, record.MaxBatchSize)
+	updatesByID := make(map[string]*update, record.MaxBatchSize)
 	for byteCount := 0; result.rowCount < record.MaxBatchSize && byteCount < maxBatchBytes; byteCount += len(r.encoded) {
 		row, err := r.input.rows.ReadRow()
 		if r.err = err; err != nil {
@@ -99,53 +95,22 @@ func (r *batchReader) readBatch() *batch {
 		r.digest.Write(r.encoded)
 		if row.Err != nil {
 			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})
-		} else if index, exists := indexByID[row.Operation.Id]; exists {
-			result.operations[index], result.positions[index] = row.Operation, row.Position
+		} else if earlier := updatesByID[row.Operation.Id]; earlier != nil {
+			earlier.operation = combineOperations(earlier.operation, row.Operation, r.input.mergesPayload)
+			earlier.positions = append(earlier.positions, row.Position)
 		} else {
-			indexByID[row.Operation.Id] = len(result.operations)
-			result.operations, result.positions = append(result.operations, row.Operation), append(result.positions, row.Position)
+			added := &update{operation: row.Operation, positions: []int64{row.Position}}
+			updatesByID[row.Operation.Id], result.updates = added, append(result.updates, added)
+		}
+	}
+	if r.input.mergesPayload {
+		for _, combined := range result.updates {
+			combined.payloadMembers = combined.operation.Payload
 		}
 	}
 	r.rowCount += result.rowCount
 	result.end.RowCount, result.end.Digest, result.fraction = r.rowCount, r.digest.Sum(nil), r.input.getFraction(r.rowCount)
 	return result
-}
-
-// writeOperations repeats the write while the cluster makes progress or is merely
-// overloaded. Each call to Write already backs off as the cluster requests.
-func (b *batch) writeOperations(ctx context.Context, cluster Cluster, idempotencyKey string) error {
-	operations, positions := b.operations, b.positions
-	for len(operations) > 0 {
-		response, err := cluster.Write(ctx, &lagboundv1.WriteRequest{Operations: operations, IdempotencyKey: idempotencyKey, Elastic: true})
-		if err != nil {
-			return err
-		}
-		var retriedOperations []*lagboundv1.Operation
-		var retriedPositions []int64
-		var lastFailure error
-		for index, result := range response.GetResults() {
-			switch failure := result.GetError(); {
-			case failure == nil:
-				continue
-			case failure.GetCode() == client.InvalidArgument:
-				b.rejections = append(b.rejections, Rejection{positions[index], failure.GetMessage()})
-				continue
-			case failure.GetCode() == client.Unavailable || failure.GetCode() == client.OutcomeUnknown:
-				lastFailure = client.GetResultError(result)
-			case failure.GetCode() != client.Overloaded:
-				return client.GetResultError(result)
-			}
-			retriedOperations, retriedPositions = append(retriedOperations, operations[index]), append(retriedPositions, positions[index])
-		}
-		if len(retriedOperations) > 0 && ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if len(retriedOperations) == len(operations) && lastFailure != nil {
-			return lastFailure
-		}
-		operations, positions = retriedOperations, retriedPositions
-	}
-	return nil
 }
 
 func (b *batch) isFailed() bool {

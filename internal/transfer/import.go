@@ -83,7 +83,7 @@ type importer struct {
 	unsavedIDs map[string]int64
 }
 
-// Import puts every valid row of the input, as elastic writes. Rows with one id
+// Import applies every valid row of the input, as elastic writes. Rows with one id
 // apply in input order. The summary is meaningful with an error too.
 func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 	if config.DryRun {
@@ -155,7 +155,7 @@ func (i *importer) importBatches(ctx context.Context) error {
 	reader := &batchReader{input: i.Input, schema: i.Schema}
 	batches := reader.streamBatches(ctx)
 	skipped := i.resumed.Finished
-	changedError := fmt.Errorf("%w: the first %d rows differ from those that were imported, or the schema or flags do", ErrNotResumable, skipped.RowCount)
+	changedError := fmt.Errorf("%w: the first %d rows differ from those that were imported, or the schema, --mode or other flags do", ErrNotResumable, skipped.RowCount)
 	for isSkipping := skipped.RowCount > 0; ; {
 		var next *batch
 		select {
@@ -187,8 +187,8 @@ func (i *importer) importBatches(ctx context.Context) error {
 func (i *importer) startBatch(ctx context.Context, next *batch) error {
 	// lastConflict is the end of the latest unsaved batch that shares an id with next.
 	var lastConflict int64
-	for _, operation := range next.operations {
-		lastConflict = max(lastConflict, i.unsavedIDs[operation.Id])
+	for _, pending := range next.updates {
+		lastConflict = max(lastConflict, i.unsavedIDs[pending.operation.Id])
 	}
 	remainingCount := i.Concurrency - 1
 	if index := slices.IndexFunc(i.inFlight, func(b *batch) bool { return b.end.RowCount == lastConflict }); index >= 0 {
@@ -206,8 +206,8 @@ func (i *importer) startBatch(ctx context.Context, next *batch) error {
 		}
 	}
 	failpoint.Reach("import/before-batch")
-	for _, operation := range next.operations {
-		i.unsavedIDs[operation.Id] = next.end.RowCount
+	for _, pending := range next.updates {
+		i.unsavedIDs[pending.operation.Id] = next.end.RowCount
 	}
 	i.inFlight = append(i.inFlight, next)
 	// The digest gives a batch with other content another key.
@@ -215,7 +215,7 @@ func (i *importer) startBatch(ctx context.Context, next *batch) error {
 	go func() {
 		defer close(next.done)
 		if !i.DryRun {
-			next.err = next.writeOperations(ctx, i.Cluster, idempotencyKey)
+			next.err = next.writeUpdates(ctx, i.Cluster, idempotencyKey)
 		}
 	}()
 	return nil
@@ -235,11 +235,8 @@ func (i *importer) finishBatches(remainingCount int) error {
 		}
 		i.state.Finished = oldest.end
 		i.state.RejectedCount += int64(len(oldest.rejections))
-		if len(oldest.operations) >= sampleIDCount || len(i.state.SampleIDs) == 0 {
-			i.state.SampleIDs = nil
-			for _, operation := range oldest.operations[:min(len(oldest.operations), sampleIDCount)] {
-				i.state.SampleIDs = append(i.state.SampleIDs, operation.Id)
-			}
+		if len(oldest.updates) >= sampleIDCount || len(i.state.SampleIDs) == 0 {
+			i.state.SampleIDs = listIDs(oldest.updates[:min(len(oldest.updates), sampleIDCount)])
 		}
 		i.OnProgress(oldest.end.RowCount, oldest.fraction)
 	}

@@ -15,8 +15,9 @@ type Input struct {
 	// identity changes when a regular file is modified. It is empty for a stream.
 	identity string
 	// getFraction returns the share of the input that was read after rowCount rows, or 0 if it is unknown.
-	getFraction func(rowCount int64) float64
-	spool       *os.File
+	getFraction   func(rowCount int64) float64
+	spool         *os.File
+	mergesPayload bool
 }
 
 type countingReader struct {
@@ -33,7 +34,7 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 // OpenInput reads the header of source, which stays open after Close. A Parquet
 // stream is first copied to a temporary file, because its index is at the end.
 func OpenInput(source io.Reader, format rowformat.Format, options rowformat.ReadOptions) (*Input, error) {
-	input := &Input{getFraction: func(int64) float64 { return 0 }}
+	input := &Input{getFraction: func(int64) float64 { return 0 }, mergesPayload: options.MergesPayload()}
 	counter := &countingReader{Reader: source}
 	var size int64
 	file, isFile := source.(*os.File)

@@ -780,7 +780,9 @@ type PatchRequest struct {
 	ClearEmbedding bool                   `protobuf:"varint,7,opt,name=clear_embedding,json=clearEmbedding,proto3" json:"clear_embedding,omitempty"`
 	ClearPayload   bool                   `protobuf:"varint,8,opt,name=clear_payload,json=clearPayload,proto3" json:"clear_payload,omitempty"`
 	// Creates the record if it is absent, instead of failing with NOT_FOUND.
-	Upsert        bool `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
+	Upsert bool `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
+	// Clears every field that fields does not name.
+	ReplaceFields bool `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +876,13 @@ func (x *PatchRequest) GetClearPayload() bool {
 func (x *PatchRequest) GetUpsert() bool {
 	if x != nil {
 		return x.Upsert
+	}
+	return false
+}
+
+func (x *PatchRequest) GetReplaceFields() bool {
+	if x != nil {
+		return x.ReplaceFields
 	}
 	return false
 }
@@ -1135,6 +1144,7 @@ type Operation struct {
 	ClearEmbedding bool                   `protobuf:"varint,7,opt,name=clear_embedding,json=clearEmbedding,proto3" json:"clear_embedding,omitempty"`
 	ClearPayload   bool                   `protobuf:"varint,8,opt,name=clear_payload,json=clearPayload,proto3" json:"clear_payload,omitempty"`
 	Upsert         bool                   `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
+	ReplaceFields  bool                   `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1228,6 +1238,13 @@ func (x *Operation) GetClearPayload() bool {
 func (x *Operation) GetUpsert() bool {
 	if x != nil {
 		return x.Upsert
+	}
+	return false
+}
+
+func (x *Operation) GetReplaceFields() bool {
+	if x != nil {
+		return x.ReplaceFields
 	}
 	return false
 }
@@ -4694,7 +4711,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
 	"\v_if_version\"'\n" +
 	"\vPutResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xa6\x03\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xcd\x03\n" +
 	"\fPatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12=\n" +
 	"\x06fields\x18\x02 \x03(\v2%.lagbound.v1.PatchRequest.FieldsEntryR\x06fields\x12\x1c\n" +
@@ -4705,7 +4722,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12'\n" +
 	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x12#\n" +
 	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x12\x16\n" +
-	"\x06upsert\x18\t \x01(\bR\x06upsert\x1aM\n" +
+	"\x06upsert\x18\t \x01(\bR\x06upsert\x12%\n" +
+	"\x0ereplace_fields\x18\n" +
+	" \x01(\bR\rreplaceFields\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
@@ -4725,7 +4744,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xa3\x03\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xca\x03\n" +
 	"\tOperation\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.lagbound.v1.OperationKindR\x02op\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12:\n" +
@@ -4736,7 +4755,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"if_version\x18\x06 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12'\n" +
 	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x12#\n" +
 	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x12\x16\n" +
-	"\x06upsert\x18\t \x01(\bR\x06upsert\x1aM\n" +
+	"\x06upsert\x18\t \x01(\bR\x06upsert\x12%\n" +
+	"\x0ereplace_fields\x18\n" +
+	" \x01(\bR\rreplaceFields\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +

@@ -23,7 +23,7 @@ type cell struct {
 	isJSON bool
 }
 
-// rowBuilder converts the cells of one row to a put, and keeps the first error.
+// rowBuilder converts the cells of one row to an operation, and keeps the first error.
 type rowBuilder struct {
 	operation *lagboundv1.Operation
 	// payload is the unterminated object of the payload columns.
@@ -31,8 +31,12 @@ type rowBuilder struct {
 	err     error
 }
 
-func newRowBuilder() rowBuilder {
-	return rowBuilder{operation: &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Fields: client.Fields{}}}
+func newRowBuilder(mode Mode) rowBuilder {
+	operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Fields: client.Fields{}}
+	if mode != Replace {
+		operation.Op, operation.Upsert = lagboundv1.OperationKind_OPERATION_KIND_PATCH, mode != Patch
+	}
+	return rowBuilder{operation: operation}
 }
 
 func (b *rowBuilder) setError(err error) {
@@ -70,6 +74,20 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 	}
 	if err != nil {
 		b.setError(fmt.Errorf("%s%w", destination.name, err))
+	}
+}
+
+// clearCell makes the patch remove the stored value of destination.
+func (b *rowBuilder) clearCell(destination column) {
+	switch destination.role {
+	case keywordRole, int64Role:
+		b.operation.Fields[destination.name] = client.Null()
+	case embeddingRole:
+		b.operation.ClearEmbedding = true
+	case payloadRole:
+		b.operation.ClearPayload = true
+	case payloadMemberRole:
+		b.appendPayloadMember(destination.name, cell{text: jsonNull, isJSON: true})
 	}
 }
 

@@ -14,6 +14,7 @@ const csvDelimiters = ",;\t|"
 
 type csvReader struct {
 	rows *csv.Reader
+	mode Mode
 	// limit bounds the bytes that rows may read for one row.
 	limit *io.LimitedReader
 	// headerLine is the line of the header. rows counts lines from the one after it.
@@ -30,7 +31,7 @@ type csvReader struct {
 // NewCSVReader reads a table whose first non-blank line is its header. The
 // delimiter is the one of comma, semicolon, tab and | that gives an id column.
 func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
-	r := &csvReader{limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
+	r := &csvReader{mode: options.Mode, limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
 	buffered := bufio.NewReaderSize(r.limit, 256<<10)
 	line, err := r.readHeaderLine(buffered)
 	if err != nil {
@@ -145,7 +146,7 @@ func (r *csvReader) convertSyntaxError(syntax *csv.ParseError) (Row, error) {
 }
 
 func (r *csvReader) decodeCells(cells []string) Row {
-	builder := newRowBuilder()
+	builder := newRowBuilder(r.mode)
 	if len(cells) < r.requiredCount || len(cells) > len(r.columns) && !trimCells(cells[len(r.columns):]) {
 		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: a cell that contains %q must be quoted", len(cells), r.requiredCount, r.rows.Comma))
 	}

@@ -54,7 +54,7 @@ func (f Format) GetPositionUnit() string {
 type Row struct {
 	// Position is the row's first line, or its number in a Parquet file, from 1.
 	Position int64
-	// Operation is a put whose values have the schema's types. It is valid only if Err is nil.
+	// Operation is a put or patch whose values have the schema's types. It is valid only if Err is nil.
 	Operation *lagboundv1.Operation
 	// Err says why this row cannot be decoded. Later rows are still readable.
 	Err error
@@ -76,6 +76,7 @@ type Writer interface {
 // ReadOptions says how columns map to records.
 type ReadOptions struct {
 	Schema *record.Schema
+	Mode   Mode
 	// IgnoredColumns are dropped.
 	IgnoredColumns []string
 	// PayloadColumns become the members of a JSON object that is the payload.

@@ -15,7 +15,10 @@ import (
 	"github.com/lagbound/lagbound/internal/jsonapi"
 )
 
-const maxCachedKeyCount = 256
+const (
+	maxCachedKeyCount = 256
+	jsonNull          = "null"
+)
 
 // jsonMember is a member of a row's object, or of the fields object in it.
 type jsonMember struct{ key, value string }
@@ -55,7 +58,7 @@ func (r *jsonLinesReader) ReadRow() (Row, error) {
 			return Row{}, newBinaryError(r.lineNumber)
 		}
 		r.hasRow = true
-		builder := newRowBuilder()
+		builder := newRowBuilder(r.options.Mode)
 		builder.setError(r.decodeLine(line, &builder))
 		return builder.buildRow(r.lineNumber), nil
 	}
@@ -118,7 +121,8 @@ func (r *jsonLinesReader) readObject(keyPrefix string) (isNested bool, err error
 		if err != nil {
 			return false, err
 		}
-		if value.Kind() != 'n' {
+		// In a patch, null clears a value. A null fields object names no field.
+		if value.Kind() != 'n' || r.options.Mode != Replace && key != "fields" {
 			r.members = append(r.members, jsonMember{key, string(value)})
 		}
 	}
@@ -143,6 +147,10 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 		return fmt.Errorf("key %q repeats %s, expected it once", member.key, destination.name)
 	}
 	r.filled = append(r.filled, destination)
+	if member.value == jsonNull {
+		builder.clearCell(destination)
+		return nil
+	}
 	value := cell{text: member.value, isJSON: true}
 	if member.value[0] == '"' && destination.role != payloadRole && destination.role != payloadMemberRole {
 		text, err := jsontext.AppendUnquote(nil, member.value)

@@ -32,6 +32,7 @@ type parquetColumn struct {
 // ParquetReader reads a Parquet file, holding one page of each column in memory.
 type ParquetReader struct {
 	columns []parquetColumn
+	mode    Mode
 	// groups holds the row groups after the one that rows reads.
 	groups          []parquet.RowGroup
 	rows            parquet.Rows
@@ -57,7 +58,9 @@ func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions) (reade
 	if err != nil {
 		return nil, err
 	}
-	reader = &ParquetReader{groups: file.RowGroups(), buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows()}
+	reader = &ParquetReader{
+		mode: options.Mode, groups: file.RowGroups(), buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows(),
+	}
 	for index, leaf := range leaves {
 		resolved, err := newParquetColumn(columns[index], leaf)
 		if err != nil {
@@ -222,7 +225,7 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 	if err := r.fillPending(); err != nil {
 		return Row{}, err
 	}
-	builder := newRowBuilder()
+	builder := newRowBuilder(r.mode)
 	for index, values := range r.pending[0].Range {
 		switch source := &r.columns[index]; {
 		case source.role == ignoredRole:

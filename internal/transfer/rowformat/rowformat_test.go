@@ -25,7 +25,7 @@ import (
 func newOptions(t require.TestingT, fieldTypes map[string]string) ReadOptions {
 	schema, err := record.NewSchema(2, vector.L2, fieldTypes)
 	require.NoError(t, err)
-	return ReadOptions{Schema: schema}
+	return ReadOptions{Schema: schema, Mode: Replace}
 }
 
 // readRecords returns the valid rows, and the errors of the others and of the file.
