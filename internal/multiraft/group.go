@@ -36,6 +36,8 @@ type Group struct {
 	log       *wal.GroupLog
 	logger    *slog.Logger
 	isRemoved atomic.Bool
+	// isDiverged is set by SetDiverged.
+	isDiverged atomic.Bool
 	// transfers counts the outgoing snapshots.
 	transfers sync.WaitGroup
 
@@ -59,6 +61,8 @@ type Group struct {
 	election   electionState
 	leadership leadershipState
 	target     target
+	// replacedIDs is set by ReplaceReplicas.
+	replacedIDs []uint64
 }
 
 // raftView mirrors the parts of Raft's state that Ready reports.

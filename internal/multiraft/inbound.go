@@ -119,7 +119,7 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 		g.deliverAfterTermIsStored(m)
 		return false
 	case raftpb.MsgTimeoutNow:
-		return !g.host.isDraining.Load()
+		return !g.avoidsLeadership()
 	case raftpb.MsgReadIndex:
 		return g.isLeader() && !g.answerReadIndex(m)
 	}

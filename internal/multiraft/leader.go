@@ -141,7 +141,7 @@ func (g *Group) tickLeader(tick int64) {
 	}
 	g.refreshProgress()
 	g.startTransfers(tick)
-	if g.host.isDraining.Load() || (g.writes.pendingCount > 0 && tick-g.writes.progressTick > stalledWriteTicks) {
+	if g.avoidsLeadership() || (g.writes.pendingCount > 0 && tick-g.writes.progressTick > stalledWriteTicks) {
 		g.handOverLeadership()
 	} else if !g.handOverIfUnreachable() {
 		g.takeStep(g.chooseStep(), tick)
@@ -209,7 +209,7 @@ func (g *Group) resignLeadership() {
 }
 
 func (g *Group) newPlanner() planner {
-	p, tick := planner{state: g.applied, target: g.target, leader: g.replicaID}, g.host.tick.Load()
+	p, tick := planner{state: g.applied, target: g.getEffectiveTarget(), leader: g.replicaID}, g.host.tick.Load()
 	p.getHealth = func(member Member) health {
 		f := g.leadership.followers[member.ReplicaID]
 		switch {

@@ -44,7 +44,7 @@ var errInvalidMessage = errors.New("invalid Raft message")
 type message struct {
 	kind  messageKind
 	group GroupID
-	// isDraining means that the sender is shutting down and will not lead.
+	// isDraining means that the sender is shutting down or has diverged, and will not lead.
 	isDraining bool
 	// isApplyBehind means that the sender would be slow to answer as the leader.
 	isApplyBehind bool

@@ -53,7 +53,7 @@ func (h *Host) send(node transport.NodeID, outgoing message, isDeferred bool) bo
 		return false
 	}
 	p := h.getPeer(node)
-	outgoing.isDraining, outgoing.isUnreachable = h.isDraining.Load(), h.isUnreachable()
+	outgoing.isDraining, outgoing.isUnreachable = outgoing.isDraining || h.isDraining.Load(), h.isUnreachable()
 	outgoing.isRecipientUnreachable = p.silentCount.Load() >= maxSilentCount
 	isQueued := p.enqueue(outgoing)
 	if isQueued && !isDeferred {

@@ -82,6 +82,7 @@ func (g *Group) deliverResponses(responses []*raftpb.Message) {
 
 func (g *Group) sendMessage(m *raftpb.Message) {
 	outgoing := message{kind: kindRaft, group: g.id, raft: m, isApplyBehind: g.applier.progress.isBehind}
+	outgoing.isDraining = g.isDiverged.Load()
 	isDeferred := false
 	switch m.GetType() {
 	case raftpb.MsgApp:
@@ -97,7 +98,7 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		// An idle host answers a periodic heartbeat in the frame of its own.
 		isDeferred = len(m.GetContext()) == 0 && g.host.isIdle.Load()
 	case raftpb.MsgPreVote:
-		if g.host.isDraining.Load() || g.isBelowVoteFloor(wal.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
+		if g.avoidsLeadership() || g.isBelowVoteFloor(wal.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
 			return
 		}
 	case raftpb.MsgReadIndex:

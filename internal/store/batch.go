@@ -21,7 +21,8 @@ type Batch struct {
 	// arena holds the bytes of writes and chunks.
 	arena []byte
 	// edit holds everything else, and the commit completes it.
-	edit edit
+	edit   edit
+	digest digestEdit
 
 	// With isRelocation, each write copies what its key has in sourceSlot.
 	isRelocation bool

@@ -23,6 +23,8 @@ type writer struct {
 	// stagingStarts holds, for each snapshot that is being received, the oldest
 	// segment that may hold its records.
 	stagingStarts map[uint64]uint64
+	// digestReplacedAt holds, for each shard, the last version whose Digest.Sum does not follow from the one before.
+	digestReplacedAt map[uint64]uint64
 }
 
 // commit appends and publishes a batch, and frees it. With a replacement, the
@@ -90,6 +92,9 @@ func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
 			}
 		}
 	}
+	if err := s.encodeDigests(b); err != nil {
+		return err
+	}
 	slices.SortFunc(b.edit.updates, func(a, b update) int { return cmp.Compare(a.hash, b.hash) })
 	frame.StartMetadata()
 	frame.Data = b.edit.appendTo(frame.Data)
@@ -135,6 +140,9 @@ func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) (err error
 		if err := next.appendTo(frame); err != nil {
 			return err
 		}
+	}
+	if !b.isRelocation {
+		b.digest.delta += w.getDigestDelta(&next)
 	}
 	if w.previous.location != 0 || next.location != 0 {
 		b.edit.updates = append(b.edit.updates, update{next.key.Hash(), w.previous.location, next.location})

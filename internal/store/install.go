@@ -31,6 +31,8 @@ type StagedSnapshot struct {
 	table     *keydir.Table
 	blobBytes map[datalog.Slot]int64
 	logs      map[uint64]changeLog
+	// digestSum is Digest.Sum of the records received.
+	digestSum uint64
 }
 
 // StageSnapshot reads a stream written by Snapshot.Encode. It calls accept with
@@ -179,6 +181,7 @@ func (s *StagedSnapshot) Install() error {
 	batch := store.NewBatch()
 	batch.edit = edit{replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes), chunks: s.listChunks()}
 	batch.SetState(s.State)
+	batch.digest.delta = s.digestSum
 	failpoint.Reach("snapshot/before-ingest")
 	err := store.replaceRanges(replaced, func() error {
 		if err := store.commit(batch, replaced); err != nil {

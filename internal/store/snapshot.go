@@ -23,6 +23,9 @@ type Snapshot struct {
 	// err is the failure to write table. Reads report it instead of OpenSnapshot,
 	// whose caller may be applying a command that cannot fail.
 	err error
+	// versionNumber is the number of the version that the snapshot shows.
+	versionNumber  uint64
+	hasWrongDigest bool
 }
 
 // OpenSnapshot returns the current content of a shard. The caller must close it.
@@ -41,6 +44,7 @@ func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
 		return nil, errors.Join(fmt.Errorf("the node has no replica of shard %d", shardID), err, view.Close())
 	}
 	snapshot.pin = s.pins.add(&pin{version: version{end: view.pin.end, states: view.pin.states, logs: view.pin.logs}, isDetached: true})
+	snapshot.versionNumber = view.pin.number
 	snapshot.err = view.readAndClose(snapshot.copyEntries)
 	return snapshot, nil
 }
@@ -119,14 +123,14 @@ func (s *Snapshot) encode(destination io.Writer, state *ShardState, withChanges 
 
 func (s *Snapshot) encodeRecords(view *View, stream *messageWriter) error {
 	var buffer []byte
-	return view.scanItems(s.State.Range, Parts{Embedding: true, Payload: true}, func(stored *item) (_ bool, err error) {
+	return s.scanAndCorrectDigest(view, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
 		buffer = buffer[:0]
 		var values [partCount][]byte
 		for index := range values {
 			if values[index], err = view.readPart(&buffer, stored, index); err != nil {
-				return false, err
+				return err
 			}
 		}
-		return true, stream.write(recordMessage, stored.key[:], stored.record, values[embeddingPart], values[payloadPart])
+		return stream.write(recordMessage, stored.key[:], stored.record, values[embeddingPart], values[payloadPart])
 	})
 }

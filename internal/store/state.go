@@ -137,6 +137,10 @@ func (s *ShardState) encode() []byte {
 
 func decodeShardState(data []byte) (*ShardState, error) {
 	decoder := wire.NewDecoder(data)
+	return readShardState(&decoder)
+}
+
+func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 	state := &ShardState{Raft: slices.Clone(decoder.ReadBytes())}
 	for _, scalar := range state.listScalars() {
 		*scalar = decoder.ReadUvarint()
@@ -149,7 +153,7 @@ func decodeShardState(data []byte) (*ShardState, error) {
 	}
 	for range decoder.ReadCount() {
 		state.Purges = append(state.Purges, Purge{
-			ID: decoder.ReadUvarint(), DeletedCount: decoder.ReadUvarint(), Cursor: record.ReadKey(&decoder), Done: decoder.ReadBool(),
+			ID: decoder.ReadUvarint(), DeletedCount: decoder.ReadUvarint(), Cursor: record.ReadKey(decoder), Done: decoder.ReadBool(),
 		})
 	}
 	if decoder.Err() != nil || len(state.Generations) == 0 || state.Range.First > state.Range.Last {

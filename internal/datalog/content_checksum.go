@@ -1,0 +1,11 @@
+package datalog
+
+import "hash/crc32"
+
+// ComputeContentChecksum returns a checksum of data that depends on no address.
+func ComputeContentChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// GetContentChecksum returns ComputeContentChecksum of the value at p, without reading it.
+func (p Pointer) GetContentChecksum() uint32 {
+	return p.Checksum ^ ComputeChecksum(uint64(p.Offset), nil)
+}
