@@ -51,8 +51,8 @@ func (s *search) planTraversal(matchCount int) traversalPlan {
 	selectivity := float64(max(1, matchCount)) / float64(max(1, s.index.table.GetRowCount()))
 	ef := max(s.request.Ef, s.request.Limit)
 	if s.request.Ef == 0 {
-		// A selective filter widens the explored region by itself.
-		ef = max(int(hnsw.DefaultEf*max(0.5, math.Sqrt(selectivity))), ef+min(ef/2, hnsw.DefaultEf), ef)
+		// A filter may accept the query's whole neighborhood, so its selectivity must not narrow the beam.
+		ef = max(hnsw.DefaultEf, ef+min(ef/2, hnsw.DefaultEf), ef)
 	}
 	if s.index.config.Schema.Metric == vector.Dot {
 		ef += (dotEfFactor - 1) * min(ef, 2*hnsw.DefaultEf)
