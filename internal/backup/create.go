@@ -79,8 +79,12 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	now, schema := time.Now().UTC(), status.GetSchema()
 	manifest := &Manifest{
-		FormatVersion: formatVersion, BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
+		FormatVersion: 1, BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
 		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: schema.GetFields(), LagBoundMs: status.GetLagBoundMs(),
+	}
+	if expiry := status.GetExpiry(); expiry != nil {
+		manifest.FormatVersion = formatVersion
+		manifest.Expiry = &Expiry{Field: expiry.GetField(), IntervalSeconds: expiry.GetIntervalSeconds(), DailyAt: expiry.GetDailyAt()}
 	}
 	for _, index := range status.GetIndexes() {
 		if index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED {

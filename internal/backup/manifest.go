@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	manifestName  = "manifest.json"
-	formatVersion = 1
+	manifestName = "manifest.json"
+	// formatVersion 2 adds the expiry schedule. A manifest without one is written as version 1.
+	formatVersion = 2
 	// maxObjectBytes bounds what is read of a part or a manifest.
 	maxObjectBytes = 256 << 20
 )
@@ -49,6 +50,7 @@ type Manifest struct {
 	// UnindexedFields are those whose index was dropped.
 	UnindexedFields []string `json:"unindexed_fields,omitempty"`
 	LagBoundMs      uint64   `json:"lag_bound_ms"`
+	Expiry          *Expiry  `json:"expiry,omitempty"`
 
 	// MaxVersion is at or above every version given out, also to deletes.
 	MaxVersion  uint64 `json:"max_version"`
@@ -56,6 +58,13 @@ type Manifest struct {
 	Parts       []Part `json:"parts"`
 	// SHA256 is the digest of the manifest's compact encoding with an empty SHA256.
 	SHA256 string `json:"sha256"`
+}
+
+// Expiry is the expiry schedule of the cluster that was backed up.
+type Expiry struct {
+	Field           string `json:"field"`
+	IntervalSeconds uint64 `json:"interval_seconds,omitempty"`
+	DailyAt         string `json:"daily_at,omitempty"`
 }
 
 // Part is one object of records.
@@ -126,8 +135,8 @@ func ReadManifest(ctx context.Context, storage Storage) (*Manifest, error) {
 	if err := json.Unmarshal(data, manifest); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", safefile.ErrCorrupt, manifestName, err)
 	}
-	if manifest.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%w: the backup has version %d, and this build reads version %d", safefile.ErrUnsupportedVersion, manifest.FormatVersion, formatVersion)
+	if manifest.FormatVersion < 1 || manifest.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%w: the backup has version %d, and this build reads versions 1 to %d", safefile.ErrUnsupportedVersion, manifest.FormatVersion, formatVersion)
 	}
 	digest, err := manifest.computeDigest()
 	if err == nil && digest != manifest.SHA256 {

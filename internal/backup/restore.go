@@ -52,7 +52,7 @@ func Verify(ctx context.Context, config Config, manifest *Manifest) error {
 
 // Restore loads a backup into an initialized, empty cluster, or completes an
 // interrupted restore of the same backup. It does nothing and returns false if
-// the cluster has completed that restore before.
+// the cluster has completed that restore, and has had no write since.
 func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored bool, err error) {
 	begun, err := config.Client.BeginRestore(ctx, &lagboundv1.BeginRestoreRequest{
 		BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
@@ -65,6 +65,9 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 			return false, err
 		}
 	}
+	if err := restoreExpiry(ctx, config.Client, manifest); err != nil {
+		return false, fmt.Errorf("restore the expiry schedule: %w", err)
+	}
 	err = visitParts(ctx, config, manifest, func(ctx context.Context, counter *progress, part Part, data []byte) error {
 		if err := restorePart(ctx, config.Client, manifest.BackupID, counter, data); err != nil {
 			return fmt.Errorf("restore %s: %w", part.Name, err)
@@ -75,6 +78,28 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 		_, err = config.Client.FinishRestore(ctx, &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: manifest.RecordCount})
 	}
 	return err == nil, err
+}
+
+// restoreExpiry sets the backup's schedule, unless the cluster has one. A cluster checks
+// a schedule that was set during a restore against the records before its first purge.
+func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Manifest) error {
+	expiry := manifest.Expiry
+	if expiry == nil {
+		return nil
+	}
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	if err != nil || status.GetExpiry() != nil {
+		return err
+	}
+	// An existing cluster may have dropped the field's index.
+	_, err = connection.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: expiry.Field, Type: manifest.Fields[expiry.Field]})
+	if err != nil {
+		return err
+	}
+	_, err = connection.SetExpiry(ctx, &lagboundv1.SetExpiryRequest{
+		Field: expiry.Field, IntervalSeconds: expiry.IntervalSeconds, DailyAt: expiry.DailyAt,
+	})
+	return err
 }
 
 func restorePart(ctx context.Context, connection *client.Client, backupID string, counter *progress, data []byte) error {

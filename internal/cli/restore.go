@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/backup"
 )
@@ -12,6 +13,7 @@ import (
 type restoreCommand struct {
 	backupFlags
 	VerifyOnly  bool           `help:"Only check the backup's checksums. No cluster is needed."`
+	NoExpiry    bool           `help:"Do not restore the backup's expiry schedule."`
 	Shards      *uint32        `group:"New cluster" placeholder:"N" help:"Number of shards (default: one per node)."`
 	Replicas    *uint32        `group:"New cluster" placeholder:"N" help:"Replicas of each shard (default 3)."`
 	LagBound    *time.Duration `group:"New cluster" placeholder:"DURATION" help:"How far indexes may lag behind writes (default: the backup's)."`
@@ -43,6 +45,9 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	defer config.Client.Close()
 	config.OnProgress = newRecordReporter(streams, "Restored")
+	if c.NoExpiry {
+		manifest.Expiry = nil
+	}
 	isRestored, err := backup.Restore(ctx, config, manifest)
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -50,9 +55,23 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	case err != nil:
 		return err
 	case isRestored:
+		fmt.Fprintln(streams.stderr, describeRestoredExpiry(ctx, config.Client))
 		return c.printResult(streams, manifest, "Restored the backup.")
 	default:
-		return c.printResult(streams, manifest, "The cluster has restored this backup before, so nothing was changed.")
+		return c.printResult(streams, manifest, "The cluster has restored this backup and has had no write since, so nothing was changed.")
+	}
+}
+
+// describeRestoredExpiry returns a failure as text, because the restore has succeeded by then.
+func describeRestoredExpiry(ctx context.Context, connection *client.Client) string {
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	switch {
+	case err != nil:
+		return "Could not read the expiry schedule: " + escapeText(err.Error())
+	case status.GetExpiry() == nil:
+		return "No expiry is scheduled."
+	default:
+		return "Expiry is scheduled " + formatExpiry(status.GetExpiry()) + ". It is suspended if most records have expired by then."
 	}
 }
 

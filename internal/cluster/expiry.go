@@ -16,6 +16,20 @@ type Expiry struct {
 	// so each due time starts at most one.
 	NextRunAt   int64  `json:"next_run_at"`
 	LastPurgeID uint64 `json:"last_purge_id,omitempty"`
+
+	// AllowExpiredMajority turns off the check of Field's values before each purge.
+	AllowExpiredMajority bool `json:"allow_expired_majority,omitempty"`
+	// CheckedAt is the Unix time of the last check that found values and passed, or 0.
+	CheckedAt int64 `json:"checked_at,omitempty"`
+	// Restored means that no such check has followed the last restore.
+	Restored bool `json:"restored,omitempty"`
+	// SuspensionReason is why the last due time started no purge, or empty.
+	SuspensionReason string `json:"suspension_reason,omitempty"`
+}
+
+// MarkRestored discards the checks and the permission that applied to the records before a restore.
+func (e *Expiry) MarkRestored() {
+	e.Restored, e.AllowExpiredMajority, e.CheckedAt, e.SuspensionReason = e.Field != "", false, 0, ""
 }
 
 // ScheduleAfter sets NextRunAt to the first due time after now.

@@ -6,10 +6,14 @@ import "github.com/lagbound/lagbound/internal/apierror"
 // means that none has begun.
 type Restore struct {
 	BackupID string `json:"backup_id"`
-	// VersionFloor is at or above every version in the backup and in the cluster
-	// when the restore began.
+	// MinVersion is above every version that the cluster gave out before the restore.
+	// A restored record with a lower version is stored with this one.
+	MinVersion uint64 `json:"min_version,omitempty"`
+	// VersionFloor is at or above MinVersion and every version in the backup.
 	VersionFloor uint64 `json:"version_floor"`
-	Done         bool   `json:"done"`
+	// Unconfirmed means that a node may still accept writes, so both versions may still rise.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	Done        bool `json:"done"`
 }
 
 // GetRestoringBackupID returns the backup whose restore is in progress, or "".

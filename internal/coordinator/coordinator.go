@@ -72,12 +72,13 @@ type Coordinator struct {
 // the metadata group.
 func New(config Config) *Coordinator {
 	router := routing.NewRouter(config.Cluster.GetState, config.Transport, config.LocalData)
-	return &Coordinator{
+	c := &Coordinator{
 		fanOut:  fanOutLimiters{newFanOutLimiter(), newFanOutLimiter()},
 		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
-		purges:        purge.NewManager(config.Cluster, router, config.Logger),
 		schemaChanges: schemachange.NewManager(config.Cluster, router, config.Logger),
 	}
+	c.purges = purge.NewManager(config.Cluster, router, c.countByFilter, config.Logger)
+	return c
 }
 
 // Close stops the coordinator's background work.

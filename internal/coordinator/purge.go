@@ -7,6 +7,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/purge"
 	"github.com/lagbound/lagbound/internal/request"
 )
 
@@ -29,7 +30,7 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 		return nil, err
 	}
 	if message.DryRun {
-		count, err := c.countByFilter(ctx, filter)
+		count, err := c.countByFilter(ctx, purge.ExcludeNonExpiring(table.State, filter))
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/purge"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/request"
 )
@@ -21,6 +22,8 @@ const (
 	restoreVersionGap = 1 << 24
 	// maxRestoredVersion leaves half of the range below 2^53 for later versions.
 	maxRestoredVersion = 1 << 52
+	// minVersionEntryVersion is the log entry version of the first release that applies Restore.MinVersion.
+	minVersionEntryVersion = 3
 	// metadataTimeout bounds an update of the cluster's metadata.
 	metadataTimeout = 10 * time.Second
 	// restoreStepTimeout is how long a step waits for leaders and for admission.
@@ -42,23 +45,7 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	}
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	state, err := c.cluster.Update(ctx, func(state *cluster.State) error {
-		if state.Restore.BackupID == message.BackupId {
-			return nil
-		}
-		if state.CheckWritable() != nil {
-			return apierror.New(apierror.InvalidArgument, "backup_id is %s, but the cluster holds part of backup %s: finish that restore, or use a new cluster", message.BackupId, state.Restore.BackupID)
-		}
-		if err := checkRestoredSchema(state.Schema, message.Schema); err != nil {
-			return err
-		}
-		totals, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{}, nil)
-		if err == nil && totals.RecordCount > 0 {
-			err = apierror.New(apierror.InvalidArgument, "the cluster holds %d records, expected an empty cluster to restore into", totals.RecordCount)
-		}
-		state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: max(totals.MaxVersion, message.MaxVersion)}
-		return err
-	})
+	state, err := c.cluster.Update(ctx, func(state *cluster.State) error { return c.reserveCluster(ctx, state, message) })
 	if err != nil {
 		return nil, apierror.From(err, apierror.OutcomeUnknown)
 	}
@@ -68,6 +55,11 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	// Each node checks its own copy of the state before a write.
 	if unconfirmed := c.cluster.PublishAndWait(ctx); len(unconfirmed) > 0 {
 		return nil, apierror.New(apierror.Unavailable, "node %s has not confirmed the restore, and could still accept writes; start it, or run `lagbound decommission %[1]s`", unconfirmed[0].Name)
+	}
+	reserved := state.Restore
+	state, err = c.cluster.Update(ctx, func(state *cluster.State) error { return c.confirmRestore(ctx, state, reserved) })
+	if err != nil {
+		return nil, apierror.From(err, apierror.OutcomeUnknown)
 	}
 	totals, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{}, nil)
 	if err != nil {
@@ -82,6 +74,75 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 		return nil, err
 	}
 	return &lagboundv1.BeginRestoreResponse{Done: true, Resumed: true}, nil
+}
+
+// reserveCluster starts a restore in state, unless that of the same backup is in progress,
+// or has finished and no write has followed it.
+func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, message *lagboundv1.BeginRestoreRequest) error {
+	switch id := state.GetRestoringBackupID(); {
+	case id == message.BackupId:
+		return nil
+	case id != "":
+		return apierror.New(apierror.InvalidArgument,
+			"backup_id is %s, but the cluster holds part of backup %s: finish that restore, or use a new cluster", message.BackupId, id)
+	}
+	if err := checkRestoredSchema(state.Schema, message.Schema); err != nil {
+		return err
+	}
+	totals, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{}, nil)
+	isRepeated := state.Restore.BackupID == message.BackupId
+	switch {
+	case err != nil:
+		return err
+	case isRepeated && totals.MaxVersion == getVersionLimit(state.Restore):
+		return nil
+	case isRepeated && totals.RecordCount > 0:
+		return apierror.New(apierror.InvalidArgument,
+			"the cluster has changed since it restored backup %s, and holds %d records, expected an empty cluster to restore into",
+			message.BackupId, totals.RecordCount)
+	case totals.RecordCount > 0:
+		return apierror.New(apierror.InvalidArgument, "the cluster holds %d records, expected an empty cluster to restore into", totals.RecordCount)
+	}
+	if job := purge.FindActiveJob(state); job != nil {
+		return apierror.New(apierror.Unavailable, "purge %d is running, and would delete restored records: wait for it or cancel it", job.ID)
+	}
+	state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
+	state.Expiry.MarkRestored()
+	return c.raiseRestoredVersions(ctx, state, totals.MaxVersion)
+}
+
+// confirmRestore sets the final versions of reserved, for which every node refuses writes.
+func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, reserved cluster.Restore) error {
+	if state.Restore != reserved {
+		return apierror.New(apierror.Unavailable, "a concurrent call has advanced the restore of backup %s", reserved.BackupID)
+	}
+	if !reserved.Unconfirmed {
+		return nil
+	}
+	totals, err := c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{}, nil)
+	if err != nil {
+		return err
+	}
+	state.Restore.Unconfirmed = false
+	return c.raiseRestoredVersions(ctx, state, totals.MaxVersion)
+}
+
+// raiseRestoredVersions makes the restore in state store only versions above usedVersion.
+func (c *Coordinator) raiseRestoredVersions(ctx context.Context, state *cluster.State, usedVersion uint64) error {
+	if usedVersion == 0 {
+		return nil
+	}
+	isOutdated := func(replica *peerpb.ReplicaReport) bool { return replica.GetEntryVersion() < minVersionEntryVersion }
+	reports := c.cluster.CollectReports(ctx)
+	for _, node := range state.Nodes {
+		if slices.ContainsFunc(reports[node.ID].GetReplicas(), isOutdated) {
+			return apierror.New(apierror.InvalidArgument,
+				"node %s runs a release before 0.4.0, which would lower the versions of restored ids: upgrade it, or use a new cluster", node.Name)
+		}
+	}
+	state.Restore.MinVersion = usedVersion + 1
+	state.Restore.VersionFloor = max(state.Restore.VersionFloor, state.Restore.MinVersion)
+	return nil
 }
 
 // getVersionLimit returns the version at which a shard is sealed, and refuses restored records.
@@ -113,27 +174,27 @@ func (c *Coordinator) findRestore(ctx context.Context, backupID string) (*cluste
 		return nil, err
 	}
 	state := table.State
-	if state.Restore.BackupID != backupID {
+	if state.Restore.BackupID != backupID || state.Restore.Unconfirmed {
 		ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 		defer cancel()
 		if state, err = c.cluster.Refresh(ctx); err != nil {
 			return nil, apierror.From(err, apierror.Unavailable)
 		}
 	}
-	if state.Restore.BackupID != backupID {
+	if state.Restore.BackupID != backupID || state.Restore.Unconfirmed {
 		return nil, apierror.New(apierror.NotFound, "backup_id %.100q names no restore that has begun", backupID)
 	}
 	return state, nil
 }
 
-// RestoreRecords creates those of the records that are absent, with their versions.
+// RestoreRecords creates those of the records that are absent, with their versions or Restore.MinVersion.
 func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
 	state, err := c.findRestore(ctx, message.BackupId)
 	if err != nil {
 		return nil, err
 	}
 	floor := state.Restore.VersionFloor
-	records, err := request.ParseRestoredRecords(state.Schema, message.Records, floor, peerpb.MaxShardWriteBytes)
+	records, err := request.ParseRestoredRecords(state.Schema, message.Records, state.Restore.MinVersion, floor, peerpb.MaxShardWriteBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +236,7 @@ func (c *Coordinator) sealRestore(ctx context.Context, restore cluster.Restore) 
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	_, err := c.cluster.Update(ctx, func(state *cluster.State) error {
-		state.Restore.Done = state.Restore.Done || state.Restore.BackupID == restore.BackupID
+		state.Restore.Done = state.Restore.Done || state.Restore == restore
 		return nil
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/cluster"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/record"
 )
@@ -59,4 +60,28 @@ func TestBeginRestoreCompletesAnInterruptedFinish(t *testing.T) {
 		require.Equal(t, limit, f.backups.raiseVersion(shard.Range, 0))
 	}
 	requireBegin(true, false, "")
+}
+
+func TestBeginRestoreIsRefusedDuringAPurge(t *testing.T) {
+	f := newFixture(t, 3)
+	state := f.metadata.state.Load().Clone()
+	state.Purges = []cluster.Purge{{ID: 7, State: cluster.PurgeRunning}}
+	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema)}
+	require.ErrorContains(t, f.reserveCluster(t.Context(), state, request), "purge 7 is running")
+}
+
+func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
+	f := newFixture(t, 3)
+	state := f.metadata.state.Load().Clone()
+	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 5}
+	require.NoError(t, f.reserveCluster(t.Context(), state, request))
+	f.backups.raiseVersion(state.Shards[1].Range, 9)
+	require.NoError(t, f.confirmRestore(t.Context(), state, state.Restore))
+	expected := cluster.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
+	require.Equal(t, expected, state.Restore)
+
+	// A resumed restore keeps its versions, although its records have raised those of the shards.
+	f.backups.raiseVersion(state.Shards[1].Range, 10)
+	require.NoError(t, f.confirmRestore(t.Context(), state, state.Restore))
+	require.Equal(t, expected, state.Restore)
 }

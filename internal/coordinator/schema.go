@@ -37,12 +37,11 @@ func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpi
 		return nil, err
 	}
 	expiry, err := purge.NewExpiry(message.Field, message.IntervalSeconds, message.DailyAt)
-	if err == nil && !message.AllowExpiredMajority {
-		err = c.purges.CheckExpiryField(ctx, expiry.Field, c.countByFilter)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		expiry, err = c.purges.SetExpiry(ctx, expiry)
-	}
+	expiry.AllowExpiredMajority = message.AllowExpiredMajority
+	expiry, err = c.purges.SetExpiry(ctx, expiry)
 	if err != nil {
 		return nil, err
 	}
@@ -78,4 +77,7 @@ func describeExpiry(expiry cluster.Expiry) *lagboundv1.Expiry {
 func (c *Coordinator) addSchemaStatus(ctx context.Context, state *cluster.State, response *lagboundv1.StatusResponse) {
 	indexes, warnings := c.schemaChanges.DescribeIndexes(ctx, state)
 	response.Indexes, response.Expiry, response.Warnings = indexes, describeExpiry(state.Expiry), append(response.Warnings, warnings...)
+	if reason := state.Expiry.SuspensionReason; reason != "" {
+		response.Warnings = append(response.Warnings, "scheduled expiry is suspended: "+reason)
+	}
 }

@@ -40,6 +40,9 @@ type Cluster interface {
 	CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport
 }
 
+// CountFunc returns the number of records that match a filter, at strong consistency.
+type CountFunc func(context.Context, record.Filter) (uint64, error)
+
 // Manager creates, reports and cancels jobs on any node, and runs them while its
 // node leads the metadata group. Its errors are *apierror.Error.
 type Manager struct {
@@ -47,11 +50,13 @@ type Manager struct {
 	router  *routing.Router
 	logger  *slog.Logger
 	tasks   *concurrent.Group
+
+	countByFilter CountFunc
 }
 
 // NewManager returns a manager that must be closed.
-func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *Manager {
-	manager := &Manager{cluster: metadata, router: router, logger: logger, tasks: concurrent.NewGroup()}
+func NewManager(metadata Cluster, router *routing.Router, countByFilter CountFunc, logger *slog.Logger) *Manager {
+	manager := &Manager{cluster: metadata, router: router, countByFilter: countByFilter, logger: logger, tasks: concurrent.NewGroup()}
 	manager.tasks.Start(manager.superviseJobs)
 	manager.tasks.Start(manager.superviseExpiry)
 	return manager
@@ -64,6 +69,16 @@ func isActive(job *cluster.Purge) bool {
 	return job.State == cluster.PurgeRunning || job.State == cluster.PurgeCanceling
 }
 
+// FindActiveJob returns a job that may still delete records, or nil.
+func FindActiveJob(state *cluster.State) *cluster.Purge {
+	for i := range state.Purges {
+		if job := &state.Purges[i]; isActive(job) {
+			return job
+		}
+	}
+	return nil
+}
+
 // CreateJob stores a job durably, and returns its ID.
 func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, error) {
 	encodedFilter := filter.Encode()
@@ -74,7 +89,7 @@ func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, 
 	defer cancel()
 	var id uint64
 	_, err := m.cluster.Update(ctx, func(state *cluster.State) (err error) {
-		id, err = addJob(state, filter)
+		id, err = addJob(state, ExcludeNonExpiring(state, filter))
 		return err
 	})
 	if err != nil {

@@ -15,7 +15,8 @@ type RestoredRecord struct {
 }
 
 // ParseRestoredRecords validates messages like puts, and returns them in order of hash.
-func ParseRestoredRecords(schema *record.Schema, messages []*lagboundv1.Record, maxVersion uint64, maxBytes int) ([]RestoredRecord, error) {
+// It raises a version below minVersion to minVersion.
+func ParseRestoredRecords(schema *record.Schema, messages []*lagboundv1.Record, minVersion, maxVersion uint64, maxBytes int) ([]RestoredRecord, error) {
 	if err := ValidateBatchSize("records", len(messages)); err != nil {
 		return nil, err
 	}
@@ -25,9 +26,9 @@ func ParseRestoredRecords(schema *record.Schema, messages []*lagboundv1.Record, 
 		if version := message.GetVersion(); version == 0 || version > maxVersion {
 			return nil, newInvalidError("records[%d].version is %d, expected 1 to %d, the max_version of the restore", i, version, maxVersion)
 		}
-		key := record.NewKey(message.Id)
+		key, version := record.NewKey(message.Id), max(message.Version, minVersion)
 		encoded, err := encoder.Append(nil, schema, key, &lagboundv1.Operation{
-			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: &message.Version,
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: &version,
 			Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
 		})
 		if err != nil {

@@ -47,11 +47,12 @@ func TestRestoreIntoAnotherTopologyIsExact(t *testing.T) {
 	target.requireConsistent()
 	require.Equal(t, "1\n", target.requireSuccess(`count --filter {"brand":"acme"}`))
 	target.requireFailure(`count --filter {"seller":"s1"}`, "was dropped")
+	require.Contains(t, target.requireSuccess("restore "+directory), "nothing was changed")
 
 	versions := target.write([]*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "m2"}, {Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m3"}})
 	require.Greater(t, versions[0], deletedVersion)
 	require.Greater(t, versions[1], expected[3].Version)
-	require.Contains(t, target.requireSuccess("restore "+directory), "nothing was changed")
+	target.requireFailure("restore "+directory, "has changed since it restored")
 
 	// A delayed batch of the restore must not re-create the deleted record.
 	manifest, err := backup.ReadManifest(t.Context(), newBackupConfig(target, directory).Storage)

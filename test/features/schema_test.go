@@ -155,3 +155,37 @@ func TestExpiredMajorityIsAllowedExplicitlyOrOnTheScheduledField(t *testing.T) {
 	c.requireSuccess("expiry set expires_at --every 1s")
 	c.waitUntil("the expired record is deleted", func() bool { return c.requireSuccess("count") == "0\n" })
 }
+
+func (c *testCluster) isExpirySuspended() bool {
+	return strings.Contains(strings.Join(c.getStatus().Warnings, "\n"), "scheduled expiry is suspended")
+}
+
+func TestExpirySetBeforeTheLoadDeletesNoPrices(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 2)
+	c.requireSuccess("expiry set price --every 1s")
+	c.waitUntil("a due time has passed", func() bool { return c.getStatus().Expiry.LastPurgeId != "" })
+	c.putListings(100)
+	c.waitUntil("the schedule is suspended", c.isExpirySuspended)
+	c.requireFailure("expiry set price --every 2s", "99 of the 99")
+	require.Equal(t, "100\n", c.requireSuccess("count"))
+}
+
+func TestPurgeUpToATimeKeepsRecordsThatNeverExpire(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	c.requireSuccess("index add ends_at int64")
+	c.requireSuccess("expiry set ends_at --daily-at " + time.Now().UTC().Add(12*time.Hour).Format("15:04"))
+	for i, value := range []int{-1, 0, 1, 50, 200} {
+		c.requireSuccess(fmt.Sprintf("put m%d -f expires_at=%d -f ends_at=%[2]d -f price=%[2]d", i, value))
+	}
+	for filter, expectedCount := range map[string]int{
+		`{"expires_at":{"lt":100}}`: 2, `{"ends_at":{"lte":1}}`: 1, `{"price":{"lt":100}}`: 4,
+		`{"expires_at":{"gte":0,"lt":100}}`: 3, `{"expires_at":{"lt":1}}`: 2, `{"expires_at":0}`: 1,
+		`{"expires_at":{"in":[0,1],"lt":100}}`: 2,
+	} {
+		require.Contains(t, c.requireSuccess("purge --dry-run --filter "+filter), fmt.Sprintf("records: %d.", expectedCount), filter)
+	}
+	require.Contains(t, c.requireSuccess(`purge --wait --filter {"expires_at":{"lt":100}}`), "Deleted records: 2.")
+	require.Equal(t, "2\n", c.requireSuccess(`count --filter {"expires_at":{"lt":1}}`))
+}
