@@ -92,7 +92,9 @@ func (m *Manager) runControlStep(observed *liveness) {
 	for _, node := range polled.Nodes {
 		response := responses[node.ID]
 		if response == nil {
-			silentAddresses = append(silentAddresses, node.PeerAddress)
+			if !m.hasFormerAddress(node) {
+				silentAddresses = append(silentAddresses, node.PeerAddress)
+			}
 			continue
 		}
 		if response.StateVersion < polled.Version {

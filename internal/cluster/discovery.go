@@ -171,8 +171,8 @@ func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.Dis
 }
 
 // runDiscoveryLoop joins a cluster when one appears. After that it sends nothing
-// while the metadata leader polls this node. Otherwise it finds the members' new
-// addresses, and the state that says why the leader is silent.
+// while the metadata leader polls this node and every member is at its recorded address.
+// Otherwise it finds the members' addresses, and the state that says why the leader is silent.
 func (m *Manager) runDiscoveryLoop() {
 	interval, lastWarning := minDiscoveryInterval, time.Now()
 	for round := 0; ; round++ {
@@ -189,6 +189,8 @@ func (m *Manager) runDiscoveryLoop() {
 				m.config.Logger.Warn("this node has a new peer address, and --join does not lead to some members",
 					"members", names, "join", m.config.Join)
 			}
+		} else {
+			m.discoverNodes(m.lifetime, sampleAddresses(m.listOverriddenAddresses()))
 		}
 		if !concurrent.WaitForTick(m.lifetime, interval) {
 			return

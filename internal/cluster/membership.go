@@ -91,8 +91,7 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 	var deadID transport.NodeID
 	var downIDs []transport.NodeID
 	if namesake := state.FindNodeByName(node.Name); namesake != nil && namesake.ID != node.ID && !state.HasDeparted(node.ID) {
-		// Two live nodes cannot have one address.
-		if namesake.PeerAddress != node.PeerAddress && m.probeNode(ctx, *namesake) {
+		if m.probeNamesake(ctx, *namesake, node) {
 			return nil, apierror.New(apierror.InvalidArgument,
 				"the name %s belongs to the live node at %s; choose another --name", node.Name, namesake.PeerAddress)
 		}
@@ -105,14 +104,17 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().data}, nil
 }
 
-// probeNode reports whether node answers.
-func (m *Manager) probeNode(ctx context.Context, node Node) bool {
+// probeNamesake reports whether namesake, which joiner would replace, answers.
+func (m *Manager) probeNamesake(ctx context.Context, namesake, joiner Node) bool {
 	for range probeCount {
-		if len(m.pollNodes(ctx, []transport.NodeID{node.ID}, false)) > 0 {
+		if len(m.pollNodes(ctx, []transport.NodeID{namesake.ID}, false)) > 0 {
 			return true
 		}
-		// The transport may have learned the address of a process that ran on a copy of the node's data.
-		m.applyRecordedAddress(node)
+		if namesake.PeerAddress == joiner.PeerAddress && m.config.Transport.ProbeAddress(ctx, joiner.ID, joiner.PeerAddress) {
+			return false // Two live nodes cannot listen at one address.
+		}
+		// The transport may have learned the address of a process that ran on a copy of the namesake's data.
+		m.applyRecordedAddress(namesake)
 		waitForEvent(ctx, nil, probeInterval)
 	}
 	return false

@@ -54,7 +54,7 @@ func (m *Manager) storeFormerAddresses(former formerAddresses) error {
 // hasFormerAddress reports whether node.PeerAddress must not be dialed.
 func (m *Manager) hasFormerAddress(node Node) bool {
 	former := m.formerAddresses.Load()
-	return former != nil && node.ID != m.config.Self.ID && (*former)[node.ID] == node.PeerAddress
+	return former != nil && (*former)[node.ID] == node.PeerAddress
 }
 
 // applyRecordedAddress gives node.PeerAddress to the transport, unless it is a former address.
@@ -64,10 +64,10 @@ func (m *Manager) applyRecordedAddress(node Node) {
 	}
 }
 
-// listUnlocatedNodes returns the members whose recorded address is a former one.
+// listUnlocatedNodes returns the other members whose recorded address is a former one.
 func (m *Manager) listUnlocatedNodes() (nodes []Node) {
 	for _, node := range m.GetState().Nodes {
-		if m.hasFormerAddress(node) {
+		if node.ID != m.config.Self.ID && m.hasFormerAddress(node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -99,4 +99,16 @@ func (m *Manager) reviewFormerAddresses() (missingNames []string) {
 		m.applyRecordedAddress(node)
 	}
 	return nil
+}
+
+// listOverriddenAddresses returns the recorded address of each member that has called from
+// another one. If the member still answers there, the caller ran on a copy of its data.
+func (m *Manager) listOverriddenAddresses() (addresses []string) {
+	for _, node := range m.GetState().Nodes {
+		isOverridden := m.config.Transport.GetAddress(node.ID) != node.PeerAddress
+		if isOverridden && node.ID != m.config.Self.ID && !m.hasFormerAddress(node) {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	return addresses
 }

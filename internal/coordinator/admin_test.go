@@ -88,3 +88,12 @@ func TestDecommissionReportsBadNames(t *testing.T) {
 	_, err = f.Decommission(t.Context(), &lagboundv1.DecommissionRequest{Name: "n9"})
 	requireCode(t, apierror.NotFound, err)
 }
+
+func TestGetRoutesOmitsTheOldAddressOfAMovedLeader(t *testing.T) {
+	f := newFixture(t, 1)
+	f.transports[1].SetAddress(1, "moved:1")
+	response, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+	require.NoError(t, err)
+	require.Len(t, response.Routes, 1)
+	require.Empty(t, response.Routes[0].GrpcAddress)
+}

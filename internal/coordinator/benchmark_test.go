@@ -36,6 +36,7 @@ func (*stubNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { retu
 
 func (*stubNode) GetSilence() time.Duration { return 0 }
 
+func (*stubNode) GetAddress(transport.NodeID) string                                  { return "" }
 func (*stubNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 
 func (n *stubNode) Search(context.Context, *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {

@@ -115,13 +115,14 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 
 func (f *fixture) startTransports(nodes []cluster.Node) {
 	addresses := map[transport.NodeID]string{}
-	for _, node := range nodes {
+	for i, node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(f.t, err)
 		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listener})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
 		peerpb.RegisterBackupServer(peer, &f.backups)
 		f.transports[node.ID], addresses[node.ID] = peer, listener.Addr().String()
+		nodes[i].PeerAddress = addresses[node.ID]
 		served := make(chan error, 1)
 		go func() { served <- peer.Serve() }()
 		f.t.Cleanup(func() {

@@ -23,7 +23,9 @@ func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequ
 	response := &lagboundv1.GetRoutesResponse{}
 	for _, shard := range table.Shards {
 		route := &lagboundv1.Route{FirstHash: shard.Range.First}
-		if leader := table.State.FindNode(shard.Leader); leader != nil {
+		// Until a moved node has recorded its addresses, the old ones may lead to the original of a copied cluster.
+		leader := table.State.FindNode(shard.Leader)
+		if leader != nil && c.router.IsAtRecordedAddress(leader) {
 			route.GrpcAddress = leader.GRPCAddress
 		}
 		response.Routes = append(response.Routes, route)

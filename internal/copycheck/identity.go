@@ -18,7 +18,7 @@ type FileIdentity struct {
 }
 
 // IdentityFS is implemented by a file system that is not the operating system's,
-// such as a simulated one, and has file identities.
+// such as a simulated one, and has file identities. Its wrappers must return it from Unwrap.
 type IdentityFS interface {
 	GetFileIdentity(path string) (FileIdentity, error)
 }

@@ -88,6 +88,8 @@ type cluster struct {
 	// configure, if set, edits each node's Config.
 	configure func(nodeID, *Config)
 	network   network
+	// copiedNodes start on logs that need confirmation.
+	copiedNodes []nodeID
 
 	mutex       sync.Mutex
 	processes   map[nodeID]*process
@@ -239,6 +241,9 @@ func (c *cluster) openProcess(node nodeID) *process {
 	}
 	p.host, err = Open(config)
 	require.NoError(c.t, err)
+	if slices.Contains(c.copiedNodes, node) {
+		p.host.RequireConfirmation(func() error { return nil })
+	}
 	c.startStoredGroup(p)
 	go p.transport.Serve() //nolint:errcheck // A failure makes the test time out.
 	c.mutex.Lock()

@@ -18,6 +18,7 @@ import (
 // Transport is the part of *transport.Transport that a Router uses.
 type Transport interface {
 	NodeID() transport.NodeID
+	GetAddress(transport.NodeID) string
 	GetConnection(transport.NodeID) grpc.ClientConnInterface
 	GetRelayedConnection(relay, node transport.NodeID) grpc.ClientConnInterface
 	GetSilence() time.Duration
@@ -125,4 +126,9 @@ func (t *Table) GetNodeName(node transport.NodeID) string {
 // which is short beside an election. It reports false if ctx ended first.
 func WaitBeforeRetry(ctx context.Context, attemptCount int) bool {
 	return concurrent.Sleep(ctx, time.Millisecond<<min(attemptCount, 5))
+}
+
+// IsAtRecordedAddress reports whether calls to node go to node.PeerAddress.
+func (r *Router) IsAtRecordedAddress(node *cluster.Node) bool {
+	return r.transport.GetAddress(node.ID) == node.PeerAddress
 }

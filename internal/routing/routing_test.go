@@ -26,6 +26,7 @@ func (firstNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { retu
 
 func (firstNode) GetSilence() time.Duration { return 0 }
 
+func (firstNode) GetAddress(transport.NodeID) string                                  { return "" }
 func (firstNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 
 // newRingState puts shard i on nodes i, i+1 and i+2.

@@ -207,3 +207,10 @@ func TestCloseInterruptsAGRPCHandshake(t *testing.T) {
 	_, err = io.ReadAll(connection)
 	require.NoError(t, err)
 }
+
+func TestProbeAddressChecksTheRecipientAndRevealsNoAddress(t *testing.T) {
+	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
+	require.True(t, a.ProbeAddress(t.Context(), 2, b.config.AdvertiseAddress))
+	require.False(t, a.ProbeAddress(t.Context(), 3, b.config.AdvertiseAddress))
+	require.Empty(t, b.GetAddress(1))
+}
