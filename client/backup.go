@@ -22,6 +22,7 @@ func (c *Client) BeginRestore(ctx context.Context, request *lagboundv1.BeginRest
 }
 
 // RestoreRecords creates those of the records that are absent, with their versions.
+// A version that is not above all those that the cluster gave out before the restore is raised.
 func (c *Client) RestoreRecords(ctx context.Context, request *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
 	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.RestoreRecords, request)
 }

@@ -52,3 +52,20 @@ Four cores of a shared AMD EPYC VM for all nodes and the command, 512 MiB a node
 
 The restore's 16,000 records a second compare with 22,000 to 31,000 for the benchmark's load on three nodes, which is not
 elastic. Neither direction has been profiled.
+
+## Restoring into a cluster that was used
+
+In 0.3.0, put, backup, patch, delete and restore gave one id the versions 1, 2, 3, 1 under a valid feed cursor.
+
+| option | verdict |
+|---|---|
+| Refuse a cluster that has had a write | Not built. Undoing a wrong purge is a main use of a restore. |
+| Expire the feed cursors | Not built. An old `if_version` would still match, and so would a cache keyed by version. |
+| Add the cluster's highest version to each restored one | Not built. Each cycle of backup and restore doubles the versions, and from 2^24 they reach the limit of 2^52 in 28 cycles. |
+| Raise each restored version to at least the cluster's highest plus 1 | Chosen. The example gives 1, 2, 3, 4, and a new cluster keeps exact versions. |
+
+The coordinator raises the version, so no log entry changes its meaning. The minimum is read again after every node has confirmed
+that it refuses writes, and no record is accepted before that. A node of 0.3.0 would ignore the minimum, so its presence refuses the restore.
+
+A finished restore used to be recognized by its backup's ID alone, also after a purge of every record. Sealing leaves each shard at exactly
+the version limit, so a highest version that equals it proves that nothing was written since. Only then does a repetition succeed without work.

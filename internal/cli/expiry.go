@@ -20,7 +20,7 @@ type expirySetCommand struct {
 	Every   time.Duration `xor:"schedule" required:"" placeholder:"DURATION" help:"Interval between purges, in whole seconds."`
 	DailyAt string        `xor:"schedule" required:"" placeholder:"HH:MM" help:"UTC time of a daily purge."`
 
-	AllowExpiredMajority bool `help:"Accept a new field although more than half of its positive values have passed. Those records are deleted."`
+	AllowExpiredMajority bool `help:"Accept the field although more than half of its positive values have passed, now or later. Those records are deleted."`
 }
 
 func (c *expirySetCommand) Run(ctx context.Context, streams *streams, parent *expiryCommand) error {

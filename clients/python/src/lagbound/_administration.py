@@ -53,7 +53,8 @@ class Administration:
 
         Give either `interval_seconds`, or `daily_at` as a UTC time such as "03:30".
         A `field` other than the scheduled one raises InvalidArgumentError if more than half of
-        its positive values have passed, unless `allow_expired_majority` is set.
+        its positive values have passed, unless `allow_expired_majority` is set. If such values
+        are loaded later, the schedule is suspended, and `get_status` has a warning.
         """
         body = encode_members(
             field=field,
