@@ -176,12 +176,13 @@ func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.Dis
 func (m *Manager) runDiscoveryLoop() {
 	interval, lastWarning := minDiscoveryInterval, time.Now()
 	for round := 0; ; round++ {
-		if m.GetState() == nil {
+		switch {
+		case m.GetState() == nil:
 			if err := m.seekCluster(round); err != nil {
 				m.config.Logger.Error("cannot join a cluster", "error", m.fail(err))
 				return
 			}
-		} else if !m.hasLeaderContact() || len(m.listUnlocatedNodes()) > 0 {
+		case !m.hasLeaderContact() || len(m.listUnlocatedNodes()) > 0:
 			others := append(m.addresses.listAddresses(), m.listMemberAddresses()...)
 			m.discoverNodes(m.lifetime, append(m.selectSeeds(round), sampleAddresses(others)...))
 			if names := m.reviewFormerAddresses(); len(names) > 0 && time.Since(lastWarning) > discoveryWarningInterval {
@@ -189,7 +190,7 @@ func (m *Manager) runDiscoveryLoop() {
 				m.config.Logger.Warn("this node has a new peer address, and --join does not lead to some members",
 					"members", names, "join", m.config.Join)
 			}
-		} else {
+		default:
 			m.discoverNodes(m.lifetime, sampleAddresses(m.listOverriddenAddresses()))
 		}
 		if !concurrent.WaitForTick(m.lifetime, interval) {
