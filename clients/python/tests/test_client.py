@@ -120,6 +120,13 @@ def test_repeated_call_with_one_key_applies_once(client: Client) -> None:
         ({"if_version": float("nan")}, "if_version is nan"),
         ({"payload": {"a": [None, (float("-inf"),)]}}, "infinite"),
         ({"payload": np.array([np.inf], np.float32)}, "infinite"),
+        ({"payload": {"sizes": [1, float("nan")]}}, r"payload.sizes\[1\] is nan"),
+        ({"payload": np.float32("nan")}, "payload is nan"),
+        ({"payload": np.array([[1, np.nan]])}, r"payload\[0, 1\] is nan"),
+        ({"payload": [np.timedelta64("NaT")]}, "NaT"),
+        ({"payload": np.ma.masked_equal([0, 1], 0)}, "masked"),
+        ({"payload": [pd.NaT]}, "cannot be encoded"),
+        ({"payload": [pd.NA]}, "cannot be encoded"),
         ({"payload": object()}, "cannot be encoded"),
         ({"payload": "x" * (2 << 20)}, "above the limit"),
     ],
@@ -159,9 +166,39 @@ def test_large_payload_numbers_are_read(client: Client, text: str, expected: flo
     np.testing.assert_array_equal(record.embedding, [1, 2, 3, 4])
 
 
-def test_nan_in_payload_is_a_missing_value(client: Client) -> None:
-    client.put("a", payload={"size": float("nan")})
-    assert client.get("a").payload == {"size": None}
+def test_nan_in_request_is_rejected(client: Client) -> None:
+    with pytest.raises(lagbound.InvalidArgumentError, match=r"filter\.price\.lt is nan"):
+        client.create_purge({"seller": "s", "price": {"lt": np.nan}})
+
+
+def test_upsert_creates_and_keeps_other_parts(client: Client) -> None:
+    client.patch("a", embedding=[1, 2, 3, 4], payload=1, upsert=True)
+    client.patch("a", fields={"price": 5}, upsert=True)
+    record = client.get("a")
+    assert (record.fields, record.payload) == ({"price": 5}, 1)
+    np.testing.assert_array_equal(record.embedding, [1, 2, 3, 4])
+
+
+@pytest.mark.parametrize("source", ["read", "query", "search"])
+@pytest.mark.parametrize("method", ["put", "put_many", "patch"])
+def test_write_back_keeps_unread_embedding(client: Client, source: str, method: str) -> None:
+    client.put("a", fields={"seller": "s", "price": 1}, embedding=[1, 2, 3, 4], payload="x")
+    (record,) = {
+        "read": client.read(["a"]),
+        "query": [*client.query(consistency="strong")],
+        "search": [*client.search([1, 1, 1, 1], consistency="strong")],
+    }[source]
+    embedding = pickle.loads(pickle.dumps(record)).embedding
+    if method == "put_many":
+        client.put_many(["a"], [embedding], fields=[{"price": 2}])
+    else:
+        getattr(client, method)("a", fields={"price": 2}, embedding=embedding)
+    stored = client.get("a")
+    np.testing.assert_array_equal(stored.embedding, [1, 2, 3, 4])
+    expected = ({"seller": "s", "price": 2}, "x") if method == "patch" else ({"price": 2}, None)
+    assert (stored.fields, stored.payload) == expected
+    client.put("a")
+    assert client.get("a").embedding is None
 
 
 def test_password_in_endpoint_is_refused_and_not_quoted() -> None:

@@ -30,6 +30,7 @@ from lagbound._values import (
     Filter,
     Ids,
     Unchanged,
+    UnreadEmbedding,
     convert_embeddings,
     convert_ids,
     encode_members,
@@ -112,12 +113,16 @@ class Client(Administration):
         id: str,
         *,
         fields: Fields | None = None,
-        embedding: ArrayLike | None = None,
+        embedding: ArrayLike | Unchanged | None = None,
         payload: object = None,
         if_version: int | None = None,
         idempotency_key: str | None = None,
     ) -> int:
-        """Create or replace a record, and return its version. `if_version=0` only creates."""
+        """Create or replace a record, and return its version. `if_version=0` only creates.
+
+        The stored embedding is kept if `embedding` is UNCHANGED, or is that of a record that was
+        read without `with_embedding`.
+        """
         put = Put(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
         return self._write_one(put, idempotency_key).version
 
@@ -133,7 +138,12 @@ class Client(Administration):
     ) -> NDArray[np.int64]:
         """Put one record for each id and row of `embeddings`, and return the versions."""
         id_list = convert_ids(ids)
-        matrix = None if embeddings is None else convert_embeddings("embeddings", embeddings, 2)
+        has_unread = isinstance(embeddings, list | tuple) and any(
+            isinstance(row, UnreadEmbedding) for row in embeddings
+        )
+        matrix: Any = embeddings
+        if embeddings is not None and not has_unread:
+            matrix = convert_embeddings("embeddings", embeddings, 2)
         columns: list[Any] = []
         for name, column in ("embeddings", matrix), ("fields", fields), ("payloads", payloads):
             reject_table(name, column)
@@ -160,9 +170,14 @@ class Client(Administration):
         payload: object = UNCHANGED,
         if_version: int | None = None,
         idempotency_key: str | None = None,
+        upsert: bool = False,
     ) -> int:
-        """Change the given parts of an existing record, and return its version. None clears."""
+        """Change the given parts of a record, and return its version. None clears.
+
+        The record must exist, unless `upsert` is set.
+        """
         edit = Patch(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
+        edit.upsert = upsert
         return self._write_one(edit, idempotency_key).version
 
     def delete(
@@ -185,7 +200,8 @@ class Client(Administration):
         for start in range(0, len(id_list), MAX_BATCH_SIZE):
             batch = id_list[start : start + MAX_BATCH_SIZE]
             objects = self._post("/v1/read", ids=batch, with_embedding=with_embedding)["records"]
-            found = iter(decode_records([item for item in objects if item is not None]))
+            present = [item for item in objects if item is not None]
+            found = iter(decode_records(present, with_embedding))
             results.extend(None if item is None else next(found) for item in objects)
         return results
 
@@ -214,7 +230,7 @@ class Client(Administration):
             allow_partial=allow_partial,
             with_embedding=with_embedding,
         )
-        return decode_page(response)
+        return decode_page(response, with_embedding)
 
     def iterate_records(
         self,
@@ -281,7 +297,7 @@ class Client(Administration):
             allow_partial=allow_partial,
             with_embedding=with_embedding,
         )
-        return decode_page(response)
+        return decode_page(response, with_embedding)
 
     def preview_purge(self, filter: Filter) -> int:
         """Return the number of records that a purge would delete, and delete nothing."""

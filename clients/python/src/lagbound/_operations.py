@@ -11,8 +11,8 @@ from lagbound._values import (
     UNCHANGED,
     Fields,
     Unchanged,
+    UnreadEmbedding,
     check_fields,
-    contains_infinity,
     convert_embeddings,
     encode_json,
 )
@@ -23,19 +23,26 @@ _MAX_OPERATION_BYTES = 1 << 20
 
 @dataclass(slots=True)
 class Put:
-    """Create or replace a record. `if_version=0` requires it to be absent."""
+    """Create or replace a record. `if_version=0` requires it to be absent.
+
+    The stored embedding is kept if `embedding` is UNCHANGED, or is that of a record that was
+    read without `with_embedding`.
+    """
 
     id: str
     _: KW_ONLY
     fields: Fields | None = None
-    embedding: ArrayLike | None = None
+    embedding: ArrayLike | Unchanged | None = None
     payload: object = None
     if_version: int | None = None
 
 
 @dataclass(slots=True)
 class Patch:
-    """Change the given parts of an existing record. None clears a field, embedding or payload."""
+    """Change the given parts of a record. None clears a field, embedding or payload.
+
+    The record must exist, unless `upsert` is set.
+    """
 
     id: str
     _: KW_ONLY
@@ -43,6 +50,7 @@ class Patch:
     embedding: ArrayLike | Unchanged | None = UNCHANGED
     payload: object = UNCHANGED
     if_version: int | None = None
+    upsert: bool = False
 
 
 @dataclass(slots=True)
@@ -57,6 +65,28 @@ class Delete:
 Operation: TypeAlias = Put | Patch | Delete
 
 
+def _convert_content(operation: Put | Patch) -> dict[str, object]:
+    content: dict[str, object] = {"op": "patch"}
+    if operation.fields is not None:
+        content["fields"] = check_fields(operation.fields)
+    if operation.embedding is None:
+        content["embedding"] = None
+    elif not isinstance(operation.embedding, (Unchanged, UnreadEmbedding)):
+        content["embedding"] = convert_embeddings("embedding", operation.embedding, 1)
+    if operation.payload is not UNCHANGED:
+        content["payload"] = operation.payload
+    if isinstance(operation, Patch):
+        if operation.upsert:
+            content["upsert"] = True
+    elif "embedding" in content and "payload" in content:
+        content = {key: value for key, value in content.items() if value is not None}
+        content["op"] = "put"
+    else:
+        # A put that keeps a part is a patch that names all the others.
+        content.update(upsert=True, replace_fields=True)
+    return content
+
+
 def encode_operation(operation: Operation) -> bytes:
     """Return the JSON form of `operation`, or raise InvalidArgumentError."""
     body: dict[str, object] = {"op": "delete", "id": operation.id}
@@ -66,21 +96,10 @@ def encode_operation(operation: Operation) -> bytes:
             raise InvalidArgumentError(f"if_version is {operation.if_version!r}, expected an int")
         body["if_version"] = operation.if_version
     if not isinstance(operation, Delete):
-        body["op"] = "put" if isinstance(operation, Put) else "patch"
-        if operation.fields is not None:
-            body["fields"] = check_fields(operation.fields)
-        if operation.embedding is None:
-            body["embedding"] = None
-        elif operation.embedding is not UNCHANGED:
-            body["embedding"] = convert_embeddings("embedding", operation.embedding, 1)
-        if operation.payload is not UNCHANGED:
-            body["payload"] = operation.payload
+        body.update(_convert_content(operation))
     encoded = encode_json(body)
     if len(encoded) > _MAX_OPERATION_BYTES:
         raise InvalidArgumentError(
             f"the operation has {len(encoded)} bytes, above the limit of {_MAX_OPERATION_BYTES}"
         )
-    # Infinity is encoded as null, and the payload is the last member.
-    if b"null" in encoded.partition(b'"payload":')[2] and contains_infinity(body.get("payload")):
-        raise InvalidArgumentError("payload has an infinite number, which JSON cannot represent")
     return encoded

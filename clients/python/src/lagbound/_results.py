@@ -8,6 +8,8 @@ from typing import Any, Literal, Self, TypeAlias, TypedDict
 import numpy as np
 from numpy.typing import NDArray
 
+from lagbound._values import UNREAD_EMBEDDING
+
 # JSON numbers are parsed as float64. The shortest text of one float32 magnitude lands on
 # the midpoint between two float32 values, from where a cast rounds to the wrong one.
 _MIDPOINT = 7.038531e-26
@@ -18,7 +20,11 @@ PurgeState: TypeAlias = Literal["running", "done", "canceled"]
 
 @dataclass(slots=True, eq=False)
 class Record:
-    """A record. `embedding` is None unless it was requested, and `distance` outside a search."""
+    """A record. `distance` is None outside a search.
+
+    `embedding` is None if the record has none. After a read, query or search without
+    `with_embedding` it is an empty array, which makes a write keep the stored embedding.
+    """
 
     id: str
     version: int
@@ -59,7 +65,7 @@ class Records(list[Record]):
     def embeddings(self) -> NDArray[np.float32]:
         """A matrix with one row for each record. Raises ValueError if one has no embedding."""
         for record in self:
-            if record.embedding is None:
+            if record.embedding is None or record.embedding.size == 0:
                 raise ValueError(f"record {record.id!r} has no embedding, or with_embedding is off")
         if not self:
             return np.empty((0, 0), dtype=np.float32)
@@ -204,16 +210,19 @@ def _decode_embeddings(rows: list[list[float]]) -> NDArray[np.float32]:
     return matrix.reshape(len(rows), -1)
 
 
-def decode_records(objects: Sequence[Mapping[str, Any]]) -> list[Record]:
+def decode_records(
+    objects: Sequence[Mapping[str, Any]], with_embedding: bool = True
+) -> list[Record]:
     """Convert JSON records. Their embeddings are the rows of one matrix."""
     rows = [item["embedding"] for item in objects if "embedding" in item]
     embeddings = iter(_decode_embeddings(rows) if rows else ())
+    omitted = None if with_embedding else UNREAD_EMBEDDING
     return [
         Record(
             item["id"],
             item["version"],
             item["fields"],
-            next(embeddings) if "embedding" in item else None,
+            next(embeddings) if "embedding" in item else omitted,
             item.get("payload"),
             item.get("distance"),
         )
@@ -233,7 +242,7 @@ def decode_changes(response: Mapping[str, Any]) -> ChangePage:
     return ChangePage(changes, response["cursor"], response["missing_shards"])
 
 
-def decode_page(response: Mapping[str, Any]) -> Records:
+def decode_page(response: Mapping[str, Any], with_embedding: bool) -> Records:
     """Convert the response of a query or search."""
-    records = decode_records(response["records"])
+    records = decode_records(response["records"], with_embedding)
     return Records(records, response.get("next_cursor"), response["missing_shards"])

@@ -33,6 +33,16 @@ class Unchanged(enum.Enum):
 UNCHANGED: Final = Unchanged.UNCHANGED
 
 
+class UnreadEmbedding(np.ndarray[Any, np.dtype[np.float32]]):
+    """The empty embedding of a record that was read without `with_embedding`.
+
+    A put or a patch that is given it keeps the stored embedding.
+    """
+
+
+UNREAD_EMBEDDING: Final = UnreadEmbedding(0, np.float32)
+
+
 def _convert_unsupported(value: object) -> object:
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
@@ -43,12 +53,42 @@ def _convert_unsupported(value: object) -> object:
     raise TypeError
 
 
-def encode_json(value: object) -> bytes:
-    """Serialize `value`, which may contain NumPy arrays and scalars."""
+def _reject_implicit_null(path: str, value: object) -> None:
+    """Reject the values other than None that orjson encodes as null."""
+    if isinstance(value, float | np.floating) and not math.isfinite(value):
+        raise InvalidArgumentError(
+            f"{path} is {value}, and JSON has no NaN or infinite numbers: "
+            "use None for a missing value"
+        )
+    if isinstance(value, np.datetime64 | np.timedelta64) and np.isnat(value):
+        raise InvalidArgumentError(f"{path} is NaT: use None for a missing value")
+    if isinstance(value, np.ndarray):
+        if np.ma.is_masked(value):
+            raise InvalidArgumentError(f"{path} has masked elements: use None for a missing value")
+        if value.dtype.kind == "O" or (value.dtype.kind in "fmM" and not np.isfinite(value).all()):
+            for indexes, element in np.ndenumerate(value):
+                _reject_implicit_null(f"{path}{list(indexes)}", element)
+    elif isinstance(value, Mapping):
+        for key, member in value.items():
+            _reject_implicit_null(f"{path}.{key}", member)
+    elif isinstance(value, list | tuple | set | frozenset):
+        for index, item in enumerate(value):
+            _reject_implicit_null(f"{path}[{index}]", item)
+    elif dataclasses.is_dataclass(value):
+        for field in dataclasses.fields(value):
+            _reject_implicit_null(f"{path}.{field.name}", getattr(value, field.name, None))
+
+
+def encode_json(members: Mapping[str, object]) -> bytes:
+    """Serialize an object, whose `members` may contain NumPy arrays and scalars."""
     try:
-        return orjson.dumps(value, default=_convert_unsupported, option=orjson.OPT_SERIALIZE_NUMPY)
+        data = orjson.dumps(members, _convert_unsupported, orjson.OPT_SERIALIZE_NUMPY)
     except orjson.JSONEncodeError as error:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
+    if b"null" in data:
+        for name, value in members.items():
+            _reject_implicit_null(name, value)
+    return data
 
 
 def decode_json(data: bytes) -> object:
@@ -88,19 +128,6 @@ def check_fields(fields: Fields) -> Fields:
                 "an int64 has no fraction, so give a price in minor units"
             )
     return fields
-
-
-def contains_infinity(value: object) -> bool:
-    """Report whether a value that `encode_json` accepts has an infinite number."""
-    if isinstance(value, float | np.floating):
-        return math.isinf(value)
-    if isinstance(value, np.ndarray):
-        return contains_infinity(value.tolist())
-    if isinstance(value, Mapping):
-        value = list(value.values())
-    elif dataclasses.is_dataclass(value):
-        value = [getattr(value, field.name, None) for field in dataclasses.fields(value)]
-    return isinstance(value, list | tuple | set | frozenset) and any(map(contains_infinity, value))
 
 
 def reject_table(name: str, column: object) -> None:
