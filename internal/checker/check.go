@@ -105,7 +105,7 @@ func (a *analysis) checkRetries(write *Write) {
 func (a *analysis) checkCodes() {
 	for _, write := range a.history.Writes {
 		allowed := []Code{Skipped}
-		if write.Kind == Patch {
+		if write.requiresRecord() {
 			allowed = append(allowed, NotFound)
 		}
 		if write.Kind != Delete {

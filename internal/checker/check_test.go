@@ -55,6 +55,10 @@ func (s *script) addReprice(price int64, code Code, version uint64) *Write {
 	return s.addWrite(Write{Kind: Patch, ID: "a", Parts: PricePart, Content: Content{Price: price}}, code, version, code == "")
 }
 
+func (s *script) addUpsert(code Code, version uint64, found bool) {
+	s.addWrite(Write{Kind: Patch, IsUpsert: true, ID: "a", Parts: PricePart, Content: Content{Price: 20}}, code, version, found)
+}
+
 func (s *script) addDelete() { s.addWrite(Write{Kind: Delete, ID: "a"}, "", 5, true) }
 
 func (s *script) addRead(record Record) {
@@ -110,6 +114,13 @@ func TestValidHistoriesPass(t *testing.T) {
 			s.addDelete()
 			s.addRetry(write, "", 2, true)
 			s.addRead(Record{ID: "a"})
+		},
+		"upsert keeps other parts": func(s *script) { s.addUpsert("", 2, true); s.addRead(newRepriced(20, 2)) },
+		"unknown upsert re-creates": func(s *script) {
+			s.addDelete()
+			s.addUpsert(OutcomeUnknown, 0, false)
+			s.addQuery(listStrong, Record{ID: "a", Version: 6, Content: Content{Price: 20}})
+			s.addCount(1)
 		},
 		"unknown write explains a conflict": func(s *script) {
 			s.addReprice(20, OutcomeUnknown, 0)
@@ -172,6 +183,12 @@ var invalidHistories = map[Promise]map[string]func(*script){
 		"version falls after a delete": func(s *script) { s.addDelete(); s.addCreate("a", cheap) },
 		"patch re-creates":             func(s *script) { s.addDelete(); s.addReprice(20, "", 6) },
 		"patch misses an existing id":  func(s *script) { s.addReprice(20, NotFound, 0) },
+		"upsert does not create":       func(s *script) { s.addDelete(); s.addUpsert("", 6, false); s.addRead(Record{ID: "a"}) },
+		"upsert erases other parts": func(s *script) {
+			s.addUpsert("", 2, true)
+			s.addRead(Record{ID: "a", Version: 2, Content: Content{Price: 20}})
+		},
+		"upsert restores deleted parts": func(s *script) { s.addDelete(); s.addUpsert("", 6, false); s.addRead(newRepriced(20, 6)) },
 		"if_version of an absent record is accepted": func(s *script) {
 			s.addWrite(Write{Kind: Delete, ID: "b", IfVersion: new(uint64(7))}, "", 8, false)
 		},

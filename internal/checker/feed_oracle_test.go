@@ -8,7 +8,7 @@ import (
 // evaluateCondition returns the code with which a server refuses write on record, or "".
 func evaluateCondition(record Record, write *Write) Code {
 	switch {
-	case write.Kind == Patch && record.Version == 0:
+	case write.Kind == Patch && !write.IsUpsert && record.Version == 0:
 		return NotFound
 	case write.IfVersion != nil && *write.IfVersion != record.Version:
 		return VersionConflict

@@ -60,12 +60,13 @@ func (s *simulation) newCall(code Code) Call {
 
 // generateWrite draws from few values, so that several writes can explain one change.
 func (s *simulation) generateWrite() *Write {
-	write := &Write{ID: simulatedID, Kind: chooseOne(s.random, Put, Put, Put, Patch, Delete, Delete)}
+	write := &Write{ID: simulatedID, Kind: chooseOne(s.random, Put, Put, Put, Patch, Patch, Delete, Delete)}
 	if write.Kind != Delete {
 		write.Content = Content{ExpiresAt: chooseOne[int64](s.random, 1, 1, 2), Embedding: Embedding(s.random.IntN(2)), Payload: chooseOne(s.random, "x", "y")}
 	}
 	if write.Kind == Patch {
 		write.Parts = chooseOne(s.random, ExpiresAtPart, EmbeddingPart, PayloadPart, ExpiresAtPart|PayloadPart)
+		write.IsUpsert = s.random.IntN(2) == 0
 	}
 	if s.random.IntN(4) == 0 {
 		write.IfVersion = new(chooseOne(s.random, 0, s.record.Version, s.record.Version, s.lastVersion))

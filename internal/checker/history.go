@@ -93,10 +93,17 @@ type Write struct {
 	// Parts are those that a patch names.
 	Parts     Parts   `json:",omitempty"`
 	IfVersion *uint64 `json:",omitempty"`
+	// IsUpsert makes a patch create an absent record.
+	IsUpsert bool `json:",omitempty"`
 	// HasPredecessor is set if the batch has an earlier operation on the id.
 	HasPredecessor bool `json:",omitempty"`
 	Attempts       []Attempt
 }
+
+// CanCreate reports whether w creates the record if it is absent.
+func (w *Write) CanCreate() bool { return w.Kind == Put || w.IsUpsert }
+
+func (w *Write) requiresRecord() bool { return w.Kind == Patch && !w.IsUpsert }
 
 // Attempt is one result of a Write.
 type Attempt struct {

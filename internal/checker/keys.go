@@ -95,12 +95,12 @@ func (k *keyHistory) listMutations() []*step {
 		}
 	}
 	for _, purge := range k.purges {
-		// A purge evaluates the record at least once, and may delete it again after each put.
+		// A purge evaluates the record at least once, and may delete it again after each put or upsert.
 		evaluation := &step{start: purge.Start, end: purge.getEnd(), purge: &purge.Filter}
 		steps = append(steps, evaluation)
 		for _, write := range k.writes {
 			result := write.GetAcknowledgment()
-			if write.Kind == Put && write.getEarliestEffect() < evaluation.end && (result == nil || result.End > evaluation.start) {
+			if write.CanCreate() && write.getEarliestEffect() < evaluation.end && (result == nil || result.End > evaluation.start) {
 				steps = append(steps, evaluation)
 			}
 		}

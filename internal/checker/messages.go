@@ -18,6 +18,7 @@ var operationKinds = map[WriteKind]lagboundv1.OperationKind{
 
 func (w *Write) encode() *lagboundv1.Operation {
 	operation := &lagboundv1.Operation{Op: operationKinds[w.Kind], Id: w.ID, IfVersion: w.IfVersion, Fields: client.Fields{}}
+	operation.Upsert = w.IsUpsert
 	content := w.Content
 	if w.Kind == Patch {
 		content = Content{}.applyPatch(content, w.Parts)

@@ -102,7 +102,7 @@ func (r register) observe(record *Record) (bool, register) {
 }
 
 func (r register) mayAccept(write *Write) bool {
-	if !r.exists && write.Kind == Patch {
+	if !r.exists && write.requiresRecord() {
 		return false
 	}
 	return write.IfVersion == nil || r.mayHaveVersion(*write.IfVersion)

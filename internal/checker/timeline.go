@@ -74,7 +74,7 @@ func (k *keyHistory) buildTimeline() {
 
 // addSuccessor adds the state after write is applied to previous, if it can be.
 func (v *version) addSuccessor(previous possibleState, write *Write) {
-	if write.Kind == Patch && !previous.exists {
+	if write.requiresRecord() && !previous.exists {
 		return
 	}
 	next := register{content: previous.content}.store(write)

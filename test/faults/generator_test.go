@@ -106,10 +106,11 @@ func (g generator) generateWrite(id string, lastVersion uint64) *checker.Write {
 	case choice < 85:
 		write.Kind, write.Content = checker.Patch, g.generateContent()
 		write.Parts = checker.PayloadPart | patchedParts[g.IntN(len(patchedParts))]
+		write.IsUpsert = choice >= 70
 	default:
 		write.Kind = checker.Delete
 	}
-	if g.isChosen(25) && (lastVersion != 0 || write.Kind == checker.Put) {
+	if g.isChosen(25) && (lastVersion != 0 || write.CanCreate()) {
 		write.IfVersion = &lastVersion
 	}
 	return write
