@@ -113,6 +113,10 @@ func (r register) mayConflict(write *Write) bool {
 }
 
 func (r register) store(write *Write) register {
+	if write.IfVersion != nil {
+		// A condition that holds reveals a hidden version.
+		r.version = max(r.version, *write.IfVersion)
+	}
 	switch write.Kind {
 	case Put:
 		return register{exists: true, content: write.Content, version: r.version}
@@ -124,7 +128,7 @@ func (r register) store(write *Write) register {
 }
 
 func (r register) acknowledge(write *Write, result *Attempt) (bool, register) {
-	if !r.mayAccept(write) || result.Found != r.exists || result.Version <= r.version {
+	if !r.mayAccept(write) || result.Found != r.exists || result.Version <= r.store(write).version {
 		return false, r
 	}
 	if write.Kind == Delete && !r.exists {
