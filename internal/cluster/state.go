@@ -69,6 +69,9 @@ type Node struct {
 	HTTPAddress     string           `json:"http_address"`
 	MemoryLimit     int64            `json:"memory_limit"`
 	Decommissioning bool             `json:"decommissioning,omitempty"`
+	// EntryVersion is the newest version of shard log entries that the node applies.
+	// An update by a release before 0.4.0 drops it, and the node then records it again.
+	EntryVersion uint32 `json:"entry_version,omitempty"`
 	// Copyset labels the nodes that hold the same shards. 0 means none.
 	Copyset int `json:"copyset,omitempty"`
 }

@@ -28,6 +28,8 @@ type peerReport struct {
 	receivedAt        time.Time
 	polledAt          time.Time
 	isPolling, isUsed bool
+	// wasPolled is set once a poll has succeeded or failed.
+	wasPolled bool
 }
 
 // reportExchange turns the reports of each shard's members into its admission policy.
@@ -73,7 +75,8 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 			}
 			reported := source.report.FindReplica(state.ID)
 			report := source.newAdmissionReport(reported, member)
-			if entryVersion = min(entryVersion, reported.GetEntryVersion()); reported != nil {
+			entryVersion = min(entryVersion, e.getEntryVersion(member.Node, source))
+			if reported != nil {
 				reports = append(reports, report)
 			}
 			if source != own {
@@ -131,7 +134,8 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 		e.mutex.Lock()
 		isFirst := err == nil && peer.report == nil
 		// After a failure the previous report stays, and its age makes it count less.
-		if peer.isPolling = false; err == nil {
+		peer.isPolling, peer.wasPolled = false, true
+		if err == nil {
 			peer.report, peer.receivedAt = report, time.Now()
 		}
 		e.mutex.Unlock()

@@ -47,6 +47,8 @@ type Data struct {
 	Builder  *builder.Builder
 	Metric   vector.Metric
 	LagBound time.Duration
+	// GetRecordedEntryVersion returns a node's log entry version in the cluster's metadata, or 0.
+	GetRecordedEntryVersion func(transport.NodeID) uint32
 }
 
 // Service is safe for concurrent use.

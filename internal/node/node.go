@@ -22,6 +22,7 @@ import (
 	"github.com/lagbound/lagbound/internal/metrics"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/spill"
+	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/store"
 	"github.com/lagbound/lagbound/internal/transport"
 )
@@ -46,6 +47,8 @@ type node struct {
 	closers    []func()
 	isDraining atomic.Bool
 	diskSample atomic.Pointer[diskSample]
+	// appliedState is the latest argument of applyClusterState, which can run before cluster is set.
+	appliedState atomic.Pointer[cluster.State]
 
 	preload    *builder.Preload
 	store      *store.Store
@@ -106,7 +109,7 @@ func (n *node) start(sockets listeners) error {
 		FS: n.config.FS, Directory: n.directory.getPath(clusterName), Join: n.config.Join, ReplaceAfter: n.config.ReplaceAfter,
 		Self: cluster.Node{
 			ID: nodeID, Name: n.config.Name, Zone: n.config.Zone, MemoryLimit: n.plan.Limit,
-			PeerAddress: self.peer, GRPCAddress: self.grpc, HTTPAddress: self.http,
+			PeerAddress: self.peer, GRPCAddress: self.grpc, HTTPAddress: self.http, EntryVersion: statemachine.EntryVersion,
 		},
 		Transport: n.transport, LocalData: n.service, Logger: n.config.Logger,
 		OnState: n.applyClusterState, BootstrapShard: n.bootstrapShard, OnFailure: n.fail,

@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/transport"
 )
 
@@ -62,12 +63,13 @@ func (n *node) preloadIndex() {
 
 // applyClusterState opens the replicas and the index on the first state.
 func (n *node) applyClusterState(state *cluster.State) error {
+	n.appliedState.Store(state)
 	if data := n.data.Load(); data != nil {
 		data.Builder.SetSchema(state.Schema)
 		n.pruneRetiredData(state)
 		return nil
 	}
-	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound}
+	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound, GetRecordedEntryVersion: n.getRecordedEntryVersion}
 	data.Builder = builder.New(n.getBuilderConfig(state))
 	var err error
 	data.Replicas, err = shard.Open(shard.Config{
@@ -82,6 +84,18 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	n.hints.Start(data.Builder, data.Replicas)
 	n.data.Store(data)
 	return nil
+}
+
+func (n *node) getRecordedEntryVersion(id transport.NodeID) uint32 {
+	state := n.appliedState.Load()
+	if member := state.FindNode(id); member != nil {
+		return member.EntryVersion
+	}
+	if state.HasDeparted(id) {
+		// The node applies no further entry.
+		return statemachine.EntryVersion
+	}
+	return 0
 }
 
 // pruneRetiredData frees the data of earlier identities once every shard has

@@ -1,0 +1,24 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/lagbound/lagbound/internal/checker"
+)
+
+// The restarted nodes have no report from the third, so only the cluster's
+// metadata tells them that it supports upserts.
+func TestUpsertsSucceedAfterRestartWithOneNodeDown(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{})
+	for _, node := range nodes {
+		node.kill()
+	}
+	nodes[0].start()
+	nodes[1].start()
+	writes := generateProbes()
+	for _, write := range writes {
+		write.Kind, write.IsUpsert, write.Parts = checker.Patch, true, checker.SellerPart|checker.PayloadPart
+	}
+	c.write(nodes[:2], writes...)
+	nodes[2].start()
+}
