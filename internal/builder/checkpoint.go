@@ -35,9 +35,9 @@ const (
 )
 
 // A checkpoint is a uint32 count of watermarks, the watermarks, a
-// backfillPosition, and the index. The index is copied while it changes, and
-// replaying from the watermarks makes it exact.
-var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 1}
+// backfillPosition, the index, and from version 2 a lineage.Stamp of the store.
+// The index is copied while it changes, and replaying from the watermarks makes it exact.
+var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 2, OldestVersion: 1}
 
 var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
 
@@ -76,7 +76,10 @@ func (c *loadedCheckpoint) read(config Config, reader, rowReader io.Reader) (err
 		config.Index.Workers = config.getCatchUpWorkerCount()
 		c.index, err = index.Load(config.Index, reader, rowReader)
 	}
-	return err
+	if err != nil || safefile.GetVersion(reader) == 1 {
+		return err
+	}
+	return binary.Read(reader, binary.LittleEndian, &c.storeStamp)
 }
 
 func (c *loadedCheckpoint) readHeader(reader io.Reader) error {
@@ -168,7 +171,10 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 		}
 		// The checkpoint must not be ahead of what the store keeps in a crash.
 		failpoint.Reach("checkpoint/before-flush")
-		return b.config.Store.Flush()
+		if err := b.config.Store.Flush(); err != nil {
+			return err
+		}
+		return binary.Write(writer, binary.LittleEndian, b.config.Store.GetStamp())
 	})
 	if err != nil {
 		return err

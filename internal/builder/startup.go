@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/lineage"
 )
 
 const (
@@ -20,6 +21,8 @@ type loadedCheckpoint struct {
 	index      *index.Index
 	watermarks []watermark
 	position   backfillPosition
+	// storeStamp covers every change in index. It is zero in version 1.
+	storeStamp lineage.Stamp
 }
 
 // Preload is a load of the checkpoint that runs while the node opens its store.
@@ -51,13 +54,23 @@ func (p *Preload) Close() {
 	}
 }
 
-// takeCheckpoint returns the preloaded checkpoint once, and then reads the file.
-func (b *Builder) takeCheckpoint() (loadedCheckpoint, error) {
-	if preload := b.preload; preload != nil {
+// takeCheckpoint returns the preloaded checkpoint once, and then reads the file. It
+// refuses a checkpoint with changes that the store lacks.
+func (b *Builder) takeCheckpoint() (loaded loadedCheckpoint, err error) {
+	if b.preload != nil {
+		loaded, err = b.preload.take()
 		b.preload = nil
-		return preload.take()
+	} else {
+		loaded, err = loadCheckpoint(b.config)
 	}
-	return loadCheckpoint(b.config)
+	if err != nil {
+		return loadedCheckpoint{}, err
+	}
+	if err := b.config.Store.CheckStamp(b.config.CheckpointPath, loaded.storeStamp); err != nil {
+		loaded.index.Close()
+		return loadedCheckpoint{}, err
+	}
+	return loaded, nil
 }
 
 // prefetchChanges reads ahead the changes that a restart replays. Their chunks

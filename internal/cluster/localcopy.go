@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/safefile"
@@ -167,6 +168,7 @@ func (m *Manager) adoptState(state *encodedState) error {
 }
 
 func (m *Manager) deliverStateLocked(state *encodedState) error {
+	m.host.GetWitness().WitnessStamp(lineage.OwnerClusterState, state.getStamp())
 	if err := m.config.OnState(state.State); err != nil {
 		return fmt.Errorf("apply cluster state version %d: %w", state.Version, err)
 	}

@@ -143,6 +143,9 @@ func Open(config Config) (*Manager, error) {
 // replicas.
 func (m *Manager) Start(host *multiraft.Host) error {
 	m.host = host
+	if err := m.checkLineage(); err != nil {
+		return err
+	}
 	if stored := m.register.Load(); stored != nil {
 		if err := m.startRegister(stored); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/wire"
@@ -66,6 +67,7 @@ func (r *register) storeValue(value *registerValue) error {
 	if err := safefile.WriteBytes(m.config.FS, m.getPath(registerFormat), registerFormat, content); err != nil {
 		return err
 	}
+	m.host.GetWitness().WitnessStamp(lineage.OwnerClusterRegister, value.getStamp())
 	r.value.Store(value)
 	m.register.Store(r)
 	concurrent.Signal(m.registerChanged)

@@ -43,7 +43,8 @@ func (p Position) IsBefore(other Position) bool {
 	return p.Segment < other.Segment || p.Segment == other.Segment && p.Offset < other.Offset
 }
 
-func (p Position) getAddress() uint64 { return p.Segment<<offsetBits | p.Offset }
+// GetAddress returns a number that rises with the position.
+func (p Position) GetAddress() uint64 { return p.Segment<<offsetBits | p.Offset }
 
 // Location packs the slot, offset and size of a small value. It is never 0.
 type Location uint64

@@ -17,7 +17,10 @@ const (
 	// A frame starts with three big-endian uint32: the checksum of the rest, the
 	// size of the frame, and the index at which its metadata starts.
 	frameHeaderBytes = 12
-	scanBufferBytes  = 256 << 10
+	// A frame ends with a big-endian uint64, the XOR of its epoch and the address of
+	// its end, except in epoch 0.
+	frameTrailerBytes = 8
+	scanBufferBytes   = 256 << 10
 )
 
 // Frame is the unit of appending: values, which are read individually, followed
@@ -27,6 +30,8 @@ type Frame struct {
 	// Data is the whole frame. A writer appends the values, calls StartMetadata,
 	// and appends the metadata.
 	Data []byte
+	// trailerBytes is set by ScanFrames.
+	trailerBytes int
 }
 
 // GetLocation returns the location of Data[start:], which must not exceed
@@ -56,10 +61,16 @@ func (f *Frame) GetValue(location Location) []byte {
 func (f *Frame) StartMetadata() { binary.BigEndian.PutUint32(f.Data[8:], uint32(len(f.Data))) }
 
 // GetMetadata returns the bytes appended after StartMetadata.
-func (f *Frame) GetMetadata() []byte { return f.Data[binary.BigEndian.Uint32(f.Data[8:]):] }
+func (f *Frame) GetMetadata() []byte {
+	return f.Data[binary.BigEndian.Uint32(f.Data[8:]) : len(f.Data)-f.trailerBytes]
+}
+
+func appendTrailer(buffer []byte, epoch uint64, end Position) []byte {
+	return binary.BigEndian.AppendUint64(buffer, epoch^end.GetAddress())
+}
 
 func (f *Frame) computeChecksum() uint32 {
-	return ComputeChecksum(f.Position.getAddress(), f.Data[4:])
+	return ComputeChecksum(f.Position.GetAddress(), f.Data[4:])
 }
 
 func (f *Frame) writeHeader() {
@@ -74,7 +85,7 @@ func (f *Frame) read(reader io.Reader, segmentBytes uint64) error {
 		return err
 	}
 	size, metadataStart := int(binary.BigEndian.Uint32(f.Data[4:])), int(binary.BigEndian.Uint32(f.Data[8:]))
-	if metadataStart < frameHeaderBytes || size < metadataStart || f.Position.Offset+uint64(size) > segmentBytes {
+	if metadataStart < frameHeaderBytes || size < metadataStart+f.trailerBytes || f.Position.Offset+uint64(size) > segmentBytes {
 		return fmt.Errorf("%w: the frame has size %d and metadata at %d", safefile.ErrCorrupt, size, metadataStart)
 	}
 	f.Data = slices.Grow(f.Data, size)[:size]
@@ -97,7 +108,11 @@ func (l *Log) ScanFrames(segment Segment, offset uint64, visit func(*Frame) erro
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	reader := bufio.NewReaderSize(io.NewSectionReader(file, int64(offset), maxOffset), scanBufferBytes)
-	for frame := (Frame{Position: Position{segment.Number, offset}}); frame.Position.Offset < segment.Size; frame.Position.Offset += uint64(len(frame.Data)) {
+	frame := Frame{Position: Position{segment.Number, offset}}
+	if segment.epoch != 0 {
+		frame.trailerBytes = frameTrailerBytes
+	}
+	for ; frame.Position.Offset < segment.Size; frame.Position.Offset += uint64(len(frame.Data)) {
 		if err := frame.read(reader, segment.Size); err != nil {
 			return fmt.Errorf("read %s at offset %d: %w", path, frame.Position.Offset, classifyError(err))
 		}

@@ -1,6 +1,6 @@
 // Package datalog is an append-only log of checksummed frames in segment files.
 //
-// A manifest lists the segments and their synced sizes. Open discards everything
+// A manifest lists the segments and their synced sizes. Open ignores everything
 // that it does not list, so a crash leaves a prefix of the frames, and any damage
 // within that prefix is corruption rather than a torn write.
 package datalog
@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
 
@@ -33,7 +34,11 @@ type Segment struct {
 	Number, Size uint64
 	// RetiredAt is the end of the log at the call of Retire, or zero.
 	RetiredAt Position
+	// epoch is the one in which the segment was written.
+	epoch uint64
 }
+
+func (s Segment) getEnd() Position { return Position{s.Number, s.Size} }
 
 // IsRetired reports whether Retire was called for the segment.
 func (s Segment) IsRetired() bool { return s.RetiredAt != Position{} }
@@ -55,6 +60,10 @@ type Log struct {
 	files atomic.Pointer[map[Slot]vfs.File]
 	// head receives appends. It is nil until the first one after Open.
 	head *segmentFile
+	// history ends with the epoch that Open began. It does not change afterwards.
+	history lineage.History
+	// manifest is the durable one, and is replaced rather than modified.
+	manifest atomic.Pointer[manifest]
 
 	// mutex guards segments, which is in order of number, their Segment, and end.
 	mutex    sync.Mutex
@@ -98,7 +107,7 @@ func (l *Log) StartFrame(frame *Frame) error {
 			return err
 		}
 		vfs.RandomReadsOption.Apply(file)
-		l.head = &segmentFile{Segment: Segment{Number: number}, file: file}
+		l.head = &segmentFile{Segment: Segment{Number: number, epoch: l.history.GetLast().Epoch}, file: file}
 		l.mutex.Lock()
 		l.addSegmentLocked(l.head)
 		l.mutex.Unlock()
@@ -110,10 +119,11 @@ func (l *Log) StartFrame(frame *Frame) error {
 // AppendFrame writes a frame, and returns the new end of the log. After an error
 // the log is unchanged.
 func (l *Log) AppendFrame(frame *Frame) (Position, error) {
-	end := Position{frame.Position.Segment, frame.Position.Offset + uint64(len(frame.Data))}
+	end := Position{frame.Position.Segment, frame.Position.Offset + uint64(len(frame.Data)) + frameTrailerBytes}
 	if end.Offset > maxOffset {
 		return Position{}, fmt.Errorf("a frame has %d bytes, expected at most %d", len(frame.Data), maxOffset-frame.Position.Offset)
 	}
+	frame.Data = appendTrailer(frame.Data, l.head.epoch, end)
 	frame.writeHeader()
 	if _, err := l.head.file.WriteAt(frame.Data, int64(frame.Position.Offset)); err != nil {
 		return Position{}, err

@@ -2,13 +2,16 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/dataservice"
 	"github.com/lagbound/lagbound/internal/hints"
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/safefile"
 	"github.com/lagbound/lagbound/internal/store"
 )
 
@@ -33,7 +36,19 @@ func (n *node) openStorage() error {
 		return err
 	}
 	n.config.Logger.Info("opened the storage", "store_duration", durations[0], "raft_log_duration", durations[1])
-	return nil
+	return n.checkLineage()
+}
+
+// checkLineage requires that the identity, the store and the Raft log belong together.
+func (n *node) checkLineage() error {
+	witness, nodeID := n.host.GetWitness(), uint64(n.directory.identity.NodeID)
+	// The counter is constant, so the Raft log keeps the first node ID.
+	witness.WitnessStamp(lineage.OwnerIdentity, lineage.Stamp{Epoch: nodeID, Counter: 1})
+	if ownerID := witness.GetWitnessedStamp(lineage.OwnerIdentity).Epoch; ownerID != nodeID {
+		return fmt.Errorf("%w: %s has node ID %016x, and the Raft log has %016x",
+			safefile.ErrMixedFiles, n.directory.getPath(identityName), nodeID, ownerID)
+	}
+	return n.store.SetWitness(witness)
 }
 
 func (n *node) openStore() (err error) {

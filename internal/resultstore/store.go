@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
 
@@ -76,6 +77,8 @@ type Config struct {
 type Store struct {
 	db       *pebble.DB
 	manifest *manifestVerifier
+	// upperBound is the last argument of SetUpperBound.
+	upperBound lineage.Stamp
 
 	mutex sync.Mutex
 	// active holds the results since the last Seal, and sealed the earlier ones
@@ -243,7 +246,7 @@ func (s *Store) takeDeletedGroup() (group Group, exists bool) {
 
 // ListGroups returns the groups that have persisted results.
 func (s *Store) ListGroups() (groups []Group, err error) {
-	iterator, err := s.db.NewIter(nil)
+	iterator, err := s.db.NewIter(&pebble.IterOptions{UpperBound: boundsGroup[:]})
 	if err != nil {
 		return nil, classifyError(err)
 	}

@@ -8,6 +8,7 @@
 package safefile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 var (
 	// ErrCorrupt reports a truncated stream or a checksum mismatch.
 	ErrCorrupt = errors.New("corrupt data")
+	// ErrMixedFiles reports intact files that cannot have existed together. It matches ErrCorrupt.
+	ErrMixedFiles = fmt.Errorf("%w: files are from different times or data directories", ErrCorrupt)
 	// ErrUnsupportedVersion reports an intact stream of another format version.
 	ErrUnsupportedVersion = errors.New("unsupported format version")
 
@@ -33,7 +36,12 @@ var (
 type Format struct {
 	Name    string
 	Version uint32
+	// OldestVersion, unless 0, makes Decode accept the versions from it to Version.
+	OldestVersion uint32
 }
+
+// GetVersion returns the format version of the reader that Decode passed to its decode function.
+func GetVersion(reader io.Reader) uint32 { return reader.(*blockReader).version }
 
 // Encode writes one stream to destination. The encode function supplies the
 // content through a buffered writer.
@@ -64,10 +72,11 @@ func Decode(source io.Reader, format Format, decode func(io.Reader) error) error
 	if len(reader.unread) < 4 || string(reader.unread[4:]) != format.Name {
 		return fmt.Errorf("%w: the header does not name the format %q", ErrCorrupt, format.Name)
 	}
-	if version := binary.LittleEndian.Uint32(reader.unread); version != format.Version {
+	version := binary.LittleEndian.Uint32(reader.unread)
+	if version < cmp.Or(format.OldestVersion, format.Version) || version > format.Version {
 		return fmt.Errorf("%w: %s has version %d, and this build reads version %d", ErrUnsupportedVersion, format.Name, version, format.Version)
 	}
-	reader.unread = nil
+	reader.unread, reader.version = nil, version
 	if err := decode(reader); err != nil {
 		return err
 	}
@@ -115,6 +124,7 @@ func (w *blockWriter) writeBlock() error {
 
 type blockReader struct {
 	source   io.Reader
+	version  uint32
 	buffer   []byte
 	unread   []byte
 	checksum uint32

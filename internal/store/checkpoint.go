@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/keydir"
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
 
@@ -23,9 +25,10 @@ const (
 )
 
 // A checkpoint is a checkpointHeader, an edit that creates the states and change
-// logs at its position, and the directory's entries from that position or later.
+// logs at its position, the directory's entries from that position or later, and
+// from version 2 a lineage.Stamp of the log that covers those entries.
 // Its version also covers the edits, items, chunks and tables.
-var checkpointFormat = safefile.Format{Name: "store-checkpoint", Version: 1}
+var checkpointFormat = safefile.Format{Name: "store-checkpoint", Version: 2, OldestVersion: 1}
 
 type checkpointHeader struct {
 	Position  datalog.Position
@@ -85,7 +88,13 @@ func (s *Store) saveCheckpoint() error {
 		if err := s.Flush(); err != nil {
 			return err
 		}
-		return s.results.Flush()
+		if err := s.results.SetLowerBound(position.GetAddress()); err != nil {
+			return err
+		}
+		if err := s.results.Flush(); err != nil {
+			return err
+		}
+		return binary.Write(writer, binary.BigEndian, s.GetStamp())
 	})
 	if err != nil {
 		return err
@@ -124,7 +133,7 @@ func (s *Store) writeCheckpoint(writer io.Writer, base *edit, position datalog.P
 	return size, err
 }
 
-func (s *Store) loadCheckpoint(reader io.Reader) error {
+func (s *Store) loadCheckpoint(reader io.Reader, stamp *lineage.Stamp) error {
 	var header checkpointHeader
 	if err := binary.Read(reader, binary.BigEndian, &header); err != nil {
 		return fmt.Errorf("read the header: %w", err)
@@ -139,19 +148,35 @@ func (s *Store) loadCheckpoint(reader io.Reader) error {
 	}
 	s.publishEdit(&base, header.Position, nil)
 	s.maintenance.replayStart = header.Position
-	buffer := make([]byte, scanEntryCount*keydir.EntryBytes)
+	if safefile.GetVersion(reader) == 1 {
+		_, err := s.loadEntries(reader, 0)
+		return err
+	}
+	trailer, err := s.loadEntries(reader, binary.Size(stamp))
+	if err != nil {
+		return err
+	}
+	return binary.Read(trailer, binary.BigEndian, stamp)
+}
+
+// loadEntries reads entries up to the last trailerBytes of reader, and returns a reader of those.
+func (s *Store) loadEntries(reader io.Reader, trailerBytes int) (io.Reader, error) {
+	buffered := bufio.NewReaderSize(reader, scanEntryCount*keydir.EntryBytes+trailerBytes)
 	var entries []keydir.Entry
 	for {
-		size, err := io.ReadFull(reader, buffer)
-		entries = keydir.AppendDecoded(entries[:0], buffer[:size])
+		data, err := buffered.Peek(buffered.Size())
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if len(data) <= trailerBytes {
+			return buffered, nil
+		}
+		data = data[:len(data)-trailerBytes]
+		entries = keydir.AppendDecoded(entries[:0], data)
 		for _, entry := range entries {
 			s.applyUpdate(update{hash: entry.Hash, next: entry.Location})
 		}
-		s.maintenance.checkpointBytes.Add(uint64(size))
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+		s.maintenance.checkpointBytes.Add(uint64(len(data)))
+		_, _ = buffered.Discard(len(data)) // The bytes are buffered, so it cannot fail.
 	}
 }

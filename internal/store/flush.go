@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/lineage"
 )
 
 const (
@@ -20,8 +21,9 @@ const (
 )
 
 type flusher struct {
-	// mutex serializes flushes.
+	// mutex serializes flushes, and guards witness, which is nil until SetWitness.
 	mutex       sync.Mutex
+	witness     lineage.Witness
 	wakeups     chan struct{}
 	isRequested atomic.Bool
 	count       atomic.Uint64
@@ -43,7 +45,7 @@ func (s *Store) Flush() error {
 	s.results.Seal()
 	s.writer.mutex.Unlock()
 	defer func() { s.pins.remove(pinned) }()
-	if err := s.log.Sync(pinned.end); err != nil {
+	if err := s.syncLog(&pinned.version); err != nil {
 		return s.checkError(err)
 	}
 	f.durableMutex.Lock()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/datalog"
 	"github.com/lagbound/lagbound/internal/keydir"
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/resultstore"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
@@ -20,7 +22,15 @@ func (s *Store) recoverState() error {
 	if s.directory, err = keydir.New(s.config.Budget); err != nil {
 		return err
 	}
-	if err := safefile.Read(s.config.FS, s.getPath(checkpointName), checkpointFormat, s.loadCheckpoint); err != nil {
+	var checkpointStamp lineage.Stamp
+	load := func(reader io.Reader) error { return s.loadCheckpoint(reader, &checkpointStamp) }
+	if err := safefile.Read(s.config.FS, s.getPath(checkpointName), checkpointFormat, load); err != nil {
+		return err
+	}
+	if err := s.checkLineage(checkpointStamp); err != nil {
+		return err
+	}
+	if err := s.results.SetUpperBound(s.GetStamp()); err != nil {
 		return err
 	}
 	if err := s.replayLog(); errors.Is(err, fs.ErrNotExist) {
@@ -31,7 +41,7 @@ func (s *Store) recoverState() error {
 	if count := s.directory.GetCount(); count > s.GetRecordCapacity() {
 		s.config.Logger.Warn("the store has more records than its memory budget allows", "record_count", count, "record_capacity", s.GetRecordCapacity())
 	}
-	return s.removeUnusedTables()
+	return errors.Join(s.log.RemoveUnlisted(), s.removeUnusedTables())
 }
 
 // openFiles creates the checkpoint last, so a store exists exactly if it has one.
@@ -62,7 +72,7 @@ func (s *Store) openFiles() error {
 		}
 		err := safefile.Write(config.FS, s.getPath(checkpointName), checkpointFormat, func(writer io.Writer) error {
 			_, err := writeCheckpointBase(writer, &edit{}, datalog.Position{})
-			return err
+			return errors.Join(err, binary.Write(writer, binary.BigEndian, lineage.Stamp{}))
 		})
 		if err != nil {
 			return err
@@ -74,9 +84,6 @@ func (s *Store) openFiles() error {
 
 func (s *Store) replayLog() error {
 	start, end := s.maintenance.replayStart, s.log.GetEnd()
-	if end.IsBefore(start) {
-		return fmt.Errorf("%w: the log ends at %v, before the checkpoint at %v", ErrCorrupt, end, start)
-	}
 	var replayed edit
 	isPresent := map[datalog.Slot]bool{}
 	for _, segment := range s.log.ListSegments() {

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -78,7 +79,9 @@ type Store struct {
 	pins           pinSet
 
 	maintenance maintenance
-	tableCount  atomic.Uint64
+	// tableCount gives the table IDs. It starts at a random value, so that a table from
+	// another Open never has the name that a frame refers to.
+	tableCount atomic.Uint64
 	// failure, once set, stops commits and checkpoints.
 	failure atomic.Pointer[error]
 	ctx     context.Context
@@ -93,6 +96,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{config: config, current: version{undo: &undoNode{}}}
 	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]uint64{}, map[*pin]struct{}{}
 	s.flusher.wakeups, s.maintenance.wakeups = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.tableCount.Store(rand.Uint64() >> 1)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", config.Directory, err), s.Close())

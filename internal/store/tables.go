@@ -38,7 +38,6 @@ func (s *Store) removeUnusedTables() error {
 	var used []string
 	for _, id := range s.writer.installedTables {
 		used = append(used, s.getTablePath(id, entriesSuffix), s.getTablePath(id, resultsSuffix))
-		s.tableCount.Store(max(s.tableCount.Load(), id))
 	}
 	names, err := s.config.FS.List(s.getPath(tablesName))
 	for _, name := range names {

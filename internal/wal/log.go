@@ -101,7 +101,7 @@ func Open(config Config) (*Log, error) {
 		err = l.replaySegments()
 	}
 	if err == nil {
-		l.stamps.beginEpoch()
+		l.stamps.epochs.BeginEpoch()
 		err = l.rotateSegment()
 	}
 	if err != nil {

@@ -225,7 +225,7 @@ func TestUntruncatedGroupKeepsOnlyItsOwnSegment(t *testing.T) {
 func TestRestoredLogNeverContainsLaterStamps(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	log := openLog(t, fs, 1<<20)
-	log.WitnessStamp(9, Stamp{5, 6})
+	log.WitnessStamp(9, Stamp{Epoch: 5, Counter: 6})
 	appendEntries(t, log.GetGroup(1), 1, 0)
 	before, backup := log.GetStamp(), fs.CrashClone(vfs.CrashCloneCfg{})
 	appendEntries(t, log.GetGroup(1), 1, 0)
@@ -241,7 +241,7 @@ func TestRestoredLogNeverContainsLaterStamps(t *testing.T) {
 		require.True(t, restored.ContainsStamp(before))
 		require.False(t, restored.ContainsStamp(sameEpoch))
 		require.False(t, restored.ContainsStamp(laterEpoch))
-		require.Equal(t, Stamp{5, 6}, restored.GetWitnessedStamp(9))
+		require.Equal(t, Stamp{Epoch: 5, Counter: 6}, restored.GetWitnessedStamp(9))
 		require.NoError(t, restored.Close())
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
@@ -115,7 +116,7 @@ func readRecord(reader *wire.Decoder) (record, error) {
 	case recordBase:
 		next.id = EntryID{reader.ReadUvarint(), reader.ReadUvarint()}
 	case recordStamp:
-		next.stamp = Stamp{reader.ReadUvarint(), reader.ReadUvarint()}
+		next.stamp = lineage.ReadStamp(reader)
 	default:
 		return next, fmt.Errorf("unknown record kind %d", next.kind)
 	}

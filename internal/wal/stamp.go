@@ -1,29 +1,21 @@
 package wal
 
 import (
-	"math/rand/v2"
 	"sync"
 
+	"github.com/lagbound/lagbound/internal/lineage"
 	"github.com/lagbound/lagbound/internal/wire"
 )
 
-const maxEpochCount = 1024
-
 // Stamp names a durable point in the history of one log. Peers keep the latest
 // stamp that they have seen, so that a log restored from an older copy can be
-// recognized.
-type Stamp struct {
-	// Epoch is random and changes with every Open.
-	Epoch uint64
-	// Counter rises with every sync of Raft state and with every Open.
-	Counter uint64
-}
+// recognized. Its counter rises with every sync of Raft state and with every Open.
+type Stamp = lineage.Stamp
 
 // stampBook holds this log's history and the stamps witnessed of other logs.
 type stampBook struct {
-	mutex sync.Mutex
-	// epochs holds the last stamp of each recent epoch, oldest first.
-	epochs    []Stamp
+	mutex     sync.Mutex
+	epochs    lineage.History
 	witnessed map[uint64]Stamp
 	unsaved   map[uint64]Stamp
 }
@@ -32,7 +24,7 @@ type stampBook struct {
 func (l *Log) GetStamp() Stamp {
 	l.stamps.mutex.Lock()
 	defer l.stamps.mutex.Unlock()
-	return l.stamps.epochs[len(l.stamps.epochs)-1]
+	return l.stamps.epochs.GetLast()
 }
 
 // ContainsStamp reports whether stamp, which GetStamp once returned, is in this
@@ -40,14 +32,7 @@ func (l *Log) GetStamp() Stamp {
 func (l *Log) ContainsStamp(stamp Stamp) bool {
 	l.stamps.mutex.Lock()
 	defer l.stamps.mutex.Unlock()
-	epochs := l.stamps.epochs
-	for _, last := range epochs {
-		if last.Epoch == stamp.Epoch {
-			return stamp.Counter <= last.Counter
-		}
-	}
-	isForgotten := len(epochs) == maxEpochCount && stamp.Counter < epochs[0].Counter
-	return stamp == Stamp{} || isForgotten
+	return l.stamps.epochs.Contains(stamp)
 }
 
 // WitnessStamp records a stamp of node's log. It becomes durable with the next
@@ -76,18 +61,10 @@ func (l *Log) FlushStamps() {
 	}
 }
 
-func (b *stampBook) beginEpoch() {
-	next := Stamp{Epoch: rand.Uint64() | 1, Counter: 1}
-	if len(b.epochs) > 0 {
-		next.Counter += b.epochs[len(b.epochs)-1].Counter
-	}
-	b.epochs = append(b.epochs[max(0, len(b.epochs)+1-maxEpochCount):], next)
-}
-
 func (b *stampBook) setCounter(counter uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.epochs[len(b.epochs)-1].Counter = counter
+	b.epochs.SetCounter(counter)
 }
 
 func (b *stampBook) appendUnsaved(frame []byte) []byte {
@@ -111,10 +88,7 @@ func (b *stampBook) restoreWitnessed(node uint64, stamp Stamp) {
 func (b *stampBook) appendCheckpoint(frame []byte) []byte {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	frame = wire.AppendUvarints(frame, uint64(len(b.epochs)))
-	for _, stamp := range b.epochs {
-		frame = wire.AppendUvarints(frame, stamp.Epoch, stamp.Counter)
-	}
+	frame = b.epochs.Append(frame)
 	frame = wire.AppendUvarints(frame, uint64(len(b.witnessed)))
 	for node, stamp := range b.witnessed {
 		frame = wire.AppendUvarints(frame, node, stamp.Epoch, stamp.Counter)
@@ -123,10 +97,8 @@ func (b *stampBook) appendCheckpoint(frame []byte) []byte {
 }
 
 func (b *stampBook) readCheckpoint(reader *wire.Decoder) {
-	for range reader.ReadListLength(2) {
-		b.epochs = append(b.epochs, Stamp{reader.ReadUvarint(), reader.ReadUvarint()})
-	}
+	b.epochs = lineage.ReadHistory(reader)
 	for range reader.ReadListLength(3) {
-		b.restoreWitnessed(reader.ReadUvarint(), Stamp{reader.ReadUvarint(), reader.ReadUvarint()})
+		b.restoreWitnessed(reader.ReadUvarint(), lineage.ReadStamp(reader))
 	}
 }
