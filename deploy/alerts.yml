@@ -19,6 +19,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} may hold acknowledged writes that the other replicas lost. Copy its data directory."
+      - alert: LagboundReplicaDiverged
+        expr: time() - (lagbound_last_divergence_timestamp_seconds > 0) < 900
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} differed from its majority, and is replaced. Check the node's log, disk and memory."
+      - alert: LagboundReplicasDisputed
+        expr: max by (job, shard) (lagbound_replica_disputed) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicas of shard {{ $labels.shard }} differ, and no majority agrees. Start its other nodes, or choose one replica."
       - alert: LagboundShardUnderReplicated
         expr: sum by (job, shard) (lagbound_replica_serving) < on (job) group_left max by (job) (lagbound_replication_factor)
         for: 15m

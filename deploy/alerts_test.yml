@@ -1,6 +1,23 @@
 # promtool test rules deploy/alerts_test.yml
 rule_files: [alerts.yml]
 tests:
+  # A replica on n1 diverged at 60 s, and the replicas of shard 2 are disputed.
+  - interval: 1m
+    input_series:
+      - {series: 'lagbound_last_divergence_timestamp_seconds{job="lagbound", instance="n1"}', values: 0 60x19}
+      - {series: 'lagbound_last_divergence_timestamp_seconds{job="lagbound", instance="n2"}', values: 0x20}
+      - {series: 'lagbound_replica_disputed{job="lagbound", instance="n2", shard="1"}', values: 0x20}
+      - {series: 'lagbound_replica_disputed{job="lagbound", instance="n2", shard="2"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, shard, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="LagboundReplicaDiverged", instance="n1"}', value: 1}
+          - {labels: '{alertname="LagboundReplicasDisputed", shard="2"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LagboundReplicasDisputed"}', value: 1}
   # Shard 1 is healthy. Shard 2 has no leader, and a recovering replica whose lag is no alert.
   - interval: 1m
     input_series:

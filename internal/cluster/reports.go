@@ -81,6 +81,15 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 		warnings = append(warnings, fmt.Sprintf(
 			"the replica of %s on %s is fenced: it may hold acknowledged writes that the other replicas lost, so copy its data directory before any repair", group, name))
 	}
+	for _, replica := range report.GetReplicas() {
+		subject := fmt.Sprintf("the replica of shard %d on %s", replica.GetShard().GetId(), name)
+		if replica.GetDiverged() {
+			warnings = append(warnings, subject+" differs from the majority: it answers nothing, and is being replaced")
+		} else if replica.GetDisputed() {
+			warnings = append(warnings, subject+" differs from another, and no majority agrees: answers may be wrong, "+
+				"and no replica is copied or replaced; start the shard's other nodes, or choose the replica to keep")
+		}
+	}
 	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
 		warnings = append(warnings, fmt.Sprintf(
 			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.GetRecordCapacity()))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/divergence"
 	"github.com/lagbound/lagbound/internal/peerpb"
 	"github.com/lagbound/lagbound/internal/process"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -87,6 +88,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
 			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion,
+			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
 			RecordLimit:   uint64(share * float64(stats.RecordCapacity)),
 			KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(stats.KeywordBytesAvailable-keywordMarginBytes))),
 			KeywordBytes:  uint64(share * float64(max(min(stats.KeywordBytesAvailable, stats.KeywordReserveBytes)-keywordMarginBytes, 0))),

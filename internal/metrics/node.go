@@ -18,6 +18,8 @@ type NodeState struct {
 	ReplicaCount int
 	// RunningPurges maps each purge's ID to its deleted count.
 	RunningPurges map[uint64]uint64
+	// LastDivergenceTime is in Unix seconds, or 0.
+	LastDivergenceTime int64
 }
 
 // ObserveNode exports the result of getState at each scrape.
@@ -91,6 +93,7 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.GetRecordCapacity()))
 	e.emitGauge("tombstones", "Deleted graph slots that are not yet reclaimed.", float64(report.GetTombstoneCount()))
 	e.emitGauge("fenced_replicas", "Replicas that stopped because a leader contradicted their committed log.", float64(len(report.GetFencedGroups())))
+	e.emitGauge("last_divergence_timestamp_seconds", "When a replica on this node last differed from its majority, or 0.", float64(state.LastDivergenceTime))
 	if state.LagBound > 0 {
 		e.emitGauge("index_lag_bound_seconds", "The cluster's lag bound.", state.LagBound.Seconds())
 		e.emitGauge("replication_factor", "Replicas that each shard should have.", float64(state.ReplicaCount))
@@ -108,6 +111,8 @@ func (e emitter) emitReplica(replica *peerpb.ReplicaReport, node uint64) {
 	e.emitGauge("replica_records", "Records in the replica.", float64(replica.GetRecordCount()))
 	e.emitGauge("replica_index_lag_seconds", "Age of the oldest change that is not yet indexed.", float64(replica.GetIndexLagMs())/1000)
 	e.emitFlag("replica_serving", "1 while the replica answers index queries, and 0 while it recovers.", replica.GetServing())
+	e.emitFlag("replica_diverged", "1 while the replica differs from the majority of its shard.", replica.GetDiverged())
+	e.emitFlag("replica_disputed", "1 while the replica differs from another, and no majority agrees.", replica.GetDisputed())
 	e.emitFlag("replica_is_leader", "1 while the replica leads its shard.", shard.GetLeader() == node)
 	e.emitFlag("replica_has_leader", "1 while the replica knows its shard's leader.", shard.GetLeader() != 0)
 	e.emitGauge("replica_term", "The replica's Raft term, which rises with each election.", float64(shard.GetTerm()))

@@ -49,5 +49,8 @@ func (n *node) getMetricsState() (metrics.NodeState, error) {
 			}
 		}
 	}
+	if data := n.data.Load(); data != nil {
+		result.LastDivergenceTime = data.Replicas.GetLastDivergenceTime()
+	}
 	return result, err
 }

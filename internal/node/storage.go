@@ -76,6 +76,7 @@ func (n *node) registerServices() {
 	peerpb.RegisterDataServer(n.transport, n.service)
 	peerpb.RegisterChangeLogServer(n.transport, dataservice.NewChangeLogServer(n.service))
 	peerpb.RegisterBackfillServer(n.transport, dataservice.NewBackfillServer(n.service))
+	peerpb.RegisterDigestsServer(n.transport, dataservice.NewDigestsServer(n.service))
 	backups := dataservice.NewBackupServer(n.service)
 	peerpb.RegisterBackupServer(n.transport, backups)
 	n.registerCloser("backup snapshots", backups.Close)

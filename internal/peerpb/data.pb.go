@@ -1893,7 +1893,7 @@ type ReplicaReport struct {
 	Serving     bool   `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"`
 	IndexLagMs  uint64 `protobuf:"varint,3,opt,name=index_lag_ms,json=indexLagMs,proto3" json:"index_lag_ms,omitempty"`
 	RecordCount uint64 `protobuf:"varint,4,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	// The remaining fields are inputs to the leader's admission control. Weight
+	// The next fields are inputs to the leader's admission control. Weight
 	// estimates the work of operations, and accumulates over the shard's life.
 	IndexedWeight uint64 `protobuf:"varint,5,opt,name=indexed_weight,json=indexedWeight,proto3" json:"indexed_weight,omitempty"`
 	// The weight that may be admitted beyond indexed_weight.
@@ -1909,7 +1909,11 @@ type ReplicaReport struct {
 	// The newest version of log entries that the replica applies. 0 means 1.
 	EntryVersion uint32 `protobuf:"varint,11,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	// The bytes of new keywords that fit even if creates take all of record_limit.
-	KeywordBytes  uint64 `protobuf:"varint,12,opt,name=keyword_bytes,json=keywordBytes,proto3" json:"keyword_bytes,omitempty"`
+	KeywordBytes uint64 `protobuf:"varint,12,opt,name=keyword_bytes,json=keywordBytes,proto3" json:"keyword_bytes,omitempty"`
+	// The replica differs from the majority of its shard.
+	Diverged bool `protobuf:"varint,20,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The replica differs from another, and no majority agrees.
+	Disputed      bool `protobuf:"varint,21,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2026,6 +2030,20 @@ func (x *ReplicaReport) GetKeywordBytes() uint64 {
 		return x.KeywordBytes
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 type NodeReport struct {
@@ -2323,7 +2341,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"newShardId\"D\n" +
 	"\rSplitResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetReportRequest\"\xbf\x03\n" +
+	"\x10GetReportRequest\"\xf7\x03\n" +
 	"\rReplicaReport\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12 \n" +
@@ -2340,7 +2358,9 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"index_full\x18\n" +
 	" \x01(\bR\tindexFull\x12#\n" +
 	"\rentry_version\x18\v \x01(\rR\fentryVersion\x12#\n" +
-	"\rkeyword_bytes\x18\f \x01(\x04R\fkeywordBytes\"\x96\x05\n" +
+	"\rkeyword_bytes\x18\f \x01(\x04R\fkeywordBytes\x12\x1a\n" +
+	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
+	"\bdisputed\x18\x15 \x01(\bR\bdisputed\"\x96\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +

@@ -48,6 +48,8 @@ func joinBarriers(replicas []*Replica, request BarrierRequest) []BarrierResult {
 	for i, replica := range replicas {
 		if group := replica.getGroup(); group == nil {
 			results[i].Err = fmt.Errorf("shard %d: %w", replica.id, errNoGroup)
+		} else if err := replica.checkContent(); err != nil && !request.isProbe {
+			results[i].Err = fmt.Errorf("shard %d: %w", replica.id, err)
 		} else if !request.isProbe && !replica.freshness.isConnected.Load() {
 			results[i].Err = fmt.Errorf("shard %d: %w", replica.id, errBehind)
 		} else {

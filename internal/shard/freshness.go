@@ -74,6 +74,10 @@ func (r *Replica) runBarriers() {
 		r.checksums.expire(now)
 		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
 		r.freshness.isConnected.Store(err == nil)
+		if err == nil && r.digest.needsComparison.Load() {
+			r.set.compareDigests(r)
+			r.digest.needsComparison.Store(false)
+		}
 		if delay -= time.Since(now); err != nil {
 			delay = barrierRetryDelay
 		}
@@ -100,6 +104,7 @@ func (r *Replica) GetIndexStatus() IndexStatus {
 	}
 	coveredAt, latestAt := r.freshness.getTimes(status.Watermark)
 	status.Serving = time.Since(coveredAt).Seconds() < clockRateMargin*r.set.config.LagBound.Seconds()
+	status.Serving = status.Serving && r.checkContent() == nil
 	if !latestAt.IsZero() {
 		status.Lag = max(status.Lag, time.Since(latestAt)-r.getBarrierInterval()-barrierRetryDelay)
 	}

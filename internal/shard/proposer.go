@@ -98,6 +98,9 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) (*Proposal
 	if !r.GetRaftStatus().IsLeader {
 		return nil, r.convertProposalError(multiraft.ErrNotLeader)
 	}
+	if err := r.checkContent(); err != nil {
+		return nil, apierror.New(apierror.Unavailable, "shard %d: %v", r.id, err)
+	}
 	proposal := &Proposal{command: command, done: make(chan struct{})}
 	if failure := r.enqueue(proposal, elastic); failure != nil {
 		return nil, failure
@@ -246,7 +249,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 // completeEntry delivers an entry's results, and reports whether commands are queued.
 func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bool {
 	results, _ := result.([]statemachine.Result)
-	if err == nil && len(results) != len(proposals) {
+	if err == nil && (len(results) != len(proposals) || r.checkContent() != nil) {
 		err = multiraft.ErrOutcomeUnknown
 	}
 	p := &r.proposer

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/divergence"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/multiraft"
 	"github.com/lagbound/lagbound/internal/statemachine"
@@ -29,12 +30,15 @@ type Replica struct {
 	proposer   proposer
 	freshness  freshness
 	checksums  checksumSnapshots
+	digest     digestState
 }
 
 func newReplica(set *Set, state *store.ShardState, feed *builder.Feed) *Replica {
 	replica := &Replica{set: set, id: state.ID, feed: feed}
 	replica.ctx, replica.cancel = context.WithCancel(set.ctx)
 	replica.state.Store(state)
+	replica.digest.needsComparison.Store(!set.isOpen.Load())
+	replica.loadDigest()
 	return replica
 }
 
@@ -78,8 +82,12 @@ func decodeRaftState(state *store.ShardState) (applied multiraft.AppliedState, e
 
 func (r *Replica) startGroup() error {
 	applied, err := decodeRaftState(r.GetState())
+	if err != nil {
+		return err
+	}
+	group, err := r.set.config.Host.StartGroup(multiraft.GroupID(r.id), newRaftMachine(r), applied)
 	if err == nil {
-		_, err = r.set.config.Host.StartGroup(multiraft.GroupID(r.id), newRaftMachine(r), applied)
+		group.SetDiverged(r.GetVerdict() == divergence.Diverged)
 	}
 	return err
 }
@@ -130,6 +138,7 @@ func (m *raftMachine) Apply(commands []multiraft.Entry, applied multiraft.Applie
 }
 
 func (r *Replica) publishCommit(commit statemachine.Commit) error {
+	r.sampleDigest()
 	if commit.Child != nil {
 		return r.startChild(commit.State, commit.Child)
 	}

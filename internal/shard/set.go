@@ -22,11 +22,12 @@ import (
 
 // Config configures Open.
 type Config struct {
-	NodeID   transport.NodeID
-	Store    *store.Store
-	Builder  *builder.Builder
-	Host     *multiraft.Host
-	LagBound time.Duration
+	NodeID    transport.NodeID
+	Store     *store.Store
+	Builder   *builder.Builder
+	Host      *multiraft.Host
+	Transport *transport.Transport
+	LagBound  time.Duration
 	// Proposals holds admitted writes until they are applied.
 	Proposals *memory.Budget
 	// OnRefusal is called with a short label for each write that is OVERLOADED.
@@ -48,6 +49,10 @@ type Set struct {
 	// mutex serializes changes to replicas, and guards staged.
 	mutex  sync.Mutex
 	staged []*stagedSnapshot
+	// isOpen is false while Open adds the stored replicas.
+	isOpen atomic.Bool
+	// divergedAt is the Unix time at which a replica was last found to have diverged.
+	divergedAt atomic.Int64
 }
 
 // Open attaches the stored replicas to the builder and starts their Raft groups.
@@ -67,6 +72,9 @@ func Open(config Config) (*Set, error) {
 		s.Close()
 		return nil, err
 	}
+	s.isOpen.Store(true)
+	s.tasks.Go(s.completeDigests)
+	s.tasks.Go(s.runComparisons)
 	return s, nil
 }
 

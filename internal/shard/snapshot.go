@@ -14,9 +14,13 @@ import (
 type outgoingSnapshot struct {
 	*store.Snapshot
 	applied multiraft.AppliedState
+	replica *Replica
 }
 
 func (m *raftMachine) OpenSnapshot() (multiraft.Snapshot, error) {
+	if err := m.replica.checkSnapshotSource(); err != nil {
+		return nil, err
+	}
 	snapshot, err := m.replica.set.config.Store.OpenSnapshot(m.replica.id)
 	if err != nil {
 		return nil, err
@@ -25,15 +29,22 @@ func (m *raftMachine) OpenSnapshot() (multiraft.Snapshot, error) {
 	if err != nil {
 		return nil, errors.Join(err, snapshot.Close())
 	}
-	return &outgoingSnapshot{snapshot, applied}, nil
+	return &outgoingSnapshot{snapshot, applied, m.replica}, nil
 }
 
 func (s *outgoingSnapshot) GetState() multiraft.AppliedState { return s.applied }
 
+// WriteTo ends with a comparison of digests. After an error, the recipient discards the stream.
 func (s *outgoingSnapshot) WriteTo(destination io.Writer) (int64, error) {
 	counter := &countingWriter{destination: destination}
-	err := s.Encode(counter)
-	return counter.byteCount, err
+	if err := s.Encode(counter); err != nil {
+		return counter.byteCount, err
+	}
+	s.replica.set.compareDigests(s.replica)
+	if s.HasWrongDigest() {
+		return counter.byteCount, fmt.Errorf("the records of shard %d contradict their digest", s.State.ID)
+	}
+	return counter.byteCount, s.replica.checkSnapshotSource()
 }
 
 type countingWriter struct {
@@ -135,6 +146,7 @@ func (s *stagedSnapshot) Install() (multiraft.StateMachine, error) {
 	} else {
 		replica.state.Store(state)
 		replica.feed.Reset(state)
+		replica.loadDigest()
 	}
 	set.config.Logger.Info("installed a snapshot", "shard", state.ID, "record_count", state.RecordCount)
 	return newRaftMachine(replica), nil

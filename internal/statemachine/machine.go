@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/divergence"
 	"github.com/lagbound/lagbound/internal/store"
 )
 
@@ -110,7 +111,7 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 			return nil, err
 		}
 	}
-	if isExclusive {
+	if isExclusive || divergence.IsSampleIndex(entry.Index) {
 		return results, t.restart()
 	}
 	return results, nil

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -43,16 +44,23 @@ func (v *version) getDigest(shardID uint64) (*ShardState, Digest, error) {
 		return state, Digest{}, err
 	}
 	digest := Digest{decoder.ReadUint64(), decoder.ReadBool(), decoder.ReadBool()}
-	return state, digest, decoder.Finish()
+	if decoder.Finish() != nil {
+		return nil, Digest{}, fmt.Errorf("%w: the digest of shard %d is malformed", ErrCorrupt, shardID)
+	}
+	return state, digest, nil
 }
 
 // GetDigest returns the state and the digest of a replica as of one commit. The
-// state is nil if the node has no replica of shardID.
-func (s *Store) GetDigest(shardID uint64) (*ShardState, Digest, error) {
+// state is nil if the node has no replica of shardID, or if it is corrupt, which stops the store.
+func (s *Store) GetDigest(shardID uint64) (*ShardState, Digest) {
 	s.directoryMutex.RLock()
 	current := s.current
 	s.directoryMutex.RUnlock()
-	return current.getDigest(shardID)
+	state, digest, err := current.getDigest(shardID)
+	if s.checkError(err) != nil {
+		return nil, Digest{}
+	}
+	return state, digest
 }
 
 // hashComponent binds contentHash to key and to an index in item.parts, or to partCount for the record.

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/transport"
+)
+
+const (
+	comparisonInterval = time.Second
+	// comparisonTimeout bounds the delay that a silent peer adds to a restart or a snapshot.
+	comparisonTimeout = 500 * time.Millisecond
+)
+
+type replicaKey struct{ shardID, replicaID uint64 }
+
+func (s *Set) runComparisons() {
+	for concurrent.WaitForTick(s.ctx, comparisonInterval) {
+		s.compareDigests(s.List()...)
+	}
+}
+
+// compareDigests updates the verdicts of replicas, with one call to each node that shares a shard with them.
+func (s *Set) compareDigests(replicas ...*Replica) {
+	digests := s.fetchDigests(replicas)
+	for _, replica := range replicas {
+		own, group := replica.GetDigests(), replica.getGroup()
+		if own == nil || group == nil {
+			continue
+		}
+		digests[replicaKey{own.ShardId, own.ReplicaId}] = own
+		voters := map[uint64]*peerpb.ReplicaDigests{}
+		var divergedIDs []uint64
+		for _, member := range group.GetStatus().Members {
+			reported := digests[replicaKey{replica.id, member.ReplicaID}]
+			if !member.Learner {
+				voters[member.ReplicaID] = reported
+			}
+			if reported.GetDiverged() {
+				divergedIDs = append(divergedIDs, member.ReplicaID)
+			}
+		}
+		replica.updateVerdict(voters)
+		group.ReplaceReplicas(divergedIDs)
+	}
+}
+
+func (s *Set) fetchDigests(replicas []*Replica) map[replicaKey]*peerpb.ReplicaDigests {
+	shardIDs := map[transport.NodeID][]uint64{}
+	for _, replica := range replicas {
+		for _, member := range replica.GetRaftStatus().Members {
+			if member.Node != s.config.NodeID {
+				shardIDs[member.Node] = append(shardIDs[member.Node], replica.id)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, comparisonTimeout)
+	defer cancel()
+	nodes := slices.Collect(maps.Keys(shardIDs))
+	responses := make([]*peerpb.GetDigestsResponse, len(nodes))
+	concurrent.RunParallel(len(nodes), func(i int) {
+		client := peerpb.NewDigestsClient(s.config.Transport.GetConnection(nodes[i]))
+		// A node that is down, or runs release 0.3.0, counts neither for nor against a replica.
+		responses[i], _ = client.GetDigests(ctx, &peerpb.GetDigestsRequest{ShardIds: shardIDs[nodes[i]]})
+	})
+	digests := map[replicaKey]*peerpb.ReplicaDigests{}
+	for _, response := range responses {
+		for _, reported := range response.GetReplicas() {
+			digests[replicaKey{reported.GetShardId(), reported.GetReplicaId()}] = reported
+		}
+	}
+	return digests
+}
