@@ -28,6 +28,8 @@ const (
 type hit struct {
 	rank
 	heldRecord
+	// candidateIndex is the number of candidates that were taken before this one.
+	candidateIndex int
 }
 
 // collector finds the best records: it merges the candidates of several nodes,
@@ -78,7 +80,7 @@ func (c *collector) collect(ctx context.Context, assignments []routing.Assignmen
 			return err
 		}
 		best, frontier := c.findFrontier()
-		if best == nil || len(c.hits) == c.resultLimit && c.ranking.isResultFinal(c.hits[len(c.hits)-1].rank, frontier, len(c.seen), c.distanceErrors) {
+		if best == nil || len(c.hits) == c.resultLimit && c.isResultFinal(frontier) {
 			return nil
 		}
 		// Batches grow with the wasted reads, so that n stale candidates take about
@@ -86,6 +88,15 @@ func (c *collector) collect(ctx context.Context, assignments []routing.Assignmen
 		wastedCount := len(c.seen) - len(c.hits)
 		batchSize = min(maxBatchSize, max(4, c.firstBatchSize-len(c.hits)+wastedCount))
 	}
+}
+
+func (c *collector) isResultFinal(frontier rank) bool {
+	last := c.hits[len(c.hits)-1].rank
+	progress := readProgress{readCount: len(c.seen), matchCount: c.matchCount, distanceErrors: c.distanceErrors}
+	for i := 0; c.hits[i].distance < last.distance; i++ {
+		progress.usefulCount = max(progress.usefulCount, c.hits[i].candidateIndex+1)
+	}
+	return c.ranking.isResultFinal(last, frontier, progress)
 }
 
 // findFrontier returns the best rank that an untaken candidate may have, and its
@@ -148,17 +159,17 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {
 			c.distanceErrors.add(float64(current.distance) - float64(c.takenDistances[index]))
-			return c.insertHit(ctx, current, base, stored)
+			return c.insertHit(ctx, hit{rank: current, candidateIndex: len(c.seen) - len(keys) + index}, base, stored)
 		}
 		return nil
 	})
 }
 
-func (c *collector) insertHit(ctx context.Context, inserted rank, base record.Record, stored *peerpb.StoredRecord) error {
+func (c *collector) insertHit(ctx context.Context, inserted hit, base record.Record, stored *peerpb.StoredRecord) error {
 	c.matchCount++
 	index := len(c.hits)
-	if index > 0 && c.ranking.compareRanks(inserted, c.hits[index-1].rank) < 0 {
-		index, _ = slices.BinarySearchFunc(c.hits, inserted, func(a hit, b rank) int { return c.ranking.compareRanks(a.rank, b) })
+	if index > 0 && c.ranking.compareRanks(inserted.rank, c.hits[index-1].rank) < 0 {
+		index, _ = slices.BinarySearchFunc(c.hits, inserted.rank, func(a hit, b rank) int { return c.ranking.compareRanks(a.rank, b) })
 	}
 	if index == c.resultLimit {
 		return nil
@@ -172,7 +183,8 @@ func (c *collector) insertHit(ctx context.Context, inserted rank, base record.Re
 		// The keyword aliases the stored record, and would keep it in memory.
 		inserted.Value.Keyword = slices.Clone(inserted.Value.Keyword)
 	}
-	c.hits = slices.Insert(c.hits, index, hit{inserted, held})
+	inserted.heldRecord = held
+	c.hits = slices.Insert(c.hits, index, inserted)
 	return err
 }
 

@@ -64,7 +64,7 @@ func (r queryRanking) rankRecord(key record.Key, base record.Record, _ *peerpb.S
 
 // isResultFinal keeps a record that moved beyond the frontier from ending a page:
 // its position would become a cursor that skips the unread candidates.
-func (r queryRanking) isResultFinal(last, frontier rank, _ int, _ lowestErrors) bool {
+func (r queryRanking) isResultFinal(last, frontier rank, _ readProgress) bool {
 	return r.compareRanks(last, frontier) <= 0
 }
 

@@ -43,7 +43,18 @@ type ranking interface {
 	rankRecord(record.Key, record.Record, *peerpb.StoredRecord) (rank, bool)
 	// isResultFinal reports whether a full result that ends with last is final, given
 	// that unread candidates rank at or after frontier.
-	isResultFinal(last, frontier rank, readCount int, distanceErrors lowestErrors) bool
+	isResultFinal(last, frontier rank, progress readProgress) bool
+}
+
+// readProgress describes the candidates that a collector has read.
+type readProgress struct {
+	readCount int
+	// matchCount excludes the rejected candidates.
+	matchCount int
+	// usefulCount is the length of the shortest prefix of the candidates that holds
+	// every hit nearer than the last.
+	usefulCount    int
+	distanceErrors lowestErrors
 }
 
 // lowestErrors holds the two lowest values of exact minus approximate distance.

@@ -23,6 +23,8 @@ const (
 	distanceTolerance = 0.1
 	// maxRerankFactor bounds that extra reading, as a multiple of the first batch.
 	maxRerankFactor = 8
+	// maxReadsPerEf bounds the further reading among candidates that their codes do not resolve.
+	maxReadsPerEf = 32
 	// minShareEf is the narrowest beam that dividing a search among nodes leads to.
 	minShareEf = 16
 )
@@ -90,12 +92,26 @@ func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *p
 
 // isResultFinal reads on while the errors seen so far could put an unread candidate
 // before last, as among near-duplicates. The lowest may be a stale embedding's.
-func (r *searchRanking) isResultFinal(last, frontier rank, readCount int, distanceErrors lowestErrors) bool {
+func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress) bool {
 	if r.Exact {
 		return r.compareRanks(last, frontier) <= 0
 	}
+	maxReadCount := maxRerankFactor * r.rerankCount
+	if r.isStillImproving(progress) {
+		return progress.readCount >= maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, hnsw.DefaultEf)
+	}
 	excess := float64(last.distance) - float64(frontier.distance)
-	return excess <= min(distanceErrors[1], distanceTolerance*math.Abs(float64(frontier.distance))) || readCount >= maxRerankFactor*r.rerankCount
+	return excess <= min(progress.distanceErrors[1], distanceTolerance*math.Abs(float64(frontier.distance))) ||
+		progress.readCount >= maxReadCount
+}
+
+// isStillImproving reports whether a hit came so late that the codes cannot have
+// ordered the candidates. From the last two of the first batch on, each candidate up
+// to that hit requires two further reads without one.
+func (r *searchRanking) isStillImproving(progress readProgress) bool {
+	rejectedCount := progress.readCount - progress.matchCount
+	lateCount := progress.usefulCount - rejectedCount - r.rerankCount + 2
+	return progress.readCount-progress.usefulCount < 2*lateCount
 }
 
 // newSearchRanking validates message, and looks up the embedding of like_id.

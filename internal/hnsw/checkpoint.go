@@ -9,13 +9,16 @@ import (
 // A checkpoint is little-endian:
 //
 //	header: version u32, dimensions u32, metric u32, seed u64, a lower bound on the slot count u32
-//	blocks: length u32, then that many bytes of whole slots; length 0 ends the checkpoint
+//	blocks: length u32, then that many bytes of whole slots; length 0 ends the blocks
 //	slot:   state u8, generation u8; unless free: the code, then for each of
 //	        its layers an edge count u8 and the edges, u32 each
+//	centers: see vector.CodeTable.AppendCenters
 //
+// Version 1 has only plain codes, without padding, and no centers.
 // It has no checksum: the enclosing file provides one.
 const (
-	checkpointVersion = 1
+	checkpointVersion = 2
+	plainCodesVersion = 1
 	headerBytes       = 24
 	// A block ends with the slot that reaches targetBlockBytes.
 	targetBlockBytes = 64 << 10
@@ -42,7 +45,7 @@ func (g *Graph) NewCheckpointWriter() *CheckpointWriter { return &CheckpointWrit
 
 // AppendSlice appends the next part of the checkpoint to buffer and reports
 // whether it was the last. The part has at most maxBytes, or one slot if that
-// is larger. It is a writer method of the graph.
+// is larger, and the last one also has the centers. It is a writer method of the graph.
 func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, done bool) {
 	g, start, firstSlot := w.graph, len(buffer), w.nextSlot
 	if w.done {
@@ -72,7 +75,7 @@ func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, d
 		})
 	}
 	if w.done = int(w.nextSlot) == g.slots.getCount(); w.done {
-		buffer = wire.AppendEmptyBlock(buffer)
+		buffer = g.codes.AppendCenters(wire.AppendEmptyBlock(buffer))
 	}
 	return buffer, w.done
 }

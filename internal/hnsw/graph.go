@@ -202,16 +202,12 @@ func (g *Graph) GetGeneration(slot uint32) uint8 {
 	return g.slots.generations.Items[slot]
 }
 
-// HasEmbedding reports whether the code of slot is the code of embedding. The
+// HasEmbedding reports whether the code of slot is a code of embedding. The
 // caller must be the writer, or run while the slot cannot be reused.
 func (g *Graph) HasEmbedding(slot uint32, embedding []float32) bool {
 	searcher := g.getPooledSearcher()
 	defer g.searchers.Put(searcher)
-	if int(slot) >= g.slots.getCount() || g.codes.Encode(&searcher.query.Code, embedding) != nil {
-		return false
-	}
-	code := g.codes.GetCode(slot)
-	return code.Equal(&searcher.query.Code)
+	return int(slot) < g.slots.getCount() && g.codes.HasEmbedding(slot, embedding, &searcher.query.Code)
 }
 
 // GetStats returns the current counts. Any goroutine may call it.

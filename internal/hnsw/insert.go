@@ -31,6 +31,9 @@ func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32
 		return fmt.Errorf("slots has length %d, expected at least %d", len(slots), len(embeddings))
 	}
 	g.batch.newSlots, g.batch.hints = g.batch.newSlots[:0], g.batch.hints[:0]
+	for _, embedding := range embeddings {
+		g.codes.ObserveEmbedding(embedding)
+	}
 	for start := 0; start < len(embeddings); start += lookupCount {
 		end := min(start+lookupCount, len(embeddings))
 		if err := g.assignSlots(embeddings[start:end], hints[min(start, len(hints)):], slots[start:]); err != nil {

@@ -22,7 +22,7 @@ var errTruncatedSlot = errors.New("slot extends past the end of its block")
 // them. Slots keep their numbers and generations. It drops invalid edges and
 // relinks unreachable slots, so the graph is consistent for any accepted input.
 func Load(config Config, reader io.Reader) (*Graph, error) {
-	minSlotCount, err := readHeader(&config, reader)
+	version, minSlotCount, err := readHeader(&config, reader)
 	if err != nil {
 		return nil, fmt.Errorf("read graph checkpoint header: %w", err)
 	}
@@ -30,7 +30,7 @@ func Load(config Config, reader io.Reader) (*Graph, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := concurrent.CatchPanic(func() error { return g.readSlots(reader, minSlotCount) }); err != nil {
+	if err := concurrent.CatchPanic(func() error { return g.readSlots(reader, version, minSlotCount) }); err != nil {
 		slotCount := g.slots.getCount()
 		g.Close()
 		return nil, fmt.Errorf("read graph checkpoint after %d slots: %w", slotCount, err)
@@ -38,15 +38,46 @@ func Load(config Config, reader io.Reader) (*Graph, error) {
 	return g, nil
 }
 
-func (g *Graph) readSlots(reader io.Reader, minSlotCount int) error {
+func (g *Graph) readSlots(reader io.Reader, version, minSlotCount int) error {
 	// One large step gets huge pages at once, without copying small ones.
 	if err := g.growArrays(max(1, minSlotCount)); err != nil {
 		return err
 	}
-	if err := g.readBlocks(reader); err != nil {
+	readCodes := g.readCodesAndCenters
+	if version == plainCodesVersion {
+		readCodes = g.readPlainCodes
+	}
+	if err := readCodes(reader); err != nil {
 		return err
 	}
 	g.restoreInvariants()
+	return nil
+}
+
+func (g *Graph) readCodesAndCenters(reader io.Reader) error {
+	if err := g.readBlocks(reader, g.codes.GetSerializedSize()); err != nil {
+		return err
+	}
+	return g.codes.ReadCenters(reader)
+}
+
+// readPlainCodes rejects a checkpoint in which a sample shows so many coarse codes
+// that recall suffers, so that the index is rebuilt from the embeddings.
+func (g *Graph) readPlainCodes(reader io.Reader) error {
+	const sampleSize, maxCoarsePercent = 1024, 5
+	if err := g.readBlocks(reader, g.codes.GetUnpaddedSize()); err != nil {
+		return err
+	}
+	var sample []uint32
+	for slot := 0; slot < g.slots.getCount(); slot += g.slots.getCount()/sampleSize + 1 {
+		if g.IsLive(uint32(slot)) {
+			sample = append(sample, uint32(slot))
+		}
+	}
+	if count := g.codes.CountCoarseCodes(sample); 100*count > maxCoarsePercent*len(sample) {
+		return fmt.Errorf("%d of %d sampled codes of version %d are too coarse for their embeddings, expected at most %d%%",
+			count, len(sample), plainCodesVersion, maxCoarsePercent)
+	}
 	return nil
 }
 
@@ -62,22 +93,26 @@ func (g *Graph) FinishLoad(isReferenced func(slot uint32) bool) {
 }
 
 // readHeader checks the header against config, and sets its Seed.
-func readHeader(config *Config, reader io.Reader) (minSlotCount int, err error) {
+func readHeader(config *Config, reader io.Reader) (version, minSlotCount int, err error) {
 	var header [headerBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return 0, err
+		return 0, 0, err
+	}
+	version = int(binary.LittleEndian.Uint32(header[:]))
+	if version != plainCodesVersion && version != checkpointVersion {
+		return 0, 0, fmt.Errorf("version is %d, expected %d or %d", version, plainCodesVersion, checkpointVersion)
 	}
 	fields := []struct {
 		name     string
 		expected int
-	}{{"version", checkpointVersion}, {"dimensions", config.Dimensions}, {"metric", int(config.Metric)}}
+	}{{"dimensions", config.Dimensions}, {"metric", int(config.Metric)}}
 	for i, field := range fields {
-		if value := binary.LittleEndian.Uint32(header[4*i:]); int(value) != field.expected {
-			return 0, fmt.Errorf("%s is %d, expected %d", field.name, value, field.expected)
+		if value := binary.LittleEndian.Uint32(header[4+4*i:]); int(value) != field.expected {
+			return 0, 0, fmt.Errorf("%s is %d, expected %d", field.name, value, field.expected)
 		}
 	}
-	config.Seed = binary.LittleEndian.Uint64(header[4*len(fields):])
-	return int(binary.LittleEndian.Uint32(header[headerBytes-4:])), nil
+	config.Seed = binary.LittleEndian.Uint64(header[4+4*len(fields):])
+	return version, int(binary.LittleEndian.Uint32(header[headerBytes-4:])), nil
 }
 
 // loadedBlock is a block of a checkpoint whose slots have been allocated.
@@ -87,7 +122,7 @@ type loadedBlock struct {
 }
 
 // readBlocks lets the workers take turns at reading a block, and parse theirs in parallel.
-func (g *Graph) readBlocks(reader io.Reader) error {
+func (g *Graph) readBlocks(reader io.Reader, codeSize int) error {
 	var (
 		mutex    sync.Mutex // guards reader, the slot count and the next two variables
 		isDone   bool
@@ -97,7 +132,7 @@ func (g *Graph) readBlocks(reader io.Reader) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if firstErr = cmp.Or(firstErr, parseErr); firstErr == nil && !isDone {
-			block, firstErr = g.readBlock(reader, buffer)
+			block, firstErr = g.readBlock(reader, buffer, codeSize)
 			isDone = len(block.data) == 0
 		}
 		return block
@@ -105,7 +140,7 @@ func (g *Graph) readBlocks(reader io.Reader) error {
 	g.runWorkers(len(g.workers), func(*worker) {
 		buffer := make([]byte, maxBlockBytes)
 		for block := readNext(buffer, nil); len(block.data) > 0; {
-			block = readNext(buffer, g.parseBlock(block))
+			block = readNext(buffer, g.parseBlock(block, codeSize))
 		}
 	})
 	return firstErr
@@ -113,12 +148,12 @@ func (g *Graph) readBlocks(reader io.Reader) error {
 
 // readBlock checks a block's framing and allocates its slots. At the end of the
 // checkpoint, and on an error, the block is empty.
-func (g *Graph) readBlock(reader io.Reader, buffer []byte) (loadedBlock, error) {
+func (g *Graph) readBlock(reader io.Reader, buffer []byte, codeSize int) (loadedBlock, error) {
 	data, err := wire.ReadBlock(reader, buffer)
 	block := loadedBlock{data: data, firstSlot: uint32(g.slots.getCount())}
 	slot := block.firstSlot
 	for rest := block.data; err == nil && len(rest) > 0; slot++ {
-		rest, err = g.skipSlot(slot, rest)
+		rest, err = g.skipSlot(slot, rest, codeSize)
 	}
 	if err == nil && slot > block.firstSlot {
 		err = g.growArrays(int(slot))
@@ -132,13 +167,13 @@ func (g *Graph) readBlock(reader io.Reader, buffer []byte) (loadedBlock, error) 
 
 // skipSlot checks the state and the lengths of the slot at the start of data, and
 // returns the remaining data.
-func (g *Graph) skipSlot(slot uint32, data []byte) ([]byte, error) {
+func (g *Graph) skipSlot(slot uint32, data []byte, codeSize int) ([]byte, error) {
 	if data[0] > stateTombstone {
 		return nil, fmt.Errorf("slot state is %d, expected at most %d", data[0], stateTombstone)
 	}
 	length := 2
 	if data[0] != stateFree {
-		length += g.codes.GetSerializedSize()
+		length += codeSize
 		for layer := range g.edges.getLevel(slot) + 1 {
 			if length >= len(data) {
 				return nil, errTruncatedSlot
@@ -155,7 +190,7 @@ func (g *Graph) skipSlot(slot uint32, data []byte) ([]byte, error) {
 	return data[length:], nil
 }
 
-func (g *Graph) parseBlock(block loadedBlock) error {
+func (g *Graph) parseBlock(block loadedBlock, codeSize int) error {
 	var (
 		code        vector.Code
 		stateCounts int64
@@ -166,7 +201,6 @@ func (g *Graph) parseBlock(block loadedBlock) error {
 		if data = data[2:]; state == stateFree {
 			continue
 		}
-		codeSize := g.codes.GetSerializedSize()
 		if err := g.codes.ParseCode(&code, data[:codeSize]); err != nil {
 			return err
 		}

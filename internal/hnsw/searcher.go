@@ -82,7 +82,7 @@ func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32
 	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
 		return results, true
 	}
-	plan := searchPlan{query: &s.query.Code, upperWidth: width.upper, width: max(ef, width.base, s.minEf), accept: accept, remainingVisits: maxVisits}
+	plan := searchPlan{query: &s.query, upperWidth: width.upper, width: max(ef, width.base, s.minEf), accept: accept, remainingVisits: maxVisits}
 	if maxVisits != 0 {
 		plan.remainingTombstones = maxDeletedRegion + 4*plan.width
 	}
@@ -103,7 +103,7 @@ func (s *Searcher) Stop() { s.traversal.remainingVisits = 0 }
 // ComputeDistances stores the approximate distance to each of slots.
 func (s *Searcher) ComputeDistances(slots []uint32, distances []float32) {
 	s.scanSlots(slots, func(start, end int) {
-		s.traversal.graph.codes.ComputeDistances(&s.query.Code, slots[start:end], distances[start:end])
+		s.traversal.graph.codes.ComputeDistances(&s.query, slots[start:end], distances[start:end])
 	})
 }
 

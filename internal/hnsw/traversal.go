@@ -38,7 +38,7 @@ const (
 // searchPlan holds the parameters of a traversal.
 type searchPlan struct {
 	// The search is for query, or for the neighbors of source if query is nil.
-	query  *vector.Code
+	query  *vector.Query
 	source uint32
 	// The layers above targetLayer use upperWidth, layer 0 uses width, and
 	// the layers between them use upperConstructionWidth.

@@ -56,16 +56,22 @@ func (s *Searcher) getWidth(index int) searchWidth {
 	return searchWidth{upper: max(minUpperWidth, int(s.effort*float32(width.upper))), base: int(s.effort * float32(width.base))}
 }
 
-// Widen reports whether the last Search should be repeated because it found
-// nothing near the query, or only slots at nearly equal distances. If so, the
+// Widen reports whether the last Search should be repeated because the query is sparse,
+// or it found nothing near the query, or only slots at nearly equal distances. If so, the
 // searcher uses wider beams from now on.
 func (s *Searcher) Widen() bool {
 	const widestIndex = len(searchWidths) - 1
 	t := &s.traversal
-	if s.widthIndex == widestIndex || t.graph.config.Metric == vector.Dot {
+	if s.widthIndex < widestIndex && s.query.IsSparse() {
+		// Each nonzero component has its own neighbors, and the slots between those are all equally far.
+		s.widthIndex = widestIndex
+		return true
+	}
+	if s.widthIndex == widestIndex {
 		return false
 	}
-	if t.nearestLive != noCandidate && t.isDistant(t.nearestLive) && !s.isOutlierSettled() {
+	isDot := t.graph.config.Metric == vector.Dot
+	if !isDot && t.nearestLive != noCandidate && t.isDistant(t.nearestLive) && !s.isOutlierSettled() {
 		s.widthIndex++
 		return true
 	}
@@ -87,7 +93,13 @@ func (s *Searcher) computeEfFactor() int {
 	if s.traversal.nearestLive == noCandidate || len(items) < s.traversal.width {
 		return 1
 	}
-	switch contrast := s.traversal.computeSquaredRatio(items[len(items)-1].getDistance(), items[(len(items)-1)/8].getDistance()); {
+	far, near := items[len(items)-1].getDistance(), items[(len(items)-1)/8].getDistance()
+	if g := s.traversal.graph; g.config.Metric == vector.Dot {
+		// For slots as long as the nearest, this makes the distances proportional to cosine distances.
+		offset := g.codes.MultiplyNorms(&s.query, items[0].getSlot())
+		far, near = far+offset, max(0, near+offset)
+	}
+	switch contrast := s.traversal.computeSquaredRatio(far, near); {
 	case contrast < 1+s.effort*(veryLowContrast-1):
 		return veryLowContrastFactor
 	case contrast < 1+s.effort*(lowContrast-1):

@@ -10,25 +10,28 @@ const (
 	roundingMargin = 1e-6
 )
 
-// Query is an encoded embedding with the error terms that lower bounds need.
+// Query is an embedding with its plain code, and the error terms that lower bounds need.
 type Query struct {
 	Code
-	// embedding is nil once the error terms are computed.
-	embedding   []float32
-	errorNorm   float64 // Euclidean norm of the quantization error, in steps
-	absoluteSum float64 // sum of the embedding's magnitudes
+	embedding     []float32
+	hasErrorTerms bool
+	errorNorm     float64 // Euclidean norm of the quantization error, in steps
+	absoluteSum   float64 // sum of the embedding's magnitudes
 }
 
 // EncodeQuery quantizes embedding into query, reusing the buffer of query.
 // embedding must not change while query is in use.
 func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
-	query.embedding = embedding
-	return t.Encode(&query.Code, embedding)
+	query.embedding, query.hasErrorTerms = embedding, false
+	return t.encodePlain(&query.Code, embedding)
 }
+
+// IsSparse reports whether under an eighth of the query's components are nonzero.
+func (q *Query) IsSparse() bool { return !hasNonzeroValues(q.embedding, len(q.embedding)/8) }
 
 func (t *CodeTable) computeErrorTerms(query *Query) {
 	embedding := query.embedding
-	query.embedding = nil
+	query.hasErrorTerms = true
 	var largest, absoluteSum, squaredError float64
 	for _, value := range embedding {
 		magnitude := math.Abs(float64(value))
@@ -51,7 +54,7 @@ func (t *CodeTable) computeErrorTerms(query *Query) {
 // ComputeLowerBounds stores, for each of slots, a value that is at most the
 // exact distance from the query to any embedding with that slot's code.
 func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
-	if query.embedding != nil {
+	if !query.hasErrorTerms {
 		t.computeErrorTerms(query)
 	}
 	if t.derivesScales {
@@ -80,6 +83,26 @@ func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []fl
 			bound = -scale / maxComponent * (product*queryScale/maxComponent + maxComponentError*query.absoluteSum)
 		}
 		bounds[i] = clampToFloat32(bound)
+	}
+	t.measureExtendedSlots(slots, bounds, func(slot uint32, values []float32) float32 {
+		return t.computeDecodedBound(query, values, float64(t.GetStep(slot)))
+	})
+}
+
+// computeDecodedBound returns the lower bound for an extended code that decodes to values.
+func (t *CodeTable) computeDecodedBound(query *Query, values []float32, step float64) float32 {
+	distance := float64(ComputeDistance(t.metric, query.embedding, values))
+	distance -= roundingMargin*math.Abs(distance) + math.SmallestNonzeroFloat32
+	componentError, roundingNorm := maxComponentError*step, roundingMargin*computeNorm(values)
+	errorNorm := componentError*math.Sqrt(float64(t.dimensions)) + roundingNorm
+	switch t.metric {
+	case Cosine:
+		chord := max(0, math.Sqrt(2*max(0, distance))-boundChord(errorNorm))
+		return float32(chord * chord / 2)
+	case L2:
+		return float32(max(0, distance-errorNorm))
+	default:
+		return clampToFloat32(distance - (componentError+roundingNorm)*query.absoluteSum)
 	}
 }
 

@@ -20,8 +20,8 @@ const (
 	blockBytes = 64
 )
 
-// Code is an embedding quantized to int8, so that its largest component has
-// magnitude 127. Quantization needs no training and is deterministic.
+// Code is a quantized embedding. A plain code, which the fields describe, has int8
+// components of which the largest has magnitude 127. extended.go describes the other kind.
 type Code struct {
 	// components holds int8 values, zero-padded to a multiple of blockBytes.
 	components []byte
@@ -38,6 +38,7 @@ func (c *Code) Equal(other *Code) bool {
 }
 
 // ComputeHash returns a hash that is the same for equal codes, on every node.
+// Equal embeddings have equal codes unless their centers differ.
 func (t *CodeTable) ComputeHash(code *Code) uint32 {
 	hash := uint32(xxhash.Sum64(code.components))
 	if t.metric != Cosine {
@@ -49,7 +50,7 @@ func (t *CodeTable) ComputeHash(code *Code) uint32 {
 // ComputeSlotHash returns the hash of the code of slot. It reads only what
 // Prefetch loads.
 func (t *CodeTable) ComputeSlotHash(slot uint32) uint32 {
-	code := Code{components: t.components.Items[int(slot)*t.stride:][:t.stride]}
+	code := Code{components: t.getRow(slot)}
 	if t.metric != Cosine {
 		code.scale = t.scales.Items[slot]
 	}
@@ -59,6 +60,30 @@ func (t *CodeTable) ComputeSlotHash(slot uint32) uint32 {
 // Encode quantizes embedding into code, reusing the buffer of code, which must
 // not come from GetCode.
 func (t *CodeTable) Encode(code *Code, embedding []float32) error {
+	if err := t.encodePlain(code, embedding); err != nil {
+		return err
+	}
+	centerID := t.findCenter(code, embedding)
+	if centerID != originID || t.dimensions <= maxDenseDimensions || t.hasOutliers(code, embedding) {
+		t.extend(code, embedding, centerID)
+	}
+	return nil
+}
+
+// HasEmbedding reports whether slot holds a code of embedding, whichever centers
+// existed when it was stored. It overwrites scratch.
+func (t *CodeTable) HasEmbedding(slot uint32, embedding []float32, scratch *Code) bool {
+	if t.encodePlain(scratch, embedding) != nil {
+		return false
+	}
+	stored := t.GetCode(slot)
+	if isExtended(stored.components) {
+		t.extend(scratch, embedding, stored.components[centerOffset])
+	}
+	return stored.Equal(scratch)
+}
+
+func (t *CodeTable) encodePlain(code *Code, embedding []float32) error {
 	if len(embedding) != t.dimensions {
 		return fmt.Errorf("embedding has %d dimensions, expected %d", len(embedding), t.dimensions)
 	}
@@ -84,6 +109,7 @@ func (t *CodeTable) prepareComponents(code *Code) []byte {
 	if code.components == nil {
 		code.components = make([]byte, t.stride)
 	}
+	clear(code.components[t.dimensions:])
 	return code.components[:t.dimensions]
 }
 
@@ -104,29 +130,38 @@ func (t *CodeTable) setFactors(code *Code, largest float32) {
 }
 
 // GetSerializedSize returns the number of bytes that AppendCode appends.
-func (t *CodeTable) GetSerializedSize() int { return 4 + t.dimensions }
+func (t *CodeTable) GetSerializedSize() int { return 4 + t.stride }
+
+// GetUnpaddedSize returns the size of a serialized plain code without its padding.
+func (t *CodeTable) GetUnpaddedSize() int { return 4 + t.dimensions }
 
 // AppendCode appends the serialized code of slot to buffer.
 func (t *CodeTable) AppendCode(buffer []byte, slot uint32) []byte {
 	code := t.GetCode(slot)
 	buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(code.scale))
-	return append(buffer, code.components[:t.dimensions]...)
+	return append(buffer, code.components...)
 }
 
-// ParseCode validates GetSerializedSize bytes from AppendCode and copies them
-// into code, which must not come from GetCode.
+// ParseCode validates the output of AppendCode, or an unpadded plain code, and
+// copies it into code, which must not come from GetCode.
 func (t *CodeTable) ParseCode(code *Code, data []byte) error {
-	if len(data) != t.GetSerializedSize() {
+	if len(data) != t.GetSerializedSize() && len(data) != t.GetUnpaddedSize() {
 		return fmt.Errorf("code has %d bytes, expected %d", len(data), t.GetSerializedSize())
 	}
 	scaleBits := binary.LittleEndian.Uint32(data)
 	if scaleBits > math.Float32bits(math.MaxFloat32) {
 		return fmt.Errorf("code scale is %v, expected a finite, non-negative value", math.Float32frombits(scaleBits))
 	}
+	components := t.prepareComponents(code)
+	if len(data) == t.GetSerializedSize() && isExtended(data[4:]) {
+		copy(code.components, data[4:])
+		code.scale, code.squaredNorm = math.Float32frombits(scaleBits), 0
+		return t.validateExtended(code)
+	}
 	if index := bytes.IndexByte(data[4:], 0x80); index >= 0 {
 		return fmt.Errorf("code component %d is -128, expected at least %d", index, -maxComponent)
 	}
-	copy(t.prepareComponents(code), data[4:])
+	copy(components, data[4:])
 	t.setFactors(code, math.Float32frombits(scaleBits))
 	return nil
 }

@@ -26,6 +26,13 @@ func ComputeDistance(metric Metric, a, b []float32) float32 {
 	return float32(max(0, 1-product/math.Sqrt(squaredNormA*squaredNormB)))
 }
 
+func computeNorm(values []float32) float64 {
+	var sums productSums
+	done := addProductsSIMD(values, values, &sums)
+	addProducts(values[done:], values[done:], &sums)
+	return math.Sqrt(sums.aa.computeTotal())
+}
+
 // IsNearTie reports whether the approximate distance farther exceeds nearer by so
 // little that quantization may well have reversed their order.
 func IsNearTie(nearer, farther float32) bool {

@@ -13,3 +13,6 @@ func findLargestBitsSIMD(values []float32) (largestBits uint32, done int)
 
 //go:noescape
 func quantizeSIMD(values []float32, multiplier float64, components []byte) (done int)
+
+//go:noescape
+func unpackSIMD(values []float32, packed []byte, center []float32, layout *unpackLayout, width int, step float32) (done int)

@@ -143,3 +143,36 @@ nextEight:
 
 done:
 	RET
+
+TEXT ·unpackSIMD(SB), NOSPLIT, $0-104
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	MOVQ packed_base+24(FP), SI
+	MOVQ center_base+48(FP), R8
+	MOVQ layout+72(FP), R9
+	MOVQ width+80(FP), DX
+	SELECT_PREFIX
+	MOVQ CX, done+96(FP)
+	JZ   done
+	VMOVDQU      (R9), Y1
+	VMOVDQU      32(R9), Y2
+	VPBROADCASTD X2, Y3 // the first left shift is 32 - width
+	VBROADCASTSS step+88(FP), Y4
+
+nextEight:
+	VBROADCASTI128 (SI), Y0
+	VPSHUFB   Y1, Y0, Y0
+	VPSLLVD   Y2, Y0, Y0
+	VPSRAVD   Y3, Y0, Y0
+	VCVTDQ2PS Y0, Y0
+	VMULPS    Y4, Y0, Y0
+	VADDPS    (R8)(BX*4), Y0, Y0
+	VMOVUPS   Y0, (DI)(BX*4)
+	ADDQ      DX, SI
+	ADDQ      $8, BX
+	CMPQ      BX, CX
+	JB        nextEight
+	VZEROUPPER
+
+done:
+	RET

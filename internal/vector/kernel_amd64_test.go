@@ -38,7 +38,7 @@ func TestKernelsMatchPortable(t *testing.T) {
 			if !kernel.isSupported {
 				t.Skip("the CPU does not support this kernel")
 			}
-			for _, dimensions := range []int{1, 64, 65, 768, MaxDimensions} {
+			for _, dimensions := range []int{maxDenseDimensions + 1, 64, 65, 768, MaxDimensions} {
 				table, slots := newKernelTable(t, rand.New(rand.NewPCG(1, 2)), dimensions)
 				for _, source := range slots {
 					for _, count := range []int{0, 1, 6, 7, len(slots)} {
@@ -92,7 +92,7 @@ func BenchmarkKernels(b *testing.B) {
 				runBatches(kernel.name, func() { kernel.multiply(query.components, table.components.Items, slots, products) })
 			}
 		}
-		runBatches("distances", func() { table.ComputeDistances(&query, slots, distances) })
+		runBatches("distances", func() { table.computePlainDistances(&query, slots, distances) })
 		runBatches("bounds", func() { table.ComputeLowerBounds(&Query{Code: query}, slots, distances) })
 	}
 }
@@ -112,7 +112,7 @@ func TestEuclideanKernelAgreesWithPortable(t *testing.T) {
 			table.SetCode(slots[i], &code)
 		}
 		distances := make([]float32, len(slots)+1)
-		table.ComputeDistances(&code, slots, distances)
+		table.computePlainDistances(&code, slots, distances)
 		for i, product := range table.computeProducts(&code, slots, make([]float32, len(slots))) {
 			require.Equal(r, clampToFloat32(table.computeEuclidean(&code, slots[i], product)), distances[i])
 		}

@@ -4,10 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/memory"
 )
+
+// minLinkNorm keeps the link distances of Dot defined for zero vectors.
+const minLinkNorm = math.SmallestNonzeroFloat32
 
 // CodeTable is an off-heap array of codes, indexed by slot. Any number of
 // goroutines may read slots that no goroutine is writing.
@@ -21,6 +27,13 @@ type CodeTable struct {
 	components   *memory.Array[byte]
 	scales       *memory.Array[float32]
 	squaredNorms *memory.Array[uint32] // empty for Cosine
+
+	// hasExtendedCodes is set before the first extended code is stored.
+	hasExtendedCodes atomic.Bool
+	buffers          sync.Pool // of *decodeBuffers
+	centers          *memory.Array[float32]
+	lastCenterID     atomic.Uint32
+	election         *centerElection
 }
 
 // EstimateTableBytes returns the bytes that a table charges for slotCount codes.
@@ -29,7 +42,8 @@ func EstimateTableBytes(metric Metric, dimensions, slotCount int) int64 {
 	if metric != Cosine {
 		factorBytes *= 2
 	}
-	return memory.EstimateArrayBytes(int64(slotCount)*int64(getStride(dimensions))) + factorBytes
+	return memory.EstimateArrayBytes(int64(slotCount)*int64(getStride(dimensions))) + factorBytes +
+		memory.EstimateArrayBytes(int64(4*dimensions*getCenterLimit(dimensions)))
 }
 
 func getStride(dimensions int) int {
@@ -46,10 +60,12 @@ func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int
 	}
 	t := &CodeTable{metric: metric, dimensions: dimensions, stride: getStride(dimensions)}
 	t.derivesScales = hasAVX2 && metric == Cosine && t.stride == blockBytes
-	var errs [3]error
+	t.election = newCenterElection(dimensions)
+	var errs [4]error
 	t.components, errs[0] = memory.NewArray[byte](budget, maxSlots*t.stride)
 	t.scales, errs[1] = memory.NewArray[float32](budget, maxSlots)
 	t.squaredNorms, errs[2] = memory.NewArray[uint32](budget, maxSlots)
+	t.centers, errs[3] = memory.NewArray[float32](budget, dimensions*getCenterLimit(dimensions))
 	if err := errors.Join(errs[:]...); err != nil {
 		t.Close()
 		return nil, err
@@ -59,7 +75,7 @@ func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int
 
 // Grow makes the first slotCount slots accessible, or returns memory.ErrExhausted.
 func (t *CodeTable) Grow(slotCount int) error {
-	if err := t.scales.Grow(slotCount); err != nil {
+	if err := errors.Join(t.growCenters(), t.scales.Grow(slotCount)); err != nil {
 		return err
 	}
 	if t.metric != Cosine {
@@ -75,11 +91,16 @@ func (t *CodeTable) Close() {
 	t.components.Close()
 	t.scales.Close()
 	t.squaredNorms.Close()
+	t.centers.Close()
+}
+
+func (t *CodeTable) getRow(slot uint32) []byte {
+	return t.components.Items[int(slot)*t.stride:][:t.stride]
 }
 
 // GetCode returns the code of slot, which aliases the table's memory.
 func (t *CodeTable) GetCode(slot uint32) Code {
-	code := Code{components: t.components.Items[int(slot)*t.stride:][:t.stride], scale: t.scales.Items[slot]}
+	code := Code{components: t.getRow(slot), scale: t.scales.Items[slot]}
 	if t.metric != Cosine {
 		code.squaredNorm = t.squaredNorms.Items[slot]
 	}
@@ -88,6 +109,9 @@ func (t *CodeTable) GetCode(slot uint32) Code {
 
 // SetCode copies code into slot.
 func (t *CodeTable) SetCode(slot uint32, code *Code) {
+	if isExtended(code.components) && !t.hasExtendedCodes.Load() {
+		t.hasExtendedCodes.Store(true)
+	}
 	copy(t.components.Items[int(slot)*t.stride:], code.components)
 	t.scales.Items[slot] = code.scale
 	if t.metric != Cosine {
@@ -128,9 +152,17 @@ func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
 	prefetchRows(unsafe.Pointer(unsafe.SliceData(table)), rowLength*int(unsafe.Sizeof(element)), rows)
 }
 
-// ComputeDistances stores the approximate distance from code to each of slots,
+// ComputeDistances stores the approximate distance from query to each of slots,
 // in the units of ComputeDistance. Slots must be below the table's maxSlots.
-func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []float32) {
+func (t *CodeTable) ComputeDistances(query *Query, slots []uint32, distances []float32) {
+	t.computePlainDistances(&query.Code, slots, distances)
+	t.measureExtendedSlots(slots, distances, func(_ uint32, values []float32) float32 {
+		return ComputeDistance(t.metric, query.embedding, values)
+	})
+}
+
+// computePlainDistances stores arbitrary values for the slots that have extended codes.
+func (t *CodeTable) computePlainDistances(code *Code, slots []uint32, distances []float32) {
 	distances = distances[:len(slots)]
 	if t.derivesScales {
 		computeCosines((*[blockBytes]byte)(code.components), t.components.Items, slots, distances)
@@ -169,6 +201,13 @@ func (t *CodeTable) ComputeDistances(code *Code, slots []uint32, distances []flo
 // ComputeDistances. A dot product would link every slot to the few longest
 // vectors, so Dot uses the Euclidean distance between the inverses x/|x|².
 func (t *CodeTable) ComputeLinkDistances(source uint32, slots []uint32, distances []float32) {
+	t.computePlainLinkDistances(source, slots, distances)
+	if t.hasExtendedCodes.Load() && (t.isSlotExtended(source) || slices.ContainsFunc(slots, t.isSlotExtended)) {
+		t.computeDecodedLinkDistances(source, slots, distances)
+	}
+}
+
+func (t *CodeTable) computePlainLinkDistances(source uint32, slots []uint32, distances []float32) {
 	if t.derivesScales {
 		table := t.components.Items
 		computeCosines((*[blockBytes]byte)(table[int(source)*blockBytes:]), table, slots, distances[:len(slots)])
@@ -176,16 +215,15 @@ func (t *CodeTable) ComputeLinkDistances(source uint32, slots []uint32, distance
 	}
 	code := t.GetCode(source)
 	if t.metric != Dot {
-		t.ComputeDistances(&code, slots, distances)
+		t.computePlainDistances(&code, slots, distances)
 		return
 	}
-	// The smallest norm keeps the quotient defined for zero vectors.
-	computeNorm := func(slot uint32) float64 {
-		return float64(t.scales.Items[slot])*math.Sqrt(float64(t.squaredNorms.Items[slot]))*(1.0/maxComponent) + math.SmallestNonzeroFloat32
+	getNorm := func(slot uint32) float64 {
+		return float64(t.scales.Items[slot])*math.Sqrt(float64(t.squaredNorms.Items[slot]))*(1.0/maxComponent) + minLinkNorm
 	}
-	sourceNorm := computeNorm(source)
+	sourceNorm := getNorm(source)
 	for i, product := range t.computeProducts(&code, slots, distances) {
-		distances[i] = clampToFloat32(t.computeEuclidean(&code, slots[i], product) / (sourceNorm * computeNorm(slots[i])))
+		distances[i] = clampToFloat32(t.computeEuclidean(&code, slots[i], product) / (sourceNorm * getNorm(slots[i])))
 	}
 }
 

@@ -19,6 +19,9 @@ func newFilledTable(t require.TestingT, metric Metric, embeddings ...[]float32) 
 	require.NoError(t, err)
 	require.NoError(t, table.Grow(len(embeddings)))
 	var code Code
+	for _, embedding := range embeddings {
+		table.ObserveEmbedding(embedding)
+	}
 	for slot, embedding := range embeddings {
 		require.NoError(t, table.Encode(&code, embedding))
 		table.SetCode(uint32(slot), &code)
@@ -63,8 +66,9 @@ func TestApproximateDistancesAreClose(t *testing.T) {
 				a, b := generateEmbedding(random, dimensions, magnitude), generateEmbedding(random, dimensions, 3*magnitude)
 				table := newFilledTable(t, metric, a, b)
 				var distances [2]float32
-				code := table.GetCode(0)
-				table.ComputeDistances(&code, []uint32{1, 0}, distances[:])
+				var query Query
+				require.NoError(t, table.EncodeQuery(&query, a))
+				table.ComputeDistances(&query, []uint32{1, 0}, distances[:])
 				table.Close()
 				unit := map[Metric]float64{Cosine: 1, L2: 3 * magnitude, Dot: 3 * magnitude * magnitude * math.Sqrt(float64(dimensions))}[metric]
 				require.InDelta(t, ComputeDistance(metric, a, b), distances[0], 0.02*unit)
@@ -103,7 +107,7 @@ func TestLowerBoundNeverExceedsExactDistance(t *testing.T) {
 				var bound, distance [1]float32
 				table.ComputeLowerBounds(&query, []uint32{uint32(slot)}, bound[:])
 				require.LessOrEqual(t, bound[0], ComputeDistance(metric, embedding, embeddings[slot]), "query %d, slot %d", i, slot)
-				table.ComputeDistances(&query.Code, []uint32{uint32(slot)}, distance[:])
+				table.ComputeDistances(&query, []uint32{uint32(slot)}, distance[:])
 				require.LessOrEqual(t, math.Abs(float64(distance[0])), math.MaxFloat32)
 				table.ComputeLinkDistances(uint32(i), []uint32{uint32(slot)}, distance[:])
 				require.True(t, distance[0] >= 0 && distance[0] <= math.MaxFloat32)
@@ -114,7 +118,7 @@ func TestLowerBoundNeverExceedsExactDistance(t *testing.T) {
 
 func TestCodeIdentityAndSerialization(t *testing.T) {
 	for _, metric := range allMetrics {
-		table := newFilledTable(t, metric, []float32{1, -2, 3}, []float32{2, -4, 6})
+		table := newFilledTable(t, metric, []float32{1, -2, 3, 2, 1}, []float32{2, -4, 6, 4, 2})
 		original, scaled := table.GetCode(0), table.GetCode(1)
 		require.Equal(t, metric == Cosine, original.Equal(&scaled))
 
@@ -123,11 +127,11 @@ func TestCodeIdentityAndSerialization(t *testing.T) {
 		require.NoError(t, table.ParseCode(&parsed, data))
 		require.Equal(t, original, parsed)
 		require.Equal(t, table.ComputeHash(&original), table.ComputeHash(&parsed))
-		require.ErrorContains(t, table.ParseCode(&parsed, data[1:]), "6 bytes, expected 7")
-		require.ErrorContains(t, table.ParseCode(&parsed, []byte{0, 0, 0x80, 0x7f, 1, 2, 3}), "scale is +Inf")
-		require.ErrorContains(t, table.ParseCode(&parsed, append(data[:6], 0x80)), "component 2 is -128")
-		require.ErrorContains(t, table.Encode(&parsed, []float32{1, float32(math.NaN()), 0}), "contains NaN")
-		require.ErrorContains(t, table.Encode(&parsed, []float32{1}), "1 dimensions, expected 3")
+		require.ErrorContains(t, table.ParseCode(&parsed, data[1:]), "67 bytes, expected 68")
+		require.ErrorContains(t, table.ParseCode(&parsed, []byte{0, 0, 0x80, 0x7f, 1, 2, 3, 4, 5}), "scale is +Inf")
+		require.ErrorContains(t, table.ParseCode(&parsed, append(data[:6], 0x80, 0, 0)), "component 2 is -128")
+		require.ErrorContains(t, table.Encode(&parsed, []float32{1, float32(math.NaN()), 0, 0, 0}), "contains NaN")
+		require.ErrorContains(t, table.Encode(&parsed, []float32{1}), "1 dimensions, expected 5")
 		table.Close()
 	}
 }

@@ -1,0 +1,175 @@
+package vector
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+)
+
+// A center is an embedding around which others lie too densely for their codes to
+// tell them apart, as when many dimensions have offsets. Extended codes quantize the
+// difference from it. Centers are only ever appended, so no code changes its meaning.
+const (
+	// originID is the center whose components are all zero.
+	originID       = 0
+	maxCenterBytes = 256 << 10
+	// A code resolves a difference whose root mean square is at least minResolvedSteps.
+	minResolvedSteps = 5
+	// Each new embedding is compared with sampleCount earlier ones.
+	sampleCount = 8
+	// votingPeriod is the number of embeddings after which votes expire.
+	votingPeriod = 512
+)
+
+// centerElection is the state of ObserveEmbedding. An embedding votes for a new
+// center if its code does not resolve its difference from one of samples.
+type centerElection struct {
+	samples                  [sampleCount][]float32
+	observedCount, voteCount int
+	// The remaining fields are scratch memory.
+	code   Code
+	values []float32
+}
+
+func newCenterElection(dimensions int) *centerElection {
+	election := &centerElection{values: make([]float32, dimensions)}
+	for i := range election.samples {
+		election.samples[i] = make([]float32, dimensions)
+	}
+	return election
+}
+
+// getCenterLimit returns the number of centers in a full table, including the origin.
+func getCenterLimit(dimensions int) int { return min(math.MaxUint8+1, maxCenterBytes/(4*dimensions)) }
+
+func (t *CodeTable) getCenter(id uint8) []float32 {
+	return t.centers.Items[int(id)*t.dimensions:][:t.dimensions]
+}
+
+// measureSteps returns the root mean square of a - b in units of step, or infinity as soon
+// as it is known to reach maxSteps.
+func measureSteps(a, b []float32, step float32, maxSteps float64) float64 {
+	unit := float64(len(a)) * float64(step) * float64(step)
+	sum, limit := 0.0, maxSteps*maxSteps*unit
+	for i, value := range a {
+		difference := float64(value) - float64(b[i])
+		sum += difference * difference
+		if sum >= limit {
+			return math.Inf(1)
+		}
+	}
+	return math.Sqrt(sum / unit)
+}
+
+// isUnresolved reports whether a and b differ by too little for a code with the given step.
+func isUnresolved(a, b []float32, step float32) bool {
+	steps := measureSteps(a, b, step, minResolvedSteps)
+	return steps > 0 && steps < minResolvedSteps
+}
+
+// findCenter returns the nearest center, or originID if none is near enough to
+// improve on the plain code of embedding.
+func (t *CodeTable) findCenter(plain *Code, embedding []float32) uint8 {
+	lastID := uint8(t.lastCenterID.Load())
+	if lastID == originID {
+		return originID
+	}
+	buffers := t.acquireBuffers()
+	defer t.buffers.Put(buffers)
+	t.MapQuery(embedding, buffers.source)
+	nearestID, nearestSteps, step := uint8(originID), 2.0*minResolvedSteps, t.getStep(plain)
+	for id := lastID; id > originID; id-- {
+		if steps := measureSteps(buffers.source, t.getCenter(id), step, nearestSteps); steps < nearestSteps {
+			nearestID, nearestSteps = id, steps
+		}
+	}
+	return nearestID
+}
+
+// ObserveEmbedding may make a center of an embedding that is about to be stored. It
+// ignores an invalid one. Only one goroutine may call it at a time.
+func (t *CodeTable) ObserveEmbedding(embedding []float32) {
+	e, nextID, limit := t.election, int(t.lastCenterID.Load())+1, getCenterLimit(t.dimensions)
+	if nextID == limit || t.Encode(&e.code, embedding) != nil {
+		return
+	}
+	values, step := e.values, t.getStep(&e.code)
+	t.MapQuery(embedding, values)
+	hasVoted := slices.ContainsFunc(e.samples[:], func(sample []float32) bool { return isUnresolved(values, sample, step) })
+	oldest := &e.samples[e.observedCount%sampleCount]
+	*oldest, e.values = values, *oldest
+	e.observedCount++
+	if e.observedCount%votingPeriod == 0 {
+		e.voteCount = 0
+	}
+	if !hasVoted {
+		return
+	}
+	// Each center needs a higher share of the votes, so occasional near-duplicates cannot use them up.
+	e.voteCount++
+	isElected := e.voteCount > votingPeriod/2*nextID*nextID/(limit*limit)
+	if isElected && isDecodable(findLargestBits(values)) && t.growCenters() == nil {
+		copy(t.getCenter(uint8(nextID)), values)
+		t.lastCenterID.Store(uint32(nextID))
+		e.voteCount = 0
+	}
+}
+
+func (t *CodeTable) growCenters() error { return t.centers.Grow(len(t.centers.Items)) }
+
+// AppendCenters appends the number of centers as one byte, and then their float32
+// components. Serialized codes need the centers of the same or a later moment.
+func (t *CodeTable) AppendCenters(buffer []byte) []byte {
+	count := int(t.lastCenterID.Load())
+	buffer = append(buffer, byte(count))
+	for _, value := range t.centers.Items[t.dimensions:][:count*t.dimensions] {
+		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))
+	}
+	return buffer
+}
+
+// ReadCenters reads the output of AppendCenters, before any code is decoded.
+func (t *CodeTable) ReadCenters(reader io.Reader) error {
+	var count uint8
+	if err := binary.Read(reader, binary.LittleEndian, &count); err != nil {
+		return err
+	}
+	if limit := getCenterLimit(t.dimensions); int(count) >= limit {
+		return fmt.Errorf("center count is %d, expected less than %d", count, limit)
+	}
+	if err := t.growCenters(); err != nil {
+		return err
+	}
+	values := t.centers.Items[t.dimensions:][:int(count)*t.dimensions]
+	if err := binary.Read(reader, binary.LittleEndian, values); err != nil {
+		return err
+	}
+	if largestBits := findLargestBits(values); !isDecodable(largestBits) {
+		return fmt.Errorf("a center contains %v, which is out of range", math.Float32frombits(largestBits))
+	}
+	t.lastCenterID.Store(uint32(count))
+	return nil
+}
+
+// CountCoarseCodes estimates how many of slots, which have plain codes, would get
+// an extended code if their embeddings were stored again.
+func (t *CodeTable) CountCoarseCodes(slots []uint32) (count int) {
+	buffers := t.acquireBuffers()
+	defer t.buffers.Put(buffers)
+	for i, slot := range slots {
+		code := t.GetCode(slot)
+		t.DecodeSlot(slot, buffers.source)
+		isNear := func(other uint32) bool {
+			t.DecodeSlot(other, buffers.target)
+			return isUnresolved(buffers.source, buffers.target, t.getStep(&code))
+		}
+		// A component that is zero in the code may be nonzero in the embedding.
+		if t.dimensions <= maxDenseDimensions || t.countOutliers(&code) <= t.dimensions/2 ||
+			slices.ContainsFunc(slots[max(0, i-sampleCount):i], isNear) {
+			count++
+		}
+	}
+	return count
+}
