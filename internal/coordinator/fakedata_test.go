@@ -114,8 +114,7 @@ func (d *fakeData) newReport(node transport.NodeID) *peerpb.NodeReport {
 	for _, shard := range d.shards {
 		if slices.Contains(shard.members, node) {
 			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
-				EntryVersion: minVersionEntryVersion,
-				Shard:        shard.describe(), Serving: true, IndexLagMs: uint64(node), RecordCount: d.countRows(shard.keyRange),
+				Shard: shard.describe(), Serving: true, IndexLagMs: uint64(node), RecordCount: d.countRows(shard.keyRange),
 			})
 		}
 	}

@@ -108,7 +108,7 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, 
 	}
 	state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
 	state.Expiry.MarkRestored()
-	return c.raiseRestoredVersions(ctx, state, totals.MaxVersion)
+	return raiseRestoredVersions(state, totals.MaxVersion)
 }
 
 // confirmRestore sets the final versions of reserved, for which every node refuses writes.
@@ -124,20 +124,18 @@ func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, 
 		return err
 	}
 	state.Restore.Unconfirmed = false
-	return c.raiseRestoredVersions(ctx, state, totals.MaxVersion)
+	return raiseRestoredVersions(state, totals.MaxVersion)
 }
 
 // raiseRestoredVersions makes the restore in state store only versions above usedVersion.
-func (c *Coordinator) raiseRestoredVersions(ctx context.Context, state *cluster.State, usedVersion uint64) error {
+func raiseRestoredVersions(state *cluster.State, usedVersion uint64) error {
 	if usedVersion == 0 {
 		return nil
 	}
-	isOutdated := func(replica *peerpb.ReplicaReport) bool { return replica.GetEntryVersion() < minVersionEntryVersion }
-	reports := c.cluster.CollectReports(ctx)
 	for _, node := range state.Nodes {
-		if slices.ContainsFunc(reports[node.ID].GetReplicas(), isOutdated) {
-			return apierror.New(apierror.InvalidArgument,
-				"node %s runs a release before 0.4.0, which would lower the versions of restored ids: upgrade it, or use a new cluster", node.Name)
+		if node.EntryVersion < minVersionEntryVersion {
+			return apierror.New(apierror.Unavailable,
+				"node %s has not reported release 0.4.0 or later, and could lower the versions of restored ids: upgrade it, or use a new cluster", node.Name)
 		}
 	}
 	state.Restore.MinVersion = usedVersion + 1

@@ -76,6 +76,10 @@ func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
 	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 5}
 	require.NoError(t, f.reserveCluster(t.Context(), state, request))
 	f.backups.raiseVersion(state.Shards[1].Range, 9)
+	require.ErrorContains(t, f.confirmRestore(t.Context(), state.Clone(), state.Restore), "upgrade it")
+	for i := range state.Nodes {
+		state.Nodes[i].EntryVersion = minVersionEntryVersion
+	}
 	require.NoError(t, f.confirmRestore(t.Context(), state, state.Restore))
 	expected := cluster.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
 	require.Equal(t, expected, state.Restore)
