@@ -107,6 +107,22 @@ func TestNodeRestartsWithoutMetadataLeader(t *testing.T) {
 	require.Equal(t, state, c.start().waitUntilSettled())
 }
 
+func TestShardWithoutALeaderHasAWarning(t *testing.T) {
+	nodes := []transport.NodeID{1, 2, 3}
+	state := &State{ReplicaCount: len(nodes)}
+	reports := map[transport.NodeID]*peerpb.NodeReport{}
+	for i, id := range nodes {
+		state.Nodes = append(state.Nodes, Node{ID: id, Zone: id.String()})
+		state.Shards = append(state.Shards, Shard{ID: uint64(i + 1), Members: nodes, Target: nodes})
+		reports[id] = &peerpb.NodeReport{}
+	}
+	// Shard 2 names a leader that does not confirm it, and no node has shard 3.
+	reports[1].Replicas = []*peerpb.ReplicaReport{
+		{Shard: &peerpb.ShardInfo{Id: 1, Leader: 1}}, {Shard: &peerpb.ShardInfo{Id: 2, Leader: 2}},
+	}
+	require.Equal(t, []string{"shards without a leader: 2, 3"}, newModel(state, reports, nil).GetWarnings())
+}
+
 func TestAllAddressesChange(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 5).initialize()

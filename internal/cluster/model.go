@@ -35,7 +35,7 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 	for _, shard := range state.Shards {
 		replicas := replicasByShard[shard.ID]
 		modelShard := placement.Shard{
-			ID: shard.ID, Fraction: shard.Range.Fraction(),
+			ID: shard.ID, Fraction: shard.Range.Fraction(), IsLeaderless: findLeader(replicas) == 0,
 			Voters: convertIDs[placement.NodeID](shard.Members), Learners: convertIDs[placement.NodeID](shard.Learners),
 			Serving: convertIDs[placement.NodeID](listServingNodes(replicas)), Target: convertIDs[placement.NodeID](shard.Target),
 			PreferredLeader: placement.NodeID(shard.PreferredLeader), Copyset: shard.Copyset, Splitting: shard.SplitID != 0,

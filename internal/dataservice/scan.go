@@ -29,6 +29,12 @@ type scopePart struct {
 	err         error
 }
 
+// isCurrent reports whether the replica and its index have held all of keyRange since
+// the request arrived. A range shrinks only at its end.
+func (p *scopePart) isCurrent() bool {
+	return p.replica.GetFeed().GetProgress().Epoch == p.epoch && p.replica.Owns(p.keyRange.Last)
+}
+
 // scanOutcome says which parts of a scope a scan covered.
 type scanOutcome struct {
 	watermarks []*peerpb.Watermark
@@ -68,7 +74,7 @@ func (s *Service) scanIndex(
 		if refusals[part.rangeIndex] != nil {
 			continue
 		}
-		if part.replica.GetFeed().GetProgress().Epoch != part.epoch || part.replica.GetState().Range != part.keyRange {
+		if !part.isCurrent() {
 			return scanOutcome{}, apierror.From(builder.ErrNotReady, apierror.Unavailable)
 		}
 		outcome.watermarks = append(outcome.watermarks, &peerpb.Watermark{Range: peerpb.NewRange(part.keyRange), Sequence: part.minSequence})

@@ -268,6 +268,9 @@ func (g *Group) handleTick(tick int64) {
 	} else {
 		g.tickFollower(tick)
 	}
+	if g.softState.Lead == raft.None {
+		g.createMissingVoters(tick)
+	}
 	g.tickBarriers(tick)
 	g.storeIdleCommit(tick)
 	g.applier.wakeIfQueued()

@@ -8,7 +8,8 @@
 // mutex, so neither delays a heartbeat.
 //
 // A node holds either a complete replica or none. It answers messages for an
-// absent replica with "no replica", and the leader's snapshot then creates it.
+// absent replica with "no replica", and a snapshot then creates it: the leader's,
+// or any replica's while the group has no leader.
 package multiraft
 
 import (

@@ -25,7 +25,8 @@ func (h *Host) dispatchMessage(sender transport.NodeID, incoming message) {
 		g.step(func() { g.handleMessage(sender, incoming) })
 		return
 	}
-	if incoming.kind != kindRaft || m.GetType() != raftpb.MsgHeartbeat {
+	isHeartbeat := incoming.kind == kindRaft && m.GetType() == raftpb.MsgHeartbeat
+	if !isHeartbeat && incoming.kind != kindResignation {
 		return
 	}
 	switch {
@@ -59,7 +60,7 @@ func (g *Group) handleMessage(sender transport.NodeID, incoming message) {
 		}
 		return
 	}
-	if g.isLeader() {
+	if g.isLeader() || incoming.kind == kindNoReplica {
 		g.noteFollowerMessage(incoming)
 	}
 	if incoming.kind != kindNoReplica && g.admitMessage(m) {

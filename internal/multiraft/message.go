@@ -18,11 +18,12 @@ const (
 	kindRaft messageKind = iota
 	// kindCommitNotice is an empty MsgApp that needs no acknowledgment.
 	kindCommitNotice
-	// kindNoReplica tells a leader that the node lacks the addressed replica.
+	// kindNoReplica tells a sender that the node lacks the addressed replica.
 	kindNoReplica
 	// kindRemoved tells a replica that its group has removed it.
 	kindRemoved
 	// kindResignation tells a follower that the leader of a term has stepped down.
+	// With term 0 it is a probe for kindNoReplica, which a replica of any release ignores.
 	kindResignation
 )
 

@@ -20,7 +20,7 @@ const (
 	snapshotInstallTimeout = 5 * time.Minute
 
 	// missingVoterTicks lets a voter create its replica by bootstrap or split
-	// before the leader sends it a snapshot.
+	// before it is sent a snapshot.
 	missingVoterTicks       = 20
 	minSnapshotBackoffTicks = 4
 	maxSnapshotBackoffTicks = 60
@@ -36,7 +36,7 @@ func (g *Group) startTransfers(tick int64) {
 	for replicaID, f := range g.leadership.followers {
 		member := g.applied.findReplica(replicaID)
 		isMissing := tick-f.lastMissingTick <= responsiveTicks && (member.Learner || tick-f.firstMissingTick >= missingVoterTicks)
-		isTruncated := g.isResponsive(f) && f.next <= base.Index
+		isTruncated := g.isLeader() && g.isResponsive(f) && f.next <= base.Index
 		if (isMissing || isTruncated) && f.cancelTransfer == nil && tick >= f.nextSnapshotTick {
 			g.startTransfer(member, f, tick)
 		}

@@ -58,9 +58,13 @@ func (p *planner) findShortage(isLeaving func(NodeID) bool) (required, available
 // GetWarnings describes the conditions that need an operator's attention.
 func (c *Cluster) GetWarnings() []string {
 	p := newPlanner(c)
-	var unavailable, underReplicated, concentrated []string
+	var unavailable, leaderless, underReplicated, concentrated []string
 	for i := range c.Shards {
-		switch shard := &c.Shards[i]; {
+		shard := &c.Shards[i]
+		if shard.IsLeaderless && p.hasQuorum(shard) {
+			leaderless = append(leaderless, fmt.Sprint(shard.ID))
+		}
+		switch {
 		case !p.hasQuorum(shard):
 			unavailable = append(unavailable, fmt.Sprint(shard.ID))
 		case p.countLive(shard.Voters) < c.ReplicaCount:
@@ -80,6 +84,7 @@ func (c *Cluster) GetWarnings() []string {
 		}
 	}
 	warnings := appendWarning(nil, "shards without a live majority", unavailable)
+	warnings = appendWarning(warnings, "shards without a leader", leaderless)
 	warnings = appendWarning(warnings, fmt.Sprintf("under-replicated shards, with fewer than %d live replicas", c.ReplicaCount), underReplicated)
 	warnings = appendWarning(warnings, fmt.Sprintf("shards with more than %d of their replicas in one zone", p.zoneLimit), concentrated)
 	warnings = appendWarning(warnings, "nodes that are down", down)

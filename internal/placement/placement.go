@@ -59,6 +59,8 @@ type Shard struct {
 	// Voters and Learners are the observed configuration. Serving lists the
 	// nodes whose replica answers index queries.
 	Voters, Learners, Serving []NodeID
+	// IsLeaderless means that no live node claims to lead the shard.
+	IsLeaderless bool
 
 	// The remaining fields are Plan's previous decisions, and its output.
 	Target          []NodeID

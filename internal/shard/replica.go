@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/divergence"
 	"github.com/lagbound/lagbound/internal/failpoint"
 	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/statemachine"
 	"github.com/lagbound/lagbound/internal/store"
 )
@@ -55,6 +56,14 @@ func (r *Replica) GetApplyRate() float64 { return r.applyMeter.GetRate() }
 // view created before the call therefore does.
 func (r *Replica) Owns(hash uint64) bool {
 	return r.GetState().Range.Contains(hash) && r.ctx.Err() == nil
+}
+
+// narrowRange must precede the deletion of the records outside remaining, so that
+// no reader takes them for absent.
+func (r *Replica) narrowRange(remaining record.Range) {
+	narrowed := r.GetState().Clone()
+	narrowed.Range = remaining
+	r.state.Store(narrowed)
 }
 
 // getGroup returns nil for a moment after the replica is created or destroyed.
@@ -103,7 +112,10 @@ type raftMachine struct {
 type durableIndex struct{ index, flushCount uint64 }
 
 func newRaftMachine(replica *Replica) *raftMachine {
-	config := statemachine.Config{Store: replica.set.config.Store, IsMember: replica.set.isMember, OnCommit: replica.publishCommit}
+	config := statemachine.Config{
+		Store: replica.set.config.Store, IsMember: replica.set.isMember,
+		OnAbandon: replica.narrowRange, OnCommit: replica.publishCommit,
+	}
 	return &raftMachine{replica: replica, machine: statemachine.New(config, replica.GetState())}
 }
 
@@ -142,7 +154,8 @@ func (r *Replica) publishCommit(commit statemachine.Commit) error {
 	if commit.Child != nil {
 		return r.startChild(commit.State, commit.Child)
 	}
-	if previous := r.state.Swap(commit.State); previous.Range != commit.State.Range {
+	r.state.Store(commit.State)
+	if commit.Abandoned != nil {
 		r.feed.Reset(commit.State)
 	} else {
 		r.feed.Publish(commit.State)

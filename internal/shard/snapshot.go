@@ -134,9 +134,7 @@ func (s *stagedSnapshot) Install() (multiraft.StateMachine, error) {
 	// become garbage as soon as the snapshot is in the store.
 	replica := set.Get(state.ID)
 	if replica != nil {
-		narrowed := replica.GetState().Clone()
-		narrowed.Range = state.Range
-		replica.state.Store(narrowed)
+		replica.narrowRange(state.Range)
 	}
 	if err := s.tables.Install(); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/apierror"
 	"github.com/lagbound/lagbound/internal/divergence"
+	"github.com/lagbound/lagbound/internal/record"
 	"github.com/lagbound/lagbound/internal/store"
 )
 
@@ -44,6 +45,8 @@ type Commit struct {
 	State *store.ShardState
 	// Child is the shard that a split created on this node, or nil.
 	Child *store.ShardState
+	// Abandoned is the upper half of a split whose new shard excludes this node, or nil.
+	Abandoned *record.Range
 	// ChecksumID, unless 0, asks for a snapshot of the store as it is now.
 	ChecksumID uint64
 }
@@ -53,6 +56,9 @@ type Config struct {
 	Store *store.Store
 	// IsMember reports whether this node is in the Raft state of a Split.
 	IsMember func(raftState []byte) bool
+	// OnAbandon, if set, is called with the remaining range before the commit of a split
+	// that excludes this node, because that commit deletes the other half's records.
+	OnAbandon func(remaining record.Range)
 	// OnCommit is called after each commit, before the next command applies.
 	OnCommit func(Commit) error
 }

@@ -62,8 +62,11 @@ func (s *Split) applyTo(t *transaction) (Result, error) {
 	parent.Range, parent.RecordCount = halves[0], parent.RecordCount-child.RecordCount
 	if t.config.IsMember(s.Raft) {
 		t.commit.Child = child
-	} else {
-		t.abandoned = &child.Range
+		return Result{}, nil
+	}
+	t.commit.Abandoned = &child.Range
+	if t.config.OnAbandon != nil {
+		t.config.OnAbandon(parent.Range)
 	}
 	return Result{}, nil
 }

@@ -36,13 +36,11 @@ type transaction struct {
 	arena   []byte
 	changes store.ChangeWriter
 	results map[resultKey][]byte
-	// abandoned is the upper half of a split whose new shard excludes this node.
-	abandoned *record.Range
 }
 
 func (t *transaction) begin() {
 	t.state = t.commit.State.Clone()
-	t.commit, t.abandoned, t.batch = Commit{State: t.state}, nil, t.config.Store.NewBatch()
+	t.commit, t.batch = Commit{State: t.state}, t.config.Store.NewBatch()
 	if t.rowIndexes == nil || cap(t.arena) > 2*maxTransactionBytes {
 		t.rowIndexes, t.results, t.arena, t.changes = map[record.Key]int{}, map[resultKey][]byte{}, nil, store.ChangeWriter{}
 	}
@@ -121,8 +119,8 @@ func (t *transaction) finish() error {
 	for key, results := range t.results {
 		batch.SetResults(key.generation, key.key, results)
 	}
-	if t.abandoned != nil {
-		batch.DeleteRecords(*t.abandoned)
+	if t.commit.Abandoned != nil {
+		batch.DeleteRecords(*t.commit.Abandoned)
 	}
 	if t.commit.Child != nil {
 		batch.SetState(t.commit.Child)
