@@ -128,6 +128,19 @@ func (t *Tracker) CompareWithVoters(voters map[uint64]*peerpb.ReplicaDigests) Ve
 	}
 }
 
+// IsConclusive reports whether CompareWithVoters could not learn more from later samples of
+// the same voters.
+func (t *Tracker) IsConclusive(voters map[uint64]*peerpb.ReplicaDigests) bool {
+	return t.majority.relation != unknown || slices.ContainsFunc(t.samples, func(own *peerpb.DigestSample) bool {
+		for _, voter := range voters {
+			if voter != nil && findSample(voter.Samples, own) == nil {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // updateFinding continues found with the samples from found.index on, against the majority of voters.
 func (t *Tracker) updateFinding(found finding, voters []*peerpb.ReplicaDigests) finding {
 	for _, own := range t.samples {

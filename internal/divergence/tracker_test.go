@@ -76,6 +76,15 @@ func TestAgreementLastsUntilItsVotersChange(t *testing.T) {
 	require.Equal(t, Disputed, compareSamples(&tracker, a, c, b))
 }
 
+func TestComparisonIsConclusiveAtACommonPosition(t *testing.T) {
+	var tracker Tracker
+	voters := map[uint64]*peerpb.ReplicaDigests{1: nil, 2: {Samples: []*peerpb.DigestSample{newTestSample(6, 0)}}}
+	tracker.AddSample(newTestSample(5, 1))
+	require.False(t, tracker.IsConclusive(voters))
+	tracker.AddSample(newTestSample(6, 1))
+	require.True(t, tracker.IsConclusive(voters))
+}
+
 func TestBusyReplicasShareASample(t *testing.T) {
 	var trackers [3]Tracker
 	voters := map[uint64]*peerpb.ReplicaDigests{}

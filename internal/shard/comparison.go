@@ -15,6 +15,8 @@ const (
 	comparisonInterval = time.Second
 	// comparisonTimeout bounds the delay that a silent peer adds to a restart or a snapshot.
 	comparisonTimeout = 500 * time.Millisecond
+	// verdictTimeout bounds the wait for a voter that responds, but is far behind.
+	verdictTimeout = 2 * time.Second
 )
 
 type replicaKey struct{ shardID, replicaID uint64 }
@@ -25,8 +27,21 @@ func (s *Set) runComparisons() {
 	}
 }
 
+// waitForVerdict repeats the comparison until the voters that respond have sampled one
+// common log position. On a busy shard that can take one sample interval.
+func (r *Replica) waitForVerdict() {
+	ctx, cancel := context.WithTimeout(r.ctx, verdictTimeout)
+	defer cancel()
+	for isRunning := true; isRunning; isRunning = concurrent.Sleep(ctx, barrierRetryDelay) {
+		if r.set.compareDigests(r) {
+			return
+		}
+	}
+}
+
 // compareDigests updates the verdicts of replicas, with one call to each node that shares a shard with them.
-func (s *Set) compareDigests(replicas ...*Replica) {
+func (s *Set) compareDigests(replicas ...*Replica) (isConclusive bool) {
+	isConclusive = true
 	digests := s.fetchDigests(replicas)
 	for _, replica := range replicas {
 		own, group := replica.GetDigests(), replica.getGroup()
@@ -45,9 +60,10 @@ func (s *Set) compareDigests(replicas ...*Replica) {
 				divergedIDs = append(divergedIDs, member.ReplicaID)
 			}
 		}
-		replica.updateVerdict(voters)
+		isConclusive = replica.updateVerdict(voters) && isConclusive
 		group.ReplaceReplicas(divergedIDs)
 	}
+	return isConclusive
 }
 
 func (s *Set) fetchDigests(replicas []*Replica) map[replicaKey]*peerpb.ReplicaDigests {

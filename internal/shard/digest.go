@@ -102,16 +102,17 @@ func (r *Replica) GetDigests() *peerpb.ReplicaDigests {
 }
 
 // updateVerdict takes the argument of divergence.Tracker.CompareWithVoters.
-func (r *Replica) updateVerdict(voters map[uint64]*peerpb.ReplicaDigests) {
+func (r *Replica) updateVerdict(voters map[uint64]*peerpb.ReplicaDigests) (isConclusive bool) {
 	d, config := &r.digest, &r.set.config
 	d.verdictMutex.Lock()
 	defer d.verdictMutex.Unlock()
 	group := r.getGroup()
 	if group == nil {
-		return
+		return true
 	}
 	d.mutex.Lock()
 	verdict := d.tracker.CompareWithVoters(voters)
+	isConclusive = d.tracker.IsConclusive(voters)
 	d.mutex.Unlock()
 	isChanged, isDiverged := d.verdict.Swap(int32(verdict)) != int32(verdict), verdict == divergence.Diverged
 	group.SetDiverged(isDiverged)
@@ -128,6 +129,7 @@ func (r *Replica) updateVerdict(voters map[uint64]*peerpb.ReplicaDigests) {
 			config.Logger.Warn("could not store the verdict on a replica, and will retry", "shard", r.id, "error", err)
 		}
 	}
+	return isConclusive
 }
 
 // completeDigests scans, one at a time, the replicas whose digest is incomplete: new

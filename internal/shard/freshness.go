@@ -75,7 +75,7 @@ func (r *Replica) runBarriers() {
 		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
 		r.freshness.isConnected.Store(err == nil)
 		if err == nil && r.digest.needsComparison.Load() {
-			r.set.compareDigests(r)
+			r.waitForVerdict()
 			r.digest.needsComparison.Store(false)
 		}
 		if delay -= time.Since(now); err != nil {

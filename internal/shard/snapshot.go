@@ -40,7 +40,7 @@ func (s *outgoingSnapshot) WriteTo(destination io.Writer) (int64, error) {
 	if err := s.Encode(counter); err != nil {
 		return counter.byteCount, err
 	}
-	s.replica.set.compareDigests(s.replica)
+	s.replica.waitForVerdict()
 	if s.HasWrongDigest() {
 		return counter.byteCount, fmt.Errorf("the records of shard %d contradict their digest", s.State.ID)
 	}

@@ -261,9 +261,10 @@ func (c *testCluster) reportViolations(violations []checker.Violation) {
 	c.t.Logf("detected as expected: %.400s", violations[index])
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^.*(panic: |fatal error: |DATA RACE).*$`)
+var crashPattern = regexp.MustCompile(`(?m)^.*(panic: |fatal error: |DATA RACE|found a divergence).*$`)
 
-// checkLog finds crashes that the node recovered from, other than injected ones.
+// checkLog finds crashes that the node recovered from, other than injected ones, and
+// divergences, whose repair would hide their cause.
 func (n *testNode) checkLog() error {
 	if n.cluster.processes == nil {
 		return nil
@@ -271,7 +272,7 @@ func (n *testNode) checkLog() error {
 	content, err := os.ReadFile(n.LogPath)
 	for _, line := range crashPattern.FindAllString(string(content), -1) {
 		if !strings.Contains(line, faultinject.PanicMessage) {
-			return fmt.Errorf("%s reports a crash: %.1000s", n.LogPath, line)
+			return fmt.Errorf("%s reports a crash or a divergence: %.1000s", n.LogPath, line)
 		}
 	}
 	return err

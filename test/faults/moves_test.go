@@ -125,7 +125,7 @@ func TestStalledMoveAndOpenBackupDoNotStopSlotReuse(t *testing.T) {
 // TestSplitSurvivesCrash requires that each failpoint is reached in the split that follows a join.
 func TestSplitSurvivesCrash(t *testing.T) {
 	t.Parallel()
-	for i, failpoint := range []string{"split/before-flush", "split/after-flush"} {
+	for i, failpoint := range []string{"split/before-flush", "split/after-flush", "digest/after-scan"} {
 		t.Run(failpoint, func(t *testing.T) {
 			if i > 0 {
 				requireLong(t)
