@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -30,13 +31,16 @@ type jsonLinesReader struct {
 	hasRow     bool
 	tokens     jsontext.Decoder
 	members    []jsonMember
+	// pageRecords holds the unread records of the current line.
+	pageRecords []jsontext.Value
 	// columns caches resolved keys, and filled holds the current row's.
 	columns map[string]column
 	filled  []column
 }
 
 // NewJSONLinesReader reads one object from each line. Fields are members of that
-// object, or of its member "fields".
+// object, or of its member "fields". A response of a query or search gives one row
+// for each of its records.
 func NewJSONLinesReader(input io.Reader, options ReadOptions) Reader {
 	lines := bufio.NewScanner(decodeText(input))
 	lines.Buffer(make([]byte, 256<<10), maxRowBytes)
@@ -44,7 +48,7 @@ func NewJSONLinesReader(input io.Reader, options ReadOptions) Reader {
 }
 
 func (r *jsonLinesReader) ReadRow() (Row, error) {
-	for r.lines.Scan() {
+	for len(r.pageRecords) == 0 && r.lines.Scan() {
 		r.lineNumber++
 		// Concatenated files have a byte order mark at the start of a later line.
 		line := bytes.TrimSpace(bytes.TrimPrefix(r.lines.Bytes(), []byte("\uFEFF")))
@@ -58,9 +62,16 @@ func (r *jsonLinesReader) ReadRow() (Row, error) {
 			return Row{}, newBinaryError(r.lineNumber)
 		}
 		r.hasRow = true
-		builder := newRowBuilder(r.options.Mode)
-		builder.setError(r.decodeLine(line, &builder))
-		return builder.buildRow(r.lineNumber), nil
+		records, isPage := decodePage(line)
+		if !isPage {
+			return r.decodeRow(line), nil
+		}
+		r.pageRecords = records
+	}
+	if len(r.pageRecords) > 0 {
+		row := r.decodeRow(r.pageRecords[0])
+		r.pageRecords = r.pageRecords[1:]
+		return row, nil
 	}
 	if err := r.lines.Err(); errors.Is(err, bufio.ErrTooLong) {
 		return Row{}, fmt.Errorf("line %d exceeds the limit of %d bytes, expected one object on each line", r.lineNumber+1, maxRowBytes)
@@ -68,6 +79,27 @@ func (r *jsonLinesReader) ReadRow() (Row, error) {
 		return Row{}, err
 	}
 	return Row{}, io.EOF
+}
+
+// decodePage returns the records of line if it is the response of a query or search.
+func decodePage(line []byte) (records []jsontext.Value, isPage bool) {
+	if !bytes.HasPrefix(line, []byte(`{"records":[`)) {
+		return nil, false
+	}
+	var page struct {
+		Records       []jsontext.Value `json:"records"`
+		MissingShards []uint64         `json:"missing_shards"`
+	}
+	if err := json.Unmarshal(line, &page, jsontext.AllowDuplicateNames(true)); err != nil || page.MissingShards == nil {
+		return nil, false
+	}
+	return page.Records, true
+}
+
+func (r *jsonLinesReader) decodeRow(object []byte) Row {
+	builder := newRowBuilder(r.options.Mode)
+	builder.setError(r.decodeLine(object, &builder))
+	return builder.buildRow(r.lineNumber)
 }
 
 func newBinaryError(lineNumber int64) error {
