@@ -22,14 +22,16 @@ const (
 )
 
 type NodeDescriptor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	PeerAddress   string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	GrpcAddress   string                 `protobuf:"bytes,5,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
-	HttpAddress   string                 `protobuf:"bytes,6,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	MemoryLimit   int64                  `protobuf:"varint,7,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Zone        string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	PeerAddress string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	GrpcAddress string                 `protobuf:"bytes,5,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	HttpAddress string                 `protobuf:"bytes,6,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	MemoryLimit int64                  `protobuf:"varint,7,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
+	// The newest version of shard log entries that the node applies.
+	EntryVersion  uint32 `protobuf:"varint,8,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *NodeDescriptor) GetHttpAddress() string {
 func (x *NodeDescriptor) GetMemoryLimit() int64 {
 	if x != nil {
 		return x.MemoryLimit
+	}
+	return 0
+}
+
+func (x *NodeDescriptor) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
 	}
 	return 0
 }
@@ -923,7 +932,7 @@ var File_lagbound_peer_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1elagbound/peer/v1/cluster.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xd4\x01\n" +
+	"\x1elagbound/peer/v1/cluster.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xf9\x01\n" +
 	"\x0eNodeDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -931,7 +940,8 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12!\n" +
-	"\fmemory_limit\x18\a \x01(\x03R\vmemoryLimit\"\x8f\x01\n" +
+	"\fmemory_limit\x18\a \x01(\x03R\vmemoryLimit\x12#\n" +
+	"\rentry_version\x18\b \x01(\rR\fentryVersion\"\x8f\x01\n" +
 	"\x0fDiscoverRequest\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12!\n" +

@@ -74,9 +74,9 @@ func sendUpdates(ctx context.Context, cluster Cluster, updates []*update, idempo
 	var lastFailure error
 	for index, result := range response.GetResults() {
 		sent, failure := updates[index], result.GetError()
-		// An earlier attempt was applied, after which merging its payload gave another operation.
-		if failure == nil || sent.payloadMembers != "" && failure.GetCode() == client.InvalidArgument &&
-			strings.HasPrefix(failure.GetMessage(), record.ReusedKeyMessage) {
+		// The key identifies the rows, so its reuse means that an earlier attempt applied
+		// them, with a payload that was merged from an earlier version.
+		if failure == nil || strings.HasPrefix(failure.GetMessage(), record.ReusedKeyMessage) {
 			continue
 		}
 		switch failure.GetCode() {

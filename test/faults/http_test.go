@@ -82,13 +82,15 @@ func postMessage[Response proto.Message](ctx context.Context, h httpClient, path
 }
 
 // Write uses the record's own route for a single operation. The history needs found,
-// which that route returns only for a delete, so a put takes it only with a condition.
+// which that route returns only for a delete, so a put or an upsert takes it only with a condition.
 func (h httpClient) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
 	operation := request.Operations[0]
-	if len(request.Operations) > 1 || operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT && operation.IfVersion == nil {
+	canCreate := operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT || operation.Upsert
+	if len(request.Operations) > 1 || canCreate && operation.IfVersion == nil {
 		return postMessage(ctx, h, "/v1/write", request, &lagboundv1.WriteResponse{})
 	}
-	result := &lagboundv1.OperationResult{Found: operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PATCH || operation.GetIfVersion() > 0}
+	requiresRecord := operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PATCH && !operation.Upsert
+	result := &lagboundv1.OperationResult{Found: requiresRecord || operation.GetIfVersion() > 0}
 	body, path := encodeObject(operation.ProtoReflect()), "/v1/records/"+url.PathEscape(operation.Id)
 	method := strings.ToUpper(body["op"].(string))
 	delete(body, "op")
