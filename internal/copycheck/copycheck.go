@@ -1,7 +1,7 @@
 // Package copycheck recognizes a directory whose files were copied from elsewhere,
 // or overwritten with earlier versions, since its owner last used it.
 //
-// At every start and clean stop, the owner creates an anchor file with a new name,
+// Each call of Mark or Seal creates an anchor file with a new name,
 // and stores its identity in a marker file. A copy of the marker then describes an
 // anchor that no tool can recreate. journal/restored-disks.md has the alternatives.
 package copycheck
@@ -58,7 +58,7 @@ func (d Directory) IsCopy() (bool, error) {
 	content, err := safefile.ReadBytes(d.FS, d.getPath(markerName), markerFormat)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return d.hasBackdatedFile()
+		return d.hasBackdatedFile(0)
 	case errors.Is(err, safefile.ErrCorrupt):
 		return true, nil
 	case err != nil:
@@ -79,7 +79,7 @@ func (d Directory) IsCopy() (bool, error) {
 	case stored.IsSealed:
 		return false, nil
 	}
-	return d.hasBackdatedFile()
+	return d.hasBackdatedFile(actual[stored.Anchor].ModificationTime)
 }
 
 // Mark makes all earlier copies recognizable. The owner may write after it.
@@ -154,21 +154,24 @@ func (d Directory) collectIdentities(m marker) (map[string]FileIdentity, error) 
 	return identities, nil
 }
 
-// hasBackdatedFile reports whether a file changed after the last modification time.
-// The owner's writes and renames advance that of a file or of the directory. A tool
-// such as rsync, which skips an unchanged anchor, restores the earlier times.
-func (d Directory) hasBackdatedFile() (bool, error) {
+// hasBackdatedFile reports whether a file was born or changed after markTime and all modification
+// times. The owner's writes and renames advance that of a file or of the directory. A tool such as
+// rsync, which skips an unchanged anchor, restores the earlier times.
+func (d Directory) hasBackdatedFile(markTime int64) (bool, error) {
 	directory, err := getFileIdentity(d.FS, d.Path)
 	if err != nil {
 		return false, err
 	}
 	identities, err := d.listOwnerFiles()
-	lastModification, lastChange := directory.ModificationTime, int64(0)
+	latest := FileIdentity{ModificationTime: markTime}
 	for _, identity := range identities {
-		lastModification = max(lastModification, identity.ModificationTime)
-		lastChange = max(lastChange, identity.ChangeTime)
+		latest.BirthTime = max(latest.BirthTime, identity.BirthTime)
+		latest.ChangeTime = max(latest.ChangeTime, identity.ChangeTime)
+		latest.ModificationTime = max(latest.ModificationTime, identity.ModificationTime)
 	}
-	return time.Duration(lastChange-lastModification) > maxRenameSkew, err
+	birthSkew := latest.BirthTime - latest.ModificationTime
+	changeSkew := latest.ChangeTime - max(latest.ModificationTime, directory.ModificationTime)
+	return time.Duration(max(birthSkew, changeSkew)) > maxRenameSkew, err
 }
 
 func (d Directory) listOwnerFiles() (map[string]FileIdentity, error) {

@@ -44,7 +44,7 @@ func TestRestoredCopyIsRecognized(t *testing.T) {
 		"existing files":             "cp -R copy/. data",
 		"existing files with times":  "cp -a copy/. data",
 		"only the log, as rsync can": "cp -p copy/log data/log",
-		"only the log, by a rename":  "cp -p copy/log data/new && mv data/new data/log && touch -r copy data",
+		"only the log, by a rename":  "cp -p copy/log data/new && mv data/new data/log",
 	} {
 		for history, test := range map[string]struct{ isSealedAtCopy, isSealedAtRestore bool }{
 			"running, then crashed": {false, false}, "running, then stopped": {false, true},
@@ -72,6 +72,14 @@ func TestRestoredCopyIsRecognized(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCopyFromBeforeTheLastMarkIsRecognizedWithoutItsTimes(t *testing.T) {
+	d := newDirectory(t)
+	runShell(t, d, "cp -R data copy && echo second >> data/log")
+	require.NoError(t, d.Mark())
+	runShell(t, d, `cd copy && for name in *; do cmp -s $name ../data/$name || cp $name ../data; done`)
+	requireIsCopy(t, d, true)
 }
 
 func TestRenamedDirectoryIsNoCopy(t *testing.T) {

@@ -6,11 +6,16 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/concurrent"
 	"github.com/lagbound/lagbound/internal/copycheck"
 	"github.com/lagbound/lagbound/internal/safefile"
 )
+
+// markInterval bounds the age of a copy that a restore can hide by skipping unchanged files.
+const markInterval = 10 * time.Second
 
 var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 1}
 
@@ -29,10 +34,22 @@ func (n *node) checkForCopy(peerAddress string, listener net.Listener) error {
 		return err
 	}
 	n.registerCloser("Raft directory", raftDirectory.Seal)
+	tasks := concurrent.NewGroup()
+	tasks.Start(func(ctx context.Context) { n.runMarkLoop(ctx, raftDirectory) })
+	n.closers = append(n.closers, tasks.Stop)
 	if d.isCopy {
 		n.config.Logger.Warn("the data directory is a copy, so each replica waits for all other voters of its group")
 	}
 	return nil
+}
+
+func (n *node) runMarkLoop(ctx context.Context, raftDirectory copycheck.Directory) {
+	for concurrent.Sleep(ctx, markInterval) {
+		// The previous marker stays valid.
+		if err := raftDirectory.Mark(); err != nil {
+			n.config.Logger.Warn("could not renew the origin marker of the Raft directory", "error", err)
+		}
+	}
 }
 
 // detectCopy stores a positive result, which holds across restarts until confirmCopy.
