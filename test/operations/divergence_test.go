@@ -135,6 +135,14 @@ func repeatInBackground(t *testing.T, step func(int)) (stop func()) {
 	}
 }
 
+func (c *testCluster) checkReadsInBackground(altered *localcluster.Node) (stop func()) {
+	return repeatInBackground(c.t, func(i int) {
+		status, body := c.sendRequest("GET", altered.GetURL(fmt.Sprint("/v1/records/a", i%alteredRecordCount)), "", "")
+		assert.NotEqual(c.t, http.StatusNotFound, status, body)
+		assert.NotContains(c.t, body, "altered")
+	})
+}
+
 func TestDivergedFollowerNeverAnswersAndIsReplaced(t *testing.T) {
 	t.Parallel()
 	alterations := map[string]alteration{"payload": alterPayload(`"altered"`), "embedding": alterEmbedding, "absent": dropRecord}
@@ -144,11 +152,7 @@ func TestDivergedFollowerNeverAnswersAndIsReplaced(t *testing.T) {
 			c := startClusterToAlter(t)
 			altered := c.nodes[2]
 			alterRecords(t, altered, alter)
-			defer repeatInBackground(t, func(i int) {
-				status, body := c.sendRequest("GET", altered.GetURL(fmt.Sprint("/v1/records/a", i%alteredRecordCount)), "", "")
-				assert.NotEqual(t, http.StatusNotFound, status, body)
-				assert.NotContains(t, body, "altered")
-			})()
+			defer c.checkReadsInBackground(altered)()
 			require.NoError(t, altered.Start())
 			c.requireReplaced(altered, alteredRecordCount)
 		})
@@ -159,10 +163,13 @@ func TestDivergedFollowerIsReplacedDuringWrites(t *testing.T) {
 	t.Parallel()
 	c := startClusterToAlter(t)
 	c.putRecords("b", 20)
-	defer repeatInBackground(t, func(i int) {
-		c.sendRequest("PUT", c.nodes[0].GetURL(fmt.Sprint("/v1/records/b", i%20)), "", fmt.Sprintf(`{"payload": %d}`, i))
-	})()
-	alterRecords(t, c.nodes[2], alterEmbedding)
+	for range 3 {
+		t.Cleanup(repeatInBackground(t, func(i int) {
+			c.sendRequest("PUT", c.nodes[0].GetURL(fmt.Sprint("/v1/records/b", i%20)), "", fmt.Sprintf(`{"payload": %d}`, i))
+		}))
+	}
+	alterRecords(t, c.nodes[2], alterPayload(`"altered"`))
+	defer c.checkReadsInBackground(c.nodes[2])()
 	require.NoError(t, c.nodes[2].Start())
 	c.requireReplaced(c.nodes[2], alteredRecordCount+20)
 	_, body := c.sendRequest("GET", c.nodes[2].GetURL("/v1/records/b0"), "", "")
@@ -225,4 +232,21 @@ func TestDivergedLeaderIsNoSnapshotSource(t *testing.T) {
 	waitForLog(t, intact, "found a divergence.*no majority")
 	require.NotRegexp(t, `sent a snapshot" group=[1-3] `, readFile(t, altered.LogPath))
 	require.Zero(t, countRemovals(t, altered)+countRemovals(t, intact))
+}
+
+// The stored digests are equal here, until the halves of a split compute theirs from the records.
+func TestDivergedReplicaIsFoundAfterSplit(t *testing.T) {
+	t.Parallel()
+	c := startClusterToAlter(t)
+	altered := c.nodes[2]
+	alterRecords(t, altered, alterPayloadOnly)
+	require.NoError(t, altered.Start())
+	require.NoError(t, altered.WaitUntilReady(newContext(t)))
+	added, err := c.AddNode()
+	require.NoError(t, err)
+	require.NoError(t, added.Start())
+	waitForLog(t, altered, "(?s)split a shard.*differs from the majority.*removed a replica")
+	for _, node := range []*localcluster.Node{c.nodes[0], c.nodes[1], added} {
+		require.NotContains(t, readFile(t, node.LogPath), "differs from the majority")
+	}
 }
