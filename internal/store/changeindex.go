@@ -92,3 +92,16 @@ func editChangeLogs(logs map[uint64]changeLog, e *edit) map[uint64]changeLog {
 	}
 	return logs
 }
+
+// removeDanglingRuns drops the runs in deleted segments from logs that no view shares yet.
+// Recovery merges runs at other chunks than the commits did. Where a chunk repeats sequences,
+// it can therefore keep a part of a run that the commit dropped whole.
+func removeDanglingRuns(logs map[uint64]changeLog, isPresent map[datalog.Slot]bool) {
+	for shardID, log := range logs {
+		log.runs = slices.DeleteFunc(log.runs, func(run chunkRun) bool { return !isPresent[run.last.Slot] })
+		logs[shardID] = log
+		if len(log.runs) == 0 {
+			delete(logs, shardID)
+		}
+	}
+}

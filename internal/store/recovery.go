@@ -101,6 +101,7 @@ func (s *Store) replayLog() error {
 		}
 	}
 	s.current.end, s.current.undo = end, &undoNode{}
+	removeDanglingRuns(s.current.logs, isPresent)
 	for slot, usage := range s.writer.usage {
 		if !isPresent[slot] && usage.itemBytes != 0 {
 			return fmt.Errorf("%w: the segment in slot %d has live records, but the manifest omits it", ErrCorrupt, slot)
