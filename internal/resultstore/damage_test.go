@@ -2,6 +2,7 @@ package resultstore
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"log/slog"
 	"path"
@@ -51,7 +52,9 @@ func createDamagedStore(t *testing.T, pattern string, damage func([]byte) []byte
 		require.NoError(t, s.Flush())
 		require.NoError(t, s.Close())
 	}
-	damagedPath := slices.Max(listFiles(t, config, pattern))
+	damagedPath := slices.MaxFunc(listFiles(t, config, pattern), func(a, b string) int {
+		return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+	})
 	file, err := config.FS.Open(damagedPath)
 	require.NoError(t, err)
 	content, err := io.ReadAll(file)
@@ -112,6 +115,13 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 				require.ErrorIs(t, err, safefile.ErrCorrupt)
 			}
 		})
+	}
+}
+
+func TestPartlyCopiedBlobFileIsCorruptionAtOpen(t *testing.T) {
+	for _, truncate := range []func([]byte) []byte{dropLastByte, func([]byte) []byte { return []byte{} }} {
+		_, err := Open(createDamagedStore(t, "*.blob", truncate))
+		require.ErrorIs(t, err, safefile.ErrCorrupt)
 	}
 }
 

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -124,22 +127,25 @@ func (f blobFile) stopOnError(err error) error {
 	return err
 }
 
-// checkBlobFilesExist complements Pebble's check of its tables. Its first read of a
-// missing blob file would panic.
-func checkBlobFilesExist(db *pebble.DB, config Config) error {
-	// A compaction may add or delete files during the listing.
-	before, beforeErr := listBlobFiles(db)
-	names, listErr := config.FS.List(config.Directory)
-	after, afterErr := listBlobFiles(db)
-	if err := errors.Join(beforeErr, listErr, afterErr); err != nil {
+// checkBlobFiles complements Pebble's check of its tables. Its first read of a
+// missing or incomplete blob file would panic.
+func (p *pebbleFS) checkBlobFiles(db *pebble.DB) error {
+	names, err := listBlobFiles(db)
+	if err != nil {
 		return err
 	}
-	for name := range before {
-		if after[name] && !slices.Contains(names, name) {
-			return fmt.Errorf("%w: %s is missing", safefile.ErrCorrupt, config.FS.PathJoin(config.Directory, name))
+	errs := map[string]error{}
+	for name := range names {
+		errs[name] = p.checkBlobFooter(p.PathJoin(p.config.Directory, name))
+	}
+	// A compaction may have deleted files since the first listing.
+	names, err = listBlobFiles(db)
+	for name := range names {
+		if errs[name] != nil {
+			return fmt.Errorf("%s: %w", p.PathJoin(p.config.Directory, name), classifyError(errs[name]))
 		}
 	}
-	return nil
+	return err
 }
 
 // listBlobFiles returns the names that tables refer to. A file's ID is its number,
@@ -168,4 +174,32 @@ func removeOptionsFiles(config Config) error {
 		}
 	}
 	return err
+}
+
+var fileNumberPattern = regexp.MustCompile(`\d+`)
+
+// skipFileNumbers makes Pebble continue from a random file number. Nothing but its name ties
+// a table or blob file to a manifest, so a file from another Open must not have the same one.
+// Pebble deletes the temporary file, and uses only higher numbers.
+func skipFileNumbers(config Config) error {
+	const maxSkippedCount = 1 << 36
+	if err := safefile.CreateDirectory(config.FS, config.Directory); err != nil {
+		return err
+	}
+	names, err := config.FS.List(config.Directory)
+	if err != nil {
+		return err
+	}
+	var highest uint64
+	for _, name := range names {
+		if number, err := strconv.ParseUint(fileNumberPattern.FindString(name), 10, 63); err == nil {
+			highest = max(highest, number)
+		}
+	}
+	name := fmt.Sprintf("temporary.%06d.dbtmp", highest+1+rand.Uint64N(maxSkippedCount))
+	file, err := config.FS.Create(config.FS.PathJoin(config.Directory, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }

@@ -97,6 +97,9 @@ func Open(config Config) (*Store, error) {
 	if err := errors.Join(manifest.verifyChecksum(), removeOptionsFiles(config)); err != nil {
 		return nil, err
 	}
+	if err := skipFileNumbers(config); err != nil {
+		return nil, err
+	}
 	filesystem := &pebbleFS{FS: config.FS, config: config}
 	options := &pebble.Options{
 		FS:                 filesystem,
@@ -133,7 +136,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	if err := checkBlobFilesExist(db, config); err != nil {
+	if err := filesystem.checkBlobFiles(db); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return &Store{db: db, manifest: manifest, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil

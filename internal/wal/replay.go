@@ -127,12 +127,27 @@ func (l *Log) locateEntries(older *segment, entryCounts map[*GroupLog]uint64) er
 	}
 	safefile.Prefetch(older.file, 0, older.size)
 	reader, err := newFrameReader(older)
-	for err == nil && reader.offset < older.size {
-		if err = reader.readSyncedFrame(); err == nil {
-			err = scanRecords(reader.payload, older.number, reader.getPayloadOffset(), visit)
+	if err != nil {
+		return err
+	}
+	stamps, checkpoint := stampBook{witnessed: map[uint64]Stamp{}}, wire.NewDecoder(reader.payload)
+	stamps.readCheckpoint(&checkpoint)
+	storedNumber := checkpoint.ReadUvarint()
+	for reader.offset < older.size {
+		if err := reader.readSyncedFrame(); err != nil {
+			return err
+		}
+		if err := scanRecords(reader.payload, older.number, reader.getPayloadOffset(), visit); err != nil {
+			return err
 		}
 	}
-	return err
+	// A copy may have read the file after it was recycled, or from another history of the log.
+	last := Stamp{Epoch: stamps.epochs.GetLast().Epoch, Counter: reader.counter}
+	if storedNumber != uint64(older.number) || !l.ContainsStamp(last) {
+		return fmt.Errorf("%w: the file of segment %d holds segment %d up to %v",
+			safefile.ErrMixedFiles, older.number, storedNumber, last)
+	}
+	return nil
 }
 
 func (l *Log) replayNewestSegment(reader *frameReader) error {
