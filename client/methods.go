@@ -79,3 +79,10 @@ func (c *Client) Init(ctx context.Context, request *lagboundv1.InitRequest) (*la
 func (c *Client) Decommission(ctx context.Context, request *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
 	return call(ctx, c, callPolicy{isLongRunning: true, isMutation: true}, lagboundv1.LagboundClient.Decommission, request)
 }
+
+// Recover continues the shards that have lost a majority of their replicas for good. It is
+// a dry run unless request accepts the loss of data.
+func (c *Client) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	policy := callPolicy{isLongRunning: true, isMutation: request.GetAcceptDataLoss()}
+	return call(ctx, c, policy, lagboundv1.LagboundClient.Recover, request)
+}

@@ -24,7 +24,7 @@ var requiredRoles = map[string]Role{
 	"Put": Write, "Patch": Write, "Delete": Write, "Write": Write,
 	"CreatePurge": Write, "CancelPurge": Write,
 
-	"Verify": Admin, "Init": Admin, "Decommission": Admin,
+	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin,
 	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin,
 	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin,
 }

@@ -134,6 +134,7 @@ func Open(config Config) (*Manager, error) {
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	config.Transport.RegisterService(&peerpb.Cluster_ServiceDesc, &service{manager: m})
+	config.Transport.RegisterService(&peerpb.Recovery_ServiceDesc, &recoveryService{manager: m})
 	return m, nil
 }
 

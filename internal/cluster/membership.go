@@ -125,6 +125,11 @@ func (s *State) HasDeparted(id transport.NodeID) bool {
 	return slices.Contains(s.RetiredNodes, id) || slices.Contains(s.DecommissionedNodes, id)
 }
 
+// WasReplaced reports whether id has departed, and other nodes have all the data that it had.
+func (s *State) WasReplaced(id transport.NodeID) bool {
+	return s.HasDeparted(id) && !slices.Contains(s.LostNodes, id)
+}
+
 // admitNode adds node, or lets it replace deadID, which has the same name. The nodes
 // in downIDs may have lost their disks, so they do not count toward a majority.
 func (s *State) admitNode(node Node, deadID transport.NodeID, downIDs []transport.NodeID) error {
@@ -140,8 +145,7 @@ func (s *State) admitNode(node Node, deadID transport.NodeID, downIDs []transpor
 	case namesake.ID != deadID:
 		return apierror.New(apierror.Unavailable, "another node has just joined under the name %s", node.Name)
 	}
-	s.RetiredNodes = append(s.RetiredNodes, deadID)
-	*namesake = node.inheritFrom(namesake)
+	s.replaceNode(namesake, node)
 	for _, shard := range s.listGroups() {
 		// Retirement makes the old data directory useless, and it may be the only
 		// way to regain this majority.
@@ -150,14 +154,22 @@ func (s *State) admitNode(node Node, deadID transport.NodeID, downIDs []transpor
 				"an empty node cannot replace %s: group %d would keep %d live replicas of %d, which is no majority; start %s on its previous data directory, or start the nodes that are down",
 				node.Name, shard.ID, liveCount, len(shard.Members), node.Name)
 		}
-		if index := slices.Index(shard.Target, deadID); index >= 0 {
-			shard.Target[index] = node.ID
-		}
-		if shard.PreferredLeader == deadID {
-			shard.PreferredLeader = node.ID
-		}
 	}
 	return nil
+}
+
+// replaceNode retires the ID of member, an element of s.Nodes, and gives its placement to successor.
+func (s *State) replaceNode(member *Node, successor Node) {
+	for _, shard := range s.listGroups() {
+		if index := slices.Index(shard.Target, member.ID); index >= 0 {
+			shard.Target[index] = successor.ID
+		}
+		if shard.PreferredLeader == member.ID {
+			shard.PreferredLeader = successor.ID
+		}
+	}
+	s.RetiredNodes = append(s.RetiredNodes, member.ID)
+	*member = successor.inheritFrom(member)
 }
 
 func (s *State) countLiveNodes(ids, downIDs []transport.NodeID) (liveCount int) {

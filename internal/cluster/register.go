@@ -19,7 +19,7 @@ import (
 var registerFormat = safefile.Format{Name: "cluster-register", Version: 1}
 
 // register is the metadata group's state machine. A command is an encoded State,
-// which replaces the value if it has the next version.
+// which replaces the value if it has the next version, or comes from a recovery.
 //
 // A replica may start from any committed state: the log's commands up to that
 // version then fail, and the later ones have their usual effect.
@@ -50,7 +50,7 @@ func (r *register) Apply(commands []multiraft.Entry, applied multiraft.AppliedSt
 		if err != nil {
 			return nil, fmt.Errorf("metadata log index %d: %w", command.Index, err)
 		}
-		if proposal.Version == state.Version+1 {
+		if proposal.canReplace(state.State) {
 			state = proposal
 		}
 	}

@@ -45,6 +45,10 @@ type State struct {
 	DecommissionedNodes []transport.NodeID `json:"decommissioned_nodes,omitempty"`
 	// DecommissionedNames lets a repeated Decommission succeed.
 	DecommissionedNames []string `json:"decommissioned_names,omitempty"`
+	// LostNodes were retired by a recovery. Their disks may hold the only copy of acknowledged writes.
+	LostNodes []transport.NodeID `json:"lost_nodes,omitempty"`
+	// RecoveredVersion is the Version that the last recovery of the metadata group produced.
+	RecoveredVersion uint64 `json:"recovered_version,omitempty"`
 
 	// Metadata is the placement of the metadata group. It has no Range.
 	Metadata Shard `json:"metadata"`
@@ -174,6 +178,7 @@ func (s *State) Clone() *State {
 	clone.RetiredNodes = slices.Clone(s.RetiredNodes)
 	clone.DecommissionedNodes = slices.Clone(s.DecommissionedNodes)
 	clone.DecommissionedNames = slices.Clone(s.DecommissionedNames)
+	clone.LostNodes = slices.Clone(s.LostNodes)
 	clone.Shards = slices.Clone(s.Shards)
 	for _, shard := range clone.listGroups() {
 		shard.Target = slices.Clone(shard.Target)

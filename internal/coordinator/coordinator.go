@@ -33,6 +33,7 @@ type Cluster interface {
 	GetWarnings(map[transport.NodeID]*peerpb.NodeReport) []string
 	Init(context.Context, *lagboundv1.InitRequest) (created bool, err error)
 	Decommission(ctx context.Context, name string) error
+	Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error)
 	PublishAndWait(context.Context) (unconfirmed []cluster.Node)
 }
 

@@ -74,6 +74,10 @@ func (fakeCluster) GetWarnings(nodeReports) []string { return []string{"example 
 
 func (fakeCluster) Init(context.Context, *lagboundv1.InitRequest) (bool, error) { return true, nil }
 
+func (fakeCluster) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	return &lagboundv1.RecoverResponse{}, nil
+}
+
 func (fakeCluster) Decommission(_ context.Context, name string) error {
 	return apierror.New(apierror.NotFound, "name %q names no node", name)
 }

@@ -29,3 +29,12 @@ func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.Deco
 	}
 	return &lagboundv1.DecommissionResponse{}, nil
 }
+
+// Recover continues the shards that have lost their majority.
+func (c *Coordinator) Recover(ctx context.Context, message *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	response, err := c.cluster.Recover(ctx, message)
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return response, nil
+}

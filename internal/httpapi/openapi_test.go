@@ -124,6 +124,10 @@ func (sampleService) Init(context.Context, *lagboundv1.InitRequest) (*lagboundv1
 	return newSample[lagboundv1.InitResponse](), nil
 }
 
+func (sampleService) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	return newSample[lagboundv1.RecoverResponse](), nil
+}
+
 func (sampleService) Decommission(context.Context, *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
 	return newSample[lagboundv1.DecommissionResponse](), nil
 }

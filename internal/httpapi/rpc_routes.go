@@ -38,6 +38,7 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodGet, "/v1/routes", "GetRoutes", parseEmpty[lagboundv1.GetRoutesRequest], service.GetRoutes),
 		newRPCRoute(http.MethodPost, "/v1/init", "Init", newBodyParser(jsonapi.DecodeInitRequest), service.Init),
 		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest), service.Decommission),
+		newRPCRoute(http.MethodPost, "/v1/recover", "Recover", newBodyParser(jsonapi.DecodeRecoverRequest), service.Recover),
 		newRPCRoute(http.MethodPut, indexPath, "AddIndex", parseAddIndex, service.AddIndex),
 		newRPCRoute(http.MethodDelete, indexPath, "DropIndex", parseDropIndex, service.DropIndex),
 		newRPCRoute(http.MethodPut, expiryPath, "SetExpiry", newBodyParser(jsonapi.DecodeSetExpiryRequest), service.SetExpiry),

@@ -80,3 +80,21 @@ func DecodeDecommissionRequest(input Input) (*lagboundv1.DecommissionRequest, er
 		})
 	})
 }
+
+// DecodeRecoverRequest decodes the body that recovers from a lost majority.
+func DecodeRecoverRequest(input Input) (*lagboundv1.RecoverRequest, error) {
+	const maxNameCount = 1000
+	return decode(input, func(d *decoder, request *lagboundv1.RecoverRequest) error {
+		return d.readOptions([]string{"lost_nodes", "accept_data_loss"}, func(key string) (err error) {
+			if key == "accept_data_loss" {
+				request.AcceptDataLoss, err = d.readBool()
+				return err
+			}
+			return d.readArray(maxNameCount, func() error {
+				name, err := d.readString()
+				request.LostNodes = append(request.LostNodes, name)
+				return err
+			})
+		})
+	})
+}

@@ -16,12 +16,17 @@ func (g *Group) ReplaceReplicas(replicaIDs []uint64) {
 
 func (g *Group) avoidsLeadership() bool { return g.host.isDraining.Load() || g.isDiverged.Load() }
 
-// getEffectiveTarget counts a node as retired while its replica is one of replacedIDs.
+// getEffectiveTarget counts a node as retired if it is banned, or while its replica is one of replacedIDs.
 func (g *Group) getEffectiveTarget() target {
 	effective := g.target
 	for _, member := range g.applied.Members {
 		if slices.Contains(g.replacedIDs, member.ReplicaID) {
 			effective.retired = append(slices.Clip(effective.retired), member.Node)
+		}
+	}
+	for _, node := range g.target.nodes {
+		if g.host.IsBanned(node) {
+			effective.retired = append(slices.Clip(effective.retired), node)
 		}
 	}
 	return effective

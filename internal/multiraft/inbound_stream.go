@@ -60,6 +60,9 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 		if inbound.generation != generation {
 			return errHostStopped
 		}
+		if err := h.checkNotBanned(sender); err != nil {
+			return err
+		}
 		inbound.hasNewFrame.Store(true)
 		err := decodeFrame(frame, visitStamp, visit)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/failpoint"
+	"github.com/lagbound/lagbound/internal/transport"
 	"github.com/lagbound/lagbound/internal/wal"
 )
 
@@ -83,7 +84,8 @@ func (h *Host) receiveSnapshot(stream grpc.ServerStream, abort func()) error {
 		return err
 	}
 	// Only a cleanly ended stream is complete.
-	if _, err := io.Copy(io.Discard, reader); err != nil {
+	_, err = io.Copy(io.Discard, reader)
+	if err := cmp.Or(err, h.checkNotBanned(transport.GetStreamSender(stream))); err != nil {
 		staged.Discard()
 		return err
 	}

@@ -103,14 +103,14 @@ func (d *dataDirectory) retireIdentity(reason error) error {
 // left the cluster with the given state. Any other data may be the last copy of a shard.
 func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
 	if stored, err := d.readIdentity(d.fs.PathJoin(path, identityName)); err == nil {
-		return state.HasDeparted(stored.NodeID)
+		return state.WasReplaced(stored.NodeID)
 	}
 	stored, err := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName))
 	if err != nil || stored == nil {
 		return false
 	}
 	previous := stored.FindNodeByName(d.identity.Name)
-	return previous != nil && state.HasDeparted(previous.ID)
+	return previous != nil && state.WasReplaced(previous.ID)
 }
 
 // pruneRetired deletes the data of the earlier identities that state has replaced,

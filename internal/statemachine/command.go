@@ -20,6 +20,7 @@ const (
 	splitKind
 	checksumKind
 	restoreKind
+	recoveryKind
 )
 
 // Header carries the leader's observations, so that all replicas decide alike.
@@ -36,7 +37,7 @@ type Header struct {
 	KeywordsFull, DiskFull bool
 }
 
-// Command is one request in a log entry: *Write, *Purge, *Restore, *Split or *Checksum.
+// Command is one request in a log entry: *Write, *Purge, *Restore, *Recovery, *Split or *Checksum.
 type Command interface {
 	// GetWeight returns the command's admission weight.
 	GetWeight() uint64
@@ -51,7 +52,7 @@ type Command interface {
 // acts on the stored content of the shard at exactly its own index.
 func IsExclusive(command Command) bool {
 	switch command.(type) {
-	case *Split, *Checksum:
+	case *Split, *Recovery, *Checksum:
 		return true
 	default:
 		return false
@@ -122,6 +123,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 			commands = append(commands, readRestore(&decoder))
 		case splitKind:
 			commands = append(commands, readSplit(&decoder))
+		case recoveryKind:
+			commands = append(commands, &Recovery{})
 		case checksumKind:
 			commands = append(commands, &Checksum{ID: decoder.ReadUint64()})
 		default:

@@ -40,9 +40,13 @@ func readSplit(decoder *wire.Decoder) *Split {
 	}
 }
 
+func (s *Split) appliesTo(keyRange record.Range) bool {
+	return s.Range == keyRange && keyRange.First != keyRange.Last
+}
+
 func (s *Split) applyTo(t *transaction) (Result, error) {
 	parent := t.state
-	if s.Range != parent.Range || s.Range.First == s.Range.Last {
+	if !s.appliesTo(parent.Range) {
 		return Result{OutOfRange: true}, nil
 	}
 	halves := s.Range.Divide(2)

@@ -102,3 +102,9 @@ func (t *Transport) interceptStream(service any, stream grpc.ServerStream, _ *gr
 	}
 	return handler(service, stream)
 }
+
+// GetStreamSender returns the node that opened stream.
+func GetStreamSender(stream grpc.ServerStream) NodeID {
+	caller, _ := decodeIdentity(readIdentityHeader(stream.Context())) // interceptStream has verified it.
+	return caller.sender
+}

@@ -3531,6 +3531,193 @@ func (*DecommissionResponse) Descriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
+type RecoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of the nodes whose disks are lost. Every other node must be running.
+	LostNodes []string `protobuf:"bytes,1,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// Gives up the writes that only those nodes had. Without it, the request is a dry run.
+	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *RecoverRequest) GetLostNodes() []string {
+	if x != nil {
+		return x.LostNodes
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+type RecoverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False after a dry run.
+	Recovered bool `protobuf:"varint,1,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The shards without a majority, which may lose acknowledged writes.
+	Shards []*RecoveredShard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The node that the metadata group continues from. Empty if that group has a majority.
+	MetadataSourceNode string `protobuf:"bytes,3,opt,name=metadata_source_node,json=metadataSourceNode,proto3" json:"metadata_source_node,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RecoverResponse) Reset() {
+	*x = RecoverResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverResponse) ProtoMessage() {}
+
+func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
+func (*RecoverResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *RecoverResponse) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
+	}
+	return false
+}
+
+func (x *RecoverResponse) GetShards() []*RecoveredShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetMetadataSourceNode() string {
+	if x != nil {
+		return x.MetadataSourceNode
+	}
+	return ""
+}
+
+type RecoveredShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The node with the most recent surviving replica.
+	SourceNode  string `protobuf:"bytes,2,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
+	RecordCount uint64 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The time since that replica had a leader. Absent if it has had none since its node started.
+	LeaderlessMs  *uint64 `protobuf:"varint,4,opt,name=leaderless_ms,json=leaderlessMs,proto3,oneof" json:"leaderless_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveredShard) Reset() {
+	*x = RecoveredShard{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveredShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveredShard) ProtoMessage() {}
+
+func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
+func (*RecoveredShard) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *RecoveredShard) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecoveredShard) GetSourceNode() string {
+	if x != nil {
+		return x.SourceNode
+	}
+	return ""
+}
+
+func (x *RecoveredShard) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *RecoveredShard) GetLeaderlessMs() uint64 {
+	if x != nil && x.LeaderlessMs != nil {
+		return *x.LeaderlessMs
+	}
+	return 0
+}
+
 type ReadChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From an earlier response. Empty returns, at once, a cursor for the present.
@@ -3547,7 +3734,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3746,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3759,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -3627,7 +3814,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3826,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3839,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -3697,7 +3884,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3896,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3909,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -3759,7 +3946,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3958,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3971,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -3817,7 +4004,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +4016,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +4029,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -3886,7 +4073,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4085,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4098,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -3947,7 +4134,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4146,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4159,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -4000,7 +4187,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4199,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4212,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -4050,7 +4237,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4249,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4262,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 type FinishRestoreRequest struct {
@@ -4089,7 +4276,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4288,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4301,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -4140,7 +4327,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4339,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4352,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -4188,7 +4375,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4387,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4400,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -4248,7 +4435,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4447,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4460,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -4298,7 +4485,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4497,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4510,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 type DropIndexRequest struct {
@@ -4335,7 +4522,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4534,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4547,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -4378,7 +4565,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4577,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4590,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -4423,7 +4610,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4622,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4635,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -4494,7 +4681,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4693,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4706,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Expiry) GetField() string {
@@ -4566,7 +4753,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4765,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4778,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -4609,7 +4796,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4808,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4821,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 type ClearExpiryResponse struct {
@@ -4645,7 +4832,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4844,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4857,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -4953,7 +5140,22 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\acreated\x18\x01 \x01(\bR\acreated\")\n" +
 	"\x13DecommissionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14DecommissionResponse\"\xb4\x01\n" +
+	"\x14DecommissionResponse\"Y\n" +
+	"\x0eRecoverRequest\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x01 \x03(\tR\tlostNodes\x12(\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\x96\x01\n" +
+	"\x0fRecoverResponse\x12\x1c\n" +
+	"\trecovered\x18\x01 \x01(\bR\trecovered\x123\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.lagbound.v1.RecoveredShardR\x06shards\x120\n" +
+	"\x14metadata_source_node\x18\x03 \x01(\tR\x12metadataSourceNode\"\xa0\x01\n" +
+	"\x0eRecoveredShard\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\vsource_node\x18\x02 \x01(\tR\n" +
+	"sourceNode\x12!\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12(\n" +
+	"\rleaderless_ms\x18\x04 \x01(\x04H\x00R\fleaderlessMs\x88\x01\x01B\x10\n" +
+	"\x0e_leaderless_ms\"\xb4\x01\n" +
 	"\x12ReadChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x17\n" +
@@ -5069,7 +5271,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xee\x0e\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xb4\x0f\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -5087,7 +5289,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06Status\x12\x1a.lagbound.v1.StatusRequest\x1a\x1b.lagbound.v1.StatusResponse\x12J\n" +
 	"\tGetRoutes\x12\x1d.lagbound.v1.GetRoutesRequest\x1a\x1e.lagbound.v1.GetRoutesResponse\x12;\n" +
 	"\x04Init\x12\x18.lagbound.v1.InitRequest\x1a\x19.lagbound.v1.InitResponse\x12S\n" +
-	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponse\x12P\n" +
+	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponse\x12D\n" +
+	"\aRecover\x12\x1b.lagbound.v1.RecoverRequest\x1a\x1c.lagbound.v1.RecoverResponse\x12P\n" +
 	"\vReadChanges\x12\x1f.lagbound.v1.ReadChangesRequest\x1a .lagbound.v1.ReadChangesResponse\x12M\n" +
 	"\n" +
 	"ReadBackup\x12\x1e.lagbound.v1.ReadBackupRequest\x1a\x1f.lagbound.v1.ReadBackupResponse\x12S\n" +
@@ -5112,7 +5315,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
 	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
@@ -5170,46 +5373,49 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*InitResponse)(nil),           // 53: lagbound.v1.InitResponse
 	(*DecommissionRequest)(nil),    // 54: lagbound.v1.DecommissionRequest
 	(*DecommissionResponse)(nil),   // 55: lagbound.v1.DecommissionResponse
-	(*ReadChangesRequest)(nil),     // 56: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                 // 57: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),    // 58: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),      // 59: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),     // 60: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),    // 61: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),   // 62: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),  // 63: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil), // 64: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),   // 65: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),  // 66: lagbound.v1.FinishRestoreResponse
-	(*IndexStatus)(nil),            // 67: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),        // 68: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),       // 69: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),       // 70: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),      // 71: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),       // 72: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                 // 73: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),      // 74: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),     // 75: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),    // 76: lagbound.v1.ClearExpiryResponse
-	nil,                            // 77: lagbound.v1.Record.FieldsEntry
-	nil,                            // 78: lagbound.v1.PutRequest.FieldsEntry
-	nil,                            // 79: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                            // 80: lagbound.v1.Operation.FieldsEntry
-	nil,                            // 81: lagbound.v1.QueryRequest.FilterEntry
-	nil,                            // 82: lagbound.v1.CountRequest.FilterEntry
-	nil,                            // 83: lagbound.v1.SearchRequest.FilterEntry
-	nil,                            // 84: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 85: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 86: lagbound.v1.Schema.FieldsEntry
+	(*RecoverRequest)(nil),         // 56: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 57: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),         // 58: lagbound.v1.RecoveredShard
+	(*ReadChangesRequest)(nil),     // 59: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                 // 60: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),    // 61: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),      // 62: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),     // 63: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),    // 64: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),   // 65: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),  // 66: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil), // 67: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),   // 68: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),  // 69: lagbound.v1.FinishRestoreResponse
+	(*IndexStatus)(nil),            // 70: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),        // 71: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),       // 72: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),       // 73: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),      // 74: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),       // 75: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                 // 76: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),      // 77: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),     // 78: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),    // 79: lagbound.v1.ClearExpiryResponse
+	nil,                            // 80: lagbound.v1.Record.FieldsEntry
+	nil,                            // 81: lagbound.v1.PutRequest.FieldsEntry
+	nil,                            // 82: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                            // 83: lagbound.v1.Operation.FieldsEntry
+	nil,                            // 84: lagbound.v1.QueryRequest.FilterEntry
+	nil,                            // 85: lagbound.v1.CountRequest.FilterEntry
+	nil,                            // 86: lagbound.v1.SearchRequest.FilterEntry
+	nil,                            // 87: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                            // 88: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 89: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,  // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
-	77, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	78, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	79, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	80, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	81, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	82, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	9,  // 4: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	1,  // 5: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	80, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	83, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	18, // 7: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	7,  // 8: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	20, // 9: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -5223,104 +5429,107 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	8,  // 17: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
 	8,  // 18: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
 	8,  // 19: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	81, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	84, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	27, // 21: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	2,  // 22: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	9,  // 23: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	82, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	85, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	2,  // 25: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	83, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	86, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	2,  // 27: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	9,  // 28: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	84, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	87, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
 	3,  // 30: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	3,  // 31: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,  // 32: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	85, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	88, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	5,  // 34: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	43, // 35: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	86, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	89, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	3,  // 37: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	42, // 38: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	44, // 39: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
 	45, // 40: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	67, // 41: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	73, // 42: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	70, // 41: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	76, // 42: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
 	46, // 43: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
 	50, // 44: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
 	45, // 45: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	9,  // 46: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	57, // 47: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	9,  // 48: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	45, // 49: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	9,  // 50: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	6,  // 51: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	73, // 52: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	8,  // 53: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 54: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 55: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 56: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	26, // 57: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 58: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 59: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 60: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10, // 61: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	12, // 62: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	14, // 63: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	16, // 64: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	19, // 65: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	22, // 66: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	28, // 67: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	30, // 68: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	32, // 69: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	34, // 70: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	36, // 71: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	38, // 72: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	40, // 73: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	47, // 74: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	49, // 75: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	52, // 76: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	54, // 77: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	56, // 78: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	59, // 79: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	61, // 80: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	63, // 81: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	65, // 82: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	68, // 83: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	70, // 84: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	72, // 85: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	75, // 86: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	11, // 87: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	13, // 88: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	15, // 89: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	17, // 90: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	21, // 91: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	24, // 92: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	29, // 93: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	31, // 94: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	33, // 95: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	35, // 96: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	37, // 97: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	39, // 98: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	41, // 99: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	48, // 100: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	51, // 101: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	53, // 102: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	55, // 103: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	58, // 104: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	60, // 105: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	62, // 106: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	64, // 107: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	66, // 108: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	69, // 109: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	71, // 110: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	74, // 111: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	76, // 112: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	87, // [87:113] is the sub-list for method output_type
-	61, // [61:87] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	58, // 46: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	9,  // 47: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	60, // 48: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	9,  // 49: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	45, // 50: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	9,  // 51: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	6,  // 52: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	76, // 53: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	8,  // 54: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 55: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 56: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 57: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	26, // 58: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 59: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 60: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 61: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10, // 62: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	12, // 63: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	14, // 64: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	16, // 65: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	19, // 66: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	22, // 67: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	28, // 68: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	30, // 69: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	32, // 70: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	34, // 71: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	36, // 72: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	38, // 73: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	40, // 74: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	47, // 75: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	49, // 76: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	52, // 77: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	54, // 78: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	56, // 79: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	59, // 80: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	62, // 81: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	64, // 82: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	66, // 83: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	68, // 84: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	71, // 85: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	73, // 86: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	75, // 87: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	78, // 88: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	11, // 89: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	13, // 90: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	15, // 91: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	17, // 92: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	21, // 93: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	24, // 94: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	29, // 95: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	31, // 96: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	33, // 97: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	35, // 98: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	37, // 99: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	39, // 100: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	41, // 101: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	48, // 102: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	51, // 103: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	53, // 104: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	55, // 105: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	57, // 106: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	61, // 107: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	63, // 108: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	65, // 109: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	67, // 110: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	69, // 111: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	72, // 112: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	74, // 113: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	77, // 114: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	79, // 115: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	89, // [89:116] is the sub-list for method output_type
+	62, // [62:89] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -5339,14 +5548,15 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[11].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[49].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[51].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   80,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

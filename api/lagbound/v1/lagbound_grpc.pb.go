@@ -36,6 +36,7 @@ const (
 	Lagbound_GetRoutes_FullMethodName      = "/lagbound.v1.Lagbound/GetRoutes"
 	Lagbound_Init_FullMethodName           = "/lagbound.v1.Lagbound/Init"
 	Lagbound_Decommission_FullMethodName   = "/lagbound.v1.Lagbound/Decommission"
+	Lagbound_Recover_FullMethodName        = "/lagbound.v1.Lagbound/Recover"
 	Lagbound_ReadChanges_FullMethodName    = "/lagbound.v1.Lagbound/ReadChanges"
 	Lagbound_ReadBackup_FullMethodName     = "/lagbound.v1.Lagbound/ReadBackup"
 	Lagbound_BeginRestore_FullMethodName   = "/lagbound.v1.Lagbound/BeginRestore"
@@ -88,6 +89,8 @@ type LagboundClient interface {
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error)
+	// Recover continues the shards that have lost a majority of their replicas for good.
+	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 	// ReadChanges returns the changes after a cursor, in order for each id.
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
@@ -286,6 +289,16 @@ func (c *lagboundClient) Decommission(ctx context.Context, in *DecommissionReque
 	return out, nil
 }
 
+func (c *lagboundClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverResponse)
+	err := c.cc.Invoke(ctx, Lagbound_Recover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lagboundClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadChangesResponse)
@@ -417,6 +430,8 @@ type LagboundServer interface {
 	Init(context.Context, *InitRequest) (*InitResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error)
+	// Recover continues the shards that have lost a majority of their replicas for good.
+	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	// ReadChanges returns the changes after a cursor, in order for each id.
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
@@ -495,6 +510,9 @@ func (UnimplementedLagboundServer) Init(context.Context, *InitRequest) (*InitRes
 }
 func (UnimplementedLagboundServer) Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decommission not implemented")
+}
+func (UnimplementedLagboundServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedLagboundServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
@@ -850,6 +868,24 @@ func _Lagbound_Decommission_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).Recover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_Recover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).Recover(ctx, req.(*RecoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Lagbound_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadChangesRequest)
 	if err := dec(in); err != nil {
@@ -1086,6 +1122,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Decommission",
 			Handler:    _Lagbound_Decommission_Handler,
+		},
+		{
+			MethodName: "Recover",
+			Handler:    _Lagbound_Recover_Handler,
 		},
 		{
 			MethodName: "ReadChanges",

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+)
+
+type recoverCommand struct {
+	LostNodes      []string `arg:"" help:"The names of all nodes whose disks are lost for good."`
+	AcceptDataLoss bool     `help:"Recover, and give up the writes that only those nodes had. Without it, nothing changes."`
+	clientFlags
+}
+
+func (c *recoverCommand) Run(ctx context.Context, streams *streams) error {
+	request := &lagboundv1.RecoverRequest{LostNodes: c.LostNodes, AcceptDataLoss: c.AcceptDataLoss}
+	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Recover, request)
+	if err != nil {
+		return err
+	}
+	return c.printResponse(streams, response, formatRecovery(response, escapeText(strings.Join(c.LostNodes, ", "))))
+}
+
+func formatRecovery(response *lagboundv1.RecoverResponse, lostNames string) string {
+	var text strings.Builder
+	if len(response.GetShards()) > 0 {
+		var rows table
+		rows.addRow("SHARD", "CONTINUES FROM", "RECORDS", "LAST HAD A LEADER")
+		for _, shard := range response.GetShards() {
+			contact := "before the node started"
+			if shard.LeaderlessMs != nil {
+				contact = fmt.Sprint((time.Duration(shard.GetLeaderlessMs()) * time.Millisecond).Round(time.Second), " ago")
+			}
+			rows.addRow(shard.GetId(), shard.GetSourceNode(), shard.GetRecordCount(), contact)
+		}
+		fmt.Fprintln(&text, rows.String())
+		fmt.Fprintf(&text, "May be lost: acknowledged writes and deletes in these shards that reached only %s.\n", lostNames)
+		fmt.Fprintln(&text, "That is every one since the replica last had a leader, and any that it lagged behind by then.")
+		fmt.Fprintln(&text, "Change feed cursors from before the recovery expire.")
+	}
+	if source := response.GetMetadataSourceNode(); source != "" {
+		fmt.Fprintf(&text, "The metadata continues from %s. Changes to indexes, expiry, purges and members that reached only %s may be lost.\n",
+			escapeText(source), lostNames)
+	}
+	if response.GetRecovered() {
+		fmt.Fprintf(&text, "Recovered. To restore redundancy, start %s on empty directories.\n", lostNames)
+	} else {
+		fmt.Fprintf(&text, "Dry run: nothing changed. Make sure that %s cannot run, and repeat with --accept-data-loss.\n", lostNames)
+	}
+	return text.String()
+}

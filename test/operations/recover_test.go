@@ -1,0 +1,213 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/localcluster"
+)
+
+func buildRecoverArguments(survivor *localcluster.Node, lost []*localcluster.Node, flags ...string) []string {
+	arguments := append([]string{"recover", "--endpoints", survivor.GRPCAddress}, flags...)
+	for _, node := range lost {
+		arguments = append(arguments, node.Name)
+	}
+	return arguments
+}
+
+func (c *testCluster) recoverWithout(survivor *localcluster.Node, lost ...*localcluster.Node) {
+	c.t.Helper()
+	require.Contains(c.t, requireSuccess(c.t, buildRecoverArguments(survivor, lost, "--accept-data-loss")...), "Recovered.")
+}
+
+func (c *testCluster) replaceDisks(nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		require.NoError(c.t, os.RemoveAll(node.DataDirectory))
+		require.NoError(c.t, node.Start())
+	}
+}
+
+// readVersions returns the versions of the records that putRecords created.
+func (c *testCluster) readVersions(prefix string, count int) (versions []uint64) {
+	for i := range count {
+		response, err := c.client.Get(newContext(c.t), &lagboundv1.GetRequest{Id: fmt.Sprint(prefix, i)})
+		require.NoError(c.t, err)
+		versions = append(versions, response.GetRecord().GetVersion())
+	}
+	return versions
+}
+
+func TestRecoverRefusesUnlessAMajorityIsLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 100)
+	requireRefusal := func(expected string, names ...string) {
+		t.Helper()
+		requireFailure(t, expected, append(buildRecoverArguments(c.nodes[0], nil, "--accept-data-loss"), names...)...)
+	}
+	requireRefusal(`no node called "n9"`, "n9")
+	requireRefusal("running with their data: n1", "n1")
+	requireRefusal("running with their data: n2, n3", "n2", "n3")
+	c.nodes[2].Kill()
+	requireRefusal("running with their data: n2", "n2", "n3")
+	requireRefusal("nothing to recover", "n3")
+	c.nodes[1].Kill()
+	requireRefusal("but n2 did not", "n3")
+
+	output := requireSuccess(t, buildRecoverArguments(c.nodes[0], c.nodes[1:])...)
+	require.Regexp(t, `(?s)1 +n1 +\d+ .*May be lost.*metadata continues from n1.*Dry run`, output)
+	status, body := c.sendRequest(http.MethodPost, "http://"+c.nodes[0].HTTPAddress+"/v1/recover", "", `{"lost_nodes": ["n2", "n3"]}`)
+	require.Equal(t, http.StatusOK, status, body)
+	require.Contains(t, body, `"recovered":false`)
+
+	for _, node := range c.nodes[1:] {
+		require.NoError(t, node.Start())
+	}
+	c.requireHealthy(100)
+	for _, node := range c.nodes {
+		require.Empty(t, listRetired(t, node, "*"))
+	}
+}
+
+func TestRecoverFromALaggingSurvivorRetiresNodesThatReturn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	c.putRecords("a", 100)
+	c.requireHealthy(100)
+	readChanges := func(cursor string) (*lagboundv1.ReadChangesResponse, error) {
+		return c.client.ReadChanges(newContext(t), &lagboundv1.ReadChangesRequest{Cursor: cursor})
+	}
+	getCursor := func() string {
+		response, err := readChanges("")
+		require.NoError(t, err)
+		return response.GetCursor()
+	}
+	cursorBeforeLoss := getCursor()
+	survivor.Kill()
+	c.putRecords("a", 100)
+	c.putRecords("lost", 50)
+	lostVersions, cursorAfterLoss := c.readVersions("a", 100), getCursor()
+	for _, node := range lost {
+		node.Kill()
+	}
+	require.NoError(t, survivor.Start())
+	waitForLog(t, survivor, "(?s)msg=started.*msg=started")
+	c.recoverWithout(survivor, lost...)
+
+	requireExpiredCursors := func() {
+		for _, cursor := range []string{cursorBeforeLoss, cursorAfterLoss} {
+			_, err := readChanges(cursor)
+			require.ErrorContains(t, err, "CURSOR_EXPIRED")
+		}
+	}
+	requireExpiredCursors()
+	cursorAfterRecovery := getCursor()
+	c.putRecords("a", 100)
+	for i, version := range c.readVersions("a", 100) {
+		require.Greater(t, version, lostVersions[i])
+	}
+	c.putRecords("b", 300)
+
+	for _, node := range lost {
+		require.NoError(t, node.Start())
+	}
+	c.requireHealthy(400)
+	for _, node := range lost {
+		require.Len(t, listRetired(t, node, "store"), 1, "the only copy of the lost writes is kept")
+	}
+	requireExpiredCursors()
+	survivor.Kill()
+	c.putRecords("c", 50)
+	changeCount := 0
+	waitUntil(t, func(t *assert.CollectT) {
+		response, err := readChanges(cursorAfterRecovery)
+		require.NoError(t, err)
+		cursorAfterRecovery, changeCount = response.GetCursor(), changeCount+len(response.GetChanges())
+		require.Equal(t, 450, changeCount)
+	})
+}
+
+func TestRecoverAdmitsWaitingEmptyNodesAndCanRecur(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	for round, survivor := range c.nodes[:2] {
+		c.putRecords(survivor.Name+"-", 100)
+		c.requireHealthy(100 * (round + 1))
+		lost := []*localcluster.Node{c.nodes[1-round], c.nodes[2]}
+		c.replaceDisks(lost...)
+		c.recoverWithout(survivor, lost...)
+		c.requireHealthy(100 * (round + 1))
+	}
+}
+
+func TestRecoverRetiresPausedNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 100)
+	c.requireHealthy(100)
+	for _, node := range c.nodes[1:] {
+		require.NoError(t, node.Signal(syscall.SIGSTOP))
+	}
+	c.recoverWithout(c.nodes[0], c.nodes[1:]...)
+	for _, node := range c.nodes[1:] {
+		require.NoError(t, node.Signal(syscall.SIGCONT))
+	}
+	for _, node := range c.nodes[1:] {
+		waitForLog(t, node, "is set aside")
+	}
+	c.putRecords("b", 100)
+	c.requireHealthy(200)
+}
+
+func TestRecoverFromACopiedDirectory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 100)
+	c.requireHealthy(100)
+	c.Kill()
+	survivor := c.nodes[0]
+	require.NoError(t, os.Rename(survivor.DataDirectory, survivor.DataDirectory+".original"))
+	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(survivor.DataDirectory+".original")))
+	require.NoError(t, survivor.Start())
+	waitForLog(t, survivor, "(?s)msg=started.*msg=started")
+	c.recoverWithout(survivor, c.nodes[1:]...)
+	c.replaceDisks(c.nodes[1:]...)
+	c.requireHealthy(100)
+}
+
+func TestRecoverInALargerClusterRebuildsOnTheOtherNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 5})
+	c.putRecords("a", 500)
+	// Verification waits until every replica has the records.
+	requireSuccess(t, "verify", "--endpoints", c.nodes[0].GRPCAddress)
+	status, err := c.client.Status(newContext(t), &lagboundv1.StatusRequest{})
+	require.NoError(t, err)
+	replicas := status.GetShards()[0].GetReplicas()
+	var lost []*localcluster.Node
+	var survivor *localcluster.Node
+	for _, node := range c.nodes {
+		if node.Name == replicas[0].GetNode() || node.Name == replicas[1].GetNode() {
+			node.Kill()
+			lost = append(lost, node)
+		} else {
+			survivor = node
+		}
+	}
+	c.recoverWithout(survivor, lost...)
+	for _, node := range lost {
+		requireSuccess(t, "decommission", "--endpoints", survivor.GRPCAddress, "--timeout", "1m", node.Name)
+	}
+	c.requireHealthy(500)
+}
