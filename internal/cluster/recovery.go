@@ -61,7 +61,7 @@ func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverReques
 func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
 	r := &recovery{manager: m, state: m.GetState()}
 	if r.state == nil {
-		return nil, apierror.New(apierror.Unavailable, "node %s is in no cluster; send the request to a surviving node", m.config.Self.Name)
+		return nil, newUninitializedError()
 	}
 	if len(lostNames) == 0 || len(lostNames) > maxNodeCount {
 		return nil, apierror.New(apierror.InvalidArgument, "lost_nodes has %d names, expected 1 to %d", len(lostNames), maxNodeCount)

@@ -157,24 +157,33 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 	}
 	var page *peerpb.ScanChangesResponse
 	router := r.coordinator.router
-	failures := router.CallAnyReplica(ctx, table.FindShard(position.Range.First), changeScanTimeout, func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
+	shard, expiredVoterCount := table.FindShard(position.Range.First), 0
+	failures := router.CallAnyReplica(ctx, shard, changeScanTimeout, func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
 		page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
+		if refusal := page.GetRefusal(); refusal != nil && isExpired(routing.GetRefusalError(refusal)) && slices.Contains(shard.Voters, node) {
+			expiredVoterCount++
+		}
 		return page.GetRefusal(), err
 	})
 	if failures == nil {
 		return page, nil
 	}
+	if expiredVoterCount > 0 && expiredVoterCount == len(shard.Voters) {
+		// The other nodes are only due to get a copy of a voter's changes, and may be down for good.
+		failures = slices.DeleteFunc(failures, func(failure *apierror.Error) bool { return !isExpired(failure) })
+	}
 	return nil, selectChangeFailure(failures)
 }
 
+func isExpired(failure *apierror.Error) bool { return failure.Code == apierror.CursorExpired }
+
 // selectChangeFailure returns CursorExpired only if every replica did.
 func selectChangeFailure(failures []*apierror.Error) *apierror.Error {
-	isExpired := func(failure *apierror.Error) bool { return failure.Code == apierror.CursorExpired }
 	others := slices.DeleteFunc(slices.Clone(failures), isExpired)
 	switch len(others) {
 	case 0:
-		return apierror.New(apierror.CursorExpired, "the changes after the cursor are past retention (--change-retention, --change-retention-size) on every replica: "+
-			"get a new cursor, then read all records again")
+		return apierror.New(apierror.CursorExpired, "the changes after the cursor are past retention (--change-retention, --change-retention-size) on every replica, "+
+			"or precede a recovery: get a new cursor, then read all records again")
 	case len(failures):
 		return others[0]
 	default:

@@ -32,6 +32,10 @@ func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.Deco
 
 // Recover continues the shards that have lost their majority.
 func (c *Coordinator) Recover(ctx context.Context, message *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	if c.router.GetTable() == nil {
+		return nil, apierror.New(apierror.Unavailable,
+			"this node is not in an initialized cluster: send the request to a surviving node, and do not run `lagbound init`")
+	}
 	response, err := c.cluster.Recover(ctx, message)
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
