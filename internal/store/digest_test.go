@@ -39,10 +39,12 @@ func (h *shardHistory) computeExpectedDigest(t *testing.T, index uint64) Digest 
 	return digest
 }
 
-func openStoreWithSteps(t *testing.T, stepCount uint64) (*Store, *shardHistory) {
+const filledStepCount = 50
+
+func openFilledStore(t *testing.T) (*Store, *shardHistory) {
 	opened, history := openTestStore(t, vfs.NewMem()), newShardHistory(1, 1, record.FullRange)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	history.commitSteps(t, opened, 0, stepCount)
+	history.commitSteps(t, opened, 0, filledStepCount)
 	return opened, history
 }
 
@@ -69,12 +71,12 @@ func TestDigestFollowsCommitsCleaningAndRestarts(t *testing.T) {
 
 func TestStaleScanDoesNotChangeTheDigest(t *testing.T) {
 	t.Run("another scan", func(t *testing.T) {
-		opened, history := openStoreWithSteps(t, 50)
+		opened, history := openFilledStore(t)
 		digest := recomputeDigest(t, opened, 1, func() { recomputeDigest(t, opened, 1, nil) })
-		require.Equal(t, history.computeExpectedDigest(t, 50), digest)
+		require.Equal(t, history.computeExpectedDigest(t, filledStepCount), digest)
 	})
 	t.Run("install", func(t *testing.T) {
-		opened, history := openStoreWithSteps(t, 50)
+		opened, history := openFilledStore(t)
 		require.NoError(t, opened.SetDiverged(1, true))
 		digest := recomputeDigest(t, opened, 1, func() {
 			require.NoError(t, stageSnapshot(t, opened, history.encodeSnapshot(t, 80)).Install())
@@ -82,7 +84,7 @@ func TestStaleScanDoesNotChangeTheDigest(t *testing.T) {
 		require.Equal(t, history.computeExpectedDigest(t, 80), digest)
 	})
 	t.Run("split", func(t *testing.T) {
-		opened, history := openStoreWithSteps(t, 50)
+		opened, history := openFilledStore(t)
 		require.NoError(t, opened.SetDiverged(1, true))
 		digest := recomputeDigest(t, opened, 1, func() {
 			halves, batch := record.FullRange.Divide(2), opened.NewBatch()
@@ -95,12 +97,12 @@ func TestStaleScanDoesNotChangeTheDigest(t *testing.T) {
 		require.Equal(t, Digest{IsDiverged: true}, digest)
 		require.Equal(t, Digest{IsDiverged: true}, getStoredDigest(opened, 2))
 		lower, upper := recomputeDigest(t, opened, 1, nil), recomputeDigest(t, opened, 2, nil)
-		require.Equal(t, history.computeExpectedDigest(t, 50).Sum, lower.Sum+upper.Sum)
+		require.Equal(t, history.computeExpectedDigest(t, filledStepCount).Sum, lower.Sum+upper.Sum)
 	})
 }
 
 func TestSnapshotCorrectsAWrongDigest(t *testing.T) {
-	opened, _ := openStoreWithSteps(t, 50)
+	opened, _ := openFilledStore(t)
 	before, batch := recomputeDigest(t, opened, 1, nil), opened.NewBatch()
 	batch.SetRecord(record.NewKey("outside the digest"), &record.Record{})
 	require.NoError(t, batch.Commit())
