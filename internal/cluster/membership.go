@@ -26,6 +26,7 @@ func newDescriptor(node Node) *peerpb.NodeDescriptor {
 	return &peerpb.NodeDescriptor{
 		Id: uint64(node.ID), Name: node.Name, Zone: node.Zone, MemoryLimit: node.MemoryLimit,
 		PeerAddress: node.PeerAddress, GrpcAddress: node.GRPCAddress, HttpAddress: node.HTTPAddress,
+		EntryVersion: node.EntryVersion,
 	}
 }
 
@@ -33,6 +34,7 @@ func newNode(descriptor *peerpb.NodeDescriptor) Node {
 	return Node{
 		ID: transport.NodeID(descriptor.GetId()), Name: descriptor.GetName(), Zone: descriptor.GetZone(), MemoryLimit: descriptor.GetMemoryLimit(),
 		PeerAddress: descriptor.GetPeerAddress(), GRPCAddress: descriptor.GetGrpcAddress(), HTTPAddress: descriptor.GetHttpAddress(),
+		EntryVersion: descriptor.GetEntryVersion(),
 	}
 }
 
@@ -181,8 +183,8 @@ func (s *State) countLiveNodes(ids, downIDs []transport.NodeID) (liveCount int) 
 	return liveCount
 }
 
-// runDescriptorLoop records this node's addresses, name, zone and memory limit
-// if they changed in a restart.
+// runDescriptorLoop records this node's addresses, name, zone, memory limit and
+// entry version if they changed in a restart.
 func (m *Manager) runDescriptorLoop() {
 	self := m.config.Self
 	isOutdated := func(state *State) bool {
