@@ -2180,9 +2180,10 @@ func (x *SearchResponse) GetMissingShards() []uint64 {
 }
 
 type CreatePurgeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Filter        map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On expires_at or the scheduled expiry field, a range that has no lower bound and includes 1 starts at 1.
+	Filter        map[string]*Condition `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	DryRun        bool                  `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4602,7 +4603,8 @@ type SetExpiryRequest struct {
 	// A UTC time such as "03:30".
 	DailyAt string `protobuf:"bytes,3,opt,name=daily_at,json=dailyAt,proto3" json:"daily_at,omitempty"`
 	// Without this, a field other than the scheduled one is INVALID_ARGUMENT if more
-	// than half of its positive values have passed already.
+	// than half of its positive values have passed already. Such values that are loaded
+	// later suspend the schedule.
 	AllowExpiredMajority bool `protobuf:"varint,4,opt,name=allow_expired_majority,json=allowExpiredMajority,proto3" json:"allow_expired_majority,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

@@ -98,6 +98,7 @@ type LagboundClient interface {
 	// BeginRestore reserves an empty cluster for one backup, and refuses other writes.
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
 	// RestoreRecords creates those of the records that are absent, with their versions.
+	// A version that is not above all those that the cluster gave out before the restore is raised.
 	RestoreRecords(ctx context.Context, in *RestoreRecordsRequest, opts ...grpc.CallOption) (*RestoreRecordsResponse, error)
 	// FinishRestore opens the cluster for writes.
 	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error)
@@ -439,6 +440,7 @@ type LagboundServer interface {
 	// BeginRestore reserves an empty cluster for one backup, and refuses other writes.
 	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
 	// RestoreRecords creates those of the records that are absent, with their versions.
+	// A version that is not above all those that the cluster gave out before the restore is raised.
 	RestoreRecords(context.Context, *RestoreRecordsRequest) (*RestoreRecordsResponse, error)
 	// FinishRestore opens the cluster for writes.
 	FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error)
