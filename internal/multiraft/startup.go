@@ -79,6 +79,10 @@ func (h *Host) completeStartupCheck() {
 
 // checkHandshake compares what node knows about this node with the local log.
 func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
+	// A recovery has given up whatever only a banned node remembers.
+	if err := h.checkNotBanned(node); err != nil {
+		return err
+	}
 	if !h.log.ContainsStamp(reply.witnessed) {
 		err := fmt.Errorf("%w: node %s saw sync counter %d of epoch %016x, which the local log does not contain",
 			ErrStaleDisk, node, reply.witnessed.Counter, reply.witnessed.Epoch)

@@ -170,20 +170,30 @@ func TestRecoverRetiresPausedNodes(t *testing.T) {
 	c.requireHealthy(200)
 }
 
-func TestRecoverFromACopiedDirectory(t *testing.T) {
+func TestRecoverFromAnOldCopyIgnoresLostWitnesses(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	survivor, olderCopy := c.nodes[0], t.TempDir()
 	c.putRecords("a", 100)
 	c.requireHealthy(100)
-	c.Kill()
-	survivor := c.nodes[0]
-	require.NoError(t, os.Rename(survivor.DataDirectory, survivor.DataDirectory+".original"))
-	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(survivor.DataDirectory+".original")))
+	require.NoError(t, survivor.Stop(newContext(t)))
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(survivor.DataDirectory)))
 	require.NoError(t, survivor.Start())
-	waitForLog(t, survivor, "(?s)msg=started.*msg=started")
+	c.putRecords("lost", 100)
+	c.requireHealthy(200)
+	c.Kill()
+
+	require.NoError(t, os.RemoveAll(survivor.DataDirectory))
+	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(olderCopy)))
+	require.NoError(t, survivor.Start())
 	c.recoverWithout(survivor, c.nodes[1:]...)
-	c.replaceDisks(c.nodes[1:]...)
-	c.requireHealthy(100)
+	c.putRecords("b", 50)
+	// These nodes could prove that the survivor's directory is out of date.
+	for _, node := range c.nodes[1:] {
+		require.NoError(t, node.Start())
+	}
+	c.requireHealthy(150)
+	require.Empty(t, listRetired(t, survivor, "*"))
 }
 
 func TestRecoverInALargerClusterRebuildsOnTheOtherNodes(t *testing.T) {

@@ -1,0 +1,74 @@
+package faults
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+// In these tests a survivor has every acknowledged write, so the history check allows no loss.
+
+func (n *testNode) recoverWithout(ctx context.Context, lost []*testNode) error {
+	request := &lagboundv1.RecoverRequest{AcceptDataLoss: true}
+	for _, node := range lost {
+		request.LostNodes = append(request.LostNodes, node.Name)
+	}
+	response, err := n.client.Service.Recover(ctx, request)
+	n.cluster.logEvent("recover at %s: %v, error %v", n, response, err)
+	return err
+}
+
+// recoverAndConverge starts the lost nodes on their old directories after the recovery.
+func (c *testCluster) recoverAndConverge(coordinator *testNode, lost []*testNode) {
+	c.waitUntil("the recovery succeeds", func(ctx context.Context) error { return coordinator.recoverWithout(ctx, lost) })
+	c.write(c.getNodes(lost...), generatePuts(5000, 100)...)
+	forEach(lost, (*testNode).start)
+	c.waitUntilRepaired()
+	c.converge()
+}
+
+func TestRecoveryResumesAfterACrash(t *testing.T) {
+	t.Parallel()
+	for i, failpoint := range []string{"recover/after-ban", "recover/after-force", "recover/before-metadata"} {
+		t.Run(failpoint, func(t *testing.T) {
+			c, nodes := startScenario(t, clusterConfig{seed: uint64(7100 + i)})
+			survivor, lost := nodes[0], nodes[1:]
+			c.write(nodes, generatePuts(100, 300)...)
+			c.waitUntilIndexed()
+			forEach(lost, (*testNode).kill)
+			hasFired := survivor.arm(faultinject.Trigger{Failpoint: failpoint})
+			require.Error(t, survivor.recoverWithout(t.Context(), lost))
+			require.True(t, hasFired())
+			survivor.restartAfterCrash(hasFired)
+			c.recoverAndConverge(survivor, lost)
+		})
+	}
+}
+
+func TestRecoveryContinuesFromTheBestOfTwoSurvivors(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 7110, nodeCount: 5, replicaCount: 5})
+	lagging, lost := nodes[0], nodes[2:]
+	lagging.kill()
+	lost[0].kill()
+	// Each of these writes needs all three running nodes.
+	c.write(c.getNodes(lagging, lost[0]), generatePuts(100, 300)...)
+	forEach(lost[1:], (*testNode).kill)
+	lagging.start()
+	c.recoverAndConverge(lagging, lost)
+}
+
+func TestRecoveryDuringASplit(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 7120, shardCount: 1})
+	c.write(nodes, generatePuts(100, 300)...)
+	forEach(nodes, func(node *testNode) { node.inject(faultinject.Faults{PausedFailpoint: "split/before-flush"}) })
+	joined := c.startNewNode()
+	c.waitUntilFired(func() bool { return faultinject.HasPaused(nodes[0].controlDirectory) })
+	forEach(nodes, (*testNode).kill)
+	forEach(nodes, (*testNode).heal)
+	nodes[0].start()
+	c.recoverAndConverge(joined, nodes[1:])
+}
