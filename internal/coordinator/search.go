@@ -97,11 +97,13 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 		return r.compareRanks(last, frontier) <= 0
 	}
 	maxReadCount := maxRerankFactor * r.rerankCount
-	if r.isStillImproving(progress) {
+	excess, lowError := float64(last.distance)-float64(frontier.distance), progress.distanceErrors[1]
+	// The candidates with the lowest errors come last, so a large error needs a margin.
+	isUnresolved := last.distance > 0 && lowError < -distanceTolerance*float64(last.distance) && excess > 2*lowError
+	if isUnresolved || r.isStillImproving(progress) {
 		return progress.readCount >= maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, hnsw.DefaultEf)
 	}
-	excess := float64(last.distance) - float64(frontier.distance)
-	return excess <= min(progress.distanceErrors[1], distanceTolerance*math.Abs(float64(frontier.distance))) ||
+	return excess <= min(lowError, distanceTolerance*math.Abs(float64(frontier.distance))) ||
 		progress.readCount >= maxReadCount
 }
 

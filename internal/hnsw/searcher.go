@@ -73,14 +73,18 @@ func (s *Searcher) Release() {
 //
 // If accept is not nil, it filters a batch of slots in place and returns the
 // remainder. Rejected slots and tombstones are traversed. If maxVisits is not 0,
-// Search stops after about that many distance computations, or in a large deleted
-// region, and returns what it has, with complete false. A search that needs more
-// than 400 KiB of scratch memory waits until the previous such Searcher is released.
+// Search stops after about that many distance computations, in a large deleted region, or
+// at once for a query that is orthogonal to nearly all slots, and returns what it has,
+// with complete false. A search that needs more than 400 KiB of scratch memory waits
+// until the previous such Searcher is released.
 func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32) []uint32, maxVisits int) (neighbors []Neighbor, complete bool) {
 	t, width := &s.traversal, s.getWidth(s.widthIndex)
 	t.nearestLive = noCandidate
 	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
 		return results, true
+	}
+	if maxVisits != 0 && s.effort == 1 && s.isQueryOrthogonal() {
+		return results, false
 	}
 	plan := searchPlan{query: &s.query, upperWidth: width.upper, width: max(ef, width.base, s.minEf), accept: accept, remainingVisits: maxVisits}
 	if maxVisits != 0 {

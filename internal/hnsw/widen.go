@@ -36,6 +36,13 @@ const (
 	veryLowContrast, veryLowContrastFactor = 1.1, 8
 )
 
+const (
+	// scatteredWidth is the beam for results that are not each other's neighbors.
+	scatteredWidth = 2048
+	// maxFlatSpread is the relative difference up to which dot products count as nearly equal.
+	maxFlatSpread = 0.01
+)
+
 // DefaultEf is the beam width for which the constants of this file are tuned.
 const DefaultEf = 64
 
@@ -56,22 +63,23 @@ func (s *Searcher) getWidth(index int) searchWidth {
 	return searchWidth{upper: max(minUpperWidth, int(s.effort*float32(width.upper))), base: int(s.effort * float32(width.base))}
 }
 
-// Widen reports whether the last Search should be repeated because the query is sparse,
-// or it found nothing near the query, or only slots at nearly equal distances. If so, the
-// searcher uses wider beams from now on.
+// Widen reports whether the last Search should be repeated because it found nothing
+// near the query, scattered slots, or only slots at nearly equal distances. If so,
+// the searcher uses wider beams from now on.
 func (s *Searcher) Widen() bool {
 	const widestIndex = len(searchWidths) - 1
 	t := &s.traversal
-	if s.widthIndex < widestIndex && s.query.IsSparse() {
-		// Each nonzero component has its own neighbors, and the slots between those are all equally far.
-		s.widthIndex = widestIndex
-		return true
-	}
 	if s.widthIndex == widestIndex {
 		return false
 	}
-	isDot := t.graph.config.Metric == vector.Dot
-	if !isDot && t.nearestLive != noCandidate && t.isDistant(t.nearestLive) && !s.isOutlierSettled() {
+	if s.areResultsScattered() {
+		s.widthIndex, s.minEf = widestIndex, int(s.effort*scatteredWidth)
+		return true
+	}
+	if t.graph.config.Metric == vector.Dot {
+		return false
+	}
+	if t.nearestLive != noCandidate && t.isDistant(t.nearestLive) && !s.isOutlierSettled() {
 		s.widthIndex++
 		return true
 	}
@@ -80,6 +88,23 @@ func (s *Searcher) Widen() bool {
 	}
 	s.minEf = min(s.computeEfFactor()*t.width, searchWidths[widestIndex].base)
 	return s.minEf > t.width
+}
+
+// areResultsScattered reports whether the nearest slots are unlikely to be each other's neighbors.
+func (s *Searcher) areResultsScattered() bool {
+	// Each component of a sparse query has its own neighbors.
+	if s.query.IsSparse() {
+		return true
+	}
+	g, items := s.traversal.graph, s.traversal.beam.items
+	if g.config.Metric != vector.Dot || len(items) < max(s.traversal.width, DefaultEf) {
+		return false
+	}
+	// The largest dot products lie at the edges of many clusters if the data shares a large
+	// offset, which makes them nearly equal, or if no slot has the query's direction.
+	first, last := items[0].getDistance(), items[len(items)-1].getDistance()
+	return last-first < maxFlatSpread*max(first, -first) ||
+		s.effort*g.codes.ComputeCosineDistance(&s.query, items[0].getSlot()) > maxOutlierRatio
 }
 
 // WidenFully selects the widest upper beams, whatever the limit on the effort, and
@@ -93,13 +118,7 @@ func (s *Searcher) computeEfFactor() int {
 	if s.traversal.nearestLive == noCandidate || len(items) < s.traversal.width {
 		return 1
 	}
-	far, near := items[len(items)-1].getDistance(), items[(len(items)-1)/8].getDistance()
-	if g := s.traversal.graph; g.config.Metric == vector.Dot {
-		// For slots as long as the nearest, this makes the distances proportional to cosine distances.
-		offset := g.codes.MultiplyNorms(&s.query, items[0].getSlot())
-		far, near = far+offset, max(0, near+offset)
-	}
-	switch contrast := s.traversal.computeSquaredRatio(far, near); {
+	switch contrast := s.traversal.computeSquaredRatio(items[len(items)-1].getDistance(), items[(len(items)-1)/8].getDistance()); {
 	case contrast < 1+s.effort*(veryLowContrast-1):
 		return veryLowContrastFactor
 	case contrast < 1+s.effort*(lowContrast-1):
@@ -132,14 +151,31 @@ func (s *Searcher) isOutlierSettled() bool {
 	return (s.previousMarker == previous || s.effort < 1) && t.isNearData(t.nearestLive)
 }
 
-// isNearData reports whether item is far nearer than the median slot.
-func (t *traversal) isNearData(item candidate) bool {
+// sampleSlots returns up to outlierSampleSize evenly spaced live slots.
+func (t *traversal) sampleSlots() []uint32 {
 	slots, slotCount := t.scratch.offered[:0], t.graph.slots.getCount()
 	for i := range outlierSampleSize {
 		if slot := uint32(i * slotCount / outlierSampleSize); t.graph.IsLive(slot) {
 			slots = append(slots, slot)
 		}
 	}
+	return slots
+}
+
+// isQueryOrthogonal reports whether the query is sparse and shares no dimension with
+// nearly any slot. Their distances then give a traversal no direction.
+func (s *Searcher) isQueryOrthogonal() bool {
+	if !s.query.IsSparse() {
+		return false
+	}
+	t := &s.traversal
+	slots := t.sampleSlots()
+	return 8*t.graph.codes.CountOrthogonal(&s.query, slots, t.scratch.distances[:]) > 7*len(slots)
+}
+
+// isNearData reports whether item is far nearer than the median slot.
+func (t *traversal) isNearData(item candidate) bool {
+	slots := t.sampleSlots()
 	distances := t.computeDistances(slots)
 	slices.Sort(distances)
 	return len(slots) > 0 && t.computeSquaredRatio(item.getDistance(), distances[len(slots)/2]) <= maxOutlierRatio

@@ -51,7 +51,7 @@ func (x *Index) NewCheckpointWriter() *CheckpointWriter {
 
 // AppendSlice appends the next part of the checkpoint to buffer and reports
 // whether it was the last. The part exceeds maxBytes by at most one row or slot
-// and a field list. It is a writer method of the index, which must be open.
+// and a field list or the graph's centers. It is a writer method of the index, which must be open.
 func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, done bool) {
 	if w.graph != nil {
 		return w.graph.AppendSlice(buffer, maxBytes)

@@ -48,19 +48,22 @@ func (t *CodeTable) getCenter(id uint8) []float32 {
 	return t.centers.Items[int(id)*t.dimensions:][:t.dimensions]
 }
 
-// measureSteps returns the root mean square of a - b in units of step, or infinity as soon
-// as it is known to reach maxSteps.
+// measureSteps returns the root mean square of the nonzero components of a - b in units
+// of step, or infinity as soon as it is known to reach maxSteps.
 func measureSteps(a, b []float32, step float32, maxSteps float64) float64 {
-	unit := float64(len(a)) * float64(step) * float64(step)
-	sum, limit := 0.0, maxSteps*maxSteps*unit
+	unit := float64(step) * float64(step)
+	sum, count, limit := 0.0, 0, maxSteps*maxSteps*unit*float64(len(a))
 	for i, value := range a {
 		difference := float64(value) - float64(b[i])
 		sum += difference * difference
 		if sum >= limit {
 			return math.Inf(1)
 		}
+		if difference != 0 {
+			count++
+		}
 	}
-	return math.Sqrt(sum / unit)
+	return math.Sqrt(sum / (unit * float64(max(1, count))))
 }
 
 // isUnresolved reports whether a and b differ by too little for a code with the given step.
@@ -109,7 +112,7 @@ func (t *CodeTable) ObserveEmbedding(embedding []float32) {
 	}
 	// Each center needs a higher share of the votes, so occasional near-duplicates cannot use them up.
 	e.voteCount++
-	isElected := e.voteCount > votingPeriod/2*nextID*nextID/(limit*limit)
+	isElected := float64(e.voteCount) > votingPeriod/2*math.Pow(float64(nextID)/float64(limit), 4)
 	if isElected && isDecodable(findLargestBits(values)) && t.growCenters() == nil {
 		copy(t.getCenter(uint8(nextID)), values)
 		t.lastCenterID.Store(uint32(nextID))

@@ -60,12 +60,12 @@ func (t *CodeTable) getStep(code *Code) float32 {
 	return min(code.scale, (1-roundingMargin)*math.MaxFloat32) / maxComponent
 }
 
-// MultiplyNorms returns the dot product that query and slot would have if they were parallel.
-func (t *CodeTable) MultiplyNorms(query *Query, slot uint32) float32 {
+// ComputeCosineDistance returns the approximate cosine distance from query to slot, whatever the metric.
+func (t *CodeTable) ComputeCosineDistance(query *Query, slot uint32) float32 {
 	buffers := t.acquireBuffers()
 	defer t.buffers.Put(buffers)
 	t.DecodeSlot(slot, buffers.target)
-	return clampToFloat32(computeNorm(query.embedding) * computeNorm(buffers.target))
+	return ComputeDistance(Cosine, query.embedding, buffers.target)
 }
 
 // measureExtendedSlots replaces the result of each of slots that has an extended
