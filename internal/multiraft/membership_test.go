@@ -110,3 +110,26 @@ func TestPlannerReachesTargetWithoutLosingItsMajority(t *testing.T) {
 		}
 	})
 }
+
+func TestCommandWithOutdatedMembersIsDropped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.write("first")
+	g := c.getGroup(1)
+	original, results := g.GetStatus(), make(chan error, 1)
+	reportResult := func(_ any, err error) { results <- err }
+
+	g.run(func() {
+		learner := Member{ReplicaID: original.NextReplicaID, Node: 2}
+		g.takeStep(step{change: newMembershipChange(raftpb.ConfChangeAddLearnerNode, learner)}, 0)
+		reportResult(nil, g.appendProposal([]byte("during the change"), original.Members, func(any, error) {}))
+	})
+	require.ErrorIs(t, <-results, ErrDropped)
+
+	c.waitUntil("the learner is a member", func() bool { return len(g.GetStatus().Members) == 2 })
+	g.ProposeWithMembers([]byte("after the change"), original.Members, reportResult)
+	require.ErrorIs(t, <-results, ErrDropped)
+	g.ProposeWithMembers([]byte("current"), g.GetStatus().Members, reportResult)
+	require.NoError(t, <-results)
+	require.Equal(t, []string{"first", "current"}, c.read(1))
+}

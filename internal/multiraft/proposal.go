@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,8 +15,9 @@ import (
 const proposalGraceTicks = 2 * electionTicks
 
 var (
-	errTransferring = fmt.Errorf("%w: the leadership is being transferred", ErrDropped)
-	errOverwritten  = fmt.Errorf("%w: another leader replaced its entry", ErrDropped)
+	errTransferring      = fmt.Errorf("%w: the leadership is being transferred", ErrDropped)
+	errMembershipChanged = fmt.Errorf("%w: the membership is changing", ErrDropped)
+	errOverwritten       = fmt.Errorf("%w: another leader replaced its entry", ErrDropped)
 )
 
 type proposal struct {
@@ -28,20 +30,29 @@ type proposal struct {
 // error is nil, ErrOutcomeUnknown, or, if the command was certainly not
 // applied, ErrNotLeader or ErrDropped.
 func (g *Group) Propose(data []byte, done func(result any, err error)) {
+	g.ProposeWithMembers(data, nil, done)
+}
+
+// ProposeWithMembers is Propose for a command that names the group's members. Unless members
+// is nil, it drops the command if they may not be the membership at the command's index.
+func (g *Group) ProposeWithMembers(data []byte, members []Member, done func(result any, err error)) {
 	err := ErrNotLeader
 	if len(data) == 0 || len(data) > MaxCommandBytes {
 		err = fmt.Errorf("%w: the command has %d bytes, expected 1 to %d", ErrDropped, len(data), MaxCommandBytes)
 	} else {
-		g.run(func() { err = g.appendProposal(data, done) })
+		g.run(func() { err = g.appendProposal(data, members, done) })
 	}
 	if err != nil {
 		go done(nil, err)
 	}
 }
 
-func (g *Group) appendProposal(data []byte, done func(any, error)) error {
+func (g *Group) appendProposal(data []byte, members []Member, done func(any, error)) error {
 	if !g.isLeader() {
 		return ErrNotLeader
+	}
+	if members != nil && (g.applied.Index < g.leadership.membershipIndex || !slices.Equal(members, g.applied.Members)) {
+		return errMembershipChanged
 	}
 	// A third of the quota is left for the appends of other leaders.
 	size, unsynced := int64(len(data))+wal.EntryOverheadBytes, &g.host.unsyncedQuota

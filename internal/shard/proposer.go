@@ -179,7 +179,8 @@ func (r *Replica) proposeQueued() {
 		for i, proposal := range proposals {
 			commands[i] = proposal.command
 		}
-		group.Propose(statemachine.EncodeEntry(header, commands), func(result any, err error) {
+		entry := statemachine.EncodeEntry(header, commands)
+		group.ProposeWithMembers(entry, listChildMembers(commands[0]), func(result any, err error) {
 			if r.completeEntry(proposals, result, err) {
 				go r.proposeQueued()
 			}

@@ -119,10 +119,27 @@ func newRaftMachine(replica *Replica) *raftMachine {
 	return &raftMachine{replica: replica, machine: statemachine.New(config, replica.GetState())}
 }
 
-func (s *Set) isMember(raftState []byte) bool {
+// decodeMembers returns nil if raftState is invalid.
+func decodeMembers(raftState []byte) []multiraft.Member {
 	var applied multiraft.AppliedState
-	return applied.UnmarshalBinary(raftState) == nil &&
-		slices.ContainsFunc(applied.Members, func(member multiraft.Member) bool { return member.Node == s.config.NodeID })
+	if applied.UnmarshalBinary(raftState) != nil {
+		return nil
+	}
+	return applied.Members
+}
+
+func (s *Set) isMember(raftState []byte) bool {
+	isLocal := func(member multiraft.Member) bool { return member.Node == s.config.NodeID }
+	return slices.ContainsFunc(decodeMembers(raftState), isLocal)
+}
+
+// listChildMembers returns nil unless command is a split. Its members must be the parent's:
+// any other replica deletes the child's records, and its snapshots delete them elsewhere.
+func listChildMembers(command statemachine.Command) []multiraft.Member {
+	if split, isSplit := command.(*statemachine.Split); isSplit {
+		return decodeMembers(split.Raft)
+	}
+	return nil
 }
 
 func (m *raftMachine) Apply(commands []multiraft.Entry, applied multiraft.AppliedState) ([]any, error) {

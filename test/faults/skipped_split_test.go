@@ -1,0 +1,95 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/faultinject"
+)
+
+const firstSplitMessage = `"split a shard" shard=1 new_shard=2 `
+
+func (n *testNode) countLogMessages(message string) int {
+	content, err := os.ReadFile(n.LogPath)
+	require.NoError(n.cluster.t, err)
+	return strings.Count(string(content), message)
+}
+
+// waitForNewLogMessage calls action, and waits until the node logs message once more.
+func (n *testNode) waitForNewLogMessage(message string, action func()) {
+	previousCount := n.countLogMessages(message)
+	action()
+	n.cluster.waitUntil(fmt.Sprintf("%s logs %q", n, message), func(context.Context) error {
+		if n.countLogMessages(message) == previousCount {
+			return fmt.Errorf("the log still has %d such messages", previousCount)
+		}
+		return nil
+	})
+}
+
+// startSkippedSplit uses only process crashes to make leader the only node that applies a split.
+// One follower skips it through a snapshot of the parent, and crashed, the other, is still down.
+func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode) {
+	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1})
+	c.write(nodes, generatePuts(100, 200)...)
+	for _, node := range nodes {
+		node.inject(faultinject.Faults{PausedFailpoint: "cluster/split-reserved"})
+	}
+	c.startNewNode()
+	c.waitUntilFired(func() bool {
+		return slices.ContainsFunc(nodes, func(node *testNode) bool { return faultinject.HasPaused(node.controlDirectory) })
+	})
+	leader = c.findLeader()
+	followers := c.getNodes(leader)
+	lagging, crashed := followers[0], followers[1]
+
+	// lagging misses the split entry. crashed acknowledges it, and crashes before it applies it.
+	lagging.kill()
+	lagging.heal()
+	leader.waitForNewLogMessage(firstSplitMessage, func() {
+		hasFired := crashed.arm(faultinject.Trigger{Failpoint: "apply/before-commit"})
+		leader.heal()
+		c.waitUntilFired(hasFired)
+	})
+	crashed.heal()
+	crashed.Kill()
+	time.Sleep(time.Second) // The leader stores its commit index.
+
+	// Each start begins a segment of the Raft log, which retains 16.
+	for range 17 {
+		leader.kill()
+		leader.waitForNewLogMessage("opened the storage", leader.start)
+	}
+	time.Sleep(3 * time.Second) // The leader completes its startup check and truncates its log.
+
+	lagging.waitForNewLogMessage("installed a snapshot", lagging.start)
+	require.Zero(t, lagging.countLogMessages(firstSplitMessage), "times that %s applied the split", lagging)
+	return c, leader, crashed
+}
+
+func TestSplitChildRecoversFromOneReplicaWhileAFollowerIsDown(t *testing.T) {
+	c, leader, crashed := startSkippedSplit(t)
+	c.decommission(crashed.Name, func() *testNode { return leader })
+	crashed.isDecommissioned.Store(true)
+	c.converge()
+}
+
+func TestSplitChildRecoversAfterBothFollowersSkipTheSplit(t *testing.T) {
+	requireLong(t)
+	replacementTimeout := time.Minute + recoveryTimeout
+	c, leader, crashed := startSkippedSplit(t)
+	isCrashed := func(replica *lagboundv1.ReplicaStatus) bool { return replica.Node == crashed.Name }
+	for start := time.Now(); slices.ContainsFunc(c.getStatus(leader).Shards[0].Replicas, isCrashed); time.Sleep(time.Second) {
+		require.Less(t, time.Since(start), replacementTimeout, "time until the parent replaces %s", crashed)
+	}
+	crashed.start()
+	c.converge()
+}
