@@ -141,17 +141,17 @@ func (r *copyRun) saveCopy(name string) fileSet {
 	return r.copies[len(r.copies)-1].files
 }
 
-// saveCopyDuringInstall returns files whose recovery needs the tables of a snapshot.
-func (r *copyRun) saveCopyDuringInstall(name string, index uint64) (files fileSet) {
+// saveCopyDuringInstall copies files whose recovery needs the tables of a snapshot.
+func (r *copyRun) saveCopyDuringInstall(name string) {
+	const index = 80
 	staged := stageSnapshot(r.t, r.store, r.history.encodeSnapshot(r.t, index))
 	defer failpoint.SetHook(func(reached string) {
 		if reached == "snapshot/before-results" {
-			files = r.saveCopy(name)
+			r.saveCopy(name)
 		}
 	})()
 	require.NoError(r.t, staged.Install())
 	r.indexes[0] = index
-	return files
 }
 
 // checkContent requires that source holds exactly some step of each shard, and returns their indexes.
@@ -189,14 +189,14 @@ func newCopyRun(t *testing.T) *copyRun {
 	r.openFiles(cleaned)
 	r.commitSteps(5)
 	r.openFiles(r.saveCopy("unflushed-segment"))
-	r.saveCopyDuringInstall("install", 80)
+	r.saveCopyDuringInstall("install")
 	r.commitUntilCleaned()
 	r.saveCopy("cleaned-again")
 
 	r.openFiles(cleaned)
 	r.commitAndFlush(1)
 	r.saveCopy("fork-flush")
-	r.saveCopyDuringInstall("fork-install", 80)
+	r.saveCopyDuringInstall("fork-install")
 
 	r.openFiles(nil)
 	r.commitUntilCleaned()
