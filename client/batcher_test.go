@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
 // startGatedNode returns a node that holds writes until gate is closed, and

@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/concurrent"
-	"github.com/lagbound/lagbound/internal/ports/porttest"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/ports/porttest"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 func TestNewRejectsInvalidEndpoints(t *testing.T) {

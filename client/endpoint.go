@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/ports/porttest"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/ports/porttest"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // fakeStore applies writes with the cluster's idempotency and batch rules.

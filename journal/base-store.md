@@ -32,7 +32,7 @@ garbage collection. A prototype without recovery or garbage collection took 2.3-
 
 ## Results
 
-`go test ./internal/statemachine -run '^$' -bench Store -benchtime 4000000x` applies entries of 250
+`go test ./internal/shard/statemachine -run '^$' -bench Store -benchtime 4000000x` applies entries of 250
 changes to one shard, and counts the CPU of all threads. The old store (`9ed2d24`, with the node's
 11 MiB memtables and cache) ran 2,000,000 changes, beside the new one on other cores. The benchmark
 subtracts the wall time of generating entries, which undercounts on a busy machine; a CPU profile of

@@ -40,4 +40,4 @@ which 2 s was downtime and 3-4 s the load of the checkpoint.
   memory, and RSS reached 525 MiB. Only a build with `CGO_ENABLED=0` had been tried.
 - With that fixed, RSS still reached 514-520 MiB when the nodes were starved of CPU, because live
   objects outgrew the runtime's limit. Budgets bound what they know of, not what the collector has yet to
-  free. The governor in `internal/memory` now watches the real figures and refuses requests first.
+  free. The governor in `internal/base/memory` now watches the real figures and refuses requests first.

@@ -21,7 +21,7 @@ Only the chosen design was built. The others were rejected on paper.
 ## Numbers
 
 Building one create, with its protobuf messages, on one core of a shared AMD EPYC virtual machine:
-2.9 us at 64 dimensions and 12 us at 768 (`go test ./internal/workload -bench BuildCreate`).
+2.9 us at 64 dimensions and 12 us at 768 (`go test ./internal/cli/workload -bench BuildCreate`).
 
 Against a server that acknowledges writes without storing them, one driver offered 400,000 changes a
 second for 10 s (64 dimensions, batches of 100, no reads, one run each) on about 3.3 cores for

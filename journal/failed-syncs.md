@@ -5,7 +5,7 @@
 When a writeback fails, Linux reports the error once, marks the pages clean and keeps them readable. A node restarts
 after a failed sync, and replayed the Raft log's last frame from those pages. Its sync at open succeeded without writing
 anything, so the node acknowledged an entry that a reboot then removed. A file system model with this behavior showed it
-(`internal/wal/failed_sync_test.go`). No real failing device was used.
+(`internal/replication/wal/failed_sync_test.go`). No real failing device was used.
 
 ## Every file that is synced
 

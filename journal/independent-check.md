@@ -6,7 +6,7 @@ by another model that wrote none of the code, added the rows that name a `TestSe
 
 ## Promises and their checks
 
-The `TestSeeded` tests are in `test/faults`, and the others in `test/conformance`. "History" is a check in `internal/checker`, fed by `test/faults`.
+The `TestSeeded` tests are in `test/faults`, and the others in `test/conformance`. "History" is a check in `test/checker`, fed by `test/faults`.
 
 | promise | check |
 |---|---|

@@ -83,7 +83,7 @@ read, but they read at different log positions.
 
 ## Counts and scans
 
-`go test ./internal/fieldindex -run '^$' -bench Count`: 2,097,152 rows, three alternated runs, median (range).
+`go test ./internal/index/fieldindex -run '^$' -bench Count`: 2,097,152 rows, three alternated runs, median (range).
 
 | `in` values, with a price range, ms | AVX-512 before | after | AVX2 before | after |
 |---|---|---|---|---|

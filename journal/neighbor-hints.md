@@ -32,7 +32,7 @@ Complete hints have since lost their search, and slots with upper layers use hin
 
 ## Recall
 
-`go test -run '^$' -bench Hints -benchtime 1x -v ./internal/hnsw -graph.slots 300000 -graph.turnovers 1` has three
+`go test -run '^$' -bench Hints -benchtime 1x -v ./internal/index/hnsw -graph.slots 300000 -graph.turnovers 1` has three
 graphs that exchange hints. Recall@10 at ef 40 was 0.983 fresh and 0.981 after a turnover. An insert took
 32 us with a search and 14.5 us with a hint, the one in 16 that searches anyway included.
 

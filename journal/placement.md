@@ -1,6 +1,6 @@
 # Placement
 
-Figures come from the simulation in `internal/placement` (`go test -v -bench . ./internal/placement`): 3 replicas,
+Figures come from the simulation in `internal/control/placement` (`go test -v -bench . ./internal/control/placement`): 3 replicas,
 equal nodes. Times are from one core of an AMD EPYC VM.
 
 ## Problem

@@ -12,7 +12,7 @@ The server is its own process with `GOMAXPROCS=2` and `GOMEMLIMIT=64MiB`, so RSS
 Clients are closed-loop, and wait 100 ms after a refusal.
 
 ```sh
-GOMAXPROCS=5 go test ./internal/inflight -run '^$' -bench 'Overload|SmallWrite' -benchtime 1x -count 3
+GOMAXPROCS=5 go test ./internal/coordinator/inflight -run '^$' -bench 'Overload|SmallWrite' -benchtime 1x -count 3
 ```
 
 ## Design
@@ -32,7 +32,7 @@ GOMAXPROCS=5 go test ./internal/inflight -run '^$' -bench 'Overload|SmallWrite' 
 Rejected after reading grpc-go's source, without measurement: a unary interceptor or a codec (both run after the
 whole message is buffered), and `InTapHandle` (it does not know the length). The server instead calls
 `ReadMessageHeader`, `Read` and `WriteStatus` on the transport stream through an interface. These are not a
-promised API, so an upgrade that changes them fails every test of `internal/grpcapi`. This is also what makes
+promised API, so an upgrade that changes them fails every test of `internal/frontend/grpcapi`. This is also what makes
 an oversized message `INVALID_ARGUMENT`; grpc-go's own `RESOURCE_EXHAUSTED` would invite a retry.
 
 ## Steps, including wrong guesses

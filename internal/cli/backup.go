@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/lagbound/lagbound/internal/backup"
+	"github.com/lagbound/lagbound/internal/cli/backup"
 )
 
 // backupFlags are the flags that backup and restore share.

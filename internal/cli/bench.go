@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/bench"
-	"github.com/lagbound/lagbound/internal/workload"
+	"github.com/lagbound/lagbound/internal/cli/bench"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 const fashionDataset = "fashion-mnist"

@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/bench"
-	"github.com/lagbound/lagbound/internal/localcluster"
-	"github.com/lagbound/lagbound/internal/workload"
+	"github.com/lagbound/lagbound/internal/cli/bench"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 type benchLocalFlags struct {

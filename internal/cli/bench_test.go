@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
 func TestInvalidBenchFlagsSendNothing(t *testing.T) {

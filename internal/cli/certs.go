@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/auth"
-	"github.com/lagbound/lagbound/internal/certificates"
+	"github.com/lagbound/lagbound/internal/frontend/auth"
+	"github.com/lagbound/lagbound/internal/frontend/certificates"
 )
 
 type certsCommand struct {

@@ -16,8 +16,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/jsonapi"
-	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 const changesWaitMs = 20_000

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 type countCommand struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/certificates"
+	"github.com/lagbound/lagbound/internal/frontend/certificates"
 )
 
 // tokenVariable has no flag, since other users can read a command line.

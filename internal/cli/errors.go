@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 // printError prints an error that has a code in the HTTP form if asJSON is set,

@@ -11,10 +11,10 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/transfer"
-	"github.com/lagbound/lagbound/internal/transfer/rowformat"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/transfer"
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
 type exportCommand struct {

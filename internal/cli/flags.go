@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 // clientFlags are the flags of every command that calls a cluster.

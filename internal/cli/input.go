@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/jsonapi"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 // readInput returns the text that source denotes: the standard input for -, a

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/certificates"
+	"github.com/lagbound/lagbound/internal/frontend/certificates"
 	"github.com/lagbound/lagbound/internal/node"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/concurrent"
-	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 const purgePollInterval = 200 * time.Millisecond

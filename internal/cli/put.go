@@ -6,7 +6,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 type putCommand struct {

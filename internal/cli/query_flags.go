@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/jsonapi"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 // filterFlag is the --filter flag.

@@ -7,7 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/backup"
+	"github.com/lagbound/lagbound/internal/cli/backup"
 )
 
 type restoreCommand struct {

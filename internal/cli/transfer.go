@@ -7,9 +7,9 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/transfer"
-	"github.com/lagbound/lagbound/internal/transfer/rowformat"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/transfer"
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
 // standardStream is the file name of the standard input or output.

@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/memory"
-	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/transport"
-	"github.com/lagbound/lagbound/internal/vector"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const benchmarkBatchSize = 100

@@ -12,14 +12,14 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/memory"
-	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/purge"
-	"github.com/lagbound/lagbound/internal/routing"
-	"github.com/lagbound/lagbound/internal/schemachange"
-	"github.com/lagbound/lagbound/internal/transport"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/purge"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/control/schemachange"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // retryTimeout is how long a request waits for an unavailable shard. It covers

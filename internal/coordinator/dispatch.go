@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/concurrent"
-	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // dispatcher sends the operations of one request to shard leaders.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 func TestWriteWithoutKeyAwaitsALeaderThatHandedOver(t *testing.T) {

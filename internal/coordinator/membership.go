@@ -4,7 +4,7 @@ import (
 	"context"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
 // Init creates the cluster.

@@ -5,10 +5,10 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/purge"
-	"github.com/lagbound/lagbound/internal/request"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/purge"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
 // A purge that is being canceled may still delete, so it counts as running.

@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/request"
-	"github.com/lagbound/lagbound/internal/routing"
-	"github.com/lagbound/lagbound/internal/wire"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // queryRanking ranks records by position. It is immutable during a query.

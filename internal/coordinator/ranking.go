@@ -3,8 +3,8 @@ package coordinator
 import (
 	"context"
 
-	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // rank is where a record sorts: by distance in a search, by position in a query.

@@ -3,10 +3,10 @@ package coordinator
 import (
 	"time"
 
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/inflight"
-	"github.com/lagbound/lagbound/internal/memory"
-	"github.com/lagbound/lagbound/internal/spill"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
+	"github.com/lagbound/lagbound/internal/coordinator/spill"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/request"
-	"github.com/lagbound/lagbound/internal/routing"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // partialRetryTimeout replaces retryTimeout with allow_partial, whose caller

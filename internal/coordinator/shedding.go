@@ -3,7 +3,7 @@ package coordinator
 import (
 	"time"
 
-	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
 var errShed = apierror.NewOverloaded(100*time.Millisecond, "shard leaders are refusing most of this node's writes to hold the lag bound")

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/concurrent"
-	"github.com/lagbound/lagbound/internal/hnsw"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
 const (

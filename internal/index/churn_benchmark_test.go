@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/hnsw"
-	"github.com/lagbound/lagbound/internal/process"
-	"github.com/lagbound/lagbound/internal/workload"
+	"github.com/lagbound/lagbound/internal/base/process"
+	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
 var (

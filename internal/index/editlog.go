@@ -1,6 +1,6 @@
 package index
 
-import "github.com/lagbound/lagbound/internal/memory"
+import "github.com/lagbound/lagbound/internal/base/memory"
 
 const editLogCapacity = 32 << 10
 

@@ -1,8 +1,8 @@
 package index
 
 import (
-	"github.com/lagbound/lagbound/internal/hnsw"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
 // hintsPerGroup is the number of hints whose cache misses overlap.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/hnsw"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
 func TestVisitHintsVisitsEachPresentEmbeddingInOrder(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/concurrent"
-	"github.com/lagbound/lagbound/internal/fieldindex"
-	"github.com/lagbound/lagbound/internal/hnsw"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/wire"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
 // loadBufferBytes bounds a batch of rows.

@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/fieldindex"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
 const (

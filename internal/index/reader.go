@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lagbound/lagbound/internal/fieldindex"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
 // changesPerSlice keeps the lock for under 0.1 ms at a time.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // scanBytesPerSlice bounds the codes that one slice of a scan reads.

@@ -1,7 +1,7 @@
 package index
 
 import (
-	"github.com/lagbound/lagbound/internal/hnsw"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/hnsw"
-	"github.com/lagbound/lagbound/internal/vector"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
 const (

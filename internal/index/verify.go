@@ -3,7 +3,7 @@ package index
 import (
 	"fmt"
 
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // linksPerCheckSlice keeps CheckStructure between yields for some milliseconds.

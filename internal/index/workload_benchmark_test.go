@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/workload"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 func convertFilter(filter workload.Filter) Scope {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lagbound/lagbound/internal/certificates"
+	"github.com/lagbound/lagbound/internal/frontend/certificates"
 )
 
 // Config configures Run.

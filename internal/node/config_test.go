@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/certificates"
+	"github.com/lagbound/lagbound/internal/frontend/certificates"
 )
 
 // boundListener has an address and no socket.

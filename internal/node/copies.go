@@ -8,10 +8,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/concurrent"
-	"github.com/lagbound/lagbound/internal/copycheck"
-	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/copycheck"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/control/cluster"
 )
 
 // markInterval bounds the age of a copy that a restore can hide by skipping unchanged files.

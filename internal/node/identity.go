@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/copycheck"
-	"github.com/lagbound/lagbound/internal/safefile"
-	"github.com/lagbound/lagbound/internal/transport"
+	"github.com/lagbound/lagbound/internal/base/copycheck"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/metrics"
-	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/peerpb"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/frontend/metrics"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 const diskSampleLifetime = time.Second

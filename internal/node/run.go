@@ -11,11 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/memory"
-	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/process"
-	"github.com/lagbound/lagbound/internal/safefile"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/process"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/lagbound/lagbound/internal/auth"
-	"github.com/lagbound/lagbound/internal/certificates"
+	"github.com/lagbound/lagbound/internal/frontend/auth"
+	"github.com/lagbound/lagbound/internal/frontend/certificates"
 )
 
 // credentials holds nil for what is not configured.

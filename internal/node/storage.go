@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/concurrent"
-	"github.com/lagbound/lagbound/internal/dataservice"
-	"github.com/lagbound/lagbound/internal/hints"
-	"github.com/lagbound/lagbound/internal/lineage"
-	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/peerpb"
-	"github.com/lagbound/lagbound/internal/safefile"
-	"github.com/lagbound/lagbound/internal/store"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/dataservice"
+	"github.com/lagbound/lagbound/internal/shard/hints"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 // openStorage opens the store and the Raft log concurrently, since both wait for

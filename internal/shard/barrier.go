@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
 )
 
 // barrierTimeout outlasts an election, after which another replica is asked.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/store"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 // An open snapshot keeps overwritten data on disk, so unclaimed ones expire.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/builder"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/index"
-	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/statemachine"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
-	"github.com/lagbound/lagbound/internal/builder"
-	"github.com/lagbound/lagbound/internal/divergence"
-	"github.com/lagbound/lagbound/internal/failpoint"
-	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/statemachine"
-	"github.com/lagbound/lagbound/internal/store"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/shard/divergence"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 // Replica is one node's copy of a shard. It is safe for concurrent use.

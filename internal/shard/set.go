@@ -12,12 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/builder"
-	"github.com/lagbound/lagbound/internal/memory"
-	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/store"
-	"github.com/lagbound/lagbound/internal/transport"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 // Config configures Open.

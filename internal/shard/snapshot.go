@@ -6,9 +6,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/multiraft"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/store"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 type outgoingSnapshot struct {

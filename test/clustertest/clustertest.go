@@ -15,7 +15,7 @@ import (
 
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 func connectGRPC(t *testing.T, node *localcluster.Node) v1.LagboundClient {

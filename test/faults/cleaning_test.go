@@ -7,15 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
 // frequentCleaning makes a node do every few seconds what it otherwise does only after
 // minutes or many megabytes: checkpoint, truncate both logs, and clean segments.
 var frequentCleaning = []patch{
 	shortRaftLog,
-	{"internal/datalog/address.go", "MaxSegmentBytes = 32 << 20", "MaxSegmentBytes = 256 << 10"},
-	{"internal/builder/checkpoint.go", "idleCheckpointFactor = 6", "idleCheckpointFactor = 0"},
+	{"internal/storage/datalog/address.go", "MaxSegmentBytes = 32 << 20", "MaxSegmentBytes = 256 << 10"},
+	{"internal/index/builder/checkpoint.go", "idleCheckpointFactor = 6", "idleCheckpointFactor = 0"},
 }
 
 // TestSeededCleaningSchedules runs the client workload while the store's cleaner

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
 // listClockPatches adds an offset to the wall clock of time.Now, in one build. Go
@@ -26,7 +26,7 @@ func listClockPatches(t *testing.T) []patch {
 		{timeSource, "import (\n", "import (\n\t\"sync/atomic\"\n"},
 		{timeSource, "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n",
 			"var OffsetSeconds atomic.Int64\n\nfunc Now() Time {\n\tsec, nsec, mono := runtimeNow()\n\tsec += OffsetSeconds.Load()\n"},
-		{"internal/faultinject/injector.go", "var SetWallClockOffset func(offset time.Duration)",
+		{"internal/base/faultinject/injector.go", "var SetWallClockOffset func(offset time.Duration)",
 			"var SetWallClockOffset = func(offset time.Duration) { time.OffsetSeconds.Store(int64(offset.Seconds())) }"},
 	}
 }

@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/checker"
-	"github.com/lagbound/lagbound/internal/faultinject"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // recoveryTimeout limits every wait for something that must happen. It detects a

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // minOutage is the shortest interval without a success that counts as an unavailable period.

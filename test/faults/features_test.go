@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 const (

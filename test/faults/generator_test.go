@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // The workload has three sets of ids. Writers contend for the hot ones. The warm

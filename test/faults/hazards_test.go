@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/checker"
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // TestWritesContinueWithOneServingReplica keeps a Raft majority, in which one
@@ -94,7 +94,7 @@ func (c *testCluster) crashInTruncation() {
 	victim.restartAfterCrash(hasFired)
 }
 
-var shortRaftLog = patch{"internal/multiraft/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"}
+var shortRaftLog = patch{"internal/replication/multiraft/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"}
 
 // TestTruncatedRaftLog retains so little log that the workload truncates it continually.
 func TestTruncatedRaftLog(t *testing.T) {

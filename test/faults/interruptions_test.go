@@ -3,7 +3,7 @@ package faults
 import (
 	"time"
 
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
 // interruptions are faults that write no record and need no workload, so they can

@@ -1,6 +1,6 @@
 package faults
 
-import "github.com/lagbound/lagbound/internal/faultinject"
+import "github.com/lagbound/lagbound/internal/base/faultinject"
 
 // cutLinks sets the fault of the connections that each source opens to each target.
 func cutLinks(sources, targets []*testNode, fault faultinject.LinkFault) {

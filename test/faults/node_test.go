@@ -15,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/checker"
-	"github.com/lagbound/lagbound/internal/faultinject"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // testNode is a node with a recording client and a control directory. A node of an

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 func findFault(t *testing.T, name string) fault {
@@ -30,29 +30,29 @@ type plantedBug struct {
 func listPlantedBugs(t *testing.T) []plantedBug {
 	return []plantedBug{
 		{checker.P1, "read-without-barrier", findFault(t, "partition-symmetric"), []patch{
-			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)", "make([]shard.BarrierResult, len(owners))"},
+			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)", "make([]shard.BarrierResult, len(owners))"},
 		}},
 		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
-			{"internal/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
+			{"internal/shard/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
 		}},
 		{checker.P2, "bounded-query-ignores-lag", pauseAllBuilders, []patch{
 			{"internal/shard/freshness.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
 		}},
 		{checker.P3, "count-from-stale-index", pauseAllBuilders, []patch{
-			{"internal/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
+			{"internal/shard/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
 		}},
 		// A node that hears from no peer soon refuses searches, which would hide this bug.
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
-			{"internal/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
+			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
 				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
 		}},
 		{checker.P4, "builder-ignores-memory-budget", findFault(t, "kill-minority"), []patch{
-			{"internal/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
-			{"internal/builder/replay.go", `failpoint.Reach("builder/after-apply")`,
+			{"internal/index/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
+			{"internal/index/builder/replay.go", `failpoint.Reach("builder/after-apply")`,
 				"if batchCount++; batchCount == 100 { buffer := make([]byte, 200<<20); for i := range buffer { buffer[i] = 1 } }"},
 		}},
 		{checker.P5, "builder-skips-deletes", findFault(t, "kill-minority"), []patch{
-			{"internal/builder/replay.go", "r.batch.addLogged(change,", "if change.Deleted && change.Version%16 == 0 { return true }\nr.batch.addLogged(change,"},
+			{"internal/index/builder/replay.go", "r.batch.addLogged(change,", "if change.Deleted && change.Version%16 == 0 { return true }\nr.batch.addLogged(change,"},
 		}},
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/checker"
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // chooseVictim prefers a leader.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/backup"
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/internal/cli/backup"
 )
 
 // TestResumedRestoreIsCompleteAfterWritesAtAStaleNode sends creates through a node that has

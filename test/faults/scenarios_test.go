@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/checker"
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // Besides its own assertions, each scenario has its whole history checked.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
 const firstSplitMessage = `"split a shard" shard=1 new_shard=2 `

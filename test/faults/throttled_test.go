@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/concurrent"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 // A throttled command runs for throttledRunTime and is then paused for throttledPauseTime.

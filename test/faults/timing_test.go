@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/bench"
-	"github.com/lagbound/lagbound/internal/checker"
-	"github.com/lagbound/lagbound/internal/faultinject"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/internal/cli/bench"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // These tests log times, which depend on the machine, and assert only the promises.

@@ -3,7 +3,7 @@ package faults
 import (
 	"testing"
 
-	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 // The restarted nodes have no report from the third, so only the cluster's

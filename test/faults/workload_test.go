@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/checker"
+	"github.com/lagbound/lagbound/test/checker"
 )
 
 const (

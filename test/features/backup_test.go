@@ -14,8 +14,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/backup"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/backup"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 func newBackupConfig(c *testCluster, directory string) backup.Config {

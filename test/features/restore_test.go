@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/backup"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/backup"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 func TestRepeatedRestoreReloadsAnEmptiedClusterWithHigherVersions(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/backup"
-	"github.com/lagbound/lagbound/internal/localcluster"
-	"github.com/lagbound/lagbound/internal/ports"
+	"github.com/lagbound/lagbound/internal/base/ports"
+	"github.com/lagbound/lagbound/internal/cli/backup"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
 )
 

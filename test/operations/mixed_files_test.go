@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 const mixedFilesMessage = "files are from different times or data directories"

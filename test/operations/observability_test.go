@@ -24,8 +24,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/localcluster"
-	"github.com/lagbound/lagbound/internal/wal"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 // dialGRPC connects to the first node of a secure cluster.

@@ -7,8 +7,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/bench/model"
-	"github.com/lagbound/lagbound/internal/workload"
+	"github.com/lagbound/lagbound/internal/cli/bench/model"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 type operationResult = lagboundv1.OperationResult

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/bench/model"
-	"github.com/lagbound/lagbound/internal/vector"
-	"github.com/lagbound/lagbound/internal/workload"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/cli/bench/model"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 const resultCount = 10

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"github.com/lagbound/lagbound/internal/bench/model"
-	"github.com/lagbound/lagbound/internal/workload"
+	"github.com/lagbound/lagbound/internal/cli/bench/model"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 // Enumeration values of the weaviate.v1 API.

@@ -1,0 +1,193 @@
+// Package copycheck recognizes a directory whose files were copied from elsewhere,
+// or overwritten with earlier versions, since its owner last used it.
+//
+// Each call of Mark or Seal creates an anchor file with a new name,
+// and stores its identity in a marker file. A copy of the marker then describes an
+// anchor that no tool can recreate. journal/restored-disks.md has the alternatives.
+package copycheck
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/safefile"
+)
+
+const (
+	markerName   = "origin"
+	anchorPrefix = markerName + "-anchor-"
+	// maxRenameSkew bounds the difference between the times that one rename gives
+	// to the file and to its directory. It is two ticks of the slowest kernel clock.
+	maxRenameSkew = 20 * time.Millisecond
+)
+
+var (
+	markerFormat = safefile.Format{Name: "origin", Version: 1}
+	anchorFormat = safefile.Format{Name: "origin-anchor", Version: 1}
+)
+
+// Directory is a directory without subdirectories, which only its owner writes.
+type Directory struct {
+	FS   vfs.FS
+	Path string
+}
+
+type marker struct {
+	Anchor string `json:"anchor"`
+	// IsSealed means that the owner had stopped writing.
+	IsSealed bool `json:"sealed"`
+	// Files holds, by name, those fields of each identity that must not change.
+	Files map[string]FileIdentity `json:"files"`
+}
+
+// IsMarkerFile reports whether this package owns the file called name.
+func IsMarkerFile(name string) bool { return strings.HasPrefix(name, markerName) }
+
+// IsCopy reports whether the files may be other than those that the owner last
+// wrote. Call it before Mark and before any write, since both erase the evidence.
+func (d Directory) IsCopy() (bool, error) {
+	content, err := safefile.ReadBytes(d.FS, d.getPath(markerName), markerFormat)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return d.hasBackdatedFile(0)
+	case errors.Is(err, safefile.ErrCorrupt):
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	var stored marker
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return false, fmt.Errorf("decode %s: %w", d.getPath(markerName), err)
+	}
+	actual, err := d.collectIdentities(stored)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return true, nil
+	case err != nil:
+		return false, err
+	case !maps.Equal(stored.Files, actual):
+		return true, nil
+	case stored.IsSealed:
+		return false, nil
+	}
+	return d.hasBackdatedFile(actual[stored.Anchor].ModificationTime)
+}
+
+// Mark makes all earlier copies recognizable. The owner may write after it.
+func (d Directory) Mark() error { return d.writeMarker(false) }
+
+// Seal is Mark for an owner that has stopped writing. A later chown or chmod does
+// not make a sealed directory count as a copy.
+func (d Directory) Seal() error { return d.writeMarker(true) }
+
+func (d Directory) writeMarker(isSealed bool) error {
+	next := marker{Anchor: fmt.Sprintf("%s%016x", anchorPrefix, rand.Uint64()), IsSealed: isSealed}
+	if err := safefile.WriteBytes(d.FS, d.getPath(next.Anchor), anchorFormat, nil); err != nil {
+		return err
+	}
+	identities, err := d.collectIdentities(next)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(identities)) {
+		if err := d.syncTimes(name); err != nil {
+			return err
+		}
+	}
+	next.Files = identities
+	content, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	if err := safefile.WriteBytes(d.FS, d.getPath(markerName), markerFormat, content); err != nil {
+		return err
+	}
+	names, err := d.FS.List(d.Path)
+	for _, name := range names {
+		if strings.HasPrefix(name, anchorPrefix) && name != next.Anchor {
+			err = errors.Join(err, d.FS.Remove(d.getPath(name)))
+		}
+	}
+	return err
+}
+
+// syncTimes makes a file's times durable, which fdatasync does not.
+func (d Directory) syncTimes(name string) error {
+	file, err := d.FS.Open(d.getPath(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// collectIdentities returns the present value of m.Files.
+func (d Directory) collectIdentities(m marker) (map[string]FileIdentity, error) {
+	anchor, err := getFileIdentity(d.FS, d.getPath(m.Anchor))
+	if err != nil {
+		return nil, err
+	}
+	if !m.IsSealed {
+		// Only the change time shows that a copy from the same run has overwritten the anchor.
+		return map[string]FileIdentity{m.Anchor: anchor}, nil
+	}
+	identities, err := d.listOwnerFiles()
+	if err != nil {
+		return nil, err
+	}
+	identities[m.Anchor] = anchor
+	for name, identity := range identities {
+		// Without a birth time, the change time tells two files with one inode number apart.
+		if identity.BirthTime != 0 {
+			identity.ChangeTime = 0
+			identities[name] = identity
+		}
+	}
+	return identities, nil
+}
+
+// hasBackdatedFile reports whether a file was born or changed after markTime and all modification
+// times. The owner's writes and renames advance that of a file or of the directory. A tool such as
+// rsync, which skips an unchanged anchor, restores the earlier times.
+func (d Directory) hasBackdatedFile(markTime int64) (bool, error) {
+	directory, err := getFileIdentity(d.FS, d.Path)
+	if err != nil {
+		return false, err
+	}
+	identities, err := d.listOwnerFiles()
+	latest := FileIdentity{ModificationTime: markTime}
+	for _, identity := range identities {
+		latest.BirthTime = max(latest.BirthTime, identity.BirthTime)
+		latest.ChangeTime = max(latest.ChangeTime, identity.ChangeTime)
+		latest.ModificationTime = max(latest.ModificationTime, identity.ModificationTime)
+	}
+	birthSkew := latest.BirthTime - latest.ModificationTime
+	changeSkew := latest.ChangeTime - max(latest.ModificationTime, directory.ModificationTime)
+	return time.Duration(max(birthSkew, changeSkew)) > maxRenameSkew, err
+}
+
+func (d Directory) listOwnerFiles() (map[string]FileIdentity, error) {
+	names, err := d.FS.List(d.Path)
+	if err != nil {
+		return nil, err
+	}
+	identities := map[string]FileIdentity{}
+	for _, name := range slices.DeleteFunc(names, IsMarkerFile) {
+		identity, err := getFileIdentity(d.FS, d.getPath(name))
+		if err != nil {
+			return nil, err
+		}
+		identities[name] = identity
+	}
+	return identities, nil
+}
+
+func (d Directory) getPath(name string) string { return d.FS.PathJoin(d.Path, name) }

@@ -1,0 +1,18 @@
+package record
+
+import "github.com/lagbound/lagbound/internal/base/vector"
+
+// Limits of the public interface.
+const (
+	MaxIDBytes             = 256
+	MaxKeywordBytes        = 256
+	MaxPayloadBytes        = 64 << 10
+	MaxJSONDepth           = 64
+	MaxDimensions          = vector.MaxDimensions
+	MaxFieldCount          = 64
+	MaxBatchSize           = 1000
+	MaxRequestBytes        = 16 << 20
+	MaxResultCount         = 1000
+	MaxFilterValues        = 1000
+	MaxIdempotencyKeyBytes = 256
+)

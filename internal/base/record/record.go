@@ -1,0 +1,69 @@
+package record
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+// Record is a base record without its embedding, which is stored separately.
+// A decoded Record aliases its input.
+type Record struct {
+	Version      uint64
+	HasEmbedding bool
+	ID           []byte
+	Fields       Fields
+	// Payload is JSON text, or empty.
+	Payload []byte
+}
+
+// Append appends the encoding that DecodeRecord reads.
+func (r *Record) Append(buffer []byte) []byte {
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, r.Version), r.HasEmbedding)
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.ID), r.Fields)
+	return append(buffer, r.Payload...)
+}
+
+// DecodeRecord decodes all of data as one record.
+func DecodeRecord(data []byte) (Record, error) {
+	decoder := wire.NewDecoder(data)
+	decoded := Record{
+		Version:      decoder.ReadUvarint(),
+		HasEmbedding: decoder.ReadBool(),
+		ID:           decoder.ReadBytes(),
+		Fields:       decoder.ReadBytes(),
+		Payload:      decoder.Remaining(),
+	}
+	return decoded, decoder.Err()
+}
+
+// Embedding is a sequence of little-endian float32 values, or empty.
+type Embedding []byte
+
+// AppendValues appends the encoding of values to e.
+func (e Embedding) AppendValues(values []float32) Embedding {
+	e = slices.Grow(e, 4*len(values))
+	for _, value := range values {
+		e = binary.LittleEndian.AppendUint32(e, math.Float32bits(value))
+	}
+	return e
+}
+
+// Decode appends the values of e to values.
+func (e Embedding) Decode(values []float32) []float32 {
+	values = slices.Grow(values, len(e)/4)
+	if !cpu.IsBigEndian {
+		added := values[len(values):][:len(e)/4]
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(added))), 4*len(added)), e)
+		return values[:len(values)+len(added)]
+	}
+	for ; len(e) >= 4; e = e[4:] {
+		values = append(values, math.Float32frombits(binary.LittleEndian.Uint32(e)))
+	}
+	return values
+}

@@ -1,0 +1,107 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+// FieldID identifies a field in stored data. It is never reused.
+type FieldID uint16
+
+// FieldType is the type of a field's values. Its values are stored on disk.
+type FieldType uint8
+
+const (
+	// Null marks a field that a patch clears. No field is declared with it.
+	Null FieldType = 0
+	// Int64 is a signed 64-bit integer.
+	Int64 FieldType = 1
+	// Keyword is a UTF-8 string, compared bytewise.
+	Keyword FieldType = 2
+)
+
+func (t FieldType) String() string {
+	return [...]string{Null: "null", Int64: "int64", Keyword: "keyword"}[t]
+}
+
+// Field is one declared field.
+type Field struct {
+	ID   FieldID   `json:"id"`
+	Name string    `json:"name"`
+	Type FieldType `json:"type"`
+}
+
+// Schema describes every record of a cluster. It is immutable once shared.
+type Schema struct {
+	Dimensions int           `json:"dimensions"`
+	Metric     vector.Metric `json:"metric"`
+	// Fields[i].ID is i.
+	Fields []Field `json:"fields"`
+	// Building holds the fields whose index is unfinished, and Dropped those without
+	// one. Both kinds are stored like the others, but cannot be queried.
+	Building FieldSet `json:"building,omitempty"`
+	Dropped  FieldSet `json:"dropped,omitempty"`
+	// Version rises with each change.
+	Version uint64 `json:"version,omitempty"`
+}
+
+// DefaultFieldTypes declares the fields of a cluster without a schema file.
+var DefaultFieldTypes = map[string]string{
+	"seller": "keyword", "category": "keyword", "price": "int64", "expires_at": "int64",
+}
+
+var fieldNamePattern = regexp.MustCompile(`^[\pL_][\pL\pN_.-]*$`)
+
+// NewSchema validates its arguments and assigns field IDs in name order.
+// fieldTypes maps each name to "keyword" or "int64".
+func NewSchema(dimensions int, metric vector.Metric, fieldTypes map[string]string) (*Schema, error) {
+	if dimensions < 1 || dimensions > MaxDimensions {
+		return nil, fmt.Errorf("dimensions is %d, expected 1 to %d", dimensions, MaxDimensions)
+	}
+	schema := &Schema{Dimensions: dimensions, Metric: metric}
+	for _, name := range slices.Sorted(maps.Keys(fieldTypes)) {
+		if err := schema.AddField(name, fieldTypes[name]); err != nil {
+			return nil, err
+		}
+	}
+	return schema, nil
+}
+
+// AddField declares a field under the next ID.
+func (s *Schema) AddField(name, typeName string) error {
+	field := Field{ID: FieldID(len(s.Fields)), Name: name}
+	switch typeName {
+	case Int64.String():
+		field.Type = Int64
+	case Keyword.String():
+		field.Type = Keyword
+	default:
+		return fmt.Errorf("field %.100q has type %.16q, expected keyword or int64", name, typeName)
+	}
+	if !fieldNamePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
+		return fmt.Errorf("field name %.100q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -", name)
+	}
+	if _, exists := s.FindField(name); exists {
+		return fmt.Errorf("field %q is already declared", name)
+	}
+	if len(s.Fields) == MaxFieldCount {
+		return fmt.Errorf("field %q exceeds the limit of %d fields", name, MaxFieldCount)
+	}
+	s.Fields = append(s.Fields, field)
+	return nil
+}
+
+// FindField returns the field called name.
+func (s *Schema) FindField(name string) (Field, bool) {
+	for _, field := range s.Fields {
+		if field.Name == name {
+			return field, true
+		}
+	}
+	return Field{}, false
+}

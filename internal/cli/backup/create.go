@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+const (
+	defaultPartBytes = 16 << 20
+	// maxSnapshotAttempts bounds how often one key range is started again.
+	maxSnapshotAttempts = 10
+	// A node closes a snapshot after a minute without a read.
+	defaultRenewalInterval = 15 * time.Second
+)
+
+// writer is the state of one call of Create.
+type writer struct {
+	config   Config
+	progress progress
+	backupID string
+	// partCount makes part names unique across attempts, so that a delayed write of a
+	// lost snapshot cannot replace a part of the next one.
+	partCount atomic.Int64
+	// mutex guards manifest.
+	mutex    sync.Mutex
+	manifest *Manifest
+}
+
+// Create writes a backup that holds each shard as of one moment after the call
+// began. It refuses a location that holds a complete backup, also one that completes meanwhile.
+func Create(ctx context.Context, config Config) (*Manifest, error) {
+	if err := checkNoManifest(ctx, config.Storage); err != nil {
+		return nil, err
+	}
+	status, err := config.Client.Status(ctx, &lagboundv1.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	routes, err := config.Client.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	w := &writer{config: config, progress: progress{report: config.OnProgress, totalCount: status.GetRecordCount()}, manifest: newManifest(status)}
+	w.backupID = w.manifest.BackupID
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(config.Concurrency)
+	for i, route := range routes.GetRoutes() {
+		keyRange := record.Range{First: route.GetFirstHash(), Last: math.MaxUint64}
+		if i+1 < len(routes.Routes) {
+			keyRange.Last = routes.Routes[i+1].GetFirstHash() - 1
+		}
+		group.Go(func() error { return w.copyRange(groupContext, keyRange) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(w.manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
+	w.manifest.FinishedAt = time.Now().UTC()
+	return w.manifest, writeManifest(ctx, config.Storage, w.manifest)
+}
+
+func newManifest(status *lagboundv1.StatusResponse) *Manifest {
+	now, schema := time.Now().UTC(), status.GetSchema()
+	manifest := &Manifest{
+		FormatVersion: 1, BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
+		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: schema.GetFields(), LagBoundMs: status.GetLagBoundMs(),
+	}
+	if expiry := status.GetExpiry(); expiry != nil {
+		manifest.FormatVersion = formatVersion
+		manifest.Expiry = &Expiry{Field: expiry.GetField(), IntervalSeconds: expiry.GetIntervalSeconds(), DailyAt: expiry.GetDailyAt()}
+	}
+	for _, index := range status.GetIndexes() {
+		if index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED {
+			manifest.UnindexedFields = append(manifest.UnindexedFields, index.GetField())
+		}
+	}
+	return manifest
+}
+
+// copyRange copies a range that was one shard, and may have been split since.
+func (w *writer) copyRange(ctx context.Context, keyRange record.Range) error {
+	for attempt := 1; ; attempt++ {
+		copied := &snapshotCopy{writer: w, keyRange: keyRange, fields: map[string]string{}}
+		err := copied.run(ctx)
+		if err != nil {
+			w.progress.add(-copied.recordCount)
+			if client.GetCode(err) != client.NotFound || attempt == maxSnapshotAttempts {
+				return fmt.Errorf("back up the key range %s: %w", keyRange, err)
+			}
+			continue
+		}
+		w.addSnapshot(copied)
+		if copied.keyRange.Last == keyRange.Last {
+			return nil
+		}
+		keyRange.First, attempt = copied.keyRange.Last+1, 0
+	}
+}
+
+func (w *writer) addSnapshot(copied *snapshotCopy) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	manifest := w.manifest
+	manifest.Parts = append(manifest.Parts, copied.parts...)
+	manifest.RecordCount += uint64(copied.recordCount)
+	manifest.MaxVersion = max(manifest.MaxVersion, copied.maxVersion)
+	// A field may have been added after the schema was read.
+	for name, typeName := range copied.fields {
+		manifest.Fields[name] = typeName
+	}
+}
+
+// snapshotCopy is one attempt to copy the shard that starts keyRange.
+type snapshotCopy struct {
+	writer *writer
+	// keyRange ends where the snapshot does, once that is open.
+	keyRange    record.Range
+	parts       []Part
+	fields      map[string]string
+	recordCount int64
+	maxVersion  uint64
+
+	buffer        bytes.Buffer
+	bufferedCount uint64
+}
+
+func (c *snapshotCopy) run(ctx context.Context) error {
+	config := &c.writer.config
+	for request := (&lagboundv1.ReadBackupRequest{FirstHash: c.keyRange.First}); ; {
+		page, err := config.Client.ReadBackup(ctx, request)
+		if err != nil {
+			return err
+		}
+		c.keyRange.Last, c.maxVersion = min(c.keyRange.Last, page.GetLastHash()), page.GetMaxVersion()
+		if err := c.addRecords(page.GetRecords()); err != nil {
+			return err
+		}
+		isDone := page.GetNextCursor() == ""
+		if c.buffer.Len() >= cmp.Or(config.PartBytes, defaultPartBytes) || isDone && c.bufferedCount > 0 {
+			if err := c.flushPart(ctx, request); err != nil {
+				return err
+			}
+		}
+		if isDone {
+			return nil
+		}
+		request = &lagboundv1.ReadBackupRequest{Cursor: page.GetNextCursor()}
+	}
+}
+
+// flushPart writes the buffered records. Meanwhile it repeats lastRequest, which keeps the snapshot open.
+func (c *snapshotCopy) flushPart(ctx context.Context, lastRequest *lagboundv1.ReadBackupRequest) error {
+	config := &c.writer.config
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for concurrent.Sleep(ctx, cmp.Or(config.RenewalInterval, defaultRenewalInterval)) {
+			_, _ = config.Client.ReadBackup(ctx, lastRequest) // The read of the next page reports a lost snapshot.
+		}
+	}()
+	name := fmt.Sprintf("%s-%016x-%06d.part", c.writer.backupID, c.keyRange.First, c.writer.partCount.Add(1)-1)
+	part, err := writePart(ctx, config.Storage, name, c.buffer.Bytes(), c.bufferedCount)
+	if err != nil {
+		return err
+	}
+	c.parts, c.bufferedCount = append(c.parts, part), 0
+	c.buffer.Reset()
+	return nil
+}
+
+func (c *snapshotCopy) addRecords(records []*lagboundv1.Record) error {
+	// A node that has yet to learn of a split may return both halves, of which the
+	// upper belongs to another range.
+	records = slices.DeleteFunc(records, func(message *lagboundv1.Record) bool {
+		return !c.keyRange.Contains(record.NewKey(message.GetId()).Hash())
+	})
+	c.recordCount, c.bufferedCount = c.recordCount+int64(len(records)), c.bufferedCount+uint64(len(records))
+	c.writer.progress.add(int64(len(records)))
+	for _, message := range records {
+		if _, err := protodelim.MarshalTo(&c.buffer, message); err != nil {
+			return err
+		}
+		for name, value := range message.GetFields() {
+			c.fields[name] = record.Int64.String()
+			if _, isKeyword := value.GetKind().(*lagboundv1.Value_Keyword); isKeyword {
+				c.fields[name] = record.Keyword.String()
+			}
+		}
+	}
+	return nil
+}

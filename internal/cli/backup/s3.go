@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+)
+
+const (
+	s3AttemptCount   = 6
+	s3FirstBackoff   = 200 * time.Millisecond
+	s3RequestTimeout = 2 * time.Minute
+)
+
+// S3Config locates an S3-compatible service. Credentials are never discovered.
+type S3Config struct {
+	// Endpoint is a URL under which buckets are paths. Empty selects Amazon S3 in Region.
+	Endpoint                                   string
+	Region                                     string
+	AccessKeyID, SecretAccessKey, SessionToken string
+}
+
+// s3Storage needs only PutObject and GetObject, because parts are small. It uses
+// the AWS SDK's signer without a service client, which every node would map
+// (journal/backup.md).
+type s3Storage struct {
+	config   S3Config
+	location string
+	// base is the URL of the prefix.
+	base   url.URL
+	client *http.Client
+}
+
+func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
+	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
+	if bucket == "" {
+		return nil, fmt.Errorf("location is s3://%s, expected s3://BUCKET/PREFIX", bucketAndPrefix)
+	}
+	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
+		return nil, errors.New("an s3:// location needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	base := &url.URL{Scheme: "https", Host: getAmazonHost(config.Region)}
+	switch {
+	case config.Endpoint != "":
+		var err error
+		if base, err = url.Parse(config.Endpoint); err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" {
+			return nil, fmt.Errorf("--s3-endpoint is %q, expected a URL such as https://s3.example.com", config.Endpoint)
+		}
+	case !strings.Contains(bucket, "."):
+		// Amazon's certificates do not cover bucket names with dots.
+		base.Host, bucket = bucket+"."+base.Host, ""
+	}
+	base.Path = path.Join("/", base.Path, bucket, prefix)
+	// A redirect would send the signed request to a host that the user did not name.
+	client := &http.Client{Timeout: s3RequestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return &s3Storage{config: config, location: "s3://" + strings.TrimSuffix(bucketAndPrefix, "/"), base: *base, client: client}, nil
+}
+
+func getAmazonHost(region string) string {
+	domain := "amazonaws.com"
+	switch prefix, _, _ := strings.Cut(region, "-"); prefix {
+	case "cn":
+		domain = "amazonaws.com.cn"
+	case "eusc":
+		domain = "amazonaws.eu"
+	}
+	return "s3." + region + "." + domain
+}
+
+func (s *s3Storage) String() string { return s.location }
+
+func (s *s3Storage) WriteObject(ctx context.Context, name string, data []byte) error {
+	_, err := s.sendWithRetries(ctx, http.MethodPut, name, nil, data)
+	return err
+}
+
+// CreateObject is unconditional on a service that ignores or does not implement If-None-Match.
+func (s *s3Storage) CreateObject(ctx context.Context, name string, data []byte) error {
+	_, err := s.sendWithRetries(ctx, http.MethodPut, name, http.Header{"If-None-Match": {"*"}}, data)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return s.WriteObject(ctx, name, data)
+	}
+	return err
+}
+
+func (s *s3Storage) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	return s.sendWithRetries(ctx, http.MethodGet, name, nil, nil)
+}
+
+func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, header http.Header, body []byte) ([]byte, error) {
+	for attempt := 1; ; attempt++ {
+		data, isRetryable, err := s.send(ctx, method, name, header, body)
+		if err == nil {
+			return data, nil
+		}
+		if !isRetryable || attempt == s3AttemptCount {
+			return nil, fmt.Errorf("%s %s/%s: %w", method, s.location, name, err)
+		}
+		if !concurrent.Sleep(ctx, s3FirstBackoff<<(attempt-1)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *s3Storage) send(ctx context.Context, method, name string, header http.Header, body []byte) (data []byte, isRetryable bool, err error) {
+	target := s.base
+	target.Path = path.Join(target.Path, name)
+	target.RawPath = httpbinding.EscapePath(target.Path, false)
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, false, err
+	}
+	maps.Copy(request.Header, header)
+	digest := computeDigest(body)
+	request.Header.Set("X-Amz-Content-Sha256", digest)
+	if method == http.MethodPut {
+		// A bucket with Object Lock refuses a write without this header.
+		checksum := md5.Sum(body)
+		request.Header.Set("Content-MD5", base64.StdEncoding.EncodeToString(checksum[:]))
+	}
+	credentials := aws.Credentials{AccessKeyID: s.config.AccessKeyID, SecretAccessKey: s.config.SecretAccessKey, SessionToken: s.config.SessionToken}
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	if err := signer.SignHTTP(ctx, credentials, request, digest, "s3", s.config.Region, time.Now()); err != nil {
+		return nil, false, err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, true, err
+	}
+	defer response.Body.Close()
+	if data, err = io.ReadAll(io.LimitReader(response.Body, maxObjectBytes)); err != nil {
+		return nil, true, err
+	}
+	isRetryable, err = checkS3Response(response, data)
+	return data, isRetryable, err
+}
+
+// checkS3Response returns the error that a response reports. PutObject may report one with status 200.
+func checkS3Response(response *http.Response, body []byte) (isRetryable bool, err error) {
+	isOK := response.StatusCode == http.StatusOK
+	if isOK && response.Request.Method == http.MethodGet {
+		return false, nil
+	}
+	var failure struct {
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
+	}
+	hasError := xml.Unmarshal(body, &failure) == nil
+	isRetryable = isOK || response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests ||
+		failure.Code == "RequestTimeout" || failure.Code == "ConditionalRequestConflict"
+	switch {
+	case response.StatusCode == http.StatusPreconditionFailed:
+		return false, fs.ErrExist
+	case response.StatusCode == http.StatusNotImplemented:
+		return false, fmt.Errorf("%w: status %s: %.200q", errors.ErrUnsupported, response.Status, body)
+	case !hasError && isOK:
+		return false, nil
+	case !hasError:
+		return isRetryable, fmt.Errorf("status %s: %.200q", response.Status, body)
+	case failure.Code == "NoSuchKey":
+		return false, fs.ErrNotExist
+	}
+	return isRetryable, fmt.Errorf("status %s: %s: %s", response.Status, failure.Code, failure.Message)
+}

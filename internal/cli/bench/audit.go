@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/cli/workload"
+)
+
+const readBackConcurrency = 8
+
+// ReadBackResult counts the ids that were read after the run.
+type ReadBackResult struct {
+	LiveCount    int64   `json:"live_count"`
+	DeletedCount int64   `json:"deleted_count"`
+	Seconds      float64 `json:"seconds"`
+}
+
+// VerifyResult is the outcome of the cluster's own comparison of indexes and base data.
+type VerifyResult struct {
+	Consistent  bool    `json:"consistent"`
+	RecordCount uint64  `json:"record_count"`
+	Seconds     float64 `json:"seconds"`
+}
+
+// readBack reads every id that this driver has written. Each must have its last
+// acknowledged version and contents, or be absent after a delete.
+func (r *runner) readBack(ctx context.Context) error {
+	start, batchSize := time.Now(), r.computePacedBatchSize()
+	var idCount atomic.Int64
+	err := processRanges(ctx, readBackConcurrency, int(r.model.GetSlotCount()), batchSize, func(first, end int) error {
+		var identities []workload.Identity
+		for slot := first; slot < end; slot++ {
+			listing, _ := r.model.GetListing(uint32(slot))
+			for generation := range listing.Generation + 1 {
+				identities = append(identities, workload.Identity{Partition: listing.Partition, Slot: listing.Slot, Generation: generation})
+			}
+		}
+		idCount.Add(int64(len(identities)))
+		for batch := range slices.Chunk(identities, batchSize) {
+			if err := r.checkIdentities(ctx, batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	actualCount, err := r.countPartition(ctx)
+	if err != nil {
+		return err
+	}
+	liveCount, unresolvedCount := r.model.GetLiveCount(), r.model.GetUnresolvedCount()
+	if difference := int64(actualCount) - liveCount; max(difference, -difference) > unresolvedCount {
+		r.reportViolation(fmt.Errorf("count is %d; expected %d, with %d unresolved writes", actualCount, liveCount, unresolvedCount))
+	}
+	r.report.ReadBack = &ReadBackResult{LiveCount: liveCount, DeletedCount: idCount.Load() - liveCount, Seconds: time.Since(start).Seconds()}
+	return nil
+}
+
+func (r *runner) checkIdentities(ctx context.Context, identities []workload.Identity) error {
+	request := &lagboundv1.ReadRequest{WithEmbedding: true}
+	for _, identity := range identities {
+		request.Ids = append(request.Ids, identity.FormatID())
+	}
+	read := r.model.BeginRead()
+	defer read.End()
+	response, err := r.clients.retrying.Read(ctx, request)
+	if err != nil {
+		return fmt.Errorf("read %d ids: %w", len(identities), err)
+	}
+	if len(response.GetRecords()) != len(identities) {
+		return fmt.Errorf("read returned %d results; expected %d", len(response.GetRecords()), len(identities))
+	}
+	for i, result := range response.GetRecords() {
+		r.reportViolation(read.CheckKeyRead(identities[i], result.GetRecord()))
+	}
+	return nil
+}
+
+func (r *runner) verifyCluster(ctx context.Context) error {
+	result, err := r.measureVerify(ctx, r.clients.retrying)
+	if err == nil {
+		r.report.Verify = &result
+	}
+	return err
+}
+
+func (r *runner) measureVerify(ctx context.Context, service service) (VerifyResult, error) {
+	start := time.Now()
+	response, err := service.Verify(ctx, &lagboundv1.VerifyRequest{})
+	if err == nil && !response.GetConsistent() {
+		r.reportViolation(fmt.Errorf("verify is inconsistent: %v", response))
+	}
+	return VerifyResult{Consistent: response.GetConsistent(), RecordCount: response.GetRecordCount(), Seconds: time.Since(start).Seconds()}, err
+}

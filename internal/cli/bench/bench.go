@@ -1,0 +1,179 @@
+// Package bench drives a cluster with a seeded workload, checks every answer,
+// and reports throughput, cost, latency, lag and recall. docs/benchmark.md
+// defines the phases and the figures.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/cli/bench/model"
+	"github.com/lagbound/lagbound/internal/cli/workload"
+)
+
+// maxViolationMessages bounds the violations that are described. All are counted.
+const maxViolationMessages = 20
+
+// runner is the state of one benchmark.
+type runner struct {
+	config    Config
+	clients   *clients
+	generator *workload.Generator
+	model     *model.Model
+	monitor   *monitor
+	lagBound  time.Duration
+	// recorder belongs to the current phase.
+	recorder     atomic.Pointer[recorder]
+	requestCount atomic.Uint64
+
+	// mutex guards Progress and, while a phase runs, report.
+	mutex  sync.Mutex
+	report Report
+}
+
+// Run executes the benchmark. Wrong answers are in the report, not in the error.
+// If the benchmark fails after it has started, Run returns both the error and a
+// report of the phases that finished.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	if len(config.Faults) > 0 && config.Local == nil {
+		return nil, fmt.Errorf("--%s requires --nodes", config.Faults[0].Kind)
+	}
+	// A read then leaves a faulty node as it does in a client with the default settings.
+	config.Client.HedgeReads = len(config.Faults) > 0
+	clients, err := openClients(config.Client)
+	if err != nil {
+		return nil, err
+	}
+	defer clients.close()
+	r := &runner{config: config, clients: clients, report: Report{Config: config}}
+	if err := r.prepareModel(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.claimCluster(ctx); err != nil {
+		return nil, err
+	}
+
+	r.monitor = newMonitor(r)
+	r.beginPhase("start")
+	stopMonitor := r.monitor.startSampling(ctx)
+	err = r.runPhases(ctx)
+	stopMonitor()
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+		r.report.Error = err.Error()
+	}
+	r.finishReport()
+	return &r.report, err
+}
+
+// prepareModel checks the cluster's schema, and creates a generator that fits it.
+func (r *runner) prepareModel(ctx context.Context) error {
+	status, err := r.clients.retrying.Status(ctx, &lagboundv1.StatusRequest{})
+	if err != nil {
+		return fmt.Errorf("get status: %w", err)
+	}
+	schema := status.GetSchema()
+	for name, expected := range map[string]string{
+		workload.SellerField: "keyword", workload.CategoryField: "keyword", workload.PriceField: "int64", workload.ExpiresAtField: "int64",
+	} {
+		if actual := schema.GetFields()[name]; actual != expected {
+			return fmt.Errorf("the schema's field %s has type %q; expected %q, as in the default schema", name, actual, expected)
+		}
+	}
+	metric, err := vector.ParseMetric(schema.GetMetric())
+	if err != nil {
+		return err
+	}
+	dimensions := int(schema.GetDimensions())
+	var dataset workload.Dataset
+	if r.config.FashionDirectory == "" {
+		dataset = workload.NewClusteredDataset(r.config.Seed, dimensions)
+	} else if dataset, err = workload.LoadFashionMNIST(r.config.FashionDirectory); err != nil {
+		return err
+	} else if dimensions != dataset.GetDimensions() || metric != vector.L2 {
+		return fmt.Errorf("the cluster has %d dimensions and metric %s; Fashion-MNIST requires %d and l2", dimensions, metric, dataset.GetDimensions())
+	}
+	r.generator = workload.NewGenerator(workload.Config{
+		Seed: r.config.Seed, Dataset: dataset, PartitionCount: r.config.PartitionCount,
+		PurgeFraction: r.config.Purge.Fraction, PurgeNearest: r.config.Purge.Nearest,
+	})
+	r.model = model.New(r.generator, metric, uint32(r.config.Partition))
+	r.lagBound = time.Duration(status.GetLagBoundMs()) * time.Millisecond
+	r.report.Environment = Environment{
+		NodeCount: len(status.GetNodes()), ShardCount: len(status.GetShards()), Dimensions: dimensions, Metric: metric.String(),
+		LagBoundMs: status.GetLagBoundMs(), Driver: fmt.Sprintf("%s/%s, %d CPUs", runtime.GOOS, runtime.GOARCH, runtime.NumCPU()),
+	}
+	return nil
+}
+
+func (r *runner) runPhases(ctx context.Context) error {
+	isMatrix := r.config.MatrixCellDuration > 0
+	for _, phase := range []struct {
+		name      string
+		isEnabled bool
+		run       func(context.Context) error
+	}{
+		{"load", true, r.runLoad},
+		{"recall-after-load", r.config.RecallAfterLoad && r.config.RecallQueryCount > 0, func(ctx context.Context) (err error) {
+			r.report.RecallAfterLoad, err = r.measureRecall(ctx)
+			return err
+		}},
+		{"run", r.config.hasRunPhase(), r.runTraffic},
+		{"search-only", r.config.SearchOnlyDuration > 0 && !isMatrix, r.runSearchesOnly},
+		{"recall", r.config.RecallQueryCount > 0 && !isMatrix, func(ctx context.Context) (err error) {
+			r.report.Recall, err = r.measureRecall(ctx)
+			return err
+		}},
+		{"matrix", isMatrix, r.runMatrix},
+		{"read-back", true, r.readBack},
+		{"verify", r.config.Partition == 0 && !isMatrix, r.verifyCluster},
+	} {
+		if !phase.isEnabled {
+			continue
+		}
+		r.beginPhase(phase.name)
+		if err := phase.run(ctx); err != nil {
+			return fmt.Errorf("%s: %w", phase.name, err)
+		}
+	}
+	_, err := r.monitor.sampleStatus(ctx)
+	return err
+}
+
+func (r *runner) beginPhase(name string) { r.recorder.Store(newRecorder(name)) }
+
+// newRandom returns the generator for one request.
+func (r *runner) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(r.config.Seed, uint64(r.config.Partition)<<48|r.requestCount.Add(1)))
+}
+
+func (r *runner) printProgress(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	fmt.Fprintf(r.config.Progress, format+"\n", arguments...)
+}
+
+// reportViolation records a violated guarantee, unless violation is nil.
+func (r *runner) reportViolation(violation error) {
+	if violation == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.report.ViolationCount++; r.report.ViolationCount <= maxViolationMessages {
+		message := fmt.Sprintf("%s: %.500s", r.recorder.Load().phase, violation)
+		r.report.Violations = append(r.report.Violations, message)
+		fmt.Fprintln(r.config.Progress, "VIOLATION in", message)
+	}
+}

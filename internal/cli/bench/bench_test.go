@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"encoding/json"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/cli/workload"
+)
+
+func newTestConfig(t *testing.T, cluster *fakeCluster) Config {
+	mix, err := workload.FindMix("churn")
+	require.NoError(t, err)
+	return Config{
+		Client: client.Config{Endpoints: []string{cluster.endpoint}}, Progress: io.Discard,
+		Seed: 1, RecordCount: 300, PartitionCount: 1, RecallQueryCount: 3, WriteTimeout: time.Minute, SettleTimeout: time.Minute,
+		Traffic: Traffic{
+			Mix: mix, Duration: 500 * time.Millisecond, Rates: workload.Rates{Changes: 1000, Searches: 50, Queries: 50, Reads: 200},
+			Concurrency: 4, MaxInFlight: 1000, BatchSize: 10, SearchK: 10, ProbeRate: 10,
+		},
+	}
+}
+
+func TestCorrectClusterHasNoViolation(t *testing.T) {
+	cluster := startFakeCluster(t, noDefect)
+	// The second benchmark deletes the records of the first.
+	for _, byClient := range []bool{false, true} {
+		config := newTestConfig(t, cluster)
+		config.Burst = Burst{Factor: 3, Start: 100 * time.Millisecond, Length: 100 * time.Millisecond}
+		config.Purge = PurgeSchedule{Fraction: 0.2, Starts: []time.Duration{0, 300 * time.Millisecond}, ByClient: byClient, Nearest: byClient}
+		config.RecallAfterLoad, config.SearchOnlyDuration = true, 100*time.Millisecond
+		report, err := Run(t.Context(), config)
+		require.NoError(t, err)
+		require.Empty(t, report.Violations)
+
+		require.EqualValues(t, 300, report.Load.ChangeCount)
+		writes := report.Run.Total.Requests[writeRequest]
+		require.InDelta(t, 700, writes.Succeeded+writes.Refused, 30)
+		require.Zero(t, writes.Failed+writes.Unsent)
+		require.Len(t, report.Purges, 2)
+		require.Positive(t, report.Run.PurgedCount)
+		require.EqualValues(t, report.Verify.RecordCount, report.ReadBack.LiveCount)
+		require.Len(t, report.Recall, 11)
+		for _, result := range append(report.Recall, report.RecallAfterLoad...) {
+			require.Equal(t, 1.0, result.Recall, result.Class)
+		}
+		_, err = json.Marshal(report)
+		require.NoError(t, err)
+		var table strings.Builder
+		require.NoError(t, report.WriteTable(&table))
+		require.Contains(t, table.String(), "category 0.01%")
+	}
+}
+
+func TestPlantedDefectsAreViolations(t *testing.T) {
+	for defect, expected := range map[defect]string{
+		losesEdits: "stale", ignoresDeletes: "deleted", omitsFromIndex: "lag bound exceeded", exceedsMemoryLimit: "peak RSS", failsVerify: "inconsistent",
+	} {
+		t.Run(string(defect), func(t *testing.T) {
+			t.Parallel()
+			report, err := Run(t.Context(), newTestConfig(t, startFakeCluster(t, defect)))
+			require.NoError(t, err)
+			require.False(t, report.IsValid)
+			require.Contains(t, strings.Join(report.Violations, "\n"), expected)
+		})
+	}
+}
+
+func TestPartitionsShareTotalsAndMeasureRecall(t *testing.T) {
+	cluster := startFakeCluster(t, skipsNearest)
+	reports := make([]*Report, 2)
+	config := newTestConfig(t, cluster)
+	config.PartitionCount, config.Traffic.ProbeRate, config.Traffic.ClosedLoop = 2, 0, true
+	var drivers errgroup.Group
+	for partition := range reports {
+		config := config
+		config.Partition, config.Purge = partition, PurgeSchedule{Fraction: 0.2, Starts: []time.Duration{0}, ByClient: true}
+		drivers.Go(func() (err error) {
+			reports[partition], err = Run(t.Context(), config)
+			return err
+		})
+	}
+	require.NoError(t, drivers.Wait())
+	changeCount := reports[0].Run.Total.Requests[writeRequest].Succeeded + reports[1].Run.Total.Requests[writeRequest].Succeeded
+	for _, report := range reports {
+		require.Empty(t, report.Violations)
+		require.EqualValues(t, 300, report.Load.ChangeCount)
+		require.Equal(t, changeCount, report.Run.ChangeCount)
+		require.InDelta(t, 0.8, report.Recall[0].Recall, 0.07)
+		require.False(t, report.IsValid)
+	}
+	_, err := Run(t.Context(), config)
+	require.ErrorContains(t, err, "earlier benchmark")
+}
+
+func TestCPUPerChangeExcludesEarlierPhases(t *testing.T) {
+	config := newTestConfig(t, startFakeCluster(t, noDefect))
+	config.Traffic.ProbeRate = 0
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.InDelta(t, 1, report.Load.CPUMicrosecondsPerChange, 1e-6)
+	require.InDelta(t, 1, report.Run.CPUMicrosecondsPerChange, 1e-6)
+}
+
+func TestClusterWithOtherRecordsIsRefused(t *testing.T) {
+	cluster := startFakeCluster(t, noDefect)
+	connection, err := client.New(client.Config{Endpoints: []string{cluster.endpoint}})
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.Put(t.Context(), &lagboundv1.PutRequest{Id: "b0-0-0", Payload: "1"})
+	require.NoError(t, err)
+
+	_, err = Run(t.Context(), newTestConfig(t, cluster))
+	require.ErrorContains(t, err, "1 records that the benchmark did not write")
+	response, err := connection.Get(t.Context(), &lagboundv1.GetRequest{Id: "b0-0-0"})
+	require.NoError(t, err)
+	require.Equal(t, "1", response.GetRecord().GetPayload())
+}
+
+func TestNodeUsageAccumulatesAcrossRestarts(t *testing.T) {
+	var usage NodeUsage
+	for _, status := range []*lagboundv1.NodeStatus{{CpuSeconds: 2, PeakMemoryBytes: 5}, {CpuSeconds: 10, PeakMemoryBytes: 9}, {CpuSeconds: 1, PeakMemoryBytes: 3}, {CpuSeconds: 4}} {
+		usage.addStatus(status)
+	}
+	require.Equal(t, NodeUsage{CPUSeconds: 14, PeakMemoryBytes: 9, RestartCount: 1, processCPUSeconds: 4}, usage)
+}
+
+func TestOpenLoopKeepsItsScheduleWhileRequestsBlock(t *testing.T) {
+	// The schedule is in the past, so every request is due at once.
+	start, released := time.Now().Add(-time.Hour), make(chan struct{})
+	var offsetSum atomic.Int64
+	skippedCount := 0
+	openLoop{
+		start: start, duration: 10 * time.Second, rate: 1, maxInFlight: 4, burst: Burst{Factor: 2, Start: 2 * time.Second, Length: 3 * time.Second},
+		send: func(scheduled time.Time) {
+			offsetSum.Add(int64(scheduled.Sub(start)))
+			<-released
+		},
+		skip: func() {
+			if skippedCount++; skippedCount == 9 {
+				close(released)
+			}
+		},
+	}.run(t.Context())
+	require.Equal(t, 9, skippedCount)
+	require.Equal(t, (0+1000+2000+2500)*time.Millisecond, time.Duration(offsetSum.Load()))
+}
+
+func TestRunCountsOnlyWithinEveryLimit(t *testing.T) {
+	for expectedName, exceedLimit := range map[string]func(*Report){
+		"":             func(*Report) {},
+		"no violation": func(r *Report) { r.ViolationCount++ },
+		"recall@10":    func(r *Report) { r.Recall[0].Recall = 0.949 },
+		"refused": func(r *Report) {
+			r.Run.Total.Requests[readRequest] = RequestStats{Counts: Counts{Succeeded: 998, Unsent: 2}}
+		},
+		"search p99":       func(r *Report) { delete(r.Run.Total.Requests, searchRequest) },
+		"max_index_lag_ms": func(r *Report) { r.Run.Total.MaxServerLagMs++ },
+		"tombstones":       func(r *Report) { r.Run.RemainingTombstoneCount++ },
+	} {
+		report := &Report{
+			Environment: Environment{LagBoundMs: 5000}, Recall: []RecallResult{{Recall: 0.95}},
+			Run: &WritePhase{Total: Period{MaxServerLagMs: 5000, Requests: map[string]RequestStats{
+				searchRequest: {Counts: Counts{Succeeded: 999, Refused: 1}, P99Ms: 150},
+			}}},
+		}
+		exceedLimit(report)
+		for _, condition := range report.evaluateConditions(0) {
+			require.Equal(t, expectedName == "" || !strings.HasPrefix(condition.Name, expectedName), condition.IsMet, condition.Name)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/cli/workload"
+)
+
+// pollInterval separates the checks of a condition that the driver waits for.
+const pollInterval = 100 * time.Millisecond
+
+// computePacedBatchSize returns the size of the batches of the load, client purges and
+// the read-back. Its embeddings take at most 256 KiB.
+func (r *runner) computePacedBatchSize() int {
+	return min(500, 256<<10/(4*r.generator.GetDimensions()))
+}
+
+// measurement is the cluster's state at the start of a phase.
+type measurement struct {
+	recorder   *recorder
+	start      time.Time
+	cpuSeconds float64
+}
+
+// beginMeasurement waits for the other drivers, and starts the phase's clock.
+func (r *runner) beginMeasurement(ctx context.Context) (measurement, error) {
+	recorder := r.recorder.Load()
+	if _, err := r.sumOverPartitions(ctx, recorder.phase+"-start", 0); err != nil {
+		return measurement{}, err
+	}
+	sample, err := r.monitor.sampleStatus(ctx)
+	if err != nil {
+		return measurement{}, err
+	}
+	recorder.restartClock()
+	return measurement{recorder, time.Now(), sample.CPUSeconds}, nil
+}
+
+// summarizeWrites waits until the changes of every driver are searchable.
+func (r *runner) summarizeWrites(ctx context.Context, m measurement) (*WritePhase, error) {
+	total, _, _ := m.recorder.computeSummary()
+	changeCount, err := r.sumOverPartitions(ctx, m.recorder.phase+"-changes", total.Requests[writeRequest].Succeeded)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.waitUntilSearchable(ctx); err != nil {
+		return nil, err
+	}
+	seconds := time.Since(m.start).Seconds()
+	return &WritePhase{ChangeCount: changeCount, SecondsUntilSearchable: seconds, ChangesPerSecond: divide(float64(changeCount), seconds)}, nil
+}
+
+// waitUntilSearchable returns when the indexes cover every acknowledged change.
+func (r *runner) waitUntilSearchable(ctx context.Context) error {
+	request := &lagboundv1.CountRequest{
+		Filter: client.Filter{workload.SellerField: client.Equal("none")}, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
+	}
+	// Endpoints select different replicas. One that fails is down or recovering,
+	// and the call with retries below does not depend on it.
+	var counts sync.WaitGroup
+	for _, endpoint := range r.clients.byEndpoint {
+		counts.Go(func() { _, _ = endpoint.Count(ctx, request) })
+	}
+	counts.Wait()
+	ctx, cancel := context.WithTimeout(ctx, r.config.SettleTimeout)
+	defer cancel()
+	if _, err := r.clients.retrying.Count(ctx, request); err != nil {
+		return fmt.Errorf("wait for the indexes: %w", err)
+	}
+	return nil
+}
+
+// finishWrites summarizes the requests, waits until tombstones are reclaimed, and
+// divides the CPU time since the start of the phase by its changes.
+func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePhase) error {
+	var longestOutage time.Duration
+	phase.Total, phase.Periods, longestOutage = m.recorder.computeSummary()
+	phase.LongestWriteOutageMs = float64(longestOutage.Microseconds()) / 1000
+
+	r.beginPhase("settle")
+	for start := time.Now(); ; concurrent.Sleep(ctx, pollInterval) {
+		sampleStart := time.Now()
+		sample, err := r.monitor.sampleStatus(ctx)
+		if err != nil {
+			return err
+		}
+		// A replica that still lacks a change of the phase lags by more than the time since its end.
+		hasBacklog := int64(sample.MaxIndexLagMs) > sampleStart.Sub(start).Milliseconds()
+		if !hasBacklog && sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0 || time.Since(start) > r.config.SettleTimeout {
+			phase.SettleSeconds, phase.RemainingTombstoneCount = time.Since(start).Seconds(), sample.TombstoneCount
+			phase.CPUSeconds = sample.CPUSeconds - m.cpuSeconds
+			phase.CPUMicrosecondsPerChange = divide(1e6*phase.CPUSeconds, float64(phase.ChangeCount+phase.PurgedCount))
+			return nil
+		}
+	}
+}
+
+// runLoad creates the initial listings as fast as the cluster admits them.
+func (r *runner) runLoad(ctx context.Context) error {
+	m, err := r.beginMeasurement(ctx)
+	if err != nil {
+		return err
+	}
+	probeContext, stopProbes := context.WithCancel(ctx)
+	var probes sync.WaitGroup
+	probes.Go(func() { r.runProbes(probeContext, ctx, math.MaxInt64) })
+	recordCount := (r.config.RecordCount + r.config.PartitionCount - 1 - r.config.Partition) / r.config.PartitionCount
+	err = processRanges(ctx, r.config.Traffic.Concurrency, recordCount, r.computePacedBatchSize(), func(first, end int) error {
+		return r.sendPaced(ctx, r.clients.newTarget(writeRequest), r.model.PlanCreates(end-first))
+	})
+	stopProbes()
+	if err == nil {
+		r.report.Load, err = r.summarizeWrites(ctx, m)
+	}
+	probes.Wait()
+	if err != nil {
+		return err
+	}
+	// This barrier follows the last probe of every driver.
+	if _, err := r.sumOverPartitions(ctx, "load-end", 0); err != nil {
+		return err
+	}
+	return r.finishWrites(ctx, m, r.report.Load)
+}
+
+// runTraffic runs the foreground load with its burst, purges and faults.
+func (r *runner) runTraffic(ctx context.Context) error {
+	m, err := r.beginMeasurement(ctx)
+	if err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	r.startReads(groupContext, group, m.start)
+	var purgedCount int64
+	group.Go(func() (err error) {
+		purgedCount, err = r.runPurges(groupContext, m.start)
+		return err
+	})
+	group.Go(func() error { return r.runFaults(groupContext, m.start) })
+	group.Go(func() error {
+		if burst := r.config.Burst; burst.Factor > 0 && concurrent.Sleep(groupContext, time.Until(m.start.Add(burst.Start))) {
+			m.recorder.setEvent("burst", true)
+			concurrent.Sleep(groupContext, burst.Length)
+			m.recorder.setEvent("burst", false)
+		}
+		return nil
+	})
+	group.Go(func() (err error) {
+		r.runWrites(groupContext, m.start)
+		r.report.Run, err = r.summarizeWrites(groupContext, m)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if r.report.Run.PurgedCount, err = r.sumOverPartitions(ctx, "run-purged", purgedCount); err != nil {
+		return err
+	}
+	// The tombstone count is final only once the last purge has reached the indexes.
+	if err := r.waitUntilSearchable(ctx); err != nil {
+		return err
+	}
+	return r.finishWrites(ctx, m, r.report.Run)
+}
+
+func (r *runner) runWrites(ctx context.Context, start time.Time) {
+	traffic := &r.config.Traffic
+	if traffic.ClosedLoop {
+		runClosedLoop(ctx, traffic.Concurrency, start.Add(traffic.Duration), func() {
+			if outcome := r.sendChanges(ctx, time.Now()); outcome.err != nil {
+				concurrent.Sleep(ctx, max(minRetryDelay, outcome.retryAfter))
+			}
+		})
+		return
+	}
+	openLoop{
+		start: start, duration: traffic.Duration, rate: traffic.Rates.Changes / float64(traffic.BatchSize),
+		burst: r.config.Burst, maxInFlight: traffic.MaxInFlight,
+		send: func(scheduled time.Time) { r.sendChanges(ctx, scheduled) },
+		skip: func() { r.beginRequest(writeRequest, time.Now()).finish(Counts{Unsent: int64(traffic.BatchSize)}) },
+	}.run(ctx)
+}
+
+// startReads runs searches, queries, key reads and probes in group.
+func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start time.Time) {
+	traffic := &r.config.Traffic
+	startLoop := func(requestType string, rate float64, send func(context.Context, target, time.Time) error) {
+		group.Go(func() error {
+			openLoop{
+				start: start, duration: traffic.Duration, rate: rate, maxInFlight: traffic.MaxInFlight,
+				send: func(scheduled time.Time) { _ = send(ctx, r.clients.newTarget(requestType), scheduled) }, // The error is recorded.
+				skip: func() { r.beginRequest(requestType, time.Now()).finish(Counts{Unsent: 1}) },
+			}.run(ctx)
+			return nil
+		})
+	}
+	startLoop(searchRequest, traffic.Rates.Searches, func(ctx context.Context, target target, scheduled time.Time) error {
+		return r.sendSearch(ctx, target, scheduled, true)
+	})
+	startLoop(queryRequest, traffic.Rates.Queries, r.sendQuery)
+	startLoop(readRequest, traffic.Rates.Reads, r.sendKeyRead)
+	group.Go(func() error {
+		r.runProbes(ctx, ctx, traffic.Duration)
+		return nil
+	})
+}
+
+// runSearchesOnly measures the capacity and CPU cost of unfiltered searches.
+func (r *runner) runSearchesOnly(ctx context.Context) error {
+	m, err := r.beginMeasurement(ctx)
+	if err != nil {
+		return err
+	}
+	runClosedLoop(ctx, r.config.Traffic.Concurrency, m.start.Add(r.config.SearchOnlyDuration), func() {
+		_ = r.sendSearch(ctx, r.clients.newTarget(searchRequest), time.Now(), false) // The error is recorded.
+	})
+	total, _, _ := m.recorder.computeSummary()
+	searchCount, err := r.sumOverPartitions(ctx, "search-only-end", total.Requests[searchRequest].Succeeded)
+	if err != nil {
+		return err
+	}
+	sample, err := r.monitor.sampleStatus(ctx)
+	if err != nil {
+		return err
+	}
+	r.report.SearchOnly = &SearchPhase{
+		SearchCount: searchCount, SearchesPerSecond: divide(float64(searchCount), total.Seconds), Requests: total.Requests[searchRequest],
+		CPUMicrosecondsPerSearch: divide(1e6*(sample.CPUSeconds-m.cpuSeconds), float64(searchCount)),
+	}
+	return nil
+}

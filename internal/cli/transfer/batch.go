@@ -1,0 +1,123 @@
+package transfer
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"io"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+)
+
+// maxBatchBytes keeps several batches within a small node's request memory.
+const maxBatchBytes = 1 << 20
+
+// Rejection is a row that was not imported.
+type Rejection struct {
+	// Position is a rowformat.Row's.
+	Position int64
+	Cause    string
+}
+
+// batch is a run of consecutive rows. Its boundaries depend only on the input, so
+// a resumed import builds the same batches.
+type batch struct {
+	// updates has one element for each id.
+	updates    []*update
+	rejections []Rejection
+	rowCount   int64
+	end        inputMark
+	fraction   float64
+
+	// done is closed once the write has ended, with err set if it is incomplete.
+	done chan struct{}
+	err  error
+}
+
+// inputMark identifies a prefix of the input.
+type inputMark struct {
+	RowCount int64  `json:"row_count"`
+	Position int64  `json:"position"`
+	Digest   []byte `json:"digest"`
+}
+
+// batchReader validates rows as a node does, so that an invalid row never displaces a valid one.
+type batchReader struct {
+	input    *Input
+	schema   *record.Schema
+	encoder  request.OperationEncoder
+	encoded  []byte
+	digest   hash.Hash
+	rowCount int64
+	// err is set once the input has ended, and is io.EOF after its last row.
+	err error
+}
+
+// streamBatches reads in the background until the input or ctx ends. r.err is
+// final once the channel is closed.
+func (r *batchReader) streamBatches(ctx context.Context) <-chan *batch {
+	batches := make(chan *batch, 1)
+	r.digest = sha256.New()
+	go func() {
+		defer close(batches)
+		for r.err == nil {
+			// The rows before a read error form no batch: a retry must see the same boundaries.
+			if next := r.readBatch(); next.rowCount > 0 && (r.err == nil || errors.Is(r.err, io.EOF)) {
+				select {
+				case batches <- next:
+				case <-ctx.Done():
+					r.err = ctx.Err()
+				}
+			}
+		}
+	}()
+	return batches
+}
+
+func (r *batchReader) readBatch() *batch {
+	result := &batch{done: make(chan struct{})}
+	updatesByID := make(map[string]*update, record.MaxBatchSize)
+	for byteCount := 0; result.rowCount < record.MaxBatchSize && byteCount < maxBatchBytes; byteCount += len(r.encoded) {
+		row, err := r.input.rows.ReadRow()
+		if r.err = err; err != nil {
+			break
+		}
+		result.rowCount++
+		result.end.Position = row.Position
+		r.encoded = binary.AppendVarint(r.encoded[:0], row.Position)
+		if row.Err == nil {
+			r.encoded, row.Err = r.encoder.Append(r.encoded, r.schema, record.Key{}, row.Operation)
+		}
+		r.digest.Write(r.encoded)
+		if row.Err != nil {
+			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})
+		} else if earlier := updatesByID[row.Operation.Id]; earlier != nil {
+			earlier.operation = combineOperations(earlier.operation, row.Operation, r.input.mergesPayload)
+			earlier.positions = append(earlier.positions, row.Position)
+		} else {
+			added := &update{operation: row.Operation, positions: []int64{row.Position}}
+			updatesByID[row.Operation.Id], result.updates = added, append(result.updates, added)
+		}
+	}
+	if r.input.mergesPayload {
+		for _, combined := range result.updates {
+			combined.payloadMembers = combined.operation.Payload
+		}
+	}
+	r.rowCount += result.rowCount
+	result.end.RowCount, result.end.Digest, result.fraction = r.rowCount, r.digest.Sum(nil), r.input.getFraction(r.rowCount)
+	return result
+}
+
+func (b *batch) isFailed() bool {
+	select {
+	case <-b.done:
+		return b.err != nil
+	default:
+		return false
+	}
+}

@@ -1,0 +1,110 @@
+package transfer
+
+import (
+	"context"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
+)
+
+const (
+	// A page's limit starts at initialPageLimit, and then follows the size of the records.
+	initialPageLimit = 32
+	targetPageBytes  = 2 << 20
+)
+
+// ExportConfig configures an export.
+type ExportConfig struct {
+	Cluster Cluster
+	Schema  *record.Schema
+	Filter  client.Filter
+	Format  rowformat.Format
+	// Delimiter separates the cells of a CSV file.
+	Delimiter rune
+	// OnProgress is required, and receives the number of records exported so far.
+	OnProgress func(recordCount int64)
+}
+
+// ExportStream writes the matching records to output, and returns their number. A
+// record that does not change meanwhile appears exactly once.
+func ExportStream(ctx context.Context, config ExportConfig, output io.Writer) (recordCount int64, err error) {
+	writer, err := config.newWriter(output, true)
+	if err != nil {
+		return 0, err
+	}
+	err = config.readPages(ctx, "", func(page *lagboundv1.QueryResponse) error {
+		if err := writer.WriteRecords(page.GetRecords()); err != nil {
+			return err
+		}
+		recordCount += int64(len(page.GetRecords()))
+		config.OnProgress(recordCount)
+		return nil
+	})
+	if err != nil {
+		return recordCount, err
+	}
+	return recordCount, writer.Close()
+}
+
+func (c *ExportConfig) newWriter(output io.Writer, isAtStart bool) (rowformat.Writer, error) {
+	switch c.Format {
+	case rowformat.Parquet:
+		return rowformat.NewParquetWriter(output, c.Schema), nil
+	case rowformat.CSV:
+		writer := rowformat.NewCSVWriter(output, c.Schema, c.Delimiter)
+		if isAtStart {
+			return writer, writer.WriteHeader()
+		}
+		return writer, nil
+	}
+	return rowformat.NewJSONLinesWriter(output), nil
+}
+
+// readPages passes each page after cursor to consume, while it reads the next one.
+func (c *ExportConfig) readPages(ctx context.Context, cursor string, consume func(*lagboundv1.QueryResponse) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages := make(chan *lagboundv1.QueryResponse)
+	var queryError error
+	go func() {
+		defer close(pages)
+		queryError = c.queryPages(ctx, cursor, pages)
+	}()
+	for page := range pages {
+		if err := consume(page); err != nil {
+			return err
+		}
+	}
+	return queryError
+}
+
+func (c *ExportConfig) queryPages(ctx context.Context, cursor string, pages chan<- *lagboundv1.QueryResponse) error {
+	for limit := initialPageLimit; ; {
+		page, err := c.Cluster.Query(ctx, &lagboundv1.QueryRequest{
+			Filter: c.Filter, Limit: new(uint32(limit)), Cursor: cursor, WithEmbedding: true, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
+		})
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case client.GetCode(err) == client.Overloaded:
+			limit = max(limit/4, 1)
+			continue
+		case err != nil:
+			return err
+		}
+		cursor, limit = page.GetNextCursor(), min(max(limit*targetPageBytes/(proto.Size(page)+1), 1), 4*limit, record.MaxResultCount)
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if cursor == "" {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package transfer
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
+)
+
+func newExportConfig(t *testing.T, format rowformat.Format) ExportConfig {
+	return ExportConfig{Cluster: &fakeCluster{recordCount: 3000, queryBudget: 100}, Schema: newSchema(t), Format: format, OnProgress: func(int64) {}}
+}
+
+func requireContent(t *testing.T, path, expected string) {
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual))
+}
+
+func TestConcurrentExportToOnePathIsRefused(t *testing.T) {
+	config, path := newExportConfig(t, rowformat.JSONLines), filepath.Join(t.TempDir(), "output")
+	var expected strings.Builder
+	_, err := ExportStream(t.Context(), config, &expected)
+	require.NoError(t, err)
+	config.OnProgress = func(int64) {
+		_, err := ExportFile(t.Context(), newExportConfig(t, rowformat.JSONLines), path, false)
+		require.ErrorContains(t, err, "another export")
+	}
+	_, err = ExportFile(t.Context(), config, path, false)
+	require.NoError(t, err)
+	requireContent(t, path, expected.String())
+}
+
+func TestExportKeepsThePermissionsOfTheFileThatItReplaces(t *testing.T) {
+	for _, format := range []rowformat.Format{rowformat.JSONLines, rowformat.Parquet} {
+		config, path := newExportConfig(t, format), filepath.Join(t.TempDir(), "output")
+		requireMode := func(path string) {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			require.Equal(t, fs.FileMode(0o640), info.Mode(), path)
+		}
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		require.NoError(t, os.Chmod(path, 0o640))
+		config.OnProgress = func(int64) { requireMode(path + ".partial") }
+		_, err := ExportFile(t.Context(), config, path, false)
+		require.NoError(t, err)
+		requireMode(path)
+	}
+}
+
+func TestExportKeepsAPartialFileThatHasNoCheckpoint(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "output")
+	require.NoError(t, os.WriteFile(path+".partial", []byte("unrelated"), 0o600))
+	_, err := ExportFile(t.Context(), newExportConfig(t, rowformat.JSONLines), path, false)
+	require.ErrorContains(t, err, "has no checkpoint")
+	requireContent(t, path+".partial", "unrelated")
+}

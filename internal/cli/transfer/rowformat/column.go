@@ -1,0 +1,139 @@
+package rowformat
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// fieldPrefix distinguishes a field from a reserved column of the same name.
+const fieldPrefix = "fields."
+
+// columnRole is the part of a record that a column holds.
+type columnRole uint8
+
+const (
+	ignoredRole columnRole = iota
+	idRole
+	embeddingRole
+	payloadRole
+	payloadMemberRole
+	keywordRole
+	int64Role
+)
+
+var reservedRoles = map[string]columnRole{"id": idRole, "embedding": embeddingRole, "payload": payloadRole}
+
+// column is comparable: two columns with the same destination are equal.
+type column struct {
+	role columnRole
+	// name is the reserved name, the field's name, or the payload member's key.
+	name string
+}
+
+func newFieldColumn(field record.Field) column {
+	if field.Type == record.Int64 {
+		return column{int64Role, field.Name}
+	}
+	return column{keywordRole, field.Name}
+}
+
+// normalizeName maps the spellings of a name, such as " Expires At" and "expiresAt", to one string.
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsSpace(character) || character == '_' || character == '-' {
+			return -1
+		}
+		return unicode.ToLower(character)
+	}, name)
+}
+
+func findName(names []string, name string) int {
+	return slices.IndexFunc(names, func(candidate string) bool { return normalizeName(candidate) == normalizeName(name) })
+}
+
+// resolveColumn returns the destination of the column called name.
+func (o *ReadOptions) resolveColumn(name string) (column, error) {
+	if findName(o.IgnoredColumns, name) >= 0 {
+		return column{}, nil
+	}
+	if index := findName(o.PayloadColumns, name); index >= 0 {
+		return column{payloadMemberRole, o.PayloadColumns[index]}, nil
+	}
+	if role, isReserved := reservedRoles[normalizeName(name)]; isReserved {
+		if role == payloadRole && len(o.PayloadColumns) > 0 {
+			return column{}, fmt.Errorf("column %q conflicts with --payload-columns: add it to that flag or to --ignore-columns", name)
+		}
+		return column{role, normalizeName(name)}, nil
+	}
+	fieldName := strings.TrimPrefix(strings.TrimSpace(name), fieldPrefix)
+	if field, found := o.Schema.FindField(fieldName); found {
+		return newFieldColumn(field), nil
+	}
+	var matches []record.Field
+	names := []string{"id", "embedding", "payload"}
+	for _, field := range o.Schema.Fields {
+		names = append(names, field.Name)
+		if normalizeName(field.Name) == normalizeName(fieldName) {
+			matches = append(matches, field)
+		}
+	}
+	switch {
+	case len(matches) == 1:
+		return newFieldColumn(matches[0]), nil
+	case len(matches) > 1:
+		return column{}, fmt.Errorf("column %q matches the fields %q and %q, expected the exact name of one", name, matches[0].Name, matches[1].Name)
+	case !utf8.ValidString(name):
+		return column{}, fmt.Errorf("column %.64q is not valid UTF-8: save the file as UTF-8", name)
+	}
+	return column{}, fmt.Errorf("column %.64q is not in the schema, expected one of [%s]: keep it with --payload-columns or drop it with --ignore-columns",
+		name, strings.Join(names, ", "))
+}
+
+// resolveHeader resolves the columns of a table.
+func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
+	columns := make([]column, len(names))
+	for index, name := range names {
+		resolved, err := o.resolveColumn(name)
+		if err != nil {
+			return nil, err
+		}
+		if earlier := slices.Index(columns[:index], resolved); earlier >= 0 && resolved.role != ignoredRole {
+			return nil, fmt.Errorf("columns %q and %q are both %s, expected one", names[earlier], name, resolved.name)
+		}
+		columns[index] = resolved
+	}
+	if !slices.Contains(columns, column{idRole, "id"}) {
+		return nil, fmt.Errorf("the columns are %.64q, expected one called id", names)
+	}
+	for _, name := range o.PayloadColumns {
+		if findName(names, name) < 0 {
+			return nil, fmt.Errorf("--payload-columns names %q, expected one of %.64q", name, names)
+		}
+	}
+	return columns, nil
+}
+
+// getColumnName returns the name under which resolveColumn finds field.
+func getColumnName(field record.Field) string {
+	if _, isReserved := reservedRoles[normalizeName(field.Name)]; isReserved || strings.HasPrefix(field.Name, fieldPrefix) {
+		return fieldPrefix + field.Name
+	}
+	return field.Name
+}
+
+// checkFields fails if a table with the columns of schema would drop a field of source.
+func checkFields(schema *record.Schema, source *lagboundv1.Record) error {
+	for name, value := range source.GetFields() {
+		_, isInt64 := value.GetKind().(*lagboundv1.Value_Int64)
+		if field, found := schema.FindField(name); !found || isInt64 != (field.Type == record.Int64) {
+			return fmt.Errorf("field %q of record %q has no column, because the schema changed: restart the export", name, source.GetId())
+		}
+	}
+	return nil
+}

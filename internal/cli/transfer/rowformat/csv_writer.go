@@ -1,0 +1,87 @@
+package rowformat
+
+import (
+	"encoding/csv"
+	"io"
+	"strconv"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// CSVWriter writes the columns id, each field, embedding and payload, without
+// buffering across calls. An empty cell is an absent value.
+type CSVWriter struct {
+	output io.Writer
+	rows   *csv.Writer
+	schema *record.Schema
+	cells  []string
+	buffer []byte
+}
+
+// NewCSVWriter returns a writer that separates cells with delimiter.
+func NewCSVWriter(output io.Writer, schema *record.Schema, delimiter rune) *CSVWriter {
+	rows := csv.NewWriter(output)
+	rows.Comma = delimiter
+	return &CSVWriter{output: output, rows: rows, schema: schema}
+}
+
+// WriteHeader starts the file. Without a byte order mark, Excel does not read it as UTF-8.
+func (w *CSVWriter) WriteHeader() error {
+	if _, err := io.WriteString(w.output, "\uFEFF"); err != nil {
+		return err
+	}
+	names := []string{"id"}
+	for _, field := range w.schema.Fields {
+		names = append(names, getColumnName(field))
+	}
+	return w.rows.WriteAll([][]string{append(names, "embedding", "payload")})
+}
+
+// WriteRecords writes one row for each record.
+func (w *CSVWriter) WriteRecords(records []*lagboundv1.Record) error {
+	for _, source := range records {
+		if err := checkFields(w.schema, source); err != nil {
+			return err
+		}
+		w.cells = append(w.cells[:0], escapeCell(source.GetId()))
+		for _, field := range w.schema.Fields {
+			w.cells = append(w.cells, formatField(source.GetFields()[field.Name]))
+		}
+		payload := source.GetPayload()
+		if payload != "" {
+			payload = escapeCell(payload)
+		}
+		w.cells = append(w.cells, w.formatEmbedding(source.GetEmbedding()), payload)
+		if err := w.rows.Write(w.cells); err != nil {
+			return err
+		}
+	}
+	w.rows.Flush()
+	return w.rows.Error()
+}
+
+func formatField(value *lagboundv1.Value) string {
+	switch kind := value.GetKind().(type) {
+	case *lagboundv1.Value_Keyword:
+		return escapeCell(kind.Keyword)
+	case *lagboundv1.Value_Int64:
+		return strconv.FormatInt(kind.Int64, 10)
+	}
+	return ""
+}
+
+func (w *CSVWriter) formatEmbedding(embedding []float32) string {
+	if len(embedding) == 0 {
+		return ""
+	}
+	w.buffer = append(w.buffer[:0], '[')
+	for _, value := range embedding {
+		w.buffer = append(strconv.AppendFloat(w.buffer, float64(value), 'g', -1, 32), ',')
+	}
+	w.buffer[len(w.buffer)-1] = ']'
+	return string(w.buffer)
+}
+
+// Close does nothing, because a CSV file has no footer.
+func (*CSVWriter) Close() error { return nil }

@@ -1,0 +1,225 @@
+package rowformat
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
+)
+
+const (
+	maxCachedKeyCount = 256
+	jsonNull          = "null"
+)
+
+// jsonMember is a member of a row's object, or of the fields object in it.
+type jsonMember struct{ key, value string }
+
+type jsonLinesReader struct {
+	options    ReadOptions
+	lines      *bufio.Scanner
+	lineNumber int64
+	hasRow     bool
+	tokens     jsontext.Decoder
+	members    []jsonMember
+	// pageRecords holds the unread records of the current line.
+	pageRecords []jsontext.Value
+	// columns caches resolved keys, and filled holds the current row's.
+	columns map[string]column
+	filled  []column
+}
+
+// NewJSONLinesReader reads one object from each line. Fields are members of that
+// object, or of its member "fields". A response of a query or search gives one row
+// for each of its records.
+func NewJSONLinesReader(input io.Reader, options ReadOptions) Reader {
+	lines := bufio.NewScanner(decodeText(input))
+	lines.Buffer(make([]byte, 256<<10), maxRowBytes)
+	return &jsonLinesReader{options: options, lines: lines, columns: map[string]column{}}
+}
+
+func (r *jsonLinesReader) ReadRow() (Row, error) {
+	for len(r.pageRecords) == 0 && r.lines.Scan() {
+		r.lineNumber++
+		// Concatenated files have a byte order mark at the start of a later line.
+		line := bytes.TrimSpace(bytes.TrimPrefix(r.lines.Bytes(), []byte("\uFEFF")))
+		if len(line) == 0 {
+			continue
+		}
+		if !r.hasRow && (line[0] == '[' || string(line) == "{") {
+			return Row{}, fmt.Errorf("line %d starts a JSON array or an indented object, expected one object on each line: convert it with jq -c", r.lineNumber)
+		}
+		if !r.hasRow && bytes.IndexByte(line, 0) >= 0 {
+			return Row{}, newBinaryError(r.lineNumber)
+		}
+		r.hasRow = true
+		records, isPage := decodePage(line)
+		if !isPage {
+			return r.decodeRow(line), nil
+		}
+		r.pageRecords = records
+	}
+	if len(r.pageRecords) > 0 {
+		row := r.decodeRow(r.pageRecords[0])
+		r.pageRecords = r.pageRecords[1:]
+		return row, nil
+	}
+	if err := r.lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return Row{}, fmt.Errorf("line %d exceeds the limit of %d bytes, expected one object on each line", r.lineNumber+1, maxRowBytes)
+	} else if err != nil {
+		return Row{}, err
+	}
+	return Row{}, io.EOF
+}
+
+// decodePage returns the records of line if it is the response of a query or search.
+func decodePage(line []byte) (records []jsontext.Value, isPage bool) {
+	if !bytes.HasPrefix(line, []byte(`{"records":[`)) {
+		return nil, false
+	}
+	var page struct {
+		Records       []jsontext.Value `json:"records"`
+		MissingShards []uint64         `json:"missing_shards"`
+	}
+	if err := json.Unmarshal(line, &page, jsontext.AllowDuplicateNames(true)); err != nil || page.MissingShards == nil {
+		return nil, false
+	}
+	return page.Records, true
+}
+
+func (r *jsonLinesReader) decodeRow(object []byte) Row {
+	builder := newRowBuilder(r.options.Mode)
+	builder.setError(r.decodeLine(object, &builder))
+	return builder.buildRow(r.lineNumber)
+}
+
+func newBinaryError(lineNumber int64) error {
+	return fmt.Errorf("line %d has NUL bytes, expected uncompressed text in UTF-8, or in UTF-16 with a byte order mark", lineNumber)
+}
+
+func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
+	r.members, r.filled = r.members[:0], r.filled[:0]
+	// Payloads may have duplicate keys. setCell reports invalid UTF-8 with its column.
+	r.tokens.Reset(bytes.NewBuffer(line), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	isNested, err := r.readObject("")
+	if err != nil {
+		return fmt.Errorf("invalid JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
+	}
+	if end := r.tokens.InputOffset(); int(end) < len(line) {
+		return fmt.Errorf("text %.32q follows the object, expected one object on each line, ended by LF or CRLF", line[end:])
+	}
+	for _, member := range r.members {
+		// The API's records have these keys, which a write cannot set.
+		if isNested && (member.key == "version" || member.key == "distance") {
+			continue
+		}
+		if err := r.setMember(member, builder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readObject appends an object's members, and reports whether it has a fields object.
+func (r *jsonLinesReader) readObject(keyPrefix string) (isNested bool, err error) {
+	if token, err := r.tokens.ReadToken(); err != nil {
+		return false, err
+	} else if token.Kind() != '{' {
+		return false, fmt.Errorf("the line starts with %.32q, expected an object", token.String())
+	}
+	for r.tokens.PeekKind() != '}' {
+		token, err := r.tokens.ReadToken()
+		if err != nil {
+			return false, err
+		}
+		key := keyPrefix + token.String()
+		if key == "fields" && r.tokens.PeekKind() == '{' {
+			if _, err := r.readObject(fieldPrefix); err != nil {
+				return false, err
+			}
+			isNested = true
+			continue
+		}
+		value, err := r.tokens.ReadValue()
+		if err != nil {
+			return false, err
+		}
+		// In a patch, null clears a value. A null fields object names no field.
+		if value.Kind() != 'n' || r.options.Mode != Replace && key != "fields" {
+			r.members = append(r.members, jsonMember{key, string(value)})
+		}
+	}
+	_, err = r.tokens.ReadToken()
+	return isNested, err
+}
+
+func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err error) {
+	destination, isCached := r.columns[member.key]
+	if !isCached {
+		if destination, err = r.options.resolveColumn(member.key); err != nil {
+			return err
+		}
+		if len(r.columns) < maxCachedKeyCount && len(member.key) <= 256 {
+			r.columns[member.key] = destination
+		}
+	}
+	if destination.role == ignoredRole {
+		return nil
+	}
+	if slices.Contains(r.filled, destination) {
+		return fmt.Errorf("key %q repeats %s, expected it once", member.key, destination.name)
+	}
+	r.filled = append(r.filled, destination)
+	if member.value == jsonNull {
+		builder.clearCell(destination)
+		return nil
+	}
+	value := cell{text: member.value, isJSON: true}
+	if member.value[0] == '"' && destination.role != payloadRole && destination.role != payloadMemberRole {
+		text, err := jsontext.AppendUnquote(nil, member.value)
+		if err != nil {
+			return fmt.Errorf("%s is %.64q, which is not valid UTF-8: save the file as UTF-8", destination.name, member.value)
+		}
+		value = cell{text: string(text)}
+	}
+	builder.setCell(destination, value)
+	return nil
+}
+
+type jsonLinesWriter struct {
+	output io.Writer
+	buffer []byte
+}
+
+// NewJSONLinesWriter writes records in the form of the HTTP API, without buffering across calls.
+func NewJSONLinesWriter(output io.Writer) Writer { return &jsonLinesWriter{output: output} }
+
+func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
+	w.buffer = w.buffer[:0]
+	for _, source := range records {
+		start := len(w.buffer)
+		w.buffer = jsonapi.AppendRecord(w.buffer, source)
+		// In JSON text, a literal line break is always white space between tokens.
+		if strings.ContainsAny(source.GetPayload(), "\r\n") {
+			for index := start; index < len(w.buffer); index++ {
+				if w.buffer[index] == '\r' || w.buffer[index] == '\n' {
+					w.buffer[index] = ' '
+				}
+			}
+		}
+		w.buffer = append(w.buffer, '\n')
+	}
+	_, err := w.output.Write(w.buffer)
+	return err
+}
+
+func (*jsonLinesWriter) Close() error { return nil }

@@ -1,0 +1,173 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	// While shards move or split, the leader polls this many times as often.
+	busyPollFactor = 4
+	// Balancing waits until the set of live nodes is unchanged for this many poll
+	// intervals, so that nodes that start together cause one rebalancing.
+	stablePollCount = 3
+)
+
+// liveness is what the metadata leader has seen of the nodes. A new leader
+// starts afresh, which delays repairs but never hastens one.
+type liveness struct {
+	lastPoll time.Time
+	// downtimes has an entry for every member, which is 0 if it is live.
+	downtimes      map[transport.NodeID]time.Duration
+	stableDuration time.Duration
+}
+
+// recordPoll counts at most maxStep since the previous poll, so that a pause of
+// the leader is not taken for downtime of the others.
+func (l *liveness) recordPoll(now time.Time, maxStep time.Duration, nodes []Node, reports map[transport.NodeID]*peerpb.NodeReport) {
+	step := min(now.Sub(l.lastPoll), maxStep)
+	downtimes := make(map[transport.NodeID]time.Duration, len(nodes))
+	l.stableDuration += step
+	for _, node := range nodes {
+		previous, isKnown := l.downtimes[node.ID]
+		switch {
+		case reports[node.ID] != nil:
+			downtimes[node.ID] = 0
+		case previous == 0:
+			downtimes[node.ID] = 1
+		default:
+			downtimes[node.ID] = previous + step
+		}
+		if !isKnown || (previous == 0) != (downtimes[node.ID] == 0) {
+			l.stableDuration = 0
+		}
+	}
+	l.lastPoll, l.downtimes = now, downtimes
+}
+
+// runControlLoop drives the cluster toward its placement while this node leads
+// the metadata group.
+func (m *Manager) runControlLoop() {
+	var observed liveness
+	for {
+		interval := m.config.PollInterval
+		if m.IsLeader() {
+			m.runControlStep(&observed)
+			if m.GetState().hasPendingChanges() {
+				interval /= busyPollFactor
+			}
+		} else {
+			observed = liveness{}
+			if m.register.Load() != nil {
+				interval /= busyPollFactor
+			}
+		}
+		if !concurrent.WaitForTick(m.lifetime, interval) {
+			return
+		}
+	}
+}
+
+func (s *State) hasPendingChanges() bool {
+	return slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
+		return shard.SplitID != 0 || !slices.Equal(shard.Members, slices.Sorted(slices.Values(shard.Target)))
+	})
+}
+
+func (m *Manager) runControlStep(observed *liveness) {
+	polled := m.GetState()
+	responses := m.pollNodes(m.lifetime, listNodeIDs(polled.Nodes), true)
+	reports := extractReports(responses)
+	observed.recordPoll(time.Now(), 2*m.config.PollInterval+pollTimeout, polled.Nodes, reports)
+
+	replicasByShard := groupReplicas(reports)
+	var silentAddresses []string
+	for _, node := range polled.Nodes {
+		response := responses[node.ID]
+		if response == nil {
+			if !m.hasFormerAddress(node) {
+				silentAddresses = append(silentAddresses, node.PeerAddress)
+			}
+			continue
+		}
+		if response.StateVersion < polled.Version {
+			m.startPublishing(node.ID)
+		}
+	}
+	replicasByShard[uint64(MetadataGroup)] = listMetadataReplicas(responses)
+	// A seed that lost its disk has nobody to join unless it is told.
+	m.loops.Go(func() { m.discoverNodes(m.lifetime, sampleAddresses(silentAddresses)) })
+
+	m.updateInBackground("update the placement", func(state *State) error {
+		state.observeReplicas(replicasByShard)
+		state.removeDrainedNodes(reports)
+		model := newModel(state, reports, func(id transport.NodeID) time.Duration { return observed.downtimes[id] })
+		model.ReplaceAfter = m.config.ReplaceAfter
+		model.Stable = observed.stableDuration >= stablePollCount*m.config.PollInterval
+		model.Plan()
+		state.applyModel(model)
+		return nil
+	})
+	state := m.GetState()
+	m.logDecisions(polled, state)
+	m.requestSplits(state, replicasByShard)
+}
+
+// requestSplits asks the leaders of shards with a reserved SplitID to split. The
+// request names the range, so it can be repeated until the split is observed.
+func (m *Manager) requestSplits(state *State, replicasByShard map[uint64][]replica) {
+	var ids []uint64
+	for _, shard := range state.Shards {
+		if shard.SplitID != 0 && findLeader(replicasByShard[shard.ID]) != 0 {
+			ids = append(ids, shard.ID)
+		}
+	}
+	_, err := callInParallel(m.lifetime, callTimeout, ids, func(ctx context.Context, id uint64) (response *peerpb.SplitResponse, err error) {
+		failpoint.Reach("cluster/split-reserved")
+		shard := state.FindShard(id)
+		request := &peerpb.SplitRequest{Range: peerpb.NewRange(shard.Range), NewShardId: shard.SplitID}
+		if leader := findLeader(replicasByShard[id]); leader == m.config.Self.ID {
+			response, err = m.config.LocalData.Split(ctx, request)
+		} else {
+			response, err = peerpb.NewDataClient(m.config.Transport.GetConnection(leader)).Split(ctx, request)
+		}
+		if refusal := response.GetRefusal(); refusal != nil {
+			err = apierror.FromProto(refusal.Error)
+		}
+		return response, err
+	})
+	if err != nil {
+		m.config.Logger.Info("a shard did not split yet", "error", err)
+	}
+}
+
+func (m *Manager) logDecisions(previous, state *State) {
+	if previous == state {
+		return
+	}
+	for _, shard := range state.listGroups() {
+		before := findElement(previous.listGroups(), func(other **Shard) bool { return (*other).ID == shard.ID })
+		if before == nil {
+			m.config.Logger.Info("a split created a shard", "shard", shard.ID, "range", shard.Range.String())
+		} else if !slices.Equal((*before).Target, shard.Target) {
+			m.config.Logger.Info("a group has a new target", "group", shard.ID,
+				"from", previous.listNames((*before).Target), "to", state.listNames(shard.Target))
+		}
+	}
+}
+
+func (s *State) listNames(ids []transport.NodeID) (names []string) {
+	for _, id := range ids {
+		if node := s.FindNode(id); node != nil {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

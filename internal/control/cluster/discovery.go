@@ -1,0 +1,288 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	maxAddressCount = 1024
+	maxAddressBytes = 300
+	// discoveryFanout is how many addresses of one list a round contacts.
+	discoveryFanout      = 3
+	minDiscoveryInterval = 50 * time.Millisecond
+	// A member that the metadata leader has not polled for this many poll
+	// intervals looks for newer states and addresses by itself.
+	maxMissedPolls = 3
+
+	discoveryWarningInterval = 5 * time.Second
+)
+
+// addressBook holds the peer addresses that a node has heard of.
+type addressBook struct {
+	mutex   sync.Mutex
+	learned []string
+	// member is the address of a node last seen in a cluster.
+	member string
+}
+
+func (b *addressBook) addAddresses(addresses ...string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, address := range addresses {
+		if address != "" && len(address) <= maxAddressBytes && !slices.Contains(b.learned, address) {
+			b.learned = append(b.learned[max(0, len(b.learned)+1-maxAddressCount):], address)
+		}
+	}
+}
+
+func (b *addressBook) removeAddress(address string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.learned = slices.DeleteFunc(b.learned, func(other string) bool { return other == address })
+}
+
+func (b *addressBook) listAddresses() []string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.learned)
+}
+
+// swapMember sets the address of a member, and returns the previous one.
+func (b *addressBook) swapMember(address string) (previous string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	previous, b.member = b.member, address
+	return previous
+}
+
+func (m *Manager) recordLeaderContact() { m.lastLeaderContact.Store(new(time.Now())) }
+
+func (m *Manager) hasLeaderContact() bool {
+	last := m.lastLeaderContact.Load()
+	return last != nil && time.Since(*last) < maxMissedPolls*m.config.PollInterval
+}
+
+func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverRequest) (*peerpb.DiscoverResponse, error) {
+	response := &peerpb.DiscoverResponse{
+		Node:          newDescriptor(m.config.Self),
+		PeerAddresses: slices.Concat(m.config.Join, m.addresses.listAddresses()),
+	}
+	callerAddress := request.Node.GetPeerAddress()
+	switch current := m.localCopy.current.Load(); {
+	case current != nil:
+		response.ClusterId = current.ClusterID
+		if request.StateVersion != 0 && request.StateVersion < current.Version {
+			response.State = current.data
+		}
+		if request.StateVersion != 0 {
+			// A member that has moved does not dial the addresses in its own state.
+			response.PeerAddresses = append(response.PeerAddresses, sampleAddresses(m.listMemberAddresses())...)
+		}
+		m.addresses.addAddresses(callerAddress)
+	case request.StateVersion == 0:
+		m.addresses.addAddresses(callerAddress)
+	case request.InvitedName == "" || request.InvitedName == m.config.Self.Name:
+		m.addresses.swapMember(callerAddress)
+	}
+	return response, nil
+}
+
+// listMemberAddresses returns the recorded addresses of the other members that this node may dial.
+func (m *Manager) listMemberAddresses() (addresses []string) {
+	for _, node := range m.GetState().Nodes {
+		if node.ID != m.config.Self.ID && !m.hasFormerAddress(node) {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	return addresses
+}
+
+// discoverNodes contacts addresses in parallel, and learns from the responses.
+func (m *Manager) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
+	responses, err := callInParallel(ctx, callTimeout, addresses, m.discoverNode)
+	if err != nil {
+		m.config.Logger.Log(ctx, m.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
+	}
+	return responses
+}
+
+// getDiscoveryLogLevel raises a failure to a warning once per discoveryWarningInterval
+// while failures persist, which shows a wrong address, certificate or cluster.
+func (m *Manager) getDiscoveryLogLevel() slog.Level {
+	last := m.lastDiscoveryWarning.Load()
+	if last != nil && time.Since(*last) < discoveryWarningInterval {
+		return slog.LevelDebug
+	}
+	m.lastDiscoveryWarning.Store(new(time.Now()))
+	if last == nil || time.Since(*last) > 2*discoveryWarningInterval {
+		return slog.LevelDebug
+	}
+	return slog.LevelWarn
+}
+
+func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
+	state := m.GetState()
+	request := &peerpb.DiscoverRequest{Node: newDescriptor(m.config.Self)}
+	if state != nil {
+		request.StateVersion = state.Version
+		// A member's former address may now belong to an unrelated empty node.
+		if !slices.Contains(m.config.Join, address) {
+			request.InvitedName = m.config.Self.Name
+			if member := findElement(state.Nodes, func(node *Node) bool { return node.PeerAddress == address }); member != nil {
+				request.InvitedName = member.Name
+			}
+		}
+	}
+	response, err := m.getClientByAddress(address).Discover(ctx, request)
+	if err != nil {
+		m.addresses.removeAddress(address)
+		return nil, err
+	}
+	peer := newNode(response.Node)
+	if err := validateNode(peer); err != nil {
+		return nil, err
+	}
+	switch {
+	case state == nil:
+		m.addresses.addAddresses(response.PeerAddresses...)
+		if response.ClusterId != 0 {
+			m.addresses.swapMember(address)
+		}
+	case response.ClusterId == state.ClusterID:
+		m.addresses.addAddresses(response.PeerAddresses...)
+		if len(response.State) > 0 {
+			err = m.adoptBytes(response.State)
+		}
+		if m.GetState().FindNode(peer.ID) != nil {
+			m.config.Transport.SetAddress(peer.ID, peer.PeerAddress)
+		}
+	}
+	return response, err
+}
+
+// runDiscoveryLoop joins a cluster when one appears. After that it sends nothing
+// while the metadata leader polls this node and every member is at its recorded address.
+// Otherwise it finds the members' addresses, and the state that says why the leader is silent.
+func (m *Manager) runDiscoveryLoop() {
+	interval, lastWarning := minDiscoveryInterval, time.Now()
+	for round := 0; ; round++ {
+		switch {
+		case m.GetState() == nil:
+			if err := m.seekCluster(round); err != nil {
+				m.config.Logger.Error("cannot join a cluster", "error", m.fail(err))
+				return
+			}
+		case !m.hasLeaderContact() || len(m.listUnlocatedNodes()) > 0:
+			others := append(m.addresses.listAddresses(), m.listMemberAddresses()...)
+			m.discoverNodes(m.lifetime, append(m.selectSeeds(round), sampleAddresses(others)...))
+			if names := m.reviewFormerAddresses(); len(names) > 0 && time.Since(lastWarning) > discoveryWarningInterval {
+				lastWarning = time.Now()
+				m.config.Logger.Warn("this node has a new peer address, and --join does not lead to some members",
+					"members", names, "join", m.config.Join)
+			}
+		default:
+			m.discoverNodes(m.lifetime, sampleAddresses(m.listOverriddenAddresses()))
+		}
+		if !concurrent.WaitForTick(m.lifetime, interval) {
+			return
+		}
+		interval = min(interval*5/4, m.config.PollInterval)
+	}
+}
+
+func (m *Manager) seekCluster(round int) error {
+	member := m.addresses.swapMember("")
+	if member == "" {
+		hasAnswer := false
+		for _, response := range m.discoverNodes(m.lifetime, m.selectSeeds(round)) {
+			hasAnswer = hasAnswer || transport.NodeID(response.Node.Id) != m.config.Self.ID
+		}
+		// Contacting learned addresses only now keeps a large cluster that awaits
+		// init from opening a connection between every pair of nodes.
+		if !hasAnswer {
+			m.discoverNodes(m.lifetime, sampleAddresses(m.addresses.listAddresses()))
+		}
+		member = m.addresses.swapMember("")
+	}
+	if member == "" || m.GetState() != nil {
+		return nil
+	}
+	member, err := m.selectJoinAddress(member)
+	if err == nil {
+		m.joinCluster(member)
+	}
+	return err
+}
+
+// selectJoinAddress asks every address of Config.Join for its cluster, and fails if they
+// name two. It returns candidate, unless they name a cluster that candidate is not in.
+func (m *Manager) selectJoinAddress(candidate string) (string, error) {
+	addresses := slices.Compact(slices.Sorted(slices.Values(append([]string{candidate}, m.config.Join...))))
+	responses := m.discoverNodes(m.lifetime, addresses)
+	seed, seedClusterID := "", uint64(0)
+	for _, address := range m.config.Join {
+		switch clusterID := responses[address].GetClusterId(); {
+		case clusterID == 0:
+		case seedClusterID == 0:
+			seed, seedClusterID = address, clusterID
+		case clusterID != seedClusterID:
+			return "", fmt.Errorf("%w: --join names two clusters: %s is in cluster %016x, and %s is in cluster %016x",
+				ErrJoinRefused, seed, seedClusterID, address, clusterID)
+		}
+	}
+	if seedClusterID != 0 && responses[candidate].GetClusterId() != seedClusterID {
+		return seed, nil
+	}
+	return candidate, nil
+}
+
+// selectSeeds returns the part of Config.Join for a round.
+func (m *Manager) selectSeeds(round int) []string {
+	seeds := make([]string, min(discoveryFanout, len(m.config.Join)))
+	for i := range seeds {
+		seeds[i] = m.config.Join[(round*discoveryFanout+i)%len(m.config.Join)]
+	}
+	return seeds
+}
+
+// sampleAddresses reorders addresses, and returns a few at random.
+func sampleAddresses(addresses []string) []string {
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(discoveryFanout, len(addresses))]
+}
+
+// collectReachableNodes returns every node that can be reached through the known addresses,
+// this one included, or stops at the first that is in a cluster.
+func (m *Manager) collectReachableNodes(ctx context.Context) (nodes []Node, hasFoundCluster bool) {
+	nodes = []Node{newNode(newDescriptor(m.config.Self))}
+	visited := map[string]bool{m.config.Self.PeerAddress: true}
+	for pending := slices.Concat(m.config.Join, m.addresses.listAddresses()); len(pending) > 0; {
+		var unvisited []string
+		for _, address := range pending {
+			if !visited[address] && len(visited) < maxAddressCount {
+				visited[address], unvisited = true, append(unvisited, address)
+			}
+		}
+		pending = nil
+		for _, response := range m.discoverNodes(ctx, unvisited) {
+			if response.ClusterId != 0 {
+				return nil, true
+			}
+			if node := newNode(response.Node); !slices.ContainsFunc(nodes, func(other Node) bool { return other.ID == node.ID }) {
+				nodes = append(nodes, node)
+			}
+			pending = append(pending, response.PeerAddresses...)
+		}
+	}
+	return nodes, false
+}

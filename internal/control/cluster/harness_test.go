@@ -1,0 +1,233 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const testTimeout = 60 * time.Second
+
+// testCluster runs nodes with real transports and Raft groups. Nodes advertise
+// logical addresses, which the test's dialer resolves to loopback listeners, so
+// that an address survives a restart and parallel tests never reach each other.
+type testCluster struct {
+	t            *testing.T
+	nodes        []*testNode
+	replaceAfter time.Duration
+	pollInterval time.Duration
+	// listeners maps a logical address to the listener's.
+	listeners sync.Map
+}
+
+type testNode struct {
+	cluster *testCluster
+	self    Node
+	join    []string
+	fs      *vfs.MemFS
+
+	// The remaining fields belong to one run of the node.
+	*Manager
+	data     *fakeData
+	failures chan error
+	stop     func()
+}
+
+func newTestCluster(t *testing.T, nodeCount int) *testCluster {
+	c := &testCluster{t: t, replaceAfter: time.Hour, pollInterval: 100 * time.Millisecond}
+	t.Cleanup(func() {
+		for _, node := range c.nodes {
+			node.crash()
+		}
+	})
+	for range nodeCount {
+		c.addNode()
+	}
+	return c
+}
+
+// addNode returns a stopped node whose only seed is the first node.
+func (c *testCluster) addNode() *testNode {
+	name := fmt.Sprintf("n%d", len(c.nodes)+1)
+	node := &testNode{cluster: c, self: Node{Name: name, PeerAddress: name + ":1", MemoryLimit: 512 << 20}, join: []string{"n1:1"}}
+	node.wipe()
+	c.nodes = append(c.nodes, node)
+	return node
+}
+
+func (c *testCluster) start() *testCluster {
+	for _, node := range c.nodes {
+		if node.stop == nil {
+			node.start()
+		}
+	}
+	return c
+}
+
+func (c *testCluster) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+func (c *testCluster) initialize() *testCluster {
+	created, err := c.start().nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{ExpectNodes: uint32(len(c.nodes))})
+	require.NoError(c.t, err)
+	require.True(c.t, created)
+	c.waitUntilSettled()
+	return c
+}
+
+func (c *testCluster) dial(ctx context.Context, address string) (net.Conn, error) {
+	listener, isUp := c.listeners.Load(address)
+	if !isUp {
+		return nil, fmt.Errorf("nothing listens at %s", address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", listener.(string))
+}
+
+func (c *testCluster) listRunningNodes() []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.stop == nil })
+}
+
+func (c *testCluster) waitUntil(check func(t *assert.CollectT)) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, check, testTimeout, 10*time.Millisecond)
+}
+
+// waitUntilSettled waits until the running nodes have the same state, which
+// describes them correctly, and they alone hold exactly their target replicas.
+func (c *testCluster) waitUntilSettled() (state *State) {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		running := c.listRunningNodes()
+		state = running[0].GetState()
+		require.NotNil(t, state)
+		replicaCounts := map[uint64]int{}
+		for _, node := range running {
+			require.Empty(t, node.failures)
+			require.Equal(t, state, node.GetState())
+			recorded := state.FindNode(node.self.ID)
+			require.NotNil(t, recorded)
+			require.Equal(t, node.self.inheritFrom(recorded), *recorded)
+			for _, shard := range state.listGroups() {
+				isPresent := node.host.GetGroup(multiraft.GroupID(shard.ID)) != nil
+				require.Equal(t, slices.Contains(shard.Target, node.self.ID), isPresent, "group %d on %s", shard.ID, node.self.Name)
+				if isPresent {
+					replicaCounts[shard.ID]++
+				}
+			}
+		}
+		for _, shard := range state.listGroups() {
+			require.ElementsMatch(t, shard.Target, shard.Members, "group %d", shard.ID)
+			require.Len(t, shard.Target, replicaCounts[shard.ID], "group %d", shard.ID)
+			require.Empty(t, shard.Learners)
+			require.Empty(t, shard.InitialNodes)
+			require.Zero(t, shard.SplitID)
+			require.NotZero(t, shard.NextReplicaID)
+		}
+	})
+	return state
+}
+
+func (c *testCluster) waitForLeader() (leader *testNode) {
+	c.waitUntil(func(t *assert.CollectT) {
+		running := c.listRunningNodes()
+		index := slices.IndexFunc(running, (*testNode).IsLeader)
+		require.GreaterOrEqual(t, index, 0)
+		leader = running[index]
+	})
+	return leader
+}
+
+// wipe gives a stopped node an empty disk, and so a new ID.
+func (n *testNode) wipe() {
+	n.fs, n.self.ID = vfs.NewCrashableMem(), transport.NodeID(rand.Uint64()|1)
+}
+
+func (n *testNode) start() *testNode {
+	t := n.cluster.t
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.self.Name)
+	peers := transport.New(transport.Config{
+		NodeID: n.self.ID, Listener: listener, AdvertiseAddress: n.self.PeerAddress, Logger: logger, Dial: n.cluster.dial,
+	})
+	data, failures := &fakeData{fs: n.fs, shards: map[uint64]*fakeShard{}}, make(chan error, 2)
+	peers.RegisterService(&peerpb.Data_ServiceDesc, data)
+	var deliveredVersion atomic.Uint64
+	manager, err := Open(Config{
+		FS: n.fs, Directory: "/cluster", Self: n.self, Join: n.join, Transport: peers, Logger: logger, LocalData: data,
+		OnState: func(state *State) error {
+			assert.Greater(t, state.Version, deliveredVersion.Swap(state.Version))
+			return nil
+		},
+		BootstrapShard: data.createShard, OnFailure: func(err error) { failures <- err },
+		ReplaceAfter: n.cluster.replaceAfter, PollInterval: n.cluster.pollInterval,
+	})
+	require.NoError(t, err)
+	data.host, err = multiraft.Open(multiraft.Config{
+		FS: crashtest.FS{MemFS: n.fs}, Directory: "/raft", Transport: peers, Logger: logger, Budget: memory.NewBudget("raft", 16<<20),
+		OnFailure: func(err error) { failures <- err },
+		StageSnapshot: func(group multiraft.GroupID, state multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+			if group == MetadataGroup {
+				return manager.StageSnapshot(state, stream)
+			}
+			return data.stageSnapshot(uint64(group), state, stream)
+		},
+	})
+	require.NoError(t, err)
+	require.NoError(t, data.startStoredShards())
+	require.NoError(t, manager.Start(data.host))
+	data.host.Start()
+	var server sync.WaitGroup
+	server.Go(func() { assert.NoError(t, peers.Serve()) })
+	address := n.self.PeerAddress
+	n.cluster.listeners.Store(address, listener.Addr().String())
+	n.Manager, n.data, n.failures = manager, data, failures
+	n.stop = func() {
+		n.cluster.listeners.Delete(address)
+		manager.Close()
+		assert.NoError(t, data.host.Close())
+		peers.Close()
+		server.Wait()
+	}
+	return n
+}
+
+// crash stops the node, and drops its unsynced writes.
+func (n *testNode) crash() {
+	if n.stop != nil {
+		n.stop()
+		n.fs, n.stop = n.fs.CrashClone(vfs.CrashCloneCfg{}), nil
+	}
+}
+
+func (n *testNode) waitForFailure() error {
+	select {
+	case err := <-n.failures:
+		n.crash()
+		return err
+	case <-time.After(testTimeout):
+		return nil
+	}
+}

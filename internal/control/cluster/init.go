@@ -1,0 +1,219 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/control/placement"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	defaultDimensions   = 64
+	defaultReplicaCount = 3
+	maxReplicaCount     = 7
+	defaultLagBound     = 5 * time.Second
+	minLagBound         = 100 * time.Millisecond
+	maxLagBound         = time.Hour
+
+	initRetryInterval = 50 * time.Millisecond
+	// After replicaTimeout, init accepts a majority of serving replicas.
+	replicaTimeout = 5 * time.Second
+)
+
+// initOptions is a validated InitRequest, with its defaults applied.
+type initOptions struct {
+	schema       *record.Schema
+	replicaCount int
+	// shardCount is 0 for one shard per node.
+	shardCount        int
+	lagBound          time.Duration
+	expectedNodeCount int
+}
+
+func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
+	schema, err := parseSchema(request.GetSchema())
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	replicaCount := cmp.Or(request.GetReplicas(), defaultReplicaCount)
+	nodeCount := cmp.Or(request.GetExpectNodes(), replicaCount)
+	lagBoundMs := cmp.Or(request.GetLagBoundMs(), uint64(defaultLagBound.Milliseconds()))
+	switch {
+	case replicaCount > maxReplicaCount:
+		return nil, apierror.New(apierror.InvalidArgument, "replicas is %d, expected 1 to %d", replicaCount, maxReplicaCount)
+	case nodeCount > maxNodeCount:
+		return nil, apierror.New(apierror.InvalidArgument, "expect_nodes is %d, expected at most %d", nodeCount, maxNodeCount)
+	case nodeCount < replicaCount:
+		return nil, apierror.New(apierror.InvalidArgument, "replicas is %d, but expect_nodes is %d, and each replica needs its own node", replicaCount, nodeCount)
+	case request.GetShards() > placement.MaxShardCount:
+		return nil, apierror.New(apierror.InvalidArgument, "shards is %d, expected 1 to %d", request.GetShards(), placement.MaxShardCount)
+	case lagBoundMs < uint64(minLagBound.Milliseconds()) || lagBoundMs > uint64(maxLagBound.Milliseconds()):
+		return nil, apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, expected %d to %d", lagBoundMs, minLagBound.Milliseconds(), maxLagBound.Milliseconds())
+	}
+	return &initOptions{
+		schema: schema, replicaCount: int(replicaCount), shardCount: int(request.GetShards()),
+		lagBound: time.Duration(lagBoundMs) * time.Millisecond, expectedNodeCount: int(nodeCount),
+	}, nil
+}
+
+func parseSchema(message *lagboundv1.Schema) (*record.Schema, error) {
+	metric, err := vector.ParseMetric(cmp.Or(message.GetMetric(), vector.Cosine.String()))
+	if err != nil {
+		return nil, err
+	}
+	fieldTypes := message.GetFields()
+	if len(fieldTypes) == 0 {
+		fieldTypes = record.DefaultFieldTypes
+	}
+	return record.NewSchema(int(cmp.Or(message.GetDimensions(), defaultDimensions)), metric, fieldTypes)
+}
+
+// Init creates a cluster from the nodes that it can reach, once there are at
+// least expect_nodes, unless one of them is in a cluster already. It returns
+// when every shard has a leader and its replicas serve. Repeating it is safe.
+func (m *Manager) Init(ctx context.Context, request *lagboundv1.InitRequest) (created bool, err error) {
+	options, err := parseInitRequest(request)
+	if err != nil {
+		return false, err
+	}
+	clusterID := 1 + rand.Uint64N(math.MaxUint64)
+	proposer := proposer{manager: m}
+	var refusal *apierror.Error
+	for m.GetState() == nil {
+		err := m.createCluster(ctx, &proposer, clusterID, options)
+		if err == nil {
+			continue
+		}
+		// An attempt that ctx cut short says less than the previous one.
+		if refusal == nil || ctx.Err() == nil {
+			refusal = apierror.From(err, apierror.Unavailable)
+		}
+		if refusal.Code != apierror.Unavailable || m.lifetime.Err() != nil ||
+			!waitForEvent(ctx, nil, initRetryInterval+rand.N(initRetryInterval<<min(proposer.conflictCount, 5))) {
+			return false, refusal
+		}
+	}
+	state := m.GetState()
+	if err := cmp.Or(checkSchema(state.Schema, options.schema), checkExplicitOptions(state, request)); err != nil {
+		return false, err
+	}
+	return state.ClusterID == clusterID, m.waitUntilServing(ctx)
+}
+
+// createCluster makes one attempt to give this node a state.
+func (m *Manager) createCluster(ctx context.Context, proposer *proposer, clusterID uint64, options *initOptions) error {
+	if !m.isStarted.Load() {
+		return apierror.New(apierror.Unavailable, "node %s is starting", m.config.Self.Name)
+	}
+	nodes, hasFoundCluster := m.collectReachableNodes(ctx)
+	if hasFoundCluster {
+		return apierror.New(apierror.Unavailable, "the cluster exists already, but node %s has not joined it yet", m.config.Self.Name)
+	}
+	// Shorter names first, so that n2 precedes n10.
+	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) })
+	for i := 1; i < len(nodes); i++ {
+		if nodes[i].Name == nodes[i-1].Name {
+			return apierror.New(apierror.InvalidArgument, "the nodes at %s and %s both have the name %s; give each its own --name",
+				nodes[i-1].PeerAddress, nodes[i].PeerAddress, nodes[i].Name)
+		}
+	}
+	if len(nodes) < options.expectedNodeCount {
+		return apierror.New(apierror.Unavailable, "found %d nodes, expected %d; check that the others run, and their --join", len(nodes), options.expectedNodeCount)
+	}
+	proposal, err := encodeState(newInitialState(clusterID, nodes, options))
+	if err != nil {
+		return err
+	}
+	return proposer.chooseState(ctx, nodes, proposal)
+}
+
+func newInitialState(clusterID uint64, nodes []Node, options *initOptions) *State {
+	state := &State{
+		Version: 1, ClusterID: clusterID, Schema: options.schema, LagBound: options.lagBound, ReplicaCount: options.replicaCount,
+		Nodes: nodes, InitialNodeCount: len(nodes), NextShardID: 1, NextPurgeID: 1,
+	}
+	for _, keyRange := range record.FullRange.Divide(cmp.Or(options.shardCount, len(nodes))) {
+		state.Shards = append(state.Shards, Shard{ID: state.allocateShardID(), Range: keyRange})
+	}
+	model := newModel(state, nil, nil)
+	model.PlaceInitially()
+	state.applyModel(model)
+	for _, shard := range state.listGroups() {
+		// The first initial node campaigns at once.
+		shard.InitialNodes = slices.Clone(shard.Target)
+		if index := slices.Index(shard.InitialNodes, shard.PreferredLeader); index > 0 {
+			shard.InitialNodes[0], shard.InitialNodes[index] = shard.InitialNodes[index], shard.InitialNodes[0]
+		}
+		shard.Members = slices.Sorted(slices.Values(shard.Target))
+	}
+	return state
+}
+
+func (s *State) allocateShardID() uint64 {
+	s.NextShardID++
+	return s.NextShardID - 1
+}
+
+// checkSchema accepts an existing schema that has gained fields since init.
+func checkSchema(existing, requested *record.Schema) error {
+	if existing.Dimensions != requested.Dimensions || existing.Metric != requested.Metric {
+		return apierror.New(apierror.InvalidArgument, "dimensions is %d and metric is %s, but the cluster exists already with %d and %s",
+			requested.Dimensions, requested.Metric, existing.Dimensions, existing.Metric)
+	}
+	for _, field := range requested.Fields {
+		if declared, _ := existing.FindField(field.Name); declared.Type != field.Type {
+			return apierror.New(apierror.InvalidArgument, "the cluster exists already, without the %s field %q", field.Type, field.Name)
+		}
+	}
+	return nil
+}
+
+// checkExplicitOptions ignores the counts of shards and nodes, which change after init.
+func checkExplicitOptions(existing *State, request *lagboundv1.InitRequest) error {
+	if count := int(request.GetReplicas()); count != 0 && count != existing.ReplicaCount {
+		return apierror.New(apierror.InvalidArgument, "replicas is %d, but the cluster exists already with %d", count, existing.ReplicaCount)
+	}
+	if boundMs := int64(request.GetLagBoundMs()); boundMs != 0 && boundMs != existing.LagBound.Milliseconds() {
+		return apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, but the cluster exists already with %d", boundMs, existing.LagBound.Milliseconds())
+	}
+	return nil
+}
+
+func (m *Manager) waitUntilServing(ctx context.Context) error {
+	for start := time.Now(); ; {
+		state, err := m.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		replicas := groupReplicas(m.CollectReports(ctx))
+		isMajorityEnough := time.Since(start) > replicaTimeout
+		unready := findElement(state.Shards, func(shard *Shard) bool {
+			servingCount := len(listServingNodes(replicas[shard.ID]))
+			return findLeader(replicas[shard.ID]) == 0 ||
+				(servingCount < len(shard.Members) && (!isMajorityEnough || 2*servingCount <= len(shard.Members)))
+		})
+		if unready == nil {
+			return nil
+		}
+		if !waitForEvent(ctx, nil, initRetryInterval) {
+			return apierror.New(apierror.Unavailable, "the cluster exists, but shard %d does not serve yet", unready.ID)
+		}
+	}
+}
+
+func listNodeIDs(nodes []Node) []transport.NodeID {
+	ids := make([]transport.NodeID, len(nodes))
+	for i, node := range nodes {
+		ids[i] = node.ID
+	}
+	return ids
+}

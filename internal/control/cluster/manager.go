@@ -1,0 +1,254 @@
+// Package cluster maintains the metadata of a cluster: its members, schema,
+// placement and purge jobs.
+//
+// A small Raft group replicates the metadata as a compare-and-swap register.
+// Every node keeps a durable copy, so that shards restart and serve without that
+// group. Its leader distributes each version, polls the nodes, and runs package
+// placement.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// MetadataGroup is the Raft group of the metadata. Data shards have IDs from 1,
+// and a shard's ID is its group's ID.
+const MetadataGroup multiraft.GroupID = 0
+
+const (
+	defaultReplaceAfter = time.Minute
+	defaultPollInterval = time.Second
+	// callTimeout bounds one attempt of a call to another node.
+	callTimeout = time.Second
+	// updateTimeout bounds an update made in the background.
+	updateTimeout = 5 * time.Second
+)
+
+var (
+	// ErrDecommissioned reports that this node has left the cluster for good.
+	ErrDecommissioned = errors.New("the node was decommissioned")
+	// ErrJoinRefused reports that the cluster will not admit this node, such as
+	// when a live node has its name. Restarting does not help.
+	ErrJoinRefused = errors.New("the cluster refused the node")
+)
+
+// Config connects a Manager to the rest of its node.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// Self describes this node. Decommissioning and Copyset are ignored.
+	Self Node
+	// Join lists peer addresses. It may name this node and nodes that are down.
+	Join      []string
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	// LocalData provides this node's report. It is called only after OnState.
+	LocalData peerpb.DataServer
+	// OnState is called serially, with the stored state during Start and with
+	// each newer one, before GetState returns it. It must not call Refresh or
+	// Update. An error goes to OnFailure.
+	OnState func(*State) error
+	// BootstrapShard creates an empty initial replica durably and starts its
+	// group, unless the node has the replica. It is called after OnState, only on
+	// the nodes that init assigned, and never again once all calls have succeeded.
+	// GetState returns nil until then, and the node must refuse snapshots.
+	BootstrapShard func(id uint64, keyRange record.Range, initial multiraft.AppliedState) error
+	// OnFailure is called at most once, and must not wait for Close. The error
+	// matches multiraft.ErrStaleDisk if this node ID is retired, ErrDecommissioned
+	// or ErrJoinRefused. Any other error is an I/O error or a callback's.
+	OnFailure func(error)
+	// ReplaceAfter is how long a node stays down before its replicas are
+	// re-created. 0 means one minute.
+	ReplaceAfter time.Duration
+	// PollInterval is how often the metadata leader polls an idle cluster. 0
+	// means one second.
+	PollInterval time.Duration
+}
+
+// Manager is a node's interface to the cluster metadata. It is safe for
+// concurrent use. Errors that reach clients are *apierror.Error.
+type Manager struct {
+	config Config
+	// host is set by Start, before isStarted.
+	host      *multiraft.Host
+	isStarted atomic.Bool
+
+	localCopy localCopy
+	// register is this node's replica of the metadata group, or nil.
+	register atomic.Pointer[register]
+	// registerChanged wakes runRegisterLoop.
+	registerChanged chan struct{}
+	addresses       addressBook
+	publisher       publisher
+	// formerAddresses is nil if this node never changed its peer address.
+	formerAddresses atomic.Pointer[formerAddresses]
+
+	// leaderHint is the node last known to lead the metadata group.
+	leaderHint atomic.Uint64
+	// lastLeaderContact is when that leader last polled this node.
+	lastLeaderContact atomic.Pointer[time.Time]
+	// lastDiscoveryWarning is when a failed discovery was last considered for a warning.
+	lastDiscoveryWarning atomic.Pointer[time.Time]
+	// updateToken admits one Update at a time, so that they do not conflict.
+	updateToken chan struct{}
+
+	lifetime    context.Context
+	cancel      context.CancelFunc
+	loops       sync.WaitGroup
+	failureOnce sync.Once
+}
+
+// Open loads the stored state and registers the peer service. Its error may
+// match safefile.ErrCorrupt.
+func Open(config Config) (*Manager, error) {
+	if err := validateNode(config.Self); err != nil {
+		return nil, err
+	}
+	if err := safefile.CreateDirectory(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	// The previous process may have stopped between a file's rename and this sync.
+	if err := safefile.SyncDirectory(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
+	config.PollInterval = cmp.Or(config.PollInterval, defaultPollInterval)
+	m := &Manager{config: config, registerChanged: make(chan struct{}, 1), updateToken: make(chan struct{}, 1)}
+	if err := errors.Join(m.loadLocalCopy(), m.loadRegister()); err != nil {
+		return nil, err
+	}
+	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	config.Transport.RegisterService(&peerpb.Cluster_ServiceDesc, &service{manager: m})
+	config.Transport.RegisterService(&peerpb.Recovery_ServiceDesc, &recoveryService{manager: m})
+	return m, nil
+}
+
+// Start delivers the stored state, starts the stored metadata replica, and
+// begins background work. From then on the Manager keeps the transport's
+// addresses and the targets of host's groups up to date, and removes leftover
+// replicas.
+func (m *Manager) Start(host *multiraft.Host) error {
+	m.host = host
+	if err := m.checkLineage(); err != nil {
+		return err
+	}
+	if stored := m.register.Load(); stored != nil {
+		if err := m.startRegister(stored); err != nil {
+			return err
+		}
+	}
+	if err := m.deliverStoredState(); err != nil {
+		return err
+	}
+	m.isStarted.Store(true)
+	for _, loop := range []func(){
+		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
+	} {
+		m.loops.Go(loop)
+	}
+	return nil
+}
+
+// Close stops the background work. No callback runs after it returns.
+func (m *Manager) Close() {
+	m.cancel()
+	m.loops.Wait()
+	m.localCopy.close()
+}
+
+// GetState returns the local copy of the state, or nil until this node is in an
+// initialized cluster.
+func (m *Manager) GetState() *State {
+	if current := m.localCopy.current.Load(); current != nil {
+		return current.State
+	}
+	return nil
+}
+
+// IsLeader reports whether this node leads the metadata group, and so runs the
+// cluster-wide jobs. Two nodes may briefly both believe so.
+func (m *Manager) IsLeader() bool {
+	group := m.getMetadataGroup()
+	return group != nil && group.GetStatus().IsLeader && m.GetState() != nil
+}
+
+func (m *Manager) getMetadataGroup() *multiraft.Group {
+	if !m.isStarted.Load() {
+		return nil
+	}
+	return m.host.GetGroup(MetadataGroup)
+}
+
+func (m *Manager) getStateVersion() uint64 {
+	if state := m.GetState(); state != nil {
+		return state.Version
+	}
+	return 0
+}
+
+func (m *Manager) getClient(node transport.NodeID) peerpb.ClusterClient {
+	return peerpb.NewClusterClient(m.config.Transport.GetConnection(node))
+}
+
+func (m *Manager) getClientByAddress(address string) peerpb.ClusterClient {
+	return peerpb.NewClusterClient(m.config.Transport.GetConnectionByAddress(address))
+}
+
+// fail reports an error that the node cannot continue after, and returns it.
+func (m *Manager) fail(err error) error {
+	m.failureOnce.Do(func() { m.config.OnFailure(fmt.Errorf("node %s: %w", m.config.Self.Name, err)) })
+	return err
+}
+
+// waitForEvent returns after duration or when event fires. It returns false if
+// ctx has ended.
+func waitForEvent(ctx context.Context, event <-chan struct{}, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-event:
+	case <-timer.C:
+	}
+	return ctx.Err() == nil
+}
+
+// callInParallel calls function for each key, and returns the successful results.
+func callInParallel[K comparable, V any](
+	ctx context.Context, timeout time.Duration, keys []K, function func(context.Context, K) (V, error),
+) (results map[K]V, lastErr error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results = make(map[K]V, len(keys))
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, key := range keys {
+		calls.Go(func() {
+			result, err := function(ctx, key)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				results[key] = result
+			} else {
+				lastErr = fmt.Errorf("%v: %w", key, err)
+			}
+		})
+	}
+	calls.Wait()
+	return results, lastErr
+}

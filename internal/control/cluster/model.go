@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/control/placement"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+func convertIDs[To, From ~uint64](ids []From) (converted []To) {
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	return converted
+}
+
+// newModel returns the input of placement decisions. getDowntime is called for
+// the nodes without a report. If it is nil, every node counts as live.
+func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, getDowntime func(transport.NodeID) time.Duration) *placement.Cluster {
+	model := &placement.Cluster{ReplicaCount: state.ReplicaCount, InitialNodeCount: state.InitialNodeCount}
+	for _, node := range state.Nodes {
+		report := reports[node.ID]
+		modelNode := placement.Node{
+			ID: placement.NodeID(node.ID), Name: node.Name, Zone: node.Zone, Capacity: getCapacity(state, reports, node),
+			Full: report.GetDiskFull() || report.GetKeywordsFull(), Decommissioning: node.Decommissioning, Copyset: node.Copyset,
+		}
+		if report == nil && getDowntime != nil {
+			modelNode.Downtime = max(1, getDowntime(node.ID))
+		}
+		model.Nodes = append(model.Nodes, modelNode)
+	}
+	replicasByShard := groupReplicas(reports)
+	for _, shard := range state.Shards {
+		replicas := replicasByShard[shard.ID]
+		modelShard := placement.Shard{
+			ID: shard.ID, Fraction: shard.Range.Fraction(), IsLeaderless: findLeader(replicas) == 0,
+			Voters: convertIDs[placement.NodeID](shard.Members), Learners: convertIDs[placement.NodeID](shard.Learners),
+			Serving: convertIDs[placement.NodeID](listServingNodes(replicas)), Target: convertIDs[placement.NodeID](shard.Target),
+			PreferredLeader: placement.NodeID(shard.PreferredLeader), Copyset: shard.Copyset, Splitting: shard.SplitID != 0,
+		}
+		if len(replicas) > 0 {
+			modelShard.RecordCount = replicas[0].RecordCount
+		}
+		model.Shards = append(model.Shards, modelShard)
+	}
+	return model
+}
+
+// getCapacity returns node's reported record capacity. Without one it scales
+// that of the node with the nearest memory limit, or returns the memory limit.
+func getCapacity(state *State, reports map[transport.NodeID]*peerpb.NodeReport, node Node) uint64 {
+	if capacity := reports[node.ID].GetRecordCapacity(); capacity > 0 {
+		return capacity
+	}
+	estimate, smallestDistance := float64(node.MemoryLimit), int64(-1)
+	for _, other := range state.Nodes {
+		capacity := reports[other.ID].GetRecordCapacity()
+		distance := max(other.MemoryLimit-node.MemoryLimit, node.MemoryLimit-other.MemoryLimit)
+		if capacity > 0 && other.MemoryLimit > 0 && (smallestDistance < 0 || distance < smallestDistance) {
+			estimate, smallestDistance = float64(capacity)*(float64(node.MemoryLimit)/float64(other.MemoryLimit)), distance
+		}
+	}
+	return uint64(max(1, estimate))
+}
+
+// newReportedModel is newModel for a node that does not track downtimes: it
+// counts on no node without a report.
+func (m *Manager) newReportedModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport) *placement.Cluster {
+	model := newModel(state, reports, func(transport.NodeID) time.Duration { return m.config.ReplaceAfter })
+	model.ReplaceAfter = m.config.ReplaceAfter
+	return model
+}
+
+// applyModel records the decisions in a model that newModel made from s.
+func (s *State) applyModel(model *placement.Cluster) {
+	for i, node := range model.Nodes {
+		s.Nodes[i].Copyset = node.Copyset
+	}
+	for i, decision := range model.Shards {
+		shard := &s.Shards[i]
+		shard.Target = convertIDs[transport.NodeID](decision.Target)
+		shard.PreferredLeader, shard.Copyset = transport.NodeID(decision.PreferredLeader), decision.Copyset
+		if decision.Splitting && shard.SplitID == 0 {
+			shard.SplitID = s.allocateShardID()
+		}
+	}
+	s.Metadata.Target = convertIDs[transport.NodeID](model.PlaceMetadata(convertIDs[placement.NodeID](s.Metadata.Target)))
+}
+
+// observeReplicas records the ranges and configurations that replicas report.
+// Replicas report only what they have applied, so all of it is committed.
+func (s *State) observeReplicas(replicasByShard map[uint64][]replica) {
+	s.Metadata.observeConfiguration(replicasByShard[s.Metadata.ID])
+	for i := 0; i < len(s.Shards); i++ {
+		shard := &s.Shards[i]
+		replicas := replicasByShard[shard.ID]
+		shard.observeConfiguration(replicas)
+		if len(replicas) == 0 || shard.SplitID == 0 || replicas[0].Shard.Range == nil {
+			continue
+		}
+		// A shard has one split pending at most, so the lost range is SplitID's.
+		if last := replicas[0].Shard.Range.GetLast(); last >= shard.Range.First && last < shard.Range.Last {
+			upper := Shard{
+				ID: shard.SplitID, Range: shard.Range, Copyset: shard.Copyset,
+				Target: slices.Clone(shard.Target), Members: slices.Clone(shard.Members), Learners: slices.Clone(shard.Learners),
+			}
+			shard.Range.Last, upper.Range.First = last, last+1
+			shard.SplitID, shard.InitialNodes = 0, nil
+			s.Shards = slices.Insert(s.Shards, i+1, upper)
+		}
+	}
+}
+
+func (s *Shard) observeConfiguration(replicas []replica) {
+	if len(replicas) == 0 {
+		return
+	}
+	info := replicas[0].Shard
+	if info.AppliedIndex < s.ObservedIndex || len(info.Members) == 0 {
+		return
+	}
+	var voters, learners []transport.NodeID
+	for _, member := range info.Members {
+		if member.Learner {
+			learners = append(learners, transport.NodeID(member.Node))
+		} else {
+			voters = append(voters, transport.NodeID(member.Node))
+		}
+	}
+	slices.Sort(voters)
+	slices.Sort(learners)
+	isUnchanged := slices.Equal(voters, s.Members) && slices.Equal(learners, s.Learners)
+	if !isUnchanged || !slices.ContainsFunc(s.InitialNodes, func(node transport.NodeID) bool {
+		return !slices.ContainsFunc(replicas, func(replica replica) bool { return replica.node == node })
+	}) {
+		s.InitialNodes = nil
+	}
+	if !isUnchanged || info.NextReplicaId != s.NextReplicaID {
+		s.Members, s.Learners, s.NextReplicaID, s.ObservedIndex = voters, learners, info.NextReplicaId, info.AppliedIndex
+	}
+}

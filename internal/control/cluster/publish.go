@@ -1,0 +1,115 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// publisher tracks the metadata leader's distribution of the state. It keeps at
+// most one call to each node in flight, so a slow node skips versions.
+type publisher struct {
+	mutex    sync.Mutex
+	inFlight map[transport.NodeID]bool
+}
+
+// runPublishLoop sends each new state to every node while this node leads. The
+// control loop sends it again to the nodes that missed it.
+func (m *Manager) runPublishLoop() {
+	for published := m.GetState(); ; {
+		changed := m.localCopy.watch()
+		if state := m.GetState(); state != published {
+			if m.IsLeader() {
+				m.publishToMembers(published, state)
+			}
+			published = state
+		}
+		select {
+		case <-m.lifetime.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+// publishToMembers also tells the nodes that have left since previous.
+func (m *Manager) publishToMembers(previous, state *State) {
+	for _, node := range state.Nodes {
+		m.startPublishing(node.ID)
+	}
+	if previous == nil {
+		return
+	}
+	for _, node := range previous.Nodes {
+		if state.FindNode(node.ID) == nil && state.FindNodeByName(node.Name) == nil && !m.hasFormerAddress(node) {
+			m.loops.Go(func() { m.publishState(m.getClientByAddress(node.PeerAddress), m.localCopy.current.Load()) })
+		}
+	}
+}
+
+// startPublishing must be called from one of the Manager's loops.
+func (m *Manager) startPublishing(node transport.NodeID) {
+	p := &m.publisher
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if node == m.config.Self.ID || p.inFlight[node] {
+		return
+	}
+	if p.inFlight == nil {
+		p.inFlight = map[transport.NodeID]bool{}
+	}
+	p.inFlight[node] = true
+	m.loops.Go(func() {
+		for isDone := false; !isDone; {
+			state := m.localCopy.current.Load()
+			isDelivered := m.publishState(m.getClient(node), state)
+			p.mutex.Lock()
+			if isDone = !isDelivered || state == m.localCopy.current.Load(); isDone {
+				delete(p.inFlight, node)
+			}
+			p.mutex.Unlock()
+		}
+	})
+}
+
+func (m *Manager) publishState(client peerpb.ClusterClient, state *encodedState) (isDelivered bool) {
+	ctx, cancel := context.WithTimeout(m.lifetime, updateTimeout)
+	defer cancel()
+	_, err := client.Publish(ctx, newPublishRequest(state))
+	if err != nil {
+		m.config.Logger.Debug("a node did not take the cluster state", "version", state.Version, "error", err)
+	}
+	return err == nil
+}
+
+// PublishAndWait sends the local copy to every node, and returns those that have not
+// stored it within pollTimeout. The leader sends it to them again.
+func (m *Manager) PublishAndWait(ctx context.Context) (unconfirmed []Node) {
+	state := m.localCopy.current.Load()
+	responses, err := callInParallel(ctx, pollTimeout, listNodeIDs(state.Nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+		if id == m.config.Self.ID {
+			return &peerpb.PublishResponse{}, nil
+		}
+		return m.getClient(id).Publish(ctx, newPublishRequest(state))
+	})
+	if err != nil {
+		m.config.Logger.Debug("a node did not take the new state in time", "version", state.Version, "error", err)
+	}
+	return slices.DeleteFunc(slices.Clone(state.Nodes), func(node Node) bool { return responses[node.ID] != nil })
+}
+
+func newPublishRequest(state *encodedState) *peerpb.PublishRequest {
+	return &peerpb.PublishRequest{StateVersion: state.Version, State: state.data}
+}
+
+func (m *Manager) servePublish(_ context.Context, request *peerpb.PublishRequest) (*peerpb.PublishResponse, error) {
+	if request.StateVersion > m.getStateVersion() {
+		if err := m.adoptBytes(request.State); err != nil {
+			return nil, err
+		}
+	}
+	return &peerpb.PublishResponse{}, nil
+}

@@ -1,0 +1,202 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+const (
+	inspectionTimeout = 10 * time.Second
+	// forceTimeout includes applying a replica's backlog.
+	forceTimeout = 2 * time.Minute
+	// Recovered metadata skips the versions, and the shard and purge IDs, that lost updates may have used.
+	recoveryVersionGap = 1 << 32
+	recoveryIDGap      = 100_000
+)
+
+// recovery is one call of Recover.
+type recovery struct {
+	manager         *Manager
+	state           *State
+	lost, survivors []transport.NodeID
+}
+
+// Recover continues every group that has no majority without the nodes in request, from its most
+// recent surviving log. It is a dry run unless request accepts the loss of data. It needs no
+// metadata leader, and repeating it completes an interrupted call.
+func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	r, err := m.newRecovery(request.LostNodes)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := r.inspectSurvivors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(plan.shardIDs) == 0 && !plan.isMetadataLost && !plan.isResumed {
+		return nil, apierror.New(apierror.InvalidArgument,
+			"every shard and the metadata have a live majority, so there is nothing to recover; replace or decommission %s",
+			strings.Join(r.state.listNames(r.lost), ", "))
+	}
+	response := &lagboundv1.RecoverResponse{Recovered: request.AcceptDataLoss}
+	if !request.AcceptDataLoss {
+		plan.describeIn(response)
+		return response, nil
+	}
+	if err := r.recoverGroups(ctx, response); err != nil {
+		return nil, apierror.New(apierror.OutcomeUnknown, "the recovery was interrupted, so repeat the request: %v", err)
+	}
+	return response, nil
+}
+
+func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
+	r := &recovery{manager: m, state: m.GetState()}
+	if r.state == nil {
+		return nil, newUninitializedError()
+	}
+	if len(lostNames) == 0 || len(lostNames) > maxNodeCount {
+		return nil, apierror.New(apierror.InvalidArgument, "lost_nodes has %d names, expected 1 to %d", len(lostNames), maxNodeCount)
+	}
+	for _, name := range lostNames {
+		if r.state.FindNodeByName(name) == nil {
+			return nil, apierror.New(apierror.NotFound, "the cluster has no node called %.200q", name)
+		}
+		if name == m.config.Self.Name {
+			return nil, newNotLostError(name)
+		}
+	}
+	for _, node := range r.state.Nodes {
+		if slices.Contains(lostNames, node.Name) {
+			r.lost = append(r.lost, node.ID)
+		} else {
+			r.survivors = append(r.survivors, node.ID)
+		}
+	}
+	return r, nil
+}
+
+func newNotLostError(names ...string) error {
+	slices.Sort(names)
+	return apierror.New(apierror.InvalidArgument, "lost_nodes names nodes that are running with their data: %s", strings.Join(names, ", "))
+}
+
+func (r *recovery) getClient(node transport.NodeID) peerpb.RecoveryClient {
+	return peerpb.NewRecoveryClient(r.manager.config.Transport.GetConnection(node))
+}
+
+// inspectSurvivors needs every one of them: a silent node may have a more recent log, and
+// could later form a majority with the lost nodes.
+func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) {
+	inspect := func(ctx context.Context, node transport.NodeID) (*peerpb.InspectSurvivorResponse, error) {
+		return r.getClient(node).InspectSurvivor(ctx, &peerpb.InspectSurvivorRequest{LostNodes: convertIDs[uint64](r.lost)})
+	}
+	responses, err := callInParallel(ctx, inspectionTimeout, r.survivors, inspect)
+	if err != nil {
+		silent := slices.DeleteFunc(slices.Clone(r.survivors), func(node transport.NodeID) bool { return responses[node] != nil })
+		return nil, apierror.New(apierror.InvalidArgument,
+			"every node that is not in lost_nodes must take part, but %s did not; start, upgrade or list them: %v",
+			strings.Join(r.state.listNames(silent), ", "), err)
+	}
+	for _, response := range responses {
+		if len(response.ResponsiveNodes) > 0 {
+			return nil, newNotLostError(r.state.listNames(convertIDs[transport.NodeID](response.ResponsiveNodes))...)
+		}
+	}
+	return newRecoveryPlan(responses, r.lost)
+}
+
+// recoverGroups changes the metadata last, so that the names in a repeated request
+// mean the same node IDs until everything else is done.
+func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.RecoverResponse) error {
+	ban := func(ctx context.Context, node transport.NodeID) (*peerpb.BanNodesResponse, error) {
+		return r.getClient(node).BanNodes(ctx, &peerpb.BanNodesRequest{LostNodes: convertIDs[uint64](r.lost)})
+	}
+	if _, err := callInParallel(ctx, inspectionTimeout, r.survivors, ban); err != nil {
+		return err
+	}
+	command := statemachine.EncodeEntry(
+		statemachine.Header{Version: statemachine.EntryVersion}, []statemachine.Command{&statemachine.Recovery{}})
+	// A recovered log may hold a split, whose new shard needs another round.
+	for {
+		plan, err := r.inspectSurvivors(ctx)
+		if err != nil {
+			return err
+		}
+		plan.describeIn(response)
+		if len(plan.shardIDs) == 0 {
+			failpoint.Reach("recover/before-metadata")
+			return r.updateMetadata(ctx, plan)
+		}
+		force := func(ctx context.Context, id uint64) (*peerpb.ForceMembershipResponse, error) {
+			return r.forceMembership(ctx, plan.replicas[id], command)
+		}
+		if _, err := callInParallel(ctx, forceTimeout, plan.shardIDs, force); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *recovery) forceMembership(
+	ctx context.Context, replicas []survivingReplica, command []byte,
+) (*peerpb.ForceMembershipResponse, error) {
+	source := replicas[0]
+	request := &peerpb.ForceMembershipRequest{
+		Group: source.Shard.GetId(), LastIndex: source.LastIndex, LastTerm: source.LastTerm, Command: command,
+	}
+	for _, replica := range replicas {
+		request.Survivors = append(request.Survivors, uint64(replica.node))
+	}
+	return r.getClient(source.node).ForceMembership(ctx, request)
+}
+
+func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan) error {
+	ctx, cancel := context.WithTimeout(ctx, forceTimeout)
+	defer cancel()
+	if !plan.isMetadataLost {
+		_, err := r.manager.Update(ctx, func(state *State) error {
+			state.recordRecovery(r.lost, plan.replicas)
+			return nil
+		})
+		return err
+	}
+	next := plan.state.Clone()
+	next.recordRecovery(r.lost, plan.replicas)
+	next.Version += recoveryVersionGap
+	next.RecoveredVersion = next.Version
+	next.NextShardID += recoveryIDGap
+	next.NextPurgeID += recoveryIDGap
+	encoded, err := encodeState(next)
+	if err != nil {
+		return err
+	}
+	if _, err := r.forceMembership(ctx, plan.replicas[uint64(MetadataGroup)], encoded.data); err != nil {
+		return err
+	}
+	_, err = r.manager.Refresh(ctx)
+	return err
+}
+
+// describeIn adds the groups that have lost their majority to response.
+func (p *recoveryPlan) describeIn(response *lagboundv1.RecoverResponse) {
+	getName := func(replica survivingReplica) string {
+		return strings.Join(p.state.listNames([]transport.NodeID{replica.node}), "")
+	}
+	if p.isMetadataLost {
+		response.MetadataSourceNode = getName(p.replicas[uint64(MetadataGroup)][0])
+	}
+	for _, id := range p.shardIDs {
+		source := p.replicas[id][0]
+		response.Shards = append(response.Shards, &lagboundv1.RecoveredShard{
+			Id: id, SourceNode: getName(source), RecordCount: source.RecordCount, LeaderlessMs: source.LeaderlessMs,
+		})
+	}
+}

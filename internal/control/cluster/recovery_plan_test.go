@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// newSurvivingReplica returns a replica of a group whose voters are on nodes 1 to 5.
+func newSurvivingReplica(id uint64, keyRange record.Range, pendingShardIDs ...uint64) *peerpb.SurvivingReplica {
+	info := &peerpb.ShardInfo{Id: id, Range: peerpb.NewRange(keyRange)}
+	for node := uint64(1); node <= 5; node++ {
+		info.Members = append(info.Members, &peerpb.Member{Node: node, ReplicaId: node})
+	}
+	return &peerpb.SurvivingReplica{Shard: info, PendingShardIds: pendingShardIDs}
+}
+
+// planRecovery gives node i+1 the replicas in replicasByNode[i]. The other nodes are lost.
+func planRecovery(t *testing.T, shards []Shard, replicasByNode ...[]*peerpb.SurvivingReplica) (*recoveryPlan, error) {
+	state, err := encodeState(&State{Version: 1, ClusterID: 1, Schema: &record.Schema{}, ReplicaCount: 5, Shards: shards})
+	require.NoError(t, err)
+	responses := map[transport.NodeID]*peerpb.InspectSurvivorResponse{}
+	for i, replicas := range replicasByNode {
+		responses[transport.NodeID(i+1)] = &peerpb.InspectSurvivorResponse{State: state.data, Replicas: replicas}
+	}
+	return newRecoveryPlan(responses, nil)
+}
+
+func TestRecoveryPrefersTheLaterTermToTheLongerLog(t *testing.T) {
+	longer, later := newSurvivingReplica(1, record.FullRange), newSurvivingReplica(1, record.FullRange)
+	longer.LastTerm, longer.LastIndex, later.LastTerm, later.LastIndex = 2, 90, 3, 50
+	plan, err := planRecovery(t, []Shard{{ID: 1, Range: record.FullRange}},
+		[]*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), longer}, []*peerpb.SurvivingReplica{later})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1}, plan.shardIDs)
+	require.True(t, plan.isMetadataLost)
+	require.EqualValues(t, 2, plan.replicas[1][0].node)
+}
+
+func TestRecoveryRequiresOneShardForEveryKey(t *testing.T) {
+	halves, metadata := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
+	whole, reserved := []Shard{{ID: 1, Range: record.FullRange}}, []Shard{{ID: 1, Range: record.FullRange, SplitID: 2}}
+	split := []Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}}
+	checkPlan := func(shards []Shard, replicas ...*peerpb.SurvivingReplica) error {
+		_, err := planRecovery(t, shards, replicas)
+		return err
+	}
+	unsplit, splitting := newSurvivingReplica(1, record.FullRange), newSurvivingReplica(1, halves[0], 2)
+	require.NoError(t, checkPlan(reserved, metadata, unsplit))
+	require.NoError(t, checkPlan(reserved, metadata, splitting))
+	require.NoError(t, checkPlan(split, metadata, splitting))
+	require.ErrorContains(t, checkPlan(whole, unsplit), "no replica of the metadata group")
+	require.ErrorContains(t, checkPlan(whole, metadata), "no replica of shard 1")
+	require.ErrorContains(t, checkPlan(whole, metadata, splitting), "a split of shard 1 was lost")
+	require.ErrorContains(t, checkPlan(split, metadata, unsplit, newSurvivingReplica(2, halves[1])), "a split of shard 1 was lost")
+}

@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+// recoveryService is a surviving node's part in Recover.
+type recoveryService struct {
+	peerpb.UnimplementedRecoveryServer
+	manager *Manager
+}
+
+func (s *recoveryService) InspectSurvivor(
+	ctx context.Context, request *peerpb.InspectSurvivorRequest,
+) (*peerpb.InspectSurvivorResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.serveInspectSurvivor)
+}
+
+func (s *recoveryService) BanNodes(ctx context.Context, request *peerpb.BanNodesRequest) (*peerpb.BanNodesResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.serveBanNodes)
+}
+
+func (s *recoveryService) ForceMembership(
+	ctx context.Context, request *peerpb.ForceMembershipRequest,
+) (*peerpb.ForceMembershipResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.serveForceMembership)
+}
+
+func (m *Manager) serveInspectSurvivor(
+	ctx context.Context, request *peerpb.InspectSurvivorRequest,
+) (*peerpb.InspectSurvivorResponse, error) {
+	if m.GetState() == nil {
+		return nil, newUninitializedError()
+	}
+	unbanned := slices.DeleteFunc(convertIDs[transport.NodeID](request.LostNodes), m.host.IsBanned)
+	responsive := slices.Collect(maps.Keys(m.pollNodes(ctx, unbanned, false)))
+	response := &peerpb.InspectSurvivorResponse{ResponsiveNodes: convertIDs[uint64](responsive), HasBanned: len(unbanned) == 0}
+	if err := m.inspectMetadata(response); err != nil {
+		return nil, err
+	}
+	report, err := m.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{})
+	for _, reported := range report.GetReplicas() {
+		err = errors.Join(err, m.inspectShard(response, reported))
+	}
+	return response, err
+}
+
+func (m *Manager) inspectMetadata(response *peerpb.InspectSurvivorResponse) error {
+	newest := m.localCopy.current.Load()
+	if stored := m.register.Load(); stored != nil && stored.value.Load().state.Version > newest.Version {
+		newest = stored.value.Load().state
+	}
+	survivor, err := m.inspectGroup(MetadataGroup, func(command []byte) error {
+		proposal, err := decodeState(command)
+		if err == nil && proposal.canReplace(newest.State) {
+			newest = proposal
+		}
+		return err
+	})
+	if survivor != nil {
+		response.Replicas = append(response.Replicas, survivor)
+	}
+	response.State = newest.data
+	return err
+}
+
+func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reported *peerpb.ReplicaReport) error {
+	keyRange := reported.GetShard().GetRange().ToRange()
+	var pendingIDs []uint64
+	survivor, err := m.inspectGroup(multiraft.GroupID(reported.GetShard().GetId()), func(command []byte) error {
+		remaining, newShardID, err := statemachine.PredictSplit(command, keyRange)
+		if newShardID != 0 {
+			keyRange, pendingIDs = remaining, append(pendingIDs, newShardID)
+		}
+		return err
+	})
+	if survivor != nil {
+		survivor.Shard.Range, survivor.PendingShardIds = peerpb.NewRange(keyRange), pendingIDs
+		survivor.RecordCount = reported.RecordCount
+		response.Replicas = append(response.Replicas, survivor)
+	}
+	return err
+}
+
+// inspectGroup visits the unapplied commands. It returns nil if the node has no usable replica.
+func (m *Manager) inspectGroup(id multiraft.GroupID, visit func(command []byte) error) (*peerpb.SurvivingReplica, error) {
+	group := m.host.GetGroup(id)
+	if group == nil {
+		return nil, nil
+	}
+	tail, err := group.ScanLogTail(visit)
+	if errors.Is(err, multiraft.ErrNotRecoverable) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	survivor := &peerpb.SurvivingReplica{
+		Shard: group.GetStatus().ToShardInfo(uint64(id), nil), LastIndex: tail.State.Index, LastTerm: tail.State.Term,
+	}
+	if tail.LeaderlessDuration != nil {
+		survivor.LeaderlessMs = new(uint64(tail.LeaderlessDuration.Milliseconds()))
+	}
+	return survivor, nil
+}
+
+func (m *Manager) serveBanNodes(_ context.Context, request *peerpb.BanNodesRequest) (*peerpb.BanNodesResponse, error) {
+	err := m.host.BanNodes(convertIDs[transport.NodeID](request.LostNodes))
+	failpoint.Reach("recover/after-ban")
+	return &peerpb.BanNodesResponse{}, err
+}
+
+func (m *Manager) serveForceMembership(
+	ctx context.Context, request *peerpb.ForceMembershipRequest,
+) (*peerpb.ForceMembershipResponse, error) {
+	group := m.host.GetGroup(multiraft.GroupID(request.Group))
+	if group == nil {
+		return nil, fmt.Errorf("node %s has no replica of group %d", m.config.Self.Name, request.Group)
+	}
+	last := wal.EntryID{Index: request.LastIndex, Term: request.LastTerm}
+	index, err := group.ForceMembership(last, convertIDs[transport.NodeID](request.Survivors), request.Command)
+	if err != nil {
+		return nil, err
+	}
+	m.config.Logger.Warn("the group continues without its lost majority", "group", request.Group, "last_index", last.Index)
+	failpoint.Reach("recover/after-force")
+	for group.GetStatus().AppliedIndex < index {
+		if !waitForEvent(ctx, nil, exchangeRetryInterval) {
+			return nil, ctx.Err()
+		}
+	}
+	return &peerpb.ForceMembershipResponse{}, nil
+}

@@ -1,0 +1,185 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+)
+
+var registerFormat = safefile.Format{Name: "cluster-register", Version: 1}
+
+// register is the metadata group's state machine. A command is an encoded State,
+// which replaces the value if it has the next version, or comes from a recovery.
+//
+// A replica may start from any committed state: the log's commands up to that
+// version then fail, and the later ones have their usual effect.
+type register struct {
+	manager *Manager
+	value   atomic.Pointer[registerValue]
+}
+
+// registerValue is the durable content of a register. It is also its snapshot.
+type registerValue struct {
+	applied multiraft.AppliedState
+	state   *encodedState
+}
+
+func (v *registerValue) GetState() multiraft.AppliedState { return v.applied }
+
+func (v *registerValue) WriteTo(writer io.Writer) (int64, error) {
+	size, err := writer.Write(v.state.data)
+	return int64(size), err
+}
+
+func (v *registerValue) Close() error { return nil }
+
+func (r *register) Apply(commands []multiraft.Entry, applied multiraft.AppliedState) ([]any, error) {
+	state := r.value.Load().state
+	for _, command := range commands {
+		proposal, err := decodeState(command.Data)
+		if err != nil {
+			return nil, fmt.Errorf("metadata log index %d: %w", command.Index, err)
+		}
+		if proposal.canReplace(state.State) {
+			state = proposal
+		}
+	}
+	return make([]any, len(commands)), r.storeValue(&registerValue{applied: applied, state: state})
+}
+
+func (r *register) storeValue(value *registerValue) error {
+	applied, err := value.applied.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	m := r.manager
+	content := append(wire.AppendBytes(nil, applied), value.state.data...)
+	if err := safefile.WriteBytes(m.config.FS, m.getPath(registerFormat), registerFormat, content); err != nil {
+		return err
+	}
+	m.host.GetWitness().WitnessStamp(lineage.OwnerClusterRegister, value.getStamp())
+	r.value.Store(value)
+	m.register.Store(r)
+	concurrent.Signal(m.registerChanged)
+	return nil
+}
+
+func (r *register) GetDurableIndex() uint64 { return r.value.Load().applied.Index }
+
+// RequestFlush has nothing to do, because Apply is durable.
+func (r *register) RequestFlush() {}
+
+func (r *register) OpenSnapshot() (multiraft.Snapshot, error) { return r.value.Load(), nil }
+
+func (r *register) Destroy() error {
+	m := r.manager
+	m.register.CompareAndSwap(r, nil)
+	if err := m.config.FS.Remove(m.getPath(registerFormat)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return safefile.SyncDirectory(m.config.FS, m.config.Directory)
+}
+
+// readRegister returns nil if the node has no replica of the metadata group.
+func readRegister(fileSystem vfs.FS, directory string) (*registerValue, error) {
+	content, err := safefile.ReadBytes(fileSystem, fileSystem.PathJoin(directory, registerFormat.Name), registerFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	value, decoder := &registerValue{}, wire.NewDecoder(content)
+	if err := value.applied.UnmarshalBinary(decoder.ReadBytes()); err != nil {
+		return nil, err
+	}
+	if value.state, err = decodeState(decoder.Remaining()); err != nil {
+		return nil, err
+	}
+	return value, nil
+}
+
+func (m *Manager) loadRegister() error {
+	value, err := readRegister(m.config.FS, m.config.Directory)
+	if value == nil {
+		return err
+	}
+	stored := &register{manager: m}
+	stored.value.Store(value)
+	m.register.Store(stored)
+	m.registerChanged <- struct{}{}
+	return nil
+}
+
+func (m *Manager) startRegister(stored *register) error {
+	_, err := m.host.StartGroup(MetadataGroup, stored, stored.value.Load().applied)
+	return err
+}
+
+func (m *Manager) bootstrapRegister(initial multiraft.AppliedState, state *encodedState) error {
+	if m.register.Load() != nil {
+		return nil
+	}
+	created := &register{manager: m}
+	if err := created.storeValue(&registerValue{applied: initial, state: state}); err != nil {
+		return err
+	}
+	return m.startRegister(created)
+}
+
+// runRegisterLoop copies the register's state to the local copy, off the
+// group's apply goroutine.
+func (m *Manager) runRegisterLoop() {
+	for {
+		select {
+		case <-m.lifetime.Done():
+			return
+		case <-m.registerChanged:
+		}
+		if current := m.register.Load(); current != nil {
+			if err := m.adoptState(current.value.Load().state); err != nil {
+				m.config.Logger.Warn("cannot adopt the metadata replica's state", "error", err)
+			}
+		}
+	}
+}
+
+// stagedRegister is a received snapshot, held in memory.
+type stagedRegister struct {
+	manager *Manager
+	value   *registerValue
+}
+
+func (s *stagedRegister) Install() (multiraft.StateMachine, error) {
+	installed := &register{manager: s.manager}
+	return installed, installed.storeValue(s.value)
+}
+
+func (s *stagedRegister) Discard() {}
+
+// StageSnapshot receives a snapshot of MetadataGroup.
+func (m *Manager) StageSnapshot(applied multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+	// Until then the node may be creating an initial replica of the group.
+	if m.GetState() == nil {
+		return nil, errors.New("the node has not received its first cluster state")
+	}
+	data, err := io.ReadAll(io.LimitReader(stream, maxEncodedStateBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	state, err := decodeState(data)
+	if err != nil {
+		return nil, err
+	}
+	return &stagedRegister{manager: m, value: &registerValue{applied: applied, state: state}}, nil
+}

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+var formerAddressesFormat = safefile.Format{Name: "former-addresses", Version: 1}
+
+// formerAddresses holds the members' recorded peer addresses from when this node
+// started at a new one. The node has either moved, or is part of a copy of the cluster
+// whose originals own those addresses. So it does not dial them until Config.Join, or
+// a member's own call, has led it to a member that kept its address.
+type formerAddresses map[transport.NodeID]string
+
+// loadFormerAddresses precedes the first use of the addresses in the stored state.
+func (m *Manager) loadFormerAddresses(state *State) error {
+	self, former := m.config.Self, formerAddresses{}
+	if recorded := state.FindNode(self.ID); recorded != nil && recorded.PeerAddress != self.PeerAddress {
+		for _, node := range state.Nodes {
+			former[node.ID] = node.PeerAddress
+		}
+		return m.storeFormerAddresses(former)
+	}
+	content, err := safefile.ReadBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, &former); err != nil {
+		return err
+	}
+	if former[self.ID] == self.PeerAddress {
+		return m.storeFormerAddresses(formerAddresses{})
+	}
+	m.formerAddresses.Store(&former)
+	return nil
+}
+
+func (m *Manager) storeFormerAddresses(former formerAddresses) error {
+	content, err := json.Marshal(former)
+	if err != nil {
+		return err
+	}
+	m.formerAddresses.Store(&former)
+	return safefile.WriteBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat, content)
+}
+
+// hasFormerAddress reports whether node.PeerAddress must not be dialed.
+func (m *Manager) hasFormerAddress(node Node) bool {
+	former := m.formerAddresses.Load()
+	return former != nil && (*former)[node.ID] == node.PeerAddress
+}
+
+// applyRecordedAddress gives node.PeerAddress to the transport, unless it is a former address.
+func (m *Manager) applyRecordedAddress(node Node) {
+	if !m.hasFormerAddress(node) {
+		m.config.Transport.SetAddress(node.ID, node.PeerAddress)
+	}
+}
+
+// listUnlocatedNodes returns the other members whose recorded address is a former one.
+func (m *Manager) listUnlocatedNodes() (nodes []Node) {
+	for _, node := range m.GetState().Nodes {
+		if node.ID != m.config.Self.ID && m.hasFormerAddress(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// reviewFormerAddresses accepts all former addresses if a member was found at its own.
+// Otherwise it returns the names of the members that have no known address.
+func (m *Manager) reviewFormerAddresses() (missingNames []string) {
+	m.localCopy.mutex.Lock()
+	defer m.localCopy.mutex.Unlock()
+	var missing []Node
+	isSameCluster := false
+	for _, node := range m.listUnlocatedNodes() {
+		switch m.config.Transport.GetAddress(node.ID) {
+		case node.PeerAddress:
+			isSameCluster = true
+		case "":
+			missing, missingNames = append(missing, node), append(missingNames, node.Name)
+		}
+	}
+	if !isSameCluster {
+		return missingNames
+	}
+	if err := m.storeFormerAddresses(formerAddresses{}); err != nil {
+		m.config.Logger.Error("cannot store the members' addresses", "error", m.fail(err))
+	}
+	for _, node := range missing {
+		m.applyRecordedAddress(node)
+	}
+	return nil
+}
+
+// listOverriddenAddresses returns the recorded address of each member that has called from
+// another one. If the member still answers there, the caller ran on a copy of its data.
+func (m *Manager) listOverriddenAddresses() (addresses []string) {
+	for _, node := range m.GetState().Nodes {
+		isOverridden := m.config.Transport.GetAddress(node.ID) != node.PeerAddress
+		if isOverridden && node.ID != m.config.Self.ID && !m.hasFormerAddress(node) {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	return addresses
+}

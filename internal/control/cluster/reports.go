@@ -1,0 +1,205 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const pollTimeout = 500 * time.Millisecond
+
+// CollectReports asks every node for its report now, in parallel. Nodes that do
+// not answer within half a second are absent. If one has a newer state, the local
+// copy is refreshed first.
+func (m *Manager) CollectReports(ctx context.Context) map[transport.NodeID]*peerpb.NodeReport {
+	state := m.GetState()
+	if state == nil {
+		return nil
+	}
+	responses := m.pollNodes(ctx, listNodeIDs(state.Nodes), false)
+	m.refreshIfStale(ctx, responses)
+	return extractReports(responses)
+}
+
+// refreshIfStale asks only a leader that has just responded, so that it never
+// waits for an election.
+func (m *Manager) refreshIfStale(ctx context.Context, responses map[transport.NodeID]*peerpb.PollResponse) {
+	version, isStale := m.getStateVersion(), false
+	for _, response := range responses {
+		isStale = isStale || response.StateVersion > version
+	}
+	leader := findLeader(listMetadataReplicas(responses))
+	if !isStale || leader == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	response, err := m.callExchange(ctx, leader, &peerpb.ExchangeRequest{StateVersion: version})
+	if err == nil && len(response.State) > 0 {
+		err = m.adoptBytes(response.State)
+	}
+	if err != nil {
+		m.config.Logger.Debug("could not refresh the cluster state", "version", version, "error", err)
+	}
+}
+
+// GetWarnings describes the conditions that need an operator's attention.
+func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) []string {
+	state := m.GetState()
+	if state == nil {
+		return nil
+	}
+	warnings := m.newReportedModel(state, reports).GetWarnings()
+	voters := state.Metadata.Members
+	liveVoters := slices.DeleteFunc(slices.Clone(voters), func(id transport.NodeID) bool { return reports[id] == nil })
+	if 2*len(liveVoters) <= len(voters) {
+		warnings = append(warnings, fmt.Sprintf(
+			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
+	}
+	if err := state.CheckWritable(); err != nil {
+		warnings = append(warnings, apierror.From(err, apierror.Unavailable).Message)
+	}
+	for _, node := range state.Nodes {
+		warnings = append(warnings, listNodeWarnings(node.Name, reports[node.ID])...)
+	}
+	return warnings
+}
+
+func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string) {
+	for _, id := range report.GetFencedGroups() {
+		group := fmt.Sprintf("shard %d", id)
+		if multiraft.GroupID(id) == MetadataGroup {
+			group = "the metadata"
+		}
+		warnings = append(warnings, fmt.Sprintf(
+			"the replica of %s on %s is fenced: it may hold acknowledged writes that the other replicas lost, so copy its data directory before any repair", group, name))
+	}
+	for _, replica := range report.GetReplicas() {
+		subject := fmt.Sprintf("the replica of shard %d on %s", replica.GetShard().GetId(), name)
+		if replica.GetDiverged() {
+			warnings = append(warnings, subject+" differs from the majority: it answers nothing, and is being replaced")
+		} else if replica.GetDisputed() {
+			warnings = append(warnings, subject+" differs from another, and no majority agrees: answers may be wrong, "+
+				"and no replica is copied or replaced; start the shard's other nodes, or choose the replica to keep")
+		}
+	}
+	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
+		warnings = append(warnings, fmt.Sprintf(
+			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.GetRecordCapacity()))
+	}
+	if report.GetDiskFull() {
+		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))
+	}
+	return warnings
+}
+
+func (m *Manager) pollNodes(ctx context.Context, ids []transport.NodeID, asLeader bool) map[transport.NodeID]*peerpb.PollResponse {
+	request := &peerpb.PollRequest{}
+	if asLeader {
+		request.Leader = uint64(m.config.Self.ID)
+	}
+	responses, err := callInParallel(ctx, pollTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
+		if id == m.config.Self.ID {
+			return m.servePoll(ctx, request)
+		}
+		return m.getClient(id).Poll(ctx, request)
+	})
+	if err != nil {
+		m.config.Logger.Debug("a node did not answer a poll", "error", err)
+	}
+	return responses
+}
+
+func (m *Manager) servePoll(ctx context.Context, request *peerpb.PollRequest) (response *peerpb.PollResponse, err error) {
+	if request.Leader != 0 {
+		m.leaderHint.Store(request.Leader)
+		m.recordLeaderContact()
+	}
+	response = &peerpb.PollResponse{StateVersion: m.getStateVersion()}
+	if response.StateVersion == 0 {
+		return response, nil
+	}
+	if group := m.getMetadataGroup(); group != nil {
+		response.MetadataGroup = group.GetStatus().ToShardInfo(uint64(MetadataGroup), nil)
+	}
+	if response.Report, err = m.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{}); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func extractReports(responses map[transport.NodeID]*peerpb.PollResponse) map[transport.NodeID]*peerpb.NodeReport {
+	reports := make(map[transport.NodeID]*peerpb.NodeReport, len(responses))
+	for id, response := range responses {
+		if response.Report != nil {
+			reports[id] = response.Report
+		}
+	}
+	return reports
+}
+
+// replica is one node's report on one shard.
+type replica struct {
+	node transport.NodeID
+	*peerpb.ReplicaReport
+}
+
+// groupReplicas returns each shard's replicas, the most advanced first.
+func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][]replica {
+	replicasByShard := map[uint64][]replica{}
+	for node, report := range reports {
+		for _, replicaReport := range report.GetReplicas() {
+			if info := replicaReport.GetShard(); info != nil {
+				replicasByShard[info.Id] = append(replicasByShard[info.Id], replica{node, replicaReport})
+			}
+		}
+	}
+	for _, replicas := range replicasByShard {
+		sortReplicas(replicas)
+	}
+	return replicasByShard
+}
+
+// listMetadataReplicas returns the metadata group's replicas, the most advanced first.
+func listMetadataReplicas(responses map[transport.NodeID]*peerpb.PollResponse) (replicas []replica) {
+	for id, response := range responses {
+		if response.MetadataGroup != nil {
+			replicas = append(replicas, replica{id, &peerpb.ReplicaReport{Shard: response.MetadataGroup}})
+		}
+	}
+	sortReplicas(replicas)
+	return replicas
+}
+
+func sortReplicas(replicas []replica) {
+	slices.SortFunc(replicas, func(a, b replica) int {
+		return cmp.Or(cmp.Compare(b.Shard.AppliedIndex, a.Shard.AppliedIndex), cmp.Compare(a.node, b.node))
+	})
+}
+
+func listServingNodes(replicas []replica) (nodes []transport.NodeID) {
+	for _, replica := range replicas {
+		if replica.Serving {
+			nodes = append(nodes, replica.node)
+		}
+	}
+	return nodes
+}
+
+// findLeader returns the node that claims to lead in the highest term, or 0.
+func findLeader(replicas []replica) (leader transport.NodeID) {
+	var term uint64
+	for _, replica := range replicas {
+		if transport.NodeID(replica.Shard.Leader) == replica.node && replica.Shard.Term >= term {
+			leader, term = replica.node, replica.Shard.Term
+		}
+	}
+	return leader
+}

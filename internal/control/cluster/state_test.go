@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// newTestState returns the first state of nodes with the IDs 1 to nodeCount.
+func newTestState(t testing.TB, nodeCount int) *State {
+	options, err := parseInitRequest(nil)
+	require.NoError(t, err)
+	nodes := make([]Node, nodeCount)
+	for i := range nodes {
+		nodes[i] = Node{ID: transport.NodeID(i + 1), Name: fmt.Sprintf("n%d", i+1), MemoryLimit: 512 << 20}
+	}
+	return newInitialState(1, nodes, options)
+}
+
+func TestStateEncodingAndClone(t *testing.T) {
+	state := newTestState(t, 200)
+	state.Purges = []Purge{{ID: 1, Filter: []byte{1}, State: PurgeRunning}}
+	encoded, err := encodeState(state)
+	require.NoError(t, err)
+	clone := state.Clone()
+	require.Equal(t, state, clone)
+	clone.Shards[0].Target[0], clone.Metadata.Members[0], clone.Purges[0].Filter[0] = 0, 0, 0
+	clone.Schema.Fields[0].Name, clone.Nodes[0].Name = "", ""
+	decoded, err := decodeState(encoded.data)
+	require.NoError(t, err)
+	require.Equal(t, decoded.State, state)
+
+	for range 100 {
+		hash := rand.Uint64()
+		require.True(t, findShardByHash(state, hash).Range.Contains(hash))
+	}
+	_, err = decodeState(encoded.data[:len(encoded.data)-1])
+	require.Error(t, err)
+	clone.Shards = clone.Shards[:199]
+	_, err = encodeState(clone)
+	require.ErrorContains(t, err, "cover all keys")
+}
+
+func FuzzDecodeState(f *testing.F) {
+	encoded, err := encodeState(newTestState(f, 3))
+	require.NoError(f, err)
+	f.Add(encoded.data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if state, err := decodeState(data); err == nil {
+			require.True(t, findShardByHash(state.State, 1<<63).Range.Contains(1<<63))
+		}
+	})
+}
+
+func TestObservationIgnoresOlderReports(t *testing.T) {
+	state := newTestState(t, 3)
+	observe := func(appliedIndex uint64, nodes ...uint64) {
+		info := &peerpb.ShardInfo{Id: 1, Range: peerpb.NewRange(state.Shards[0].Range), AppliedIndex: appliedIndex, NextReplicaId: 5}
+		for _, node := range nodes {
+			info.Members = append(info.Members, &peerpb.Member{Node: node, Learner: node == 4})
+		}
+		state.observeReplicas(map[uint64][]replica{1: {{1, &peerpb.ReplicaReport{Shard: info}}}})
+	}
+	observe(20, 3, 2, 1, 4)
+	observe(19, 1, 2, 3)
+	require.Equal(t, []transport.NodeID{1, 2, 3}, state.Shards[0].Members)
+	require.Equal(t, []transport.NodeID{4}, state.Shards[0].Learners)
+	require.Empty(t, state.Shards[0].InitialNodes)
+}
+
+func TestLeaderPauseIsNotDowntime(t *testing.T) {
+	var observed liveness
+	nodes, now := []Node{{ID: 1}}, time.Now()
+	observed.recordPoll(now, time.Second, nodes, nil)
+	observed.recordPoll(now.Add(time.Hour), time.Second, nodes, nil)
+	require.InDelta(t, time.Second, observed.downtimes[1], 1)
+	observed.recordPoll(now.Add(time.Hour), time.Second, nodes, map[transport.NodeID]*peerpb.NodeReport{1: {}})
+	require.Zero(t, observed.downtimes[1])
+	require.Zero(t, observed.stableDuration)
+}
+
+func TestInitialNodesAreClearedWhenTheLastReplicaAppears(t *testing.T) {
+	shard := &newTestState(t, 3).Shards[0]
+	report := &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{
+		AppliedIndex: 11, NextReplicaId: 4, Members: []*peerpb.Member{{Node: 1}, {Node: 2}, {Node: 3}},
+	}}
+	shard.observeConfiguration([]replica{{1, report}, {2, report}})
+	require.Len(t, shard.InitialNodes, 3)
+	shard.observeConfiguration([]replica{{1, report}, {2, report}, {3, report}})
+	require.Empty(t, shard.InitialNodes)
+}
+
+// findShardByHash returns the shard whose range contains hash.
+func findShardByHash(s *State, hash uint64) *Shard {
+	return &s.Shards[sort.Search(len(s.Shards), func(i int) bool { return s.Shards[i].Range.Last >= hash })]
+}

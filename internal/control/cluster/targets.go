@@ -1,0 +1,45 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+)
+
+// runTargetLoop passes the state to the local Raft groups. It also runs without
+// a new state, because snapshots and splits create groups.
+func (m *Manager) runTargetLoop() {
+	for {
+		changed := m.localCopy.watch()
+		if state := m.GetState(); state != nil {
+			if err := m.applyTargets(state); err != nil && m.lifetime.Err() == nil {
+				m.config.Logger.Warn("cannot remove a leftover replica", "error", err)
+			}
+		}
+		if !waitForEvent(m.lifetime, changed, concurrent.GetTickDelay(m.config.PollInterval/2)) {
+			return
+		}
+	}
+}
+
+func (m *Manager) applyTargets(state *State) (lastErr error) {
+	departed := slices.Concat(state.RetiredNodes, state.DecommissionedNodes)
+	for _, shard := range state.listGroups() {
+		id := multiraft.GroupID(shard.ID)
+		group := m.host.GetGroup(id)
+		if group == nil {
+			continue
+		}
+		group.SetTarget(shard.Target, departed, shard.PreferredLeader)
+		group.SetObservedVoters(shard.ObservedIndex, shard.Members)
+		// A retired node leaves its data directory as it is.
+		if shard.NextReplicaID != 0 && !shard.hasReplica(m.config.Self.ID) && !slices.Contains(state.RetiredNodes, m.config.Self.ID) {
+			if err := m.host.RemoveGroup(id, shard.NextReplicaID); err != nil {
+				lastErr = fmt.Errorf("group %d: %w", id, err)
+			}
+		}
+	}
+	return lastErr
+}

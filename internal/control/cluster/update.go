@@ -1,0 +1,206 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	exchangeRetryInterval = 50 * time.Millisecond
+	maxConflictBackoff    = 100 * time.Millisecond
+)
+
+func newUninitializedError() error {
+	return apierror.New(apierror.Unavailable, "the node is not in an initialized cluster; run lagbound init, or check --join")
+}
+
+// Refresh returns a state at least as new as any committed before the call, and
+// makes it the local copy. It retries until ctx ends.
+func (m *Manager) Refresh(ctx context.Context) (*State, error) {
+	version := m.getStateVersion()
+	if version == 0 {
+		return nil, newUninitializedError()
+	}
+	return m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: version})
+}
+
+// Update calls mutate on a deep copy of the newest state and commits the result,
+// starting over after a conflict. The mutation takes effect at most once, and
+// not at all after an error other than OutcomeUnknown. Errors from mutate are
+// returned unchanged. The returned state may include later updates. A new schema
+// version or restore state is on every responsive node when Update returns.
+func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
+	select {
+	case m.updateToken <- struct{}{}:
+		defer func() { <-m.updateToken }()
+	case <-ctx.Done():
+		return nil, apierror.New(apierror.Unavailable, "timed out behind another update of the cluster metadata")
+	}
+	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxConflictBackoff) {
+		base, err := m.Refresh(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next := base.Clone()
+		if err := mutate(next); err != nil {
+			return nil, err
+		}
+		if reflect.DeepEqual(base, next) {
+			return base, nil
+		}
+		if result, isApplied, err := m.swapState(ctx, base, next); isApplied || err != nil {
+			if isApplied && (next.Schema.Version != base.Schema.Version || next.Restore != base.Restore) {
+				m.PublishAndWait(ctx)
+			}
+			return result, err
+		}
+		waitForEvent(ctx, nil, rand.N(backoff))
+	}
+}
+
+// swapState replaces base with next if base is still the newest state.
+func (m *Manager) swapState(ctx context.Context, base, next *State) (result *State, isApplied bool, err error) {
+	updateID := rand.Uint64()
+	next.Version = base.Version + 1
+	next.UpdateIDs = append(slices.Clone(base.UpdateIDs[max(0, len(base.UpdateIDs)+1-updateHistoryLength):]), updateID)
+	encoded, err := encodeState(next)
+	if err != nil {
+		return nil, false, err
+	}
+	if result, err = m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: base.Version, State: encoded.data}); err != nil {
+		return nil, false, err
+	}
+	isApplied = slices.Contains(result.UpdateIDs, updateID)
+	if !isApplied && result.Version-base.Version > updateHistoryLength {
+		return nil, false, apierror.New(apierror.OutcomeUnknown,
+			"the cluster metadata changed %d times during the update, and remembers only %d", result.Version-base.Version, updateHistoryLength)
+	}
+	return result, isApplied, nil
+}
+
+// exchangeWithLeader repeats request until a metadata leader serves it, and
+// adopts the response. Repeating a swap is safe, as it names its version.
+func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.ExchangeRequest) (*State, error) {
+	code, lastErr := apierror.Unavailable, errors.New("no leader is known")
+	for ctx.Err() == nil && m.lifetime.Err() == nil {
+		for _, node := range m.listLeaderCandidates() {
+			if ctx.Err() != nil {
+				break
+			}
+			response, err := m.callExchange(ctx, node, request)
+			if len(request.State) > 0 && (response.GetServed() || (err != nil && !transport.WasNotSent(err))) {
+				code = apierror.OutcomeUnknown
+			}
+			if err != nil {
+				m.leaderHint.CompareAndSwap(uint64(node), 0)
+				lastErr = err
+				continue
+			}
+			if response.Leader != 0 {
+				m.leaderHint.Store(response.Leader)
+			}
+			if !response.Served {
+				continue
+			}
+			if len(response.State) > 0 {
+				if err := m.adoptBytes(response.State); err != nil {
+					return nil, apierror.From(err, code)
+				}
+			}
+			return m.GetState(), nil
+		}
+		waitForEvent(ctx, nil, exchangeRetryInterval)
+	}
+	return nil, apierror.New(code, "the metadata group, which needs a majority of its %d voters, did not answer: %v",
+		len(m.GetState().Metadata.Members), lastErr)
+}
+
+// listLeaderCandidates returns the nodes that may lead, the likeliest first.
+func (m *Manager) listLeaderCandidates() []transport.NodeID {
+	hints := []transport.NodeID{0, transport.NodeID(m.leaderHint.Load())}
+	if group := m.getMetadataGroup(); group != nil {
+		hints[0] = group.GetStatus().Leader
+	}
+	state := m.GetState()
+	voters := slices.Concat(state.Metadata.Members, state.Metadata.Target)
+	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	var candidates []transport.NodeID
+	for _, node := range append(hints, voters...) {
+		if node != 0 && !slices.Contains(candidates, node) {
+			candidates = append(candidates, node)
+		}
+	}
+	return candidates
+}
+
+func (m *Manager) callExchange(ctx context.Context, node transport.NodeID, request *peerpb.ExchangeRequest) (*peerpb.ExchangeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if node == m.config.Self.ID {
+		return m.serveExchange(ctx, request)
+	}
+	return m.getClient(node).Exchange(ctx, request)
+}
+
+func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeRequest) (*peerpb.ExchangeResponse, error) {
+	group := m.getMetadataGroup()
+	if group == nil {
+		return &peerpb.ExchangeResponse{}, nil
+	}
+	status := group.GetStatus()
+	response := &peerpb.ExchangeResponse{Leader: uint64(status.Leader)}
+	if !status.IsLeader {
+		return response, nil
+	}
+	var err error
+	if len(request.State) == 0 {
+		_, err = group.ReadBarrier(ctx)
+	} else {
+		err = proposeState(ctx, group, request)
+	}
+	if errors.Is(err, multiraft.ErrNotLeader) || errors.Is(err, multiraft.ErrDropped) {
+		return response, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	current := m.register.Load()
+	if current == nil {
+		return nil, errors.New("the node left the metadata group during the request")
+	}
+	response.Served = true
+	if state := current.value.Load().state; state.Version != request.StateVersion {
+		response.State = state.data
+	}
+	return response, nil
+}
+
+// proposeState returns once the request's state is applied or has lost its swap.
+func proposeState(ctx context.Context, group *multiraft.Group, request *peerpb.ExchangeRequest) error {
+	// A command that does not decode would stop every replica.
+	proposal, err := decodeState(request.State)
+	if err != nil {
+		return err
+	}
+	if proposal.Version != request.StateVersion+1 {
+		return fmt.Errorf("the proposed state has version %d, expected %d", proposal.Version, request.StateVersion+1)
+	}
+	done := make(chan error, 1)
+	group.Propose(request.State, func(_ any, err error) { done <- err })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

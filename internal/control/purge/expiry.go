@@ -1,0 +1,208 @@
+package purge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+)
+
+const (
+	expiryPollInterval = 200 * time.Millisecond
+	maxExpiryInterval  = 366 * 24 * 60 * 60
+	secondsPerDay      = 24 * 60 * 60
+	// defaultExpiryField holds expiry times by the definition of the default schema.
+	defaultExpiryField = "expires_at"
+)
+
+// NewExpiry validates a schedule, which has either intervalSeconds or dailyAt.
+func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Expiry, error) {
+	expiry := cluster.Expiry{Field: field, IntervalSeconds: int64(intervalSeconds), DailyAt: dailyAt}
+	switch {
+	case field == "":
+		return expiry, apierror.New(apierror.InvalidArgument, "field is empty, expected the name of an int64 field")
+	case (intervalSeconds == 0) == (dailyAt == ""):
+		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d and daily_at is %.16q, expected exactly one of them", intervalSeconds, dailyAt)
+	case intervalSeconds > maxExpiryInterval:
+		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d, expected 1 to %d", intervalSeconds, maxExpiryInterval)
+	case dailyAt != "":
+		parsed, err := time.Parse("15:04", dailyAt)
+		if err != nil {
+			return expiry, apierror.New(apierror.InvalidArgument, "daily_at is %.16q, expected a UTC time such as 03:30", dailyAt)
+		}
+		expiry.IntervalSeconds, expiry.OffsetSeconds = secondsPerDay, int64(3600*parsed.Hour()+60*parsed.Minute())
+	}
+	return expiry, nil
+}
+
+// SetExpiry replaces the schedule, and returns it as stored. The zero Expiry
+// removes it. A purge that is running continues.
+func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	now, err := m.readMajorityTime(ctx)
+	if err != nil {
+		return cluster.Expiry{}, err
+	}
+	if expiry.Field != "" && !expiry.AllowExpiredMajority {
+		check, err := m.checkNewField(ctx, expiry.Field, now)
+		if err != nil {
+			return cluster.Expiry{}, err
+		}
+		check.saveResult(&expiry, now)
+	}
+	state, err := m.cluster.Update(ctx, func(state *cluster.State) error { return replaceExpiry(state, expiry, now) })
+	if err != nil {
+		return cluster.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	return state.Expiry, nil
+}
+
+// replaceExpiry keeps the results of earlier checks if the field stays the same.
+func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now time.Time) error {
+	if expiry.Field == "" {
+		state.Expiry = cluster.Expiry{}
+		return nil
+	}
+	if _, err := findExpiryField(state.Schema, expiry.Field); err != nil {
+		return err
+	}
+	previous := state.Expiry
+	isSameField := expiry.Field == previous.Field
+	expiry.Restored = state.GetRestoringBackupID() != ""
+	if isSameField && expiry.CheckedAt == 0 {
+		expiry.AllowExpiredMajority = expiry.AllowExpiredMajority || previous.AllowExpiredMajority
+		expiry.CheckedAt, expiry.Restored = previous.CheckedAt, previous.Restored
+	}
+	// Setting the same schedule again must not skip a purge that is due.
+	expiry.LastPurgeID, expiry.NextRunAt = previous.LastPurgeID, previous.NextRunAt
+	if !isSameField || expiry.IntervalSeconds != previous.IntervalSeconds || expiry.OffsetSeconds != previous.OffsetSeconds {
+		expiry.ScheduleAfter(now)
+	}
+	state.Expiry = expiry
+	return nil
+}
+
+func findExpiryField(schema *record.Schema, name string) (record.Field, error) {
+	field, _ := schema.FindField(name)
+	if field.Type != record.Int64 || schema.Dropped.Contains(field.ID) {
+		return field, apierror.New(apierror.InvalidArgument, "field is %.64q, expected an int64 field that has an index", name)
+	}
+	return field, nil
+}
+
+// superviseExpiry starts the scheduled purges while this node leads.
+func (m *Manager) superviseExpiry(ctx context.Context) {
+	for concurrent.WaitForTick(ctx, expiryPollInterval) {
+		if state := m.cluster.GetState(); state == nil || !isExpiryDue(state, time.Now()) || !m.cluster.IsLeader() {
+			continue
+		}
+		if err := m.startDueExpiry(ctx); err != nil && ctx.Err() == nil {
+			m.logger.Warn("could not start the scheduled purge", "error", err)
+			concurrent.Sleep(ctx, progressInterval)
+		}
+	}
+}
+
+func (m *Manager) startDueExpiry(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	now, err := m.readMajorityTime(ctx)
+	checked := m.cluster.GetState()
+	if err != nil || !isExpiryDue(checked, now) {
+		return err
+	}
+	check, err := m.checkDuePurge(ctx, checked, now)
+	if err != nil {
+		return err
+	}
+	_, err = m.cluster.Update(ctx, func(state *cluster.State) error {
+		if state.Expiry != checked.Expiry || state.Restore != checked.Restore {
+			return nil // The next poll checks the new schedule or records.
+		}
+		return startExpiry(state, check, now)
+	})
+	if err == nil && check.refusal != "" && checked.Expiry.SuspensionReason == "" {
+		m.logger.Warn("scheduled expiry is suspended", "reason", check.refusal)
+	}
+	return err
+}
+
+// readMajorityTime returns the latest time that the clocks of a majority of all
+// nodes have reached. A purge cannot be undone, so no minority of clocks decides it.
+func (m *Manager) readMajorityTime(ctx context.Context) (time.Time, error) {
+	state := m.cluster.GetState()
+	if state == nil {
+		return time.Time{}, apierror.New(apierror.Unavailable, "the node is not in an initialized cluster")
+	}
+	reports := m.cluster.CollectReports(ctx)
+	var times []int64
+	for _, node := range state.Nodes {
+		if report := reports[node.ID]; report != nil {
+			times = append(times, report.GetUnixSeconds())
+		}
+	}
+	majorityCount := len(state.Nodes)/2 + 1
+	if len(times) < majorityCount {
+		return time.Time{}, apierror.New(apierror.Unavailable, "%d of the %d nodes reported their clocks, expected a majority", len(times), len(state.Nodes))
+	}
+	slices.Sort(times)
+	return time.Unix(times[len(times)-majorityCount], 0), nil
+}
+
+// isExpiryDue postpones a purge until the previous one has ended, the field's
+// index is ready and no restore is in progress.
+func isExpiryDue(state *cluster.State, now time.Time) bool {
+	expiry := &state.Expiry
+	if expiry.Field == "" || now.Unix() < expiry.NextRunAt {
+		return false
+	}
+	field, _ := state.Schema.FindField(expiry.Field)
+	previous := state.FindPurge(expiry.LastPurgeID)
+	return (previous == nil || !isActive(previous)) && !state.Schema.Building.Contains(field.ID) && state.CheckWritable() == nil
+}
+
+// startExpiry adds the purge that is due at now, if one is and check permits it.
+// Several missed due times give one purge.
+func startExpiry(state *cluster.State, check expiryCheck, now time.Time) (err error) {
+	if !isExpiryDue(state, now) {
+		return nil
+	}
+	state.Expiry.ScheduleAfter(now)
+	check.saveResult(&state.Expiry, now)
+	if check.refusal != "" {
+		return nil
+	}
+	field, _ := state.Schema.FindField(state.Expiry.Field)
+	state.Expiry.LastPurgeID, err = addJob(state, newIntervalFilter(field, check.purgeAbove, now.Unix()))
+	return err
+}
+
+// newIntervalFilter matches the values of field in (lower, upper].
+func newIntervalFilter(field record.Field, lower, upper int64) record.Filter {
+	return record.Filter{{
+		Field: field.ID, Lower: record.Bound{Value: record.NewInt64(lower)}, Upper: record.Bound{Value: record.NewInt64(upper), Inclusive: true},
+	}}
+}
+
+// ExcludeNonExpiring returns the filter that a purge applies. In the scheduled field and in
+// defaultExpiryField, values below 1 mean "never", so a range up to a time starts at 1 by default.
+func ExcludeNonExpiring(state *cluster.State, filter record.Filter) record.Filter {
+	filter = slices.Clone(filter)
+	firstTime := record.NewInt64(1)
+	for _, name := range []string{defaultExpiryField, state.Expiry.Field} {
+		field, found := state.Schema.FindField(name)
+		for i, condition := range filter {
+			isOpenBelow := !condition.HasIn && condition.Lower.Value.Type == record.Null && condition.Upper.Value.Type == record.Int64
+			upperBound := record.Condition{Upper: condition.Upper}
+			if found && condition.Field == field.ID && isOpenBelow && upperBound.Matches(firstTime) {
+				filter[i].Lower = record.Bound{Value: firstTime, Inclusive: true}
+			}
+		}
+	}
+	return filter
+}

@@ -1,0 +1,56 @@
+package purge
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/control/cluster"
+)
+
+func TestScheduledFieldIsCheckedBeforeEachPurge(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	// Each step loads values before a due time, and loadedLate between its check and its purge.
+	type step struct {
+		loaded, loadedLate, expected []int64
+		isSuspended                  bool
+	}
+	for name, steps := range map[string][]step{
+		"prices": {{}, {loaded: []int64{100, 200}, expected: []int64{100, 200}, isSuspended: true}},
+		"prices loaded during a purge": {
+			{loadedLate: []int64{100}, expected: []int64{100}},
+			{expected: []int64{100}, isSuspended: true},
+		},
+		"prices after one that is a future time": {
+			{loaded: []int64{2 * start}, expected: []int64{2 * start}},
+			{loadedLate: []int64{100, 200}, expected: []int64{2 * start, 100, 200}},
+			{expected: []int64{2 * start, 100, 200}, isSuspended: true},
+		},
+		"creation times": {{}, {loaded: []int64{start + 150}, expected: []int64{start + 150}, isSuspended: true}},
+		"lifetimes below the interval": {
+			{loaded: []int64{0, start + 150}, expected: []int64{0, start + 150}},
+			{loaded: []int64{start + 160}, expected: []int64{0}},
+			{loaded: []int64{start + 250}, expected: []int64{0}},
+		},
+		"a backlog that becomes a minority": {
+			{loaded: []int64{1}, expected: []int64{1}, isSuspended: true},
+			{loaded: []int64{2 * start}, expected: []int64{2 * start}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			manager, c := newClockCluster(start)
+			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			require.NoError(t, err)
+			for i, step := range steps {
+				c.values = slices.Concat(c.values, step.loaded)
+				c.reports[1].UnixSeconds += interval
+				require.NoError(t, manager.startDueExpiry(t.Context()))
+				c.values = slices.Concat(c.values, step.loadedLate)
+				c.finishPurge(t)
+				require.Equal(t, step.expected, c.values, "step %d", i)
+				require.Equal(t, step.isSuspended, c.state.Expiry.SuspensionReason != "", "step %d", i)
+			}
+		})
+	}
+}

@@ -1,0 +1,151 @@
+package purge
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+func TestEachDueTimeStartsAtMostOnePurge(t *testing.T) {
+	const day = 24 * time.Hour
+	expiry, err := NewExpiry("expires_at", 0, "03:30")
+	require.NoError(t, err)
+	due := time.Date(2027, 1, 8, 3, 30, 0, 0, time.UTC)
+	expiry.ScheduleAfter(due.Add(-day))
+	state := &cluster.State{Expiry: expiry, Schema: &record.Schema{Fields: []record.Field{{Name: "expires_at", Type: record.Int64}}}}
+	requirePurgeCount := func(now time.Time, expectedCount int) {
+		t.Helper()
+		require.NoError(t, startExpiry(state, expiryCheck{}, now))
+		require.Len(t, state.Purges, expectedCount)
+	}
+	requirePurgeCount(due.Add(-time.Second), 0)
+	requirePurgeCount(due, 1)
+	requirePurgeCount(due.Add(day), 1) // The first purge is still running.
+	state.Purges[0].State = cluster.PurgeDone
+	requirePurgeCount(due, 1) // A new leader, whose clock may be behind.
+	requirePurgeCount(due.Add(5*day), 2)
+	require.Equal(t, due.Add(6*day).Unix(), state.Expiry.NextRunAt)
+}
+
+// clockCluster is led by this process, and its nodes report the given times.
+type clockCluster struct {
+	Cluster
+	state   *cluster.State
+	reports map[transport.NodeID]*peerpb.NodeReport
+	// values has one element for each record, which is the value of all its fields.
+	values []int64
+}
+
+// newClockCluster has one node for each of unixTimes. The first five are the metadata voters.
+func newClockCluster(unixTimes ...int64) (*Manager, *clockCluster) {
+	fields := []record.Field{{ID: 0, Name: "expires_at", Type: record.Int64}, {ID: 1, Name: "price", Type: record.Int64}}
+	c := &clockCluster{state: &cluster.State{Schema: &record.Schema{Fields: fields}}, reports: map[transport.NodeID]*peerpb.NodeReport{}}
+	for i, unixTime := range unixTimes {
+		id := transport.NodeID(i + 1)
+		c.state.Nodes, c.reports[id] = append(c.state.Nodes, cluster.Node{ID: id}), &peerpb.NodeReport{UnixSeconds: unixTime}
+		if i < 5 {
+			c.state.Metadata.Members = append(c.state.Metadata.Members, id)
+		}
+	}
+	return &Manager{cluster: c, countByFilter: c.countByFilter, logger: slog.New(slog.DiscardHandler)}, c
+}
+
+func (c *clockCluster) countByFilter(_ context.Context, filter record.Filter) (count uint64, _ error) {
+	for _, value := range c.values {
+		if filter[0].Matches(record.NewInt64(value)) {
+			count++
+		}
+	}
+	return count, nil
+}
+
+// finishPurge applies the running purge, if there is one, to c.values.
+func (c *clockCluster) finishPurge(t *testing.T) {
+	if job := FindActiveJob(c.state); job != nil {
+		filter, err := record.DecodeFilter(job.Filter)
+		require.NoError(t, err)
+		c.values = slices.DeleteFunc(c.values, func(value int64) bool { return filter[0].Matches(record.NewInt64(value)) })
+		job.State = cluster.PurgeDone
+	}
+}
+
+func (c *clockCluster) GetState() *cluster.State { return c.state }
+
+func (c *clockCluster) Refresh(context.Context) (*cluster.State, error) { return c.state, nil }
+
+func (c *clockCluster) CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport {
+	return c.reports
+}
+
+func (c *clockCluster) Update(_ context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {
+	return c.state, mutate(c.state)
+}
+
+func TestClockOfAMinorityExpiresNoRecordEarly(t *testing.T) {
+	// The leader's clock is 400 days ahead of the other two.
+	leaderTime := time.Now().Unix()
+	trueTime := leaderTime - 400*secondsPerDay
+	manager, metadata := newClockCluster(leaderTime, trueTime, trueTime)
+	expiry, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "expires_at", IntervalSeconds: 1})
+	require.NoError(t, err)
+	require.Equal(t, trueTime+1, expiry.NextRunAt)
+	require.NoError(t, manager.startDueExpiry(t.Context()))
+	require.Empty(t, metadata.state.Purges)
+
+	delete(metadata.reports, 2)
+	delete(metadata.reports, 3)
+	require.ErrorContains(t, manager.startDueExpiry(t.Context()), "1 of the 3")
+
+	metadata.reports[2] = &peerpb.NodeReport{UnixSeconds: trueTime + 5}
+	require.NoError(t, manager.startDueExpiry(t.Context()))
+	require.Len(t, metadata.state.Purges, 1)
+	filter, err := record.DecodeFilter(metadata.state.Purges[0].Filter)
+	require.NoError(t, err)
+	require.Zero(t, filter[0].Upper.Value.Compare(record.NewInt64(trueTime+5)))
+}
+
+func TestWrongClocksOfMostMetadataVotersExpireNoRecordEarly(t *testing.T) {
+	const trueTime = 1_800_000_000
+	manager, c := newClockCluster(slices.Repeat([]int64{trueTime - 1}, 60)...)
+	c.values = []int64{trueTime, trueTime + 1}
+	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "expires_at", IntervalSeconds: 1})
+	require.NoError(t, err)
+	for id, report := range c.reports {
+		report.UnixSeconds = trueTime
+		if id <= 3 {
+			report.UnixSeconds += 400 * secondsPerDay
+		}
+	}
+	require.NoError(t, manager.startDueExpiry(t.Context()))
+	c.finishPurge(t)
+	require.Equal(t, []int64{trueTime + 1}, c.values)
+}
+
+func TestExpiryFieldIsRefusedIfItsRecordsCannotBeCounted(t *testing.T) {
+	manager, c := newClockCluster(1)
+	expiry := cluster.Expiry{Field: "price", IntervalSeconds: 1}
+	countError := errors.New("shard 1 is unavailable")
+	manager.countByFilter = func(context.Context, record.Filter) (uint64, error) { return 0, countError }
+	_, err := manager.SetExpiry(t.Context(), expiry)
+	require.ErrorIs(t, err, countError)
+
+	c.state.Expiry = expiry
+	require.ErrorIs(t, manager.startDueExpiry(t.Context()), countError)
+	require.Empty(t, c.state.Purges)
+
+	c.state.Expiry, c.state.Schema.Building = cluster.Expiry{}, record.Filter{{Field: 1}}.GetFieldSet()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = manager.SetExpiry(ctx, expiry)
+	require.ErrorContains(t, err, "still being built")
+}

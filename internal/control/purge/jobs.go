@@ -1,0 +1,206 @@
+// Package purge manages jobs that delete every record matching a filter. A job
+// is an entry in the cluster's metadata. Each shard replicates its own progress,
+// so any node can resume a job by repeating its steps.
+package purge
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	maxActiveJobs   = 16
+	maxFinishedJobs = 100
+	// maxFilterBytes bounds the filters of all active jobs, which are in the metadata.
+	maxFilterBytes = 512 << 10
+	// maxIDSpan is how many finished purges a shard remembers. A job may not fall
+	// further behind the newest, or shards would forget that they finished it.
+	maxIDSpan = 64
+	// requestTimeout bounds the work that a client waits for.
+	requestTimeout = 10 * time.Second
+)
+
+// Cluster is the part of *cluster.Manager that a Manager uses.
+type Cluster interface {
+	GetState() *cluster.State
+	Refresh(context.Context) (*cluster.State, error)
+	Update(context.Context, func(*cluster.State) error) (*cluster.State, error)
+	IsLeader() bool
+	CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport
+}
+
+// CountFunc returns the number of records that match a filter, at strong consistency.
+type CountFunc func(context.Context, record.Filter) (uint64, error)
+
+// Manager creates, reports and cancels jobs on any node, and runs them while its
+// node leads the metadata group. Its errors are *apierror.Error.
+type Manager struct {
+	cluster Cluster
+	router  *routing.Router
+	logger  *slog.Logger
+	tasks   *concurrent.Group
+
+	countByFilter CountFunc
+}
+
+// NewManager returns a manager that must be closed.
+func NewManager(metadata Cluster, router *routing.Router, countByFilter CountFunc, logger *slog.Logger) *Manager {
+	manager := &Manager{cluster: metadata, router: router, countByFilter: countByFilter, logger: logger, tasks: concurrent.NewGroup()}
+	manager.tasks.Start(manager.superviseJobs)
+	manager.tasks.Start(manager.superviseExpiry)
+	return manager
+}
+
+// Close stops running jobs. The next metadata leader resumes them.
+func (m *Manager) Close() { m.tasks.Stop() }
+
+func isActive(job *cluster.Purge) bool {
+	return job.State == cluster.PurgeRunning || job.State == cluster.PurgeCanceling
+}
+
+// FindActiveJob returns a job that may still delete records, or nil.
+func FindActiveJob(state *cluster.State) *cluster.Purge {
+	for i := range state.Purges {
+		if job := &state.Purges[i]; isActive(job) {
+			return job
+		}
+	}
+	return nil
+}
+
+// CreateJob stores a job durably, and returns its ID.
+func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, error) {
+	encodedFilter := filter.Encode()
+	if len(encodedFilter) > maxFilterBytes {
+		return 0, apierror.NewTooLarge("filter has %d bytes, above the limit of %d for a purge", len(encodedFilter), maxFilterBytes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var id uint64
+	_, err := m.cluster.Update(ctx, func(state *cluster.State) (err error) {
+		id, err = addJob(state, ExcludeNonExpiring(state, filter))
+		return err
+	})
+	if err != nil {
+		return 0, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	return id, nil
+}
+
+// addJob appends a running job to state, and returns its ID.
+func addJob(state *cluster.State, filter record.Filter) (uint64, error) {
+	job := cluster.Purge{ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: cluster.PurgeRunning}
+	if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
+		return 0, err
+	}
+	if filter.GetFieldSet()&(state.Schema.Building|state.Schema.Dropped) != 0 {
+		return 0, apierror.New(apierror.InvalidArgument, "filter names a field whose index was dropped or is still being built")
+	}
+	state.Purges, state.NextPurgeID = append(state.Purges, job), job.ID+1
+	return job.ID, nil
+}
+
+func checkCapacity(state *cluster.State, added cluster.Purge) error {
+	activeCount, filterBytes := 0, len(added.Filter)
+	for _, job := range state.Purges {
+		if !isActive(&job) {
+			continue
+		}
+		if added.ID-job.ID >= maxIDSpan {
+			return apierror.NewOverloaded(time.Second, "purge %d is still running after %d later ones, which is the limit: wait for it or cancel it", job.ID, maxIDSpan-1)
+		}
+		activeCount++
+		filterBytes += len(job.Filter)
+	}
+	if activeCount >= maxActiveJobs {
+		return apierror.NewOverloaded(time.Second, "%d purges are running, and the limit is %d", activeCount, maxActiveJobs)
+	}
+	if filterBytes > maxFilterBytes {
+		return apierror.NewOverloaded(time.Second, "the filters of running purges would have %d bytes, above the limit of %d", filterBytes, maxFilterBytes)
+	}
+	return nil
+}
+
+func findJob(state *cluster.State, id uint64) (cluster.Purge, error) {
+	if job := state.FindPurge(id); job != nil {
+		return *job, nil
+	}
+	return cluster.Purge{}, apierror.New(apierror.NotFound, "purge_id \"%d\" names no purge: only the newest %d finished ones are kept", id, maxFinishedJobs)
+}
+
+// GetJob returns the current state of a job.
+func (m *Manager) GetJob(ctx context.Context, id uint64) (cluster.Purge, error) {
+	if job := m.cluster.GetState().FindPurge(id); job != nil && !isActive(job) {
+		return *job, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	state, err := m.cluster.Refresh(ctx)
+	if err != nil {
+		return cluster.Purge{}, apierror.From(err, apierror.Unavailable)
+	}
+	return findJob(state, id)
+}
+
+// CancelJob returns the job once it has ended in every shard, so that it can
+// delete no further record. A finished job is returned unchanged.
+func (m *Manager) CancelJob(ctx context.Context, id uint64) (cluster.Purge, error) {
+	job, err := m.GetJob(ctx, id)
+	if err != nil || !isActive(&job) {
+		return job, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	// The intent is stored first, so that a job which shards ended early is never
+	// recorded as done, and so that the metadata leader finishes it if this node fails.
+	state, err := m.updateActiveJob(ctx, id, func(job *cluster.Purge) { job.State = cluster.PurgeCanceling })
+	if err != nil {
+		return job, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	if job, err = findJob(state, id); err != nil || !isActive(&job) {
+		return job, err
+	}
+	if state, err = m.runJob(ctx, job); err != nil {
+		return job, apierror.New(apierror.OutcomeUnknown, "purge %d is being canceled, but may still delete records: %s", id, apierror.From(err, apierror.Unavailable).Message)
+	}
+	return findJob(state, id)
+}
+
+// updateActiveJob applies change unless the job has finished.
+func (m *Manager) updateActiveJob(ctx context.Context, id uint64, change func(*cluster.Purge)) (*cluster.State, error) {
+	return m.cluster.Update(ctx, func(state *cluster.State) error {
+		if job := state.FindPurge(id); job != nil && isActive(job) {
+			change(job)
+			dropOldestJobs(state)
+		}
+		return nil
+	})
+}
+
+// dropOldestJobs keeps the newest maxFinishedJobs finished jobs.
+func dropOldestJobs(state *cluster.State) {
+	excessCount := -maxFinishedJobs
+	for i := range state.Purges {
+		if !isActive(&state.Purges[i]) {
+			excessCount++
+		}
+	}
+	state.Purges = slices.DeleteFunc(state.Purges, func(job cluster.Purge) bool {
+		if isActive(&job) {
+			return false
+		}
+		excessCount--
+		return excessCount >= 0
+	})
+}

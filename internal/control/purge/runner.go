@@ -1,0 +1,148 @@
+package purge
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+const (
+	pollInterval     = 100 * time.Millisecond
+	progressInterval = time.Second
+	// minStepInterval keeps a shard that returns without progress from being polled in a loop.
+	minStepInterval = 5 * time.Millisecond
+)
+
+// jobPhase identifies one run of a job. Canceling starts a new run.
+type jobPhase struct {
+	id    uint64
+	state cluster.PurgeState
+}
+
+// superviseJobs keeps one goroutine for each active job while this node leads.
+func (m *Manager) superviseJobs(ctx context.Context) {
+	runs := map[jobPhase]context.CancelFunc{}
+	for concurrent.WaitForTick(ctx, pollInterval) {
+		active := map[jobPhase]cluster.Purge{}
+		if state := m.cluster.GetState(); state != nil && m.cluster.IsLeader() {
+			for _, job := range state.Purges {
+				if isActive(&job) {
+					active[jobPhase{job.ID, job.State}] = job
+				}
+			}
+		}
+		for phase, cancel := range runs {
+			if _, found := active[phase]; !found {
+				cancel()
+				delete(runs, phase)
+			}
+		}
+		for phase, job := range active {
+			if runs[phase] == nil {
+				runs[phase] = m.startJob(ctx, job)
+			}
+		}
+	}
+}
+
+func (m *Manager) startJob(ctx context.Context, job cluster.Purge) context.CancelFunc {
+	ctx, cancel := context.WithCancel(ctx)
+	m.tasks.Start(func(context.Context) {
+		for {
+			_, err := m.runJob(ctx, job)
+			if err == nil || ctx.Err() != nil {
+				return
+			}
+			m.logger.Warn("purge interrupted; resuming", "purge_id", job.ID, "error", err)
+			concurrent.Sleep(ctx, progressInterval)
+		}
+	})
+	return cancel
+}
+
+// progress holds each shard's deleted count under the start of its range. A split
+// leaves the count with the lower half, which has the same start.
+type progress struct {
+	mutex         sync.Mutex
+	deletedCounts map[uint64]uint64
+}
+
+func (p *progress) setCount(keyRange record.Range, deletedCount uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.deletedCounts[keyRange.First] = deletedCount
+}
+
+func (p *progress) sumCounts() (sum uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, count := range p.deletedCounts {
+		sum += count
+	}
+	return sum
+}
+
+// runJob steps every shard until the job has ended there, then records its final
+// state and count. Several nodes may run one job at once.
+func (m *Manager) runJob(ctx context.Context, job cluster.Purge) (*cluster.State, error) {
+	counts := &progress{deletedCounts: map[uint64]uint64{}}
+	reportContext, stopReports := context.WithCancel(ctx)
+	var reporter sync.WaitGroup
+	reporter.Go(func() { m.recordProgress(reportContext, job, counts) })
+	err := m.stepShards(ctx, job, counts)
+	stopReports()
+	reporter.Wait()
+	if err != nil {
+		return nil, err
+	}
+	return m.updateActiveJob(ctx, job.ID, func(stored *cluster.Purge) {
+		if stored.State == cluster.PurgeCanceling {
+			stored.State = cluster.PurgeCanceled
+		} else {
+			stored.State = cluster.PurgeDone
+		}
+		stored.DeletedCount, stored.Filter = counts.sumCounts(), nil
+	})
+}
+
+func (m *Manager) stepShards(ctx context.Context, job cluster.Purge, counts *progress) error {
+	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
+		start := time.Now()
+		response, err := client.StepPurge(ctx, &peerpb.StepPurgeRequest{
+			Range: peerpb.NewRange(keyRange), PurgeId: job.ID, Filter: job.Filter, Cancel: job.State == cluster.PurgeCanceling,
+		})
+		if err != nil || response.Refusal != nil {
+			return false, response.GetRefusal(), err
+		}
+		counts.setCount(keyRange, response.DeletedCount)
+		if !response.Done {
+			concurrent.Sleep(ctx, minStepInterval-time.Since(start))
+		}
+		return response.Done, nil, nil
+	}
+	return m.router.StepShards(ctx, record.FullRange, step, func(cause *apierror.Error) bool {
+		return cause.Code != apierror.InvalidArgument
+	})
+}
+
+// recordProgress stores the deleted count whenever it has grown, until ctx ends.
+func (m *Manager) recordProgress(ctx context.Context, job cluster.Purge, counts *progress) {
+	for recorded := job.DeletedCount; concurrent.Sleep(ctx, progressInterval); {
+		count := counts.sumCounts()
+		if count <= recorded {
+			continue
+		}
+		_, err := m.updateActiveJob(ctx, job.ID, func(stored *cluster.Purge) { stored.DeletedCount = max(stored.DeletedCount, count) })
+		if err == nil {
+			recorded = count
+		} else if ctx.Err() == nil {
+			m.logger.Warn("cannot record purge progress", "purge_id", job.ID, "error", err)
+		}
+	}
+}

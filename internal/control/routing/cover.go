@@ -1,0 +1,150 @@
+package routing
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	// coverTrialCount is how many randomized covers of all keys are compared.
+	coverTrialCount = 16
+	// coverLifetime is how often the choice of nodes follows their latencies.
+	coverLifetime = 500 * time.Millisecond
+	// latencyFloor keeps small differences from mattering.
+	latencyFloor = time.Millisecond
+)
+
+// Assignment is the part of a read that one node is asked for. Each range is
+// within one shard. Ranges may be shared and must not be modified.
+type Assignment struct {
+	// Node is 0 if no node is left to ask.
+	Node   transport.NodeID
+	Ranges []record.Range
+}
+
+// coverCache holds the smallest known covers of all keys.
+type coverCache struct {
+	table         *Table
+	healthVersion uint64
+	createdAt     time.Time
+	covers        [][]Assignment
+}
+
+// Assign distributes ranges over few nodes, preferring the local one and
+// avoiding suspects. The result must not be modified.
+func (r *Router) Assign(ranges []record.Range) []Assignment {
+	table := r.GetTable()
+	if len(ranges) != 1 || ranges[0] != record.FullRange {
+		return r.computeCover(table, ranges, nil)
+	}
+	cache, healthVersion := r.covers.Load(), r.healthVersion.Load()
+	if cache == nil || cache.table != table || cache.healthVersion != healthVersion || time.Since(cache.createdAt) > coverLifetime {
+		cache = &coverCache{table: table, healthVersion: healthVersion, createdAt: time.Now()}
+		for range coverTrialCount {
+			switch cover := r.computeCover(table, ranges, nil); {
+			case cache.covers == nil || len(cover) < len(cache.covers[0]):
+				cache.covers = [][]Assignment{cover}
+			case len(cover) == len(cache.covers[0]):
+				cache.covers = append(cache.covers, cover)
+			}
+		}
+		r.covers.Store(cache)
+	}
+	return cache.covers[rand.IntN(len(cache.covers))]
+}
+
+// uncoveredRange is a range with the nodes that may be asked for it.
+type uncoveredRange struct {
+	keyRange record.Range
+	nodes    []transport.NodeID
+}
+
+// computeCover is a greedy set cover over the nodes that are not excluded.
+func (r *Router) computeCover(table *Table, ranges []record.Range, excluded []transport.NodeID) []Assignment {
+	parts := table.SplitRanges(ranges...)
+	if len(parts) == 0 {
+		return nil
+	}
+	if !slices.Contains(excluded, r.self) && !r.isSuspect(r.self) && !slices.ContainsFunc(parts, func(part record.Range) bool {
+		return !slices.Contains(table.FindShard(part.First).Voters, r.self)
+	}) {
+		return []Assignment{{Node: r.self, Ranges: parts}}
+	}
+	// A random rotation varies ties, and keeps neighboring shards, which tend to
+	// share nodes, together.
+	uncovered := make([]uncoveredRange, len(parts))
+	rangeCounts := map[transport.NodeID]int{}
+	offset := rand.IntN(len(parts))
+	for i := range parts {
+		part := parts[(i+offset)%len(parts)]
+		uncovered[i] = uncoveredRange{part, r.listEligibleNodes(table.FindShard(part.First), excluded)}
+		for _, node := range uncovered[i].nodes {
+			rangeCounts[node]++
+		}
+	}
+	var cover []Assignment
+	for len(uncovered) > 0 {
+		assignment := Assignment{Node: r.chooseNode(uncovered, rangeCounts)}
+		uncovered = slices.DeleteFunc(uncovered, func(part uncoveredRange) bool {
+			if assignment.Node != 0 && !slices.Contains(part.nodes, assignment.Node) {
+				return false
+			}
+			assignment.Ranges = append(assignment.Ranges, part.keyRange)
+			for _, node := range part.nodes {
+				rangeCounts[node]--
+			}
+			return true
+		})
+		cover = append(cover, assignment)
+	}
+	return cover
+}
+
+// chooseNode returns the local node if it is of use, otherwise the first one
+// that holds the most uncovered ranges, or 0.
+func (r *Router) chooseNode(uncovered []uncoveredRange, rangeCounts map[transport.NodeID]int) transport.NodeID {
+	if rangeCounts[r.self] > 0 {
+		return r.self
+	}
+	best, bestCount := transport.NodeID(0), 0
+	for _, part := range uncovered {
+		for _, node := range part.nodes {
+			if count := rangeCounts[node]; count > bestCount {
+				best, bestCount = node, count
+			}
+		}
+	}
+	return best
+}
+
+// listEligibleNodes returns, in random order, the shard's healthy voters, or if
+// there are none, all its nodes. Excluded nodes are left out.
+func (r *Router) listEligibleNodes(shard *Shard, excluded []transport.NodeID) []transport.NodeID {
+	nodes := slices.DeleteFunc(slices.Clone(shard.Voters), func(node transport.NodeID) bool {
+		return slices.Contains(excluded, node) || r.isSuspect(node)
+	})
+	if len(nodes) == 0 {
+		nodes = slices.DeleteFunc(slices.Clone(shard.ListNodes()), func(node transport.NodeID) bool {
+			return slices.Contains(excluded, node)
+		})
+	}
+	r.shuffleByLatency(nodes)
+	return nodes
+}
+
+// shuffleByLatency puts a node first with a probability proportional to the
+// inverse square of its latency. A query waits for the slowest of its nodes, so
+// a slow one should get few, but enough to show when it has recovered.
+func (r *Router) shuffleByLatency(nodes []transport.NodeID) {
+	draws := make(map[transport.NodeID]float64, len(nodes))
+	for _, node := range nodes {
+		latency := float64(r.getHealth(node).latency.Load() + int64(latencyFloor))
+		draws[node] = rand.ExpFloat64() * latency * latency
+	}
+	slices.SortFunc(nodes, func(a, b transport.NodeID) int { return cmp.Compare(draws[a], draws[b]) })
+}

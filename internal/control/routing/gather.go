@@ -1,0 +1,251 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	// hedgeDelay is how long a call waits for a node that has been silent for
+	// silenceInterval before other replicas are asked too.
+	hedgeDelay      = 80 * time.Millisecond
+	silenceInterval = 40 * time.Millisecond
+	// busyHedgeDelay applies to a node that answers other calls. Hedging those
+	// early would multiply the load of an overloaded cluster.
+	busyHedgeDelay = 500 * time.Millisecond
+	// unbudgetedHedgeDelay is the longest that a hedge waits for the hedgeBudget.
+	unbudgetedHedgeDelay = time.Second
+)
+
+// Part is one node's response, and the ranges that it served.
+type Part[T any] struct {
+	Assignment
+	Response T
+}
+
+// Failure is a range that no replica served.
+type Failure struct {
+	Range record.Range
+	Error *apierror.Error
+}
+
+// Gather reads key ranges from any of their replicas, with failover and hedging.
+type Gather[T any] struct {
+	Router *Router
+	// Call asks one node for ranges. Calls run concurrently, and one that lost to a
+	// hedge may outlive Run, so Call must not touch mutable state.
+	Call func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (T, []*peerpb.Refusal, error)
+	// PassesBarrier says that a reply to Call proves contact with shard leaders.
+	PassesBarrier bool
+	// AwaitsIndex says that a slow Call is probably waiting for its node's builder,
+	// and that a replica with less lag would answer at once.
+	AwaitsIndex bool
+	// CallTimeout bounds one Call to a responsive node.
+	CallTimeout time.Duration
+	// RetryTimeout is how long ranges that every replica refuses are retried.
+	RetryTimeout time.Duration
+	// Budget, if not nil, is charged HedgeBytes for each hedge, whose responses
+	// come on top of the slow call's.
+	Budget     *memory.Budget
+	HedgeBytes int64
+}
+
+type outcome[T any] struct {
+	parts    []Part[T]
+	failures []Failure
+}
+
+func (o *outcome[T]) merge(other outcome[T]) {
+	o.parts, o.failures = append(o.parts, other.parts...), append(o.failures, other.failures...)
+}
+
+func newFailedOutcome[T any](ranges []record.Range, err *apierror.Error) outcome[T] {
+	failures := make([]Failure, len(ranges))
+	for i, keyRange := range ranges {
+		failures[i] = Failure{keyRange, err}
+	}
+	return outcome[T]{failures: failures}
+}
+
+// Run starts with the given assignments. Each of their keys ends up in exactly
+// one part or failure.
+func (g *Gather[T]) Run(ctx context.Context, assignments []Assignment) ([]Part[T], []Failure) {
+	start := time.Now()
+	result := g.callNodes(ctx, assignments, nil, nil)
+	for attemptCount := 0; len(result.failures) > 0 && time.Since(start) < g.RetryTimeout; attemptCount++ {
+		var ranges []record.Range
+		for _, failure := range result.failures {
+			if failure.Error.Code != apierror.Unavailable {
+				return result.parts, result.failures
+			}
+			ranges = append(ranges, failure.Range)
+		}
+		if !WaitBeforeRetry(ctx, attemptCount+2) {
+			break
+		}
+		result.failures = nil
+		result.merge(g.callNodes(ctx, g.Router.Assign(ranges), nil, nil))
+	}
+	return result.parts, result.failures
+}
+
+// callNodes runs assignments in parallel. excluded are the nodes that were
+// already asked for these ranges, and cause is the last one's error.
+func (g *Gather[T]) callNodes(ctx context.Context, assignments []Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
+	if len(assignments) == 1 {
+		return g.callNode(ctx, assignments[0], excluded, cause, nil)
+	}
+	outcomes, siblings := make([]outcome[T], len(assignments)), newFanOut(len(assignments))
+	g.Router.callers.RunParallel(len(assignments), func(i int) { outcomes[i] = g.callNode(ctx, assignments[i], excluded, cause, siblings) })
+	result := outcome[T]{parts: make([]Part[T], 0, len(assignments))}
+	for _, other := range outcomes {
+		result.merge(other)
+	}
+	return result
+}
+
+// callOthers asks for the ranges of failed at nodes that were not asked yet.
+func (g *Gather[T]) callOthers(ctx context.Context, failed Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
+	if ctx.Err() != nil || cause.Code != apierror.Unavailable && cause.Code != apierror.Overloaded {
+		return newFailedOutcome[T](failed.Ranges, cause)
+	}
+	excluded = append(slices.Clip(excluded), failed.Node)
+	return g.callNodes(ctx, g.Router.computeCover(g.Router.GetTable(), failed.Ranges, excluded), excluded, cause)
+}
+
+// callNode makes the call on the calling goroutine. Only a slow call costs a
+// goroutine, for its hedge. Either the call's response is used or the hedge's
+// outcome, never both, so no range is served twice.
+func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, excluded []transport.NodeID, cause *apierror.Error, siblings *fanOut) outcome[T] {
+	if assignment.Node == 0 {
+		if cause == nil {
+			cause = apierror.New(apierror.Unavailable, "no replica is known")
+		}
+		return newFailedOutcome[T](assignment.Ranges, cause)
+	}
+	callContext, cancel := context.WithCancel(ctx)
+	g.Router.hedges.recordCall()
+	g.Router.earlyHedges.recordCall()
+	start := time.Now()
+	var hedged atomic.Pointer[outcome[T]]
+	timer := time.AfterFunc(hedgeDelay, func() {
+		if result := g.runHedge(callContext, assignment, excluded, start); callContext.Err() == nil {
+			hedged.Store(&result)
+			cancel()
+		}
+	})
+	siblings.addCall(timer)
+	response, refusals, err := g.Call(callContext, g.Router.GetClient(assignment.Node), assignment.Ranges)
+	g.Router.getHealth(assignment.Node).recordLatency(time.Since(start))
+	siblings.finishCall(timer)
+	cancel()
+	if err == nil && len(refusals) == 0 {
+		if g.PassesBarrier {
+			g.Router.getHealth(assignment.Node).lastBarrier.setToNow()
+		}
+		return outcome[T]{parts: []Part[T]{{assignment, response}}}
+	}
+	if result := hedged.Load(); result != nil {
+		if time.Since(start) >= hedgeDelay {
+			g.Router.markSuspect(assignment.Node)
+		} else {
+			g.Router.getHealth(assignment.Node).recordLatency(hedgeDelay) // The true latency is unknown.
+		}
+		return *result
+	}
+	if err != nil {
+		return g.handleFailure(ctx, assignment, excluded, apierror.From(err, apierror.Unavailable))
+	}
+	return g.handleRefusals(ctx, Part[T]{assignment, response}, refusals, excluded)
+}
+
+func (g *Gather[T]) handleFailure(ctx context.Context, failed Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
+	if cause.Code == apierror.Unavailable && ctx.Err() == nil {
+		g.Router.markSuspect(failed.Node)
+	}
+	return g.callOthers(ctx, failed, excluded, cause)
+}
+
+// handleRefusals keeps what part served, and asks other nodes for the rest.
+func (g *Gather[T]) handleRefusals(ctx context.Context, part Part[T], refusals []*peerpb.Refusal, excluded []transport.NodeID) outcome[T] {
+	refused := Assignment{Node: part.Node}
+	table := g.Router.GetTable()
+	for _, refusal := range refusals {
+		g.Router.ApplyHints(refusal.Shards...)
+		var inside []record.Range
+		part.Ranges, inside = RemoveRange(part.Ranges, refusal.Range.ToRange())
+		refused.Ranges = append(refused.Ranges, inside...)
+	}
+	var result outcome[T]
+	if len(part.Ranges) > 0 {
+		result.parts = []Part[T]{part}
+	}
+	cause := GetRefusalError(refusals[0])
+	if len(g.Router.GetTable().Shards) > len(table.Shards) {
+		// The refusal revealed a split, so the node may well serve the halves.
+		result.merge(g.callNodes(ctx, g.Router.computeCover(g.Router.GetTable(), refused.Ranges, excluded), excluded, cause))
+	} else {
+		result.merge(g.handleFailure(ctx, refused, excluded, cause))
+	}
+	return result
+}
+
+// runHedge returns the outcome that should replace a slow call. If other
+// replicas cannot serve its ranges either, the call keeps its chance for as long
+// as its node responds, up to CallTimeout.
+func (g *Gather[T]) runHedge(ctx context.Context, slow Assignment, excluded []transport.NodeID, start time.Time) outcome[T] {
+	ctx, cancel := context.WithDeadline(ctx, start.Add(g.CallTimeout))
+	defer cancel()
+	health := g.Router.getHealth(slow.Node)
+	g.Router.waitUntilHedgeIsDue(ctx, health, start, g.AwaitsIndex)
+	cause := apierror.New(apierror.Unavailable, "node %s did not answer in time", g.Router.GetTable().GetNodeName(slow.Node))
+	if g.Budget != nil {
+		for g.Budget.TryReserve(g.HedgeBytes) != nil {
+			if !concurrent.Sleep(ctx, silenceInterval) {
+				return newFailedOutcome[T](slow.Ranges, cause)
+			}
+		}
+		defer g.Budget.Release(g.HedgeBytes)
+	}
+	result := g.callOthers(ctx, slow, excluded, cause)
+	if len(result.failures) > 0 && !health.failedProbe.Load() {
+		g.Router.WaitUntilUnresponsive(ctx, slow.Node, 1)
+	}
+	return result
+}
+
+// waitUntilHedgeIsDue applies the hedge budgets to a call that began at callStart.
+func (r *Router) waitUntilHedgeIsDue(ctx context.Context, health *nodeHealth, callStart time.Time, awaitsIndex bool) {
+	remaining := hedgeDelay - time.Since(callStart)
+	if remaining > 0 && r.earlyHedges.trySpend() || !concurrent.Sleep(ctx, remaining) {
+		return
+	}
+	if awaitsIndex && r.earlyHedges.trySpend() {
+		return
+	}
+	for waited := hedgeDelay; waited < busyHedgeDelay; waited += silenceInterval {
+		if health.lastBarrier.getAge() > silenceInterval || !concurrent.Sleep(ctx, silenceInterval) {
+			break
+		}
+	}
+	for start := time.Now(); time.Since(start) < unbudgetedHedgeDelay && ctx.Err() == nil && !r.hedges.trySpend(); {
+		concurrent.Sleep(ctx, silenceInterval)
+	}
+}
+
+// GetRefusalError returns the error of refusal.
+func GetRefusalError(refusal *peerpb.Refusal) *apierror.Error {
+	if refusal.GetError() == nil {
+		return apierror.New(apierror.Unavailable, "range %s was refused", refusal.GetRange().ToRange())
+	}
+	return apierror.FromProto(refusal.Error)
+}

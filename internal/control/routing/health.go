@@ -1,0 +1,119 @@
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	// suspectInterval is the time between probes of a suspect node.
+	suspectInterval = 500 * time.Millisecond
+	// probeTimeout is how long a live node may take to send its report.
+	probeTimeout = time.Second
+	// reportInterval is the least time between background requests for one node's report.
+	reportInterval = 50 * time.Millisecond
+)
+
+// clockOrigin is far enough back that a zero timestamp is never recent.
+var clockOrigin = time.Now().Add(-time.Hour)
+
+// timestamp is a monotonic time that is safe for concurrent use.
+type timestamp struct{ nanoseconds atomic.Int64 }
+
+func (t *timestamp) setToNow() { t.nanoseconds.Store(int64(time.Since(clockOrigin))) }
+
+func (t *timestamp) getAge() time.Duration {
+	return time.Since(clockOrigin) - time.Duration(t.nanoseconds.Load())
+}
+
+type nodeHealth struct {
+	// suspect nodes get reads only if no other node can serve them.
+	suspect atomic.Bool
+	// failedProbe says that the last probe to finish got no report.
+	failedProbe atomic.Bool
+	// lastBarrier is the time of the last reply that passed a read barrier.
+	lastBarrier timestamp
+	// lastLeaderReply is the time of the last reply to CallLeader.
+	lastLeaderReply timestamp
+	reportPending   atomic.Bool
+	// latency is a moving average of read calls in nanoseconds. Concurrent updates
+	// may overwrite each other, which only drops a sample.
+	latency atomic.Int64
+}
+
+func (h *nodeHealth) recordLatency(sample time.Duration) {
+	const sampleWeight = 16
+	average := h.latency.Load()
+	h.latency.Store(average + (int64(min(sample, hedgeDelay))-average)/sampleWeight)
+}
+
+func (r *Router) getHealth(node transport.NodeID) *nodeHealth {
+	health, found := r.health.Load(node)
+	if !found {
+		health, _ = r.health.LoadOrStore(node, &nodeHealth{})
+	}
+	return health.(*nodeHealth)
+}
+
+func (r *Router) isSuspect(node transport.NodeID) bool { return r.getHealth(node).suspect.Load() }
+
+// markSuspect steers reads away from node until it answers a probe.
+func (r *Router) markSuspect(node transport.NodeID) {
+	health := r.getHealth(node)
+	if !health.suspect.CompareAndSwap(false, true) {
+		return
+	}
+	r.healthVersion.Add(1)
+	r.probes.Start(func(ctx context.Context) {
+		for concurrent.Sleep(ctx, suspectInterval) {
+			if r.GetTable().State.FindNode(node) == nil || r.fetchReport(ctx, node) {
+				break
+			}
+		}
+		health.suspect.Store(false)
+		r.healthVersion.Add(1)
+	})
+}
+
+// fetchReport applies the report of node, and reports whether it answered.
+func (r *Router) fetchReport(ctx context.Context, node transport.NodeID) bool {
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	report, err := r.GetClient(node).GetReport(probeContext, &peerpb.GetReportRequest{})
+	if ctx.Err() == nil {
+		r.getHealth(node).failedProbe.Store(err != nil)
+	}
+	r.ApplyReport(report)
+	return err == nil
+}
+
+// RefreshShard asks the replicas of shard for their views in the background.
+// Concurrent requests for one node's view share a call.
+func (r *Router) RefreshShard(shard *Shard) {
+	for _, node := range shard.ListNodes() {
+		if health := r.getHealth(node); health.reportPending.CompareAndSwap(false, true) {
+			r.probes.Start(func(ctx context.Context) {
+				r.fetchReport(ctx, node)
+				concurrent.Sleep(ctx, reportInterval)
+				health.reportPending.Store(false)
+			})
+		}
+	}
+}
+
+// WaitUntilUnresponsive returns once node has failed maxFailures consecutive
+// probes, or ctx has ended. It bounds calls whose duration cannot be predicted.
+func (r *Router) WaitUntilUnresponsive(ctx context.Context, node transport.NodeID, maxFailures int) {
+	for failureCount := 0; ctx.Err() == nil; concurrent.Sleep(ctx, suspectInterval) {
+		if r.fetchReport(ctx, node) {
+			failureCount = 0
+		} else if failureCount++; failureCount == maxFailures {
+			return
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// Transport is the part of *transport.Transport that a Router uses.
+type Transport interface {
+	NodeID() transport.NodeID
+	GetAddress(transport.NodeID) string
+	GetConnection(transport.NodeID) grpc.ClientConnInterface
+	GetRelayedConnection(relay, node transport.NodeID) grpc.ClientConnInterface
+	GetSilence() time.Duration
+}
+
+// Router holds a node's routing table and its view of other nodes' health. It
+// is safe for concurrent use.
+type Router struct {
+	// earlyHedges is for stragglers, which must not use up the hedges around a failed node.
+	hedges, earlyHedges hedgeBudget
+	getState            func() *cluster.State
+	transport           Transport
+	self                transport.NodeID
+	local               peerpb.DataClient
+
+	// tableMutex serializes replacements of table.
+	tableMutex sync.Mutex
+	table      atomic.Pointer[Table]
+	covers     atomic.Pointer[coverCache]
+
+	// health maps each transport.NodeID to a *nodeHealth.
+	health sync.Map
+	// healthVersion rises whenever a node becomes or stops being a suspect.
+	healthVersion atomic.Uint64
+	probes        *concurrent.Group
+	// callers make the calls of a Gather, and the idle ones end when probes stops.
+	callers *concurrent.Pool
+	// lastIsolation is when a request last found this node isolated.
+	lastIsolation timestamp
+}
+
+// NewRouter returns a router over the metadata that getState returns. Calls to
+// the node itself go to localData without serialization.
+func NewRouter(getState func() *cluster.State, peers Transport, localData peerpb.DataServer) *Router {
+	probes := concurrent.NewGroup()
+	return &Router{
+		getState: getState, transport: peers, self: peers.NodeID(),
+		local: localClient{localData}, probes: probes, callers: concurrent.NewPool(probes.Context()),
+	}
+}
+
+// Close stops the router's background probes.
+func (r *Router) Close() { r.probes.Stop() }
+
+// GetTable returns the current table, or nil before the cluster is initialized.
+func (r *Router) GetTable() *Table {
+	if table := r.table.Load(); table != nil && table.State == r.getState() {
+		return table
+	}
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	return r.refreshTableLocked()
+}
+
+func (r *Router) refreshTableLocked() *Table {
+	table := r.table.Load()
+	if state := r.getState(); state != nil && (table == nil || table.State != state) {
+		table = table.applyState(state)
+		r.table.Store(table)
+	}
+	return table
+}
+
+// ApplyHints merges replicas' views of their shards into the table.
+func (r *Router) ApplyHints(hints ...*peerpb.ShardInfo) {
+	if len(hints) == 0 {
+		return
+	}
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	table := r.refreshTableLocked()
+	if table == nil {
+		return
+	}
+	for _, hint := range hints {
+		table = table.applyHint(hint)
+	}
+	r.table.Store(table)
+}
+
+// ApplyReport merges the shards of a node's report into the table.
+func (r *Router) ApplyReport(report *peerpb.NodeReport) {
+	for _, replica := range report.GetReplicas() {
+		r.ApplyHints(replica.GetShard())
+	}
+}
+
+// GetClient returns the data service of node.
+func (r *Router) GetClient(node transport.NodeID) peerpb.DataClient {
+	if node == r.self {
+		return r.local
+	}
+	return peerpb.NewDataClient(r.transport.GetConnection(node))
+}
+
+// GetNodeName returns the name of node, or its ID if the metadata lacks it.
+func (t *Table) GetNodeName(node transport.NodeID) string {
+	if member := t.State.FindNode(node); member != nil {
+		return member.Name
+	}
+	return fmt.Sprintf("%016x", uint64(node))
+}
+
+// WaitBeforeRetry sleeps for a time that grows with attemptCount up to 32 ms,
+// which is short beside an election. It reports false if ctx ended first.
+func WaitBeforeRetry(ctx context.Context, attemptCount int) bool {
+	return concurrent.Sleep(ctx, time.Millisecond<<min(attemptCount, 5))
+}
+
+// IsAtRecordedAddress reports whether calls to node go to node.PeerAddress.
+func (r *Router) IsAtRecordedAddress(node *cluster.Node) bool {
+	return r.transport.GetAddress(node.ID) == node.PeerAddress
+}

@@ -1,0 +1,146 @@
+// Package schemachange adds and drops field indexes on a running cluster.
+//
+// A change is an update of the schema in the cluster's metadata, which each
+// node's builder follows by itself. A node refuses queries on a field until its
+// own backfill is complete, so no answer depends on the state recorded here.
+package schemachange
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+const (
+	requestTimeout  = 10 * time.Second
+	estimateTimeout = 2 * time.Second
+)
+
+// Cluster is the part of *cluster.Manager that a Manager uses.
+type Cluster interface {
+	GetState() *cluster.State
+	Update(context.Context, func(*cluster.State) error) (*cluster.State, error)
+	IsLeader() bool
+}
+
+// Manager changes the schema from any node, and marks indexes ready while its
+// node leads the metadata group. Its errors are *apierror.Error.
+type Manager struct {
+	cluster Cluster
+	router  *routing.Router
+	logger  *slog.Logger
+	tasks   *concurrent.Group
+}
+
+// NewManager returns a manager that must be closed.
+func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *Manager {
+	manager := &Manager{cluster: metadata, router: router, logger: logger, tasks: concurrent.NewGroup()}
+	manager.tasks.Start(manager.superviseBackfills)
+	return manager
+}
+
+// Close stops the manager. Backfills continue.
+func (m *Manager) Close() { m.tasks.Stop() }
+
+// updateSchema raises the schema's version if change modifies the schema.
+func (m *Manager) updateSchema(ctx context.Context, change func(context.Context, *cluster.State) error) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := m.cluster.Update(ctx, func(state *cluster.State) error {
+		previous := *state.Schema
+		err := change(ctx, state)
+		if state.Schema.Building != previous.Building || state.Schema.Dropped != previous.Dropped {
+			state.Schema.Version++
+		}
+		return err
+	})
+	if err != nil {
+		return apierror.From(err, apierror.OutcomeUnknown)
+	}
+	return nil
+}
+
+// AddIndex declares a field, or takes one whose index was dropped, and starts
+// its backfill. It does nothing if the field has an index of that type.
+func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
+	return m.updateSchema(ctx, func(ctx context.Context, state *cluster.State) error {
+		schema := state.Schema
+		field, isDeclared := schema.FindField(name)
+		switch {
+		case !isDeclared:
+			if err := schema.AddField(name, typeName); err != nil {
+				return apierror.New(apierror.InvalidArgument, "%.300s", err)
+			}
+			field = schema.Fields[len(schema.Fields)-1]
+		case field.Type.String() != typeName:
+			return apierror.New(apierror.InvalidArgument, "type is %.16q, but field %q is declared as %s, which cannot change", typeName, name, field.Type)
+		case !schema.Dropped.Contains(field.ID):
+			return nil
+		}
+		// Each estimate counts on the memory that earlier indexes leave.
+		if schema.Building != 0 {
+			return apierror.NewOverloaded(time.Second, "another index is being built, and the limit is one at a time")
+		}
+		schema.Building, schema.Dropped = record.NewFieldSet(field.ID), schema.Dropped&^record.NewFieldSet(field.ID)
+		return m.checkMemory(ctx, state, field)
+	})
+}
+
+// checkMemory asks the nodes whether field fits. One that does not answer is
+// left to its own backfill, which stops before memory runs out.
+func (m *Manager) checkMemory(ctx context.Context, state *cluster.State, field record.Field) error {
+	ctx, cancel := context.WithTimeout(ctx, estimateTimeout)
+	defer cancel()
+	estimates, errs := make([]*peerpb.EstimateFieldResponse, len(state.Nodes)), make([]error, len(state.Nodes))
+	concurrent.RunParallel(len(state.Nodes), func(i int) {
+		client := peerpb.NewBackfillClient(m.router.GetConnection(state.Nodes[i].ID))
+		estimates[i], errs[i] = client.EstimateField(ctx, &peerpb.EstimateFieldRequest{FieldId: uint32(field.ID), FieldType: uint32(field.Type)})
+	})
+	var failure error
+	failureCount := 0
+	for i, estimate := range estimates {
+		if errs[i] != nil {
+			failure, failureCount = errs[i], failureCount+1
+		} else if estimate.RequiredBytes > estimate.AvailableBytes {
+			return apierror.New(apierror.CapacityExceeded, "an index on %q needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
+				field.Name, estimate.RequiredBytes, state.Nodes[i].Name, estimate.AvailableBytes)
+		}
+	}
+	if 2*failureCount >= len(state.Nodes) {
+		return apierror.New(apierror.Unavailable, "%d of %d nodes did not report their free memory: %s", failureCount, len(state.Nodes), apierror.From(failure, apierror.Unavailable).Message)
+	}
+	return nil
+}
+
+// DropIndex frees a field's index. The field stays declared, and its values stored.
+func (m *Manager) DropIndex(ctx context.Context, name string) error {
+	return m.updateSchema(ctx, func(_ context.Context, state *cluster.State) error {
+		field, isDeclared := state.Schema.FindField(name)
+		if !isDeclared {
+			return apierror.New(apierror.NotFound, "name %.64q names no field", name)
+		}
+		if state.Expiry.Field == name {
+			return apierror.New(apierror.InvalidArgument, "the expiry schedule uses the index on %q; run `lagbound expiry clear` first", name)
+		}
+		// Only a purge that is active keeps its filter.
+		for _, job := range state.Purges {
+			filter, err := record.DecodeFilter(job.Filter)
+			if err != nil {
+				return err
+			}
+			if filter.GetFieldSet().Contains(field.ID) {
+				return apierror.New(apierror.InvalidArgument, "purge %d uses the index on %q; wait for it or cancel it", job.ID, name)
+			}
+		}
+		state.Schema.Dropped |= record.NewFieldSet(field.ID)
+		state.Schema.Building &^= record.NewFieldSet(field.ID)
+		return nil
+	})
+}

@@ -1,0 +1,124 @@
+package schemachange
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	pollTimeout  = 500 * time.Millisecond
+)
+
+// reports holds the progress of the nodes that answered.
+type reports map[transport.NodeID]*peerpb.GetProgressResponse
+
+// collectReports gives an empty report for a node that has an older schema.
+func (m *Manager) collectReports(ctx context.Context, state *cluster.State) reports {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	responses := make([]*peerpb.GetProgressResponse, len(state.Nodes))
+	concurrent.RunParallel(len(state.Nodes), func(i int) {
+		var err error
+		if responses[i], err = peerpb.NewBackfillClient(m.router.GetConnection(state.Nodes[i].ID)).GetProgress(ctx, &peerpb.GetProgressRequest{}); err != nil {
+			m.logger.Debug("a node did not report its backfill", "node", state.Nodes[i].Name, "error", err)
+		}
+	})
+	collected := reports{}
+	for i, response := range responses {
+		if response.GetSchemaVersion() >= state.Schema.Version {
+			collected[state.Nodes[i].ID] = response
+		} else if response != nil {
+			collected[state.Nodes[i].ID] = &peerpb.GetProgressResponse{}
+		}
+	}
+	return collected
+}
+
+// findCompleteFields returns the fields being built that are complete on every
+// node that answered, if those hold a majority of each shard.
+func (r reports) findCompleteFields(state *cluster.State) record.FieldSet {
+	for _, shard := range state.Shards {
+		answerCount := 0
+		for _, member := range shard.Members {
+			if r[member] != nil {
+				answerCount++
+			}
+		}
+		if 2*answerCount <= len(shard.Members) {
+			return 0
+		}
+	}
+	complete := state.Schema.Building
+	for _, report := range r {
+		complete &= record.FieldSet(report.CompleteFields)
+	}
+	return complete
+}
+
+func (m *Manager) superviseBackfills(ctx context.Context) {
+	for concurrent.WaitForTick(ctx, pollInterval) {
+		polled := m.cluster.GetState()
+		if polled == nil || polled.Schema.Building == 0 || !m.cluster.IsLeader() {
+			continue
+		}
+		complete := m.collectReports(ctx, polled).findCompleteFields(polled)
+		if complete == 0 {
+			continue
+		}
+		err := m.updateSchema(ctx, func(_ context.Context, state *cluster.State) error {
+			if state.Schema.Version == polled.Schema.Version {
+				state.Schema.Building &^= complete
+			}
+			return nil
+		})
+		if err != nil && ctx.Err() == nil {
+			m.logger.Warn("could not mark an index as ready", "error", err)
+		}
+	}
+}
+
+// DescribeIndexes returns the state of each field's index, and a warning for
+// each node whose backfill is blocked.
+func (m *Manager) DescribeIndexes(ctx context.Context, state *cluster.State) (indexes []*lagboundv1.IndexStatus, warnings []string) {
+	schema := state.Schema
+	var collected reports
+	if schema.Building != 0 {
+		collected = m.collectReports(ctx, state)
+	}
+	for _, field := range schema.Fields {
+		status := &lagboundv1.IndexStatus{Field: field.Name, State: lagboundv1.IndexState_INDEX_STATE_READY, Progress: 1}
+		if schema.Dropped.Contains(field.ID) {
+			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_DROPPED, 0
+		} else if schema.Building.Contains(field.ID) {
+			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeProgress(field.ID)
+		}
+		indexes = append(indexes, status)
+	}
+	for _, node := range state.Nodes {
+		if reason := collected[node.ID].GetBlockedReason(); reason != "" {
+			warnings = append(warnings, fmt.Sprintf("the index backfill on node %s is waiting: %s; drop an index, delete records or add nodes", node.Name, reason))
+		}
+	}
+	return indexes, warnings
+}
+
+// computeProgress returns the mean over the nodes.
+func (r reports) computeProgress(id record.FieldID) (progress float64) {
+	for _, report := range r {
+		if record.FieldSet(report.CompleteFields).Contains(id) {
+			progress++
+		} else {
+			progress += report.Fraction
+		}
+	}
+	return progress / float64(max(len(r), 1))
+}

@@ -1,0 +1,195 @@
+// Package inflight bounds the memory that client connections and requests in
+// progress hold in the HTTP and gRPC servers.
+package inflight
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/memory"
+)
+
+// Shares of the budget, in 32nds. A ceiling applies to the budget's total use, so
+// limiters on one budget need no other shared state.
+const (
+	shareCount = 32
+	// maxReservationShare caps one reservation. A larger request holds this much,
+	// which keeps every other large request out.
+	maxReservationShare = 20
+	largeCeilingShare   = 22
+	writeCeilingShare   = 24
+	readCeilingShare    = 30
+)
+
+const (
+	// callBytes covers a call's goroutine, headers and transport state.
+	callBytes = 12 << 10
+	// initialBytes is what a request may charge before its reservation grows.
+	initialBytes = 4 << 10
+	// largeBytes is the size above which largeCeilingShare applies.
+	largeBytes = 256 << 10
+
+	maxWait = 200 * time.Millisecond
+	// maxWaiterCount bounds the waiters of a class, since each may hold a
+	// flow-control window of unread data.
+	maxWaiterCount = 32
+	retryDelay     = 100 * time.Millisecond
+	// pressureDuration is how long a shortage keeps the strict transfer timeout on.
+	pressureDuration = time.Second
+)
+
+// Limiter admits one server's connections and requests.
+type Limiter struct {
+	// AdmitWrite, if set before the first request, may refuse a Write.
+	AdmitWrite func() error
+
+	budget       *memory.Budget
+	waiterCounts [Control + 1]atomic.Int32
+	lastShortage atomic.Pointer[time.Time]
+	connections  connectionSet
+}
+
+// NewLimiter returns a limiter that reserves from budget and keeps at most
+// maxConnectionCount connections open.
+func NewLimiter(budget *memory.Budget, maxConnectionCount int) *Limiter {
+	limiter := &Limiter{budget: budget}
+	limiter.lastShortage.Store(&time.Time{})
+	limiter.connections.maxCount = maxConnectionCount
+	limiter.connections.open = map[*Connection]struct{}{}
+	return limiter
+}
+
+func (l *Limiter) getShare(share int64) int64 { return l.budget.Limit() / shareCount * share }
+
+func (l *Limiter) recordShortage() { l.lastShortage.Store(new(time.Now())) }
+
+func (l *Limiter) isUnderPressure() bool {
+	return time.Since(*l.lastShortage.Load()) < pressureDuration || l.budget.Used() > l.getShare(maxReservationShare+1)
+}
+
+// Reservation is the memory of one request. It is not safe for concurrent use.
+type Reservation struct {
+	limiter *Limiter
+	ctx     context.Context
+	class   Class
+	// chargedBytes is what the request uses, and reservedBytes what it holds.
+	chargedBytes, reservedBytes int64
+}
+
+// Admit reserves the fixed cost of a request, or returns an Overloaded error.
+func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) {
+	if class == Write && l.AdmitWrite != nil {
+		if err := l.AdmitWrite(); err != nil {
+			return nil, err
+		}
+	}
+	reservation := &Reservation{limiter: l, ctx: ctx, class: class, chargedBytes: callBytes}
+	if err := reservation.ReserveHeadroom(initialBytes); err != nil {
+		return nil, err
+	}
+	return reservation, nil
+}
+
+// ReserveHeadroom reserves room for size more bytes of charges. Reserving a large request
+// in one step keeps several from each getting part of what they need.
+func (r *Reservation) ReserveHeadroom(size int64) error {
+	total := min(r.chargedBytes+size, r.limiter.getShare(maxReservationShare))
+	if total <= r.reservedBytes || r.tryGrow(total) || r.waitToGrow(total) {
+		return nil
+	}
+	budget := r.limiter.budget
+	return apierror.NewOverloaded(retryDelay, "the request needs %d bytes of request memory, and %d of the %d available to it are in use",
+		total, budget.Used(), r.getCeiling(total))
+}
+
+// Charge records size more bytes in use, and grows the reservation if needed.
+func (r *Reservation) Charge(size int64) error {
+	if r.chargedBytes += size; r.chargedBytes <= r.reservedBytes {
+		return nil
+	}
+	return r.ReserveHeadroom(min(r.chargedBytes/4, largeBytes))
+}
+
+// ReleaseUnused returns what was reserved but not charged.
+func (r *Reservation) ReleaseUnused() {
+	if unusedBytes := r.reservedBytes - r.chargedBytes - initialBytes; unusedBytes > 0 {
+		r.limiter.budget.Release(unusedBytes)
+		r.reservedBytes -= unusedBytes
+	}
+}
+
+// SwitchToResponse replaces the request's charges with a response of size bytes.
+// Only a Read can fail: the client must learn the outcome of any other request,
+// and its response is small.
+func (r *Reservation) SwitchToResponse(size int64) error {
+	r.chargedBytes = callBytes + size
+	r.ReleaseUnused()
+	if r.class == Read {
+		return r.ReserveHeadroom(0)
+	}
+	if r.chargedBytes > r.reservedBytes {
+		r.tryGrow(r.chargedBytes)
+	}
+	return nil
+}
+
+// HasRoomForResponse reports whether the ceiling on large reservations would admit a
+// response of size bytes, after its request has released heldBytes of budget.
+func HasRoomForResponse(budget *memory.Budget, size, heldBytes int64) bool {
+	return size <= largeBytes || budget.Used()-heldBytes+size <= budget.Limit()/shareCount*largeCeilingShare
+}
+
+// Release returns all reserved bytes. Further calls do nothing.
+func (r *Reservation) Release() {
+	if r.reservedBytes > 0 {
+		r.limiter.budget.Release(r.reservedBytes)
+		r.reservedBytes = 0
+	}
+}
+
+func (r *Reservation) getCeiling(total int64) int64 {
+	switch {
+	case total > largeBytes:
+		return r.limiter.getShare(largeCeilingShare)
+	case r.class == Write:
+		return r.limiter.getShare(writeCeilingShare)
+	case r.class == Read:
+		return r.limiter.getShare(readCeilingShare)
+	default:
+		return r.limiter.budget.Limit()
+	}
+}
+
+func (r *Reservation) tryGrow(total int64) bool {
+	budget, growth, ceiling := r.limiter.budget, total-r.reservedBytes, r.getCeiling(total)
+	if budget.Used()+growth > ceiling || budget.TryReserve(growth) != nil {
+		return false
+	}
+	if budget.Used() > ceiling {
+		budget.Release(growth)
+		return false
+	}
+	r.reservedBytes = total
+	return true
+}
+
+// waitToGrow polls, because the budget's own queue is FIFO: a large write at its
+// head would block every read behind it.
+func (r *Reservation) waitToGrow(total int64) bool {
+	r.limiter.recordShortage()
+	waiterCount := &r.limiter.waiterCounts[r.class]
+	defer waiterCount.Add(-1)
+	if waiterCount.Add(1) > maxWaiterCount {
+		return false
+	}
+	deadline := time.Now().Add(maxWait)
+	for delay := time.Millisecond; r.ctx.Err() == nil && time.Now().Before(deadline); delay = min(2*delay, 8*time.Millisecond) {
+		time.Sleep(delay)
+		if r.tryGrow(total) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,91 @@
+package request
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// The tags of Record, its map entries and Value.
+const (
+	idTag        = 1<<3 | byte(protowire.BytesType)
+	versionTag   = 2<<3 | byte(protowire.VarintType)
+	fieldsTag    = 3<<3 | byte(protowire.BytesType)
+	embeddingTag = 4<<3 | byte(protowire.BytesType)
+	payloadTag   = 5<<3 | byte(protowire.BytesType)
+	nameTag      = 1<<3 | byte(protowire.BytesType)
+	valueTag     = 2<<3 | byte(protowire.BytesType)
+	keywordTag   = 1<<3 | byte(protowire.BytesType)
+	int64Tag     = 2<<3 | byte(protowire.VarintType)
+)
+
+// RecordConverter is NewRecordMessage or NewEncodedRecord.
+type RecordConverter func(*record.Schema, record.Record, record.Embedding) (*lagboundv1.Record, error)
+
+type encodedRecordsKey struct{}
+
+// WithEncodedRecords declares that the caller only marshals the response to the
+// protobuf wire format, so its records may come from NewEncodedRecord.
+func WithEncodedRecords(ctx context.Context) context.Context {
+	return context.WithValue(ctx, encodedRecordsKey{}, true)
+}
+
+// GetRecordConverter returns the cheapest converter that the caller of ctx accepts.
+func GetRecordConverter(ctx context.Context) RecordConverter {
+	if ctx.Value(encodedRecordsKey{}) != nil {
+		return NewEncodedRecord
+	}
+	return NewRecordMessage
+}
+
+// NewEncodedRecord is NewRecordMessage without the cost of building a map and
+// marshaling it by reflection. The message holds its encoded contents as unknown
+// fields, so it marshals to an equal record but its getters return nothing.
+func NewEncodedRecord(schema *record.Schema, base record.Record, embedding record.Embedding) (*lagboundv1.Record, error) {
+	var scratch [512]byte
+	head := appendDelimited(scratch[:0], idTag, base.ID)
+	head = protowire.AppendVarint(append(head, versionTag), base.Version)
+	for id, value := range base.Fields.All() {
+		if int(id) >= len(schema.Fields) {
+			return nil, newUnknownFieldError(base.ID, id)
+		}
+		head = appendMapEntry(head, schema.Fields[id].Name, value)
+	}
+	encoded := append(make([]byte, 0, len(head)+measureDelimited(len(embedding))+measureDelimited(len(base.Payload))), head...)
+	if len(embedding) > 0 {
+		// An Embedding is already a packed repeated float.
+		encoded = appendDelimited(encoded, embeddingTag, embedding)
+	}
+	if len(base.Payload) > 0 {
+		encoded = appendDelimited(encoded, payloadTag, base.Payload)
+	}
+	message := &lagboundv1.Record{}
+	message.ProtoReflect().SetUnknown(encoded)
+	return message, nil
+}
+
+func measureDelimited(size int) int { return 1 + protowire.SizeBytes(size) }
+
+func appendHeader(buffer []byte, tag byte, size int) []byte {
+	return protowire.AppendVarint(append(buffer, tag), uint64(size))
+}
+
+func appendDelimited(buffer []byte, tag byte, value []byte) []byte {
+	return append(appendHeader(buffer, tag, len(value)), value...)
+}
+
+func appendMapEntry(buffer []byte, name string, value record.Value) []byte {
+	valueSize := 1 + protowire.SizeVarint(uint64(value.Int64))
+	if value.Type == record.Keyword {
+		valueSize = measureDelimited(len(value.Keyword))
+	}
+	buffer = appendHeader(buffer, fieldsTag, measureDelimited(len(name))+measureDelimited(valueSize))
+	buffer = appendHeader(protowire.AppendString(append(buffer, nameTag), name), valueTag, valueSize)
+	if value.Type == record.Keyword {
+		return appendDelimited(buffer, keywordTag, value.Keyword)
+	}
+	return protowire.AppendVarint(append(buffer, int64Tag), uint64(value.Int64))
+}

@@ -1,0 +1,140 @@
+package request
+
+import (
+	"encoding/binary"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// MeasureOperations checks the count and total size of operations, and returns
+// an estimate of their encoded size.
+func MeasureOperations(operations []*lagboundv1.Operation) (int, error) {
+	if err := ValidateBatchSize("operations", len(operations)); err != nil {
+		return 0, err
+	}
+	const headerBytes, fieldBytes = record.KeySize + 8, binary.MaxVarintLen64 + 2
+	size, fieldCount := 0, 0
+	for _, operation := range operations {
+		size += len(operation.GetId()) + 4*len(operation.GetEmbedding()) + len(operation.GetPayload())
+		fieldCount += len(operation.GetFields())
+	}
+	if size > record.MaxRequestBytes {
+		return 0, newTooLargeError("operations", size, record.MaxRequestBytes)
+	}
+	return size + len(operations)*headerBytes + fieldCount*fieldBytes, nil
+}
+
+// OperationEncoder validates and encodes operations, reusing its scratch
+// buffers. It is not safe for concurrent use.
+type OperationEncoder struct {
+	id        [record.MaxIDBytes]byte
+	keyword   [record.MaxKeywordBytes]byte
+	fields    record.Fields
+	embedding record.Embedding
+	payload   []byte
+}
+
+// Append appends the encoding of message, whose id has the given key, to buffer.
+// On an error it returns buffer unchanged.
+func (e *OperationEncoder) Append(buffer []byte, schema *record.Schema, key record.Key, message *lagboundv1.Operation) ([]byte, error) {
+	if err := ValidateID("id", message.GetId()); err != nil {
+		return buffer, err
+	}
+	if (message.Upsert || message.ReplaceFields) && message.Op != lagboundv1.OperationKind_OPERATION_KIND_PATCH {
+		return buffer, newInvalidError("upsert or replace_fields is true, which requires op to be patch")
+	}
+	operation := record.Operation{
+		Key: key, ID: append(e.id[:0], message.Id...), Upsert: message.Upsert, ReplaceFields: message.ReplaceFields,
+		HasIfVersion: message.IfVersion != nil, IfVersion: message.GetIfVersion(),
+	}
+	var err error
+	switch message.Op {
+	case lagboundv1.OperationKind_OPERATION_KIND_PUT:
+		operation.Kind = record.Put
+		err = e.setContent(&operation, schema, message)
+	case lagboundv1.OperationKind_OPERATION_KIND_PATCH:
+		operation.Kind = record.Patch
+		err = e.setContent(&operation, schema, message)
+	case lagboundv1.OperationKind_OPERATION_KIND_DELETE:
+		operation.Kind = record.Delete
+		if len(message.Fields) > 0 || len(message.Embedding) > 0 || message.Payload != "" {
+			err = newInvalidError("op is delete with fields, embedding or payload, expected only id and if_version")
+		}
+	default:
+		err = newInvalidError("op is missing or unknown (%d), expected put, patch or delete", message.Op)
+	}
+	if err != nil {
+		return buffer, err
+	}
+	return operation.Append(buffer), nil
+}
+
+// setContent sets the fields, embedding and payload of a put or a patch. In a
+// put, clearing a part is the same as omitting it.
+func (e *OperationEncoder) setContent(operation *record.Operation, schema *record.Schema, message *lagboundv1.Operation) error {
+	isPatch := operation.Kind == record.Patch
+	if err := e.encodeFields(schema, message.Fields, isPatch); err != nil {
+		return err
+	}
+	operation.Fields = e.fields
+	operation.ClearEmbedding = isPatch && message.ClearEmbedding
+	operation.ClearPayload = isPatch && message.ClearPayload
+	if len(message.Embedding) > 0 {
+		if message.ClearEmbedding {
+			return newInvalidError("embedding and clear_embedding are both set, expected at most one")
+		}
+		if err := validateEmbedding(schema, message.Embedding); err != nil {
+			return err
+		}
+		e.embedding = e.embedding[:0].AppendValues(message.Embedding)
+		operation.Embedding = e.embedding
+	}
+	if message.Payload == "" {
+		return nil
+	}
+	if len(message.Payload) > record.MaxPayloadBytes {
+		return newTooLargeError("payload", len(message.Payload), record.MaxPayloadBytes)
+	}
+	e.payload = append(e.payload[:0], message.Payload...)
+	if err := validatePayload(e.payload); err != nil {
+		return err
+	}
+	switch {
+	case isNull(e.payload):
+		operation.ClearPayload = isPatch
+	case message.ClearPayload:
+		return newInvalidError("payload and clear_payload are both set, expected at most one")
+	default:
+		operation.Payload = e.payload
+	}
+	return nil
+}
+
+func (e *OperationEncoder) encodeFields(schema *record.Schema, values map[string]*lagboundv1.Value, keepNulls bool) error {
+	e.fields = e.fields[:0]
+	remainingCount := len(values)
+	for i := 0; i < len(schema.Fields) && remainingCount > 0; i++ {
+		field := schema.Fields[i]
+		message, found := values[field.Name]
+		if !found {
+			continue
+		}
+		remainingCount--
+		value, err := parseValue(field, message, e.keyword[:0])
+		if err != nil {
+			return addParameter(err, "fields.%s", field.Name)
+		}
+		if keepNulls || value.Type != record.Null {
+			e.fields = e.fields.Append(field.ID, value)
+		}
+	}
+	if remainingCount > 0 {
+		for name := range values {
+			if _, err := findField(schema, "fields", name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

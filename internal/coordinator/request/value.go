@@ -1,0 +1,121 @@
+package request
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"unicode/utf8"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+func validateText(parameter, text string, maxBytes int) error {
+	if len(text) > maxBytes {
+		return newTooLargeError(parameter, len(text), maxBytes)
+	}
+	if !utf8.ValidString(text) {
+		return newInvalidError("%s is %.64q, expected valid UTF-8", parameter, text)
+	}
+	return nil
+}
+
+// ValidateID checks a record id. parameter names it in the error.
+func ValidateID(parameter, id string) error {
+	if id == "" {
+		return newInvalidError("%s is empty, expected 1 to %d bytes", parameter, record.MaxIDBytes)
+	}
+	return validateText(parameter, id, record.MaxIDBytes)
+}
+
+// ValidateBatchSize checks the number of operations or ids in one request.
+func ValidateBatchSize(parameter string, count int) error {
+	if count > record.MaxBatchSize {
+		return newInvalidError("%s has %d elements, above the limit of %d", parameter, count, record.MaxBatchSize)
+	}
+	return nil
+}
+
+// ParseIDs returns the keys of ids.
+func ParseIDs(ids []string) ([]record.Key, error) {
+	if err := ValidateBatchSize("ids", len(ids)); err != nil {
+		return nil, err
+	}
+	keys := make([]record.Key, len(ids))
+	for i, id := range ids {
+		if err := ValidateID("", id); err != nil {
+			return nil, addParameter(err, "ids[%d]", i)
+		}
+		keys[i] = record.NewKey(id)
+	}
+	return keys, nil
+}
+
+// ParseIdempotencyKey returns the digest that shards store, or nil for no key.
+func ParseIdempotencyKey(key string) ([]byte, error) {
+	if key == "" {
+		return nil, nil
+	}
+	if len(key) > record.MaxIdempotencyKeyBytes {
+		return nil, newTooLargeError("idempotency_key", len(key), record.MaxIdempotencyKeyBytes)
+	}
+	digest := record.NewKey(key)
+	return digest[:], nil
+}
+
+// parseValue converts a value of field, appending a keyword's bytes to buffer. A
+// value with no kind is Null. The caller names the parameter with addParameter.
+func parseValue(field record.Field, value *lagboundv1.Value, buffer []byte) (record.Value, error) {
+	switch kind := value.GetKind().(type) {
+	case *lagboundv1.Value_Int64:
+		if field.Type != record.Int64 {
+			return record.Value{}, newInvalidError(" is the integer %d, expected a keyword string", kind.Int64)
+		}
+		return record.NewInt64(kind.Int64), nil
+	case *lagboundv1.Value_Keyword:
+		if field.Type != record.Keyword {
+			return record.Value{}, newInvalidError(" is the string %.64q, expected an int64", kind.Keyword)
+		}
+		if err := validateText("", kind.Keyword, record.MaxKeywordBytes); err != nil {
+			return record.Value{}, err
+		}
+		return record.Value{Type: record.Keyword, Keyword: append(buffer, kind.Keyword...)}, nil
+	}
+	return record.Value{}, nil
+}
+
+func validateEmbedding(schema *record.Schema, values []float32) error {
+	if len(values) != schema.Dimensions {
+		return newInvalidError("embedding has %d dimensions, expected %d", len(values), schema.Dimensions)
+	}
+	const exponentMask, signMask = 0x7f800000, 0x80000000
+	var union uint32
+	for i, value := range values {
+		bits := math.Float32bits(value)
+		if bits&exponentMask == exponentMask {
+			return newInvalidError("embedding[%d] is %v, expected a finite float32", i, value)
+		}
+		union |= bits
+	}
+	if union&^signMask == 0 && schema.Metric == vector.Cosine {
+		return newInvalidError("embedding is a zero vector, expected a non-zero one under the cosine metric")
+	}
+	return nil
+}
+
+// validatePayload checks JSON text of at most record.MaxPayloadBytes.
+func validatePayload(payload []byte) error {
+	if !utf8.Valid(payload) {
+		return newInvalidError("payload is %.64q, expected valid UTF-8", payload)
+	}
+	if depth := record.MeasureJSONDepth(payload); depth > record.MaxJSONDepth {
+		return newInvalidError("payload has nesting depth %d, above the limit of %d", depth, record.MaxJSONDepth)
+	}
+	if !json.Valid(payload) {
+		return newInvalidError("payload is %.64q, expected one JSON value", payload)
+	}
+	return nil
+}
+
+func isNull(payload []byte) bool { return string(bytes.TrimSpace(payload)) == "null" }

@@ -1,0 +1,128 @@
+package grpcapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
+
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
+)
+
+// prefaceBytes is a client's HTTP/2 preface and the header of its first frame.
+const prefaceBytes = 24 + 9
+
+// stopListener accepts no connection. Closing its listeners is the only sign that a
+// grpc.Server gives of a stop before it waits for all handshakes in progress.
+type stopListener struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (l stopListener) Accept() (net.Conn, error) {
+	<-l.ctx.Done()
+	return nil, net.ErrClosed
+}
+
+func (l stopListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (stopListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+// limitingCredentials applies the connection limit in the handshake, which is
+// the only hook that a grpc.Server has before it allocates a transport.
+type limitingCredentials struct {
+	credentials.TransportCredentials
+	limiter *inflight.Limiter
+	// ctx ends when the server begins to stop.
+	ctx context.Context
+}
+
+func newCredentials(ctx context.Context, tlsConfig *tls.Config, limiter *inflight.Limiter) limitingCredentials {
+	if tlsConfig == nil {
+		return limitingCredentials{insecure.NewCredentials(), limiter, ctx}
+	}
+	return limitingCredentials{credentials.NewTLS(tlsConfig), limiter, ctx}
+}
+
+func (c limitingCredentials) Clone() credentials.TransportCredentials {
+	return limitingCredentials{c.TransportCredentials.Clone(), c.limiter, c.ctx}
+}
+
+func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	slot := c.limiter.AddConnection(socket)
+	if slot == nil {
+		return nil, nil, errors.New("the connection limit is reached, and no connection is idle")
+	}
+	// If grpc-go fails before it reads the preface, it may close only socket.
+	handshakeContext, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	stopAbort := context.AfterFunc(handshakeContext, func() {
+		_ = socket.Close() // Fails only if already closed.
+		slot.Remove()
+	})
+	endHandshake := func() {
+		stopAbort()
+		cancel()
+	}
+	securedSocket, authInfo, err := c.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		endHandshake()
+		slot.Remove()
+		return nil, nil, err
+	}
+	connection := &connection{Conn: securedSocket, AuthInfo: authInfo, socket: socket, slot: slot, endHandshake: endHandshake}
+	connection.ctx, connection.cancel = context.WithCancel(context.Background())
+	return connection, connection, nil
+}
+
+// connection is also its own AuthInfo, through which a call finds it.
+type connection struct {
+	net.Conn
+	credentials.AuthInfo
+	// socket is the connection below TLS. Closing it never blocks.
+	socket net.Conn
+	slot   *inflight.Connection
+	// ctx ends when the connection is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// endHandshake is called when readBytes reaches prefaceBytes, or at Close.
+	endHandshake func()
+	readBytes    int
+	// hasBacklog is set if the latest read filled its buffer.
+	hasBacklog bool
+}
+
+func getConnection(ctx context.Context) *connection {
+	client, _ := peer.FromContext(ctx)
+	return client.AuthInfo.(*connection)
+}
+
+// Read yields while the socket has a backlog. Otherwise grpc-go's reader buffers
+// thousands of new calls before any handler runs to refuse them.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.hasBacklog {
+		runtime.Gosched()
+	}
+	count, err := c.Conn.Read(buffer)
+	c.hasBacklog = count == len(buffer)
+	if c.readBytes < prefaceBytes {
+		if c.readBytes += count; c.readBytes >= prefaceBytes {
+			c.endHandshake()
+		}
+	}
+	return count, err
+}
+
+func (c *connection) Close() error {
+	defer c.slot.Remove()
+	defer c.cancel()
+	c.endHandshake()
+	return c.Conn.Close()
+}

@@ -1,0 +1,158 @@
+package grpcapi
+
+import (
+	"errors"
+	"io"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// Heap sizes of decoded parts, rounded up.
+const (
+	messageHeapBytes = 48
+	fieldHeapBytes   = 16
+	mapHeapBytes     = 272
+)
+
+var errMalformedMessage = apierror.New(apierror.InvalidArgument, "the request is not a well-formed protocol buffer message")
+
+// wireField is one encoded field. descriptor is nil if the field is unknown.
+type wireField struct {
+	descriptor protoreflect.FieldDescriptor
+	// content is set for a length-delimited field.
+	content     []byte
+	isDelimited bool
+}
+
+// consumeField returns the first field of data and its encoded length, or
+// io.ErrUnexpectedEOF if data ends inside it.
+func consumeField(message protoreflect.MessageDescriptor, data []byte) (field wireField, length int, err error) {
+	number, wireType, tagLength := protowire.ConsumeTag(data)
+	if tagLength < 0 {
+		return field, 0, protowire.ParseError(tagLength)
+	}
+	switch wireType {
+	case protowire.StartGroupType:
+		// No request has a group, and skipping one recurses without a useful bound.
+		return field, 0, errMalformedMessage
+	case protowire.BytesType:
+		field.isDelimited = true
+		field.content, length = protowire.ConsumeBytes(data[tagLength:])
+	default:
+		length = protowire.ConsumeFieldValue(number, wireType, data[tagLength:])
+	}
+	field.descriptor = message.Fields().ByNumber(number)
+	return field, tagLength + length, protowire.ParseError(length)
+}
+
+// messageMeter estimates the heap size of a message from its encoding, without
+// allocating. An empty operation takes 2 bytes encoded and over 100 decoded.
+type messageMeter struct {
+	heapBytes int64
+	// packedBytes is the size of the packed lists so far. The decoder copies a
+	// list each time that it extends it.
+	packedBytes  int64
+	hasMap       bool
+	elementCount int
+}
+
+// measureRequestFields measures the complete fields at the start of data, and
+// returns their length.
+func (m *messageMeter) measureRequestFields(request protoreflect.MessageDescriptor, data []byte) (int, error) {
+	offset := 0
+	for offset < len(data) {
+		field, length, err := consumeField(request, data[offset:])
+		isIncomplete := errors.Is(err, io.ErrUnexpectedEOF)
+		if isIncomplete {
+			length = len(data) - offset
+		}
+		switch {
+		case length > maxFieldBytes:
+			return 0, newOversizedFieldError(field.descriptor)
+		case isIncomplete:
+			return offset, nil
+		case err != nil:
+			return 0, errMalformedMessage
+		}
+		if err := m.countElement(field); err != nil {
+			return 0, err
+		}
+		if err := m.measureField(field); err != nil {
+			return 0, err
+		}
+		offset += length
+	}
+	return offset, nil
+}
+
+func newOversizedFieldError(field protoreflect.FieldDescriptor) error {
+	name := protoreflect.Name("an unknown field")
+	if field != nil {
+		name = field.Name()
+	}
+	return apierror.New(apierror.InvalidArgument, "one value of %s is longer than the limit of %d bytes", name, maxFieldBytes)
+}
+
+// countElement limits the operations, ids or map entries of a request.
+func (m *messageMeter) countElement(field wireField) error {
+	if field.descriptor == nil || field.descriptor.Cardinality() != protoreflect.Repeated || field.descriptor.IsPacked() {
+		return nil
+	}
+	limit := record.MaxBatchSize
+	if field.descriptor.IsMap() {
+		limit = record.MaxFieldCount
+	}
+	if m.elementCount++; m.elementCount > limit {
+		return apierror.New(apierror.InvalidArgument, "%s has more than the limit of %d elements", field.descriptor.Name(), limit)
+	}
+	return nil
+}
+
+func (m *messageMeter) measureField(field wireField) error {
+	switch descriptor := field.descriptor; {
+	case descriptor == nil:
+	case !field.isDelimited:
+		m.heapBytes += fieldHeapBytes
+	case descriptor.Message() != nil:
+		if !m.hasMap && descriptor.IsMap() {
+			m.hasMap = true
+			m.heapBytes += mapHeapBytes
+		}
+		if err := m.measureMessage(descriptor.Message(), field.content); err != nil {
+			return err
+		}
+	case descriptor.IsPacked():
+		m.packedBytes += int64(len(field.content))
+		m.heapBytes += m.packedBytes
+	default:
+		m.heapBytes += int64(fieldHeapBytes + len(field.content))
+	}
+	if m.heapBytes > maxDecodedBytes {
+		return apierror.New(apierror.InvalidArgument, "%s has too many elements: the decoded request exceeds the limit of %d bytes",
+			field.descriptor.Name(), maxDecodedBytes)
+	}
+	return nil
+}
+
+func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, data []byte) error {
+	nested := messageMeter{heapBytes: m.heapBytes + messageHeapBytes}
+	if !message.IsMapEntry() {
+		nested.heapBytes += int64(fieldHeapBytes * message.Fields().Len())
+	}
+	for len(data) > 0 {
+		field, length, err := consumeField(message, data)
+		if err != nil {
+			return errMalformedMessage
+		}
+		if err := nested.measureField(field); err != nil {
+			return err
+		}
+		data = data[length:]
+	}
+	m.heapBytes = nested.heapBytes
+	return nil
+}

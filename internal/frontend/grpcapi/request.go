@@ -1,0 +1,147 @@
+package grpcapi
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
+)
+
+const (
+	messageHeaderBytes = 5
+	// chunkBytes is how much of a request is read and decoded at a time.
+	chunkBytes = 256 << 10
+	// maxFieldBytes bounds one top-level field, such as an operation, which is
+	// buffered whole. No valid field comes near it.
+	maxFieldBytes = 1 << 20
+	// maxDecodedBytes exceeds the heap size of every valid request.
+	maxDecodedBytes = 2 * record.MaxRequestBytes
+)
+
+// transportStream is the part of grpc-go's server stream that gives a message's
+// length before its bytes. RecvMsg would buffer the whole message first. grpc-go
+// does not promise these methods, so every test of this package depends on them.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(length int) (mem.BufferSlice, error)
+	WriteStatus(*status.Status) error
+}
+
+// readRequest decodes the call's message into request as it arrives, within the
+// limits of size, memory and time.
+func (c *call) readRequest(ctx context.Context, request proto.Message) error {
+	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	transfer := c.server.limiter.StartTransfer(func(transfer *inflight.Transfer) {
+		// Ending the stream interrupts its read. An error means that it has ended.
+		_ = stream.WriteStatus(transfer.NewTimeoutError().GRPCStatus())
+	})
+	err := c.readMessage(stream, transfer, request)
+	if transfer.Stop() {
+		return transfer.NewTimeoutError()
+	}
+	if err == nil {
+		c.protectConnection()
+		c.reservation.ReleaseUnused()
+	}
+	return err
+}
+
+func readMessageLength(stream transportStream) (int, error) {
+	var header [messageHeaderBytes]byte
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		return 0, newIncompleteError(err)
+	}
+	if header[0] != 0 {
+		return 0, apierror.New(apierror.InvalidArgument, "the request's compression flag is %d, expected an uncompressed message", header[0])
+	}
+	length := binary.BigEndian.Uint32(header[1:])
+	return int(length), inflight.CheckRequestSize(int64(length))
+}
+
+func newIncompleteError(err error) error {
+	return apierror.New(apierror.Unavailable, "the request message is incomplete: %v", err)
+}
+
+func (c *call) readMessage(stream transportStream, transfer *inflight.Transfer, request proto.Message) error {
+	length, err := readMessageLength(stream)
+	if err != nil {
+		return err
+	}
+	decoder := chunkDecoder{request: request, reservation: c.reservation}
+	for offset := 0; offset < length; {
+		size := min(length-offset, chunkBytes)
+		switch offset {
+		case 0:
+			size = min(size, inflight.PrefixBytes)
+			err = c.reservation.ReserveHeadroom(int64(size))
+		case inflight.PrefixBytes:
+			c.protectConnection()
+			// Beside the decoded message, a chunk is held as frames and as one buffer.
+			if err = c.reservation.Charge(int64(2 * size)); err == nil {
+				err = c.reservation.ReserveHeadroom(int64(length - offset))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		chunk, err := stream.Read(size)
+		if err != nil {
+			return newIncompleteError(err)
+		}
+		transfer.AddProgress(size)
+		offset += size
+		if err := decoder.decodeChunk(chunk); err != nil {
+			return err
+		}
+	}
+	if len(decoder.pending) > 0 {
+		return errMalformedMessage
+	}
+	return nil
+}
+
+// chunkDecoder merges each run of complete top-level fields into request, which
+// equals decoding their concatenation. It measures a run before it decodes it.
+type chunkDecoder struct {
+	request     proto.Message
+	reservation *inflight.Reservation
+	// pending holds the start of a field whose end has not arrived.
+	pending          []byte
+	peakPendingBytes int
+	meter            messageMeter
+}
+
+func (d *chunkDecoder) decodeChunk(chunk mem.BufferSlice) error {
+	defer chunk.Free()
+	data := chunk[0].ReadOnlyData()
+	if len(chunk) > 1 || len(d.pending) > 0 {
+		data = slices.Grow(d.pending, chunk.Len())
+		for _, buffer := range chunk {
+			data = append(data, buffer.ReadOnlyData()...)
+		}
+		d.pending = data
+	}
+	previousHeapBytes := d.meter.heapBytes
+	length, err := d.meter.measureRequestFields(d.request.ProtoReflect().Descriptor(), data)
+	if err != nil {
+		return err
+	}
+	pendingGrowth := max(0, len(data)-length-d.peakPendingBytes)
+	d.peakPendingBytes += pendingGrowth
+	if err := d.reservation.Charge(d.meter.heapBytes - previousHeapBytes + int64(pendingGrowth)); err != nil {
+		return err
+	}
+	if err := (proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}).Unmarshal(data[:length], d.request); err != nil {
+		return apierror.New(apierror.InvalidArgument, "the request message is invalid: %v", err)
+	}
+	d.pending = append(d.pending[:0], data[length:]...)
+	return nil
+}

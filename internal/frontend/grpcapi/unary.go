@@ -1,0 +1,98 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/frontend/auth"
+	"github.com/lagbound/lagbound/internal/frontend/metrics"
+)
+
+// unaryMethod wraps a generated handler. An interceptor would run too late: after
+// the request has been read and decoded.
+type unaryMethod struct {
+	server   *server
+	role     auth.Role
+	class    inflight.Class
+	handler  grpc.MethodHandler
+	requests *metrics.Requests
+}
+
+// call is the state of one unary call, from admission until its response has
+// been written to the socket.
+type call struct {
+	server      *server
+	connection  *connection
+	reservation *inflight.Reservation
+	isProtected bool
+}
+
+func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
+	start := time.Now()
+	var failure *apierror.Error
+	err := m.dispatch(service, stream)
+	if err != nil {
+		failure = m.class.ConvertError(err)
+	}
+	m.requests.Record(start, failure)
+	return err
+}
+
+func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	if err := m.server.authorize(ctx, m.role); err != nil {
+		return err
+	}
+	reservation, err := m.server.limiter.Admit(ctx, m.class)
+	if err != nil {
+		return err
+	}
+	c := &call{server: m.server, connection: getConnection(ctx), reservation: reservation}
+	response, err := m.invoke(ctx, service, c)
+	if err != nil {
+		c.release()
+		return err
+	}
+	err = stream.SendMsg(response)
+	if err != nil || ctx.Err() != nil {
+		// grpc-go may drop the response of a canceled call without releasing it.
+		response.abandon()
+	}
+	return err
+}
+
+func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {
+	decode := func(message any) error { return c.readRequest(ctx, message.(proto.Message)) }
+	response, err := m.handler(service, request.WithEncodedRecords(ctx), decode, nil)
+	switch {
+	case err == nil:
+		return c.encodeResponse(response.(proto.Message))
+	case m.role == auth.Anonymous:
+		// The health protocol defines its own status codes.
+		return nil, err
+	default:
+		return nil, m.class.ConvertError(err)
+	}
+}
+
+// protectConnection is called once the client has sent its request or a prefix
+// of it, so connections that only trickle bytes are evicted like idle ones.
+func (c *call) protectConnection() {
+	if !c.isProtected {
+		c.isProtected = true
+		c.connection.slot.BeginRequest()
+	}
+}
+
+func (c *call) release() {
+	c.reservation.Release()
+	if c.isProtected {
+		c.connection.slot.EndRequest()
+	}
+}

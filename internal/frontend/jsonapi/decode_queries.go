@@ -1,0 +1,190 @@
+package jsonapi
+
+import (
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+var (
+	operatorKeys = []string{"in", "not_in", "gt", "gte", "lt", "lte"}
+	readKeys     = []string{"ids", "with_embedding"}
+	orderKeys    = []string{"field", "descending"}
+	queryKeys    = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
+	countKeys    = []string{"filter", "consistency", "allow_partial", "with_embedding"}
+	searchKeys   = []string{"embedding", "like_id", "k", "filter", "ef", "exact", "consistency", "allow_partial", "with_embedding"}
+
+	consistencies = map[string]lagboundv1.Consistency{
+		"bounded": lagboundv1.Consistency_CONSISTENCY_BOUNDED, "strong": lagboundv1.Consistency_CONSISTENCY_STRONG,
+	}
+)
+
+// DecodeFilter decodes a filter. Empty data is the filter that matches everything.
+func DecodeFilter(data []byte) (map[string]*lagboundv1.Condition, error) {
+	filter, err := decode(NewInput(data), func(d *decoder, filter *map[string]*lagboundv1.Condition) (err error) {
+		*filter, err = d.readFilter()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return *filter, nil
+}
+
+func (d *decoder) readFilter() (map[string]*lagboundv1.Condition, error) {
+	return readFieldMap(d, (*decoder).readCondition)
+}
+
+func (d *decoder) readCondition() (condition *lagboundv1.Condition, err error) {
+	condition = &lagboundv1.Condition{}
+	switch d.tokens.PeekKind() {
+	case '"', '0':
+		condition.Eq, err = d.readValue()
+		return condition, err
+	case '{':
+	default:
+		return nil, d.rejectValue(`a string, an integer or an object of operators such as {"in": [...]}`)
+	}
+	isEmpty := true
+	err = d.readObject(operatorKeys, func(key string) (err error) {
+		isEmpty = false
+		switch key {
+		case "in":
+			condition.In, err = d.readValueList()
+		case "not_in":
+			condition.NotIn, err = d.readValueList()
+		case "gt":
+			condition.Gt, err = d.readValue()
+		case "gte":
+			condition.Gte, err = d.readValue()
+		case "lt":
+			condition.Lt, err = d.readValue()
+		case "lte":
+			condition.Lte, err = d.readValue()
+		}
+		return err
+	})
+	if err == nil && isEmpty {
+		return nil, d.newError(" is {}, expected at least one operator")
+	}
+	return condition, err
+}
+
+func (d *decoder) readValueList() (*lagboundv1.ValueList, error) {
+	list := &lagboundv1.ValueList{}
+	return list, d.readArray(record.MaxFilterValues, func() error {
+		value, err := d.readValue()
+		list.Values = append(list.Values, value)
+		return err
+	})
+}
+
+// queryOptions holds the keys that query, count and search share.
+type queryOptions struct {
+	filter        map[string]*lagboundv1.Condition
+	consistency   lagboundv1.Consistency
+	allowPartial  bool
+	withEmbedding bool
+}
+
+func (d *decoder) readQueryOption(key string, options *queryOptions) (err error) {
+	switch key {
+	case "filter":
+		options.filter, err = d.readFilter()
+	case "consistency":
+		options.consistency, err = readEnum(d, consistencies, "bounded or strong")
+	case "allow_partial":
+		options.allowPartial, err = d.readBool()
+	case "with_embedding":
+		options.withEmbedding, err = d.readBool()
+	}
+	return err
+}
+
+// DecodeReadRequest decodes the body of a batch read.
+func DecodeReadRequest(input Input) (*lagboundv1.ReadRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.ReadRequest) error {
+		return d.readOptions(readKeys, func(key string) (err error) {
+			if key == "with_embedding" {
+				request.WithEmbedding, err = d.readBool()
+				return err
+			}
+			return d.readArray(record.MaxBatchSize, func() error {
+				id, err := d.readString()
+				request.Ids = append(request.Ids, id)
+				return err
+			})
+		})
+	})
+}
+
+// DecodeQueryRequest decodes the body of a field query.
+func DecodeQueryRequest(input Input) (*lagboundv1.QueryRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.QueryRequest) error {
+		var options queryOptions
+		err := d.readOptions(queryKeys, func(key string) (err error) {
+			switch key {
+			case "order_by":
+				request.OrderBy, err = d.readOrderBy()
+			case "limit":
+				request.Limit, err = readOptionalUnsigned[uint32](d)
+			case "cursor":
+				request.Cursor, err = d.readString()
+			default:
+				err = d.readQueryOption(key, &options)
+			}
+			return err
+		})
+		request.Filter, request.Consistency = options.filter, options.consistency
+		request.AllowPartial, request.WithEmbedding = options.allowPartial, options.withEmbedding
+		return err
+	})
+}
+
+func (d *decoder) readOrderBy() (*lagboundv1.OrderBy, error) {
+	order := &lagboundv1.OrderBy{}
+	return order, d.readOptions(orderKeys, func(key string) (err error) {
+		if key == "field" {
+			order.Field, err = d.readString()
+		} else {
+			order.Descending, err = d.readBool()
+		}
+		return err
+	})
+}
+
+// DecodeCountRequest decodes the body of a count, on which with_embedding has no effect.
+func DecodeCountRequest(input Input) (*lagboundv1.CountRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.CountRequest) error {
+		var options queryOptions
+		err := d.readOptions(countKeys, func(key string) error { return d.readQueryOption(key, &options) })
+		request.Filter, request.Consistency, request.AllowPartial = options.filter, options.consistency, options.allowPartial
+		return err
+	})
+}
+
+// DecodeSearchRequest decodes the body of a vector search.
+func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.SearchRequest) error {
+		var options queryOptions
+		err := d.readOptions(searchKeys, func(key string) (err error) {
+			switch key {
+			case "embedding":
+				request.Embedding, err = d.readEmbedding()
+			case "like_id":
+				request.LikeId, err = d.readString()
+			case "k":
+				request.K, err = readOptionalUnsigned[uint32](d)
+			case "ef":
+				request.Ef, err = readOptionalUnsigned[uint32](d)
+			case "exact":
+				request.Exact, err = d.readBool()
+			default:
+				err = d.readQueryOption(key, &options)
+			}
+			return err
+		})
+		request.Filter, request.Consistency = options.filter, options.consistency
+		request.AllowPartial, request.WithEmbedding = options.allowPartial, options.withEmbedding
+		return err
+	})
+}

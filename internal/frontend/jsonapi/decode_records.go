@@ -1,0 +1,250 @@
+package jsonapi
+
+import (
+	"cmp"
+	"maps"
+	"strconv"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+const (
+	putKind   = lagboundv1.OperationKind_OPERATION_KIND_PUT
+	patchKind = lagboundv1.OperationKind_OPERATION_KIND_PATCH
+)
+
+var (
+	putKeys       = []string{"fields", "embedding", "payload", "if_version"}
+	patchKeys     = []string{"fields", "embedding", "payload", "if_version", "upsert", "replace_fields"}
+	operationKeys = []string{"op", "id", "fields", "embedding", "payload", "if_version", "upsert", "replace_fields"}
+	recordKeys    = []string{"id", "version", "fields", "embedding", "payload", "distance"}
+
+	operationKinds = map[string]lagboundv1.OperationKind{
+		"put": putKind, "patch": patchKind, "delete": lagboundv1.OperationKind_OPERATION_KIND_DELETE,
+	}
+)
+
+// readRecord is the inverse of AppendRecord. Every key is optional.
+func (d *decoder) readRecord(result *lagboundv1.Record) error {
+	change := change{Operation: &lagboundv1.Operation{Op: putKind}}
+	err := d.readOptions(recordKeys, func(key string) (err error) {
+		switch key {
+		case "version":
+			result.Version, err = readUnsigned[uint64](d)
+		case "distance":
+			result.Distance, err = d.readDistance()
+		default:
+			err = d.readChangeValue(key, &change)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = change.resolveNulls()
+	result.Id, result.Fields, result.Embedding, result.Payload = change.Id, change.Fields, change.Embedding, change.Payload
+	return err
+}
+
+func (d *decoder) readDistance() (*float32, error) {
+	text, err := d.readRaw('0', "a number")
+	if err != nil {
+		return nil, err
+	}
+	distance, err := strconv.ParseFloat(string(text), 32)
+	if err != nil {
+		return nil, d.newError(" is %s, outside the float32 range", truncateText(text))
+	}
+	return new(float32(distance)), nil
+}
+
+// DecodePutRequest decodes the body of a put. The caller sets the id and the
+// idempotency key.
+func DecodePutRequest(input Input) (*lagboundv1.PutRequest, error) {
+	input.isRequired = true // A forgotten body must not erase the record's contents.
+	operation, err := decodeChange(input, putKind, putKeys)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.PutRequest{
+		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
+	}, nil
+}
+
+// DecodePatchRequest decodes the body of a patch, in which null clears a value.
+// The caller sets the id and the idempotency key.
+func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
+	operation, err := decodeChange(input, patchKind, patchKeys)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.PatchRequest{
+		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
+		ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload,
+		Upsert: operation.Upsert, ReplaceFields: operation.ReplaceFields,
+	}, nil
+}
+
+// change is an operation whose nulls are unresolved, since "op" may come last.
+type change struct {
+	*lagboundv1.Operation
+	hasNullFields bool
+}
+
+func decodeChange(input Input, kind lagboundv1.OperationKind, keys []string) (*lagboundv1.Operation, error) {
+	return decode(input, func(d *decoder, operation *lagboundv1.Operation) error {
+		operation.Op = kind
+		change := change{Operation: operation}
+		if err := d.readObject(keys, func(key string) error { return d.readChangeValue(key, &change) }); err != nil {
+			return err
+		}
+		return change.resolveNulls()
+	})
+}
+
+func (d *decoder) readChangeValue(key string, change *change) error {
+	isNull, err := d.skipNull()
+	switch {
+	case isNull:
+		change.ClearEmbedding = change.ClearEmbedding || key == "embedding"
+		change.ClearPayload = change.ClearPayload || key == "payload"
+		change.hasNullFields = change.hasNullFields || key == "fields"
+	case key == "op":
+		change.Op, err = readEnum(d, operationKinds, "put, patch or delete")
+	case key == "id":
+		change.Id, err = d.readString()
+	case key == "fields":
+		change.Fields, err = readFieldMap(d, (*decoder).readNullableValue)
+	case key == "embedding":
+		change.Embedding, err = d.readEmbedding()
+	case key == "payload":
+		change.Payload, err = d.readPayload()
+	case key == "upsert":
+		change.Upsert, err = d.readBool()
+	case key == "replace_fields":
+		change.ReplaceFields, err = d.readBool()
+	case key == "if_version":
+		change.IfVersion, err = readOptionalUnsigned[uint64](d)
+	}
+	return err
+}
+
+func readEnum[T any](d *decoder, values map[string]T, expected string) (value T, err error) {
+	text, err := d.readText()
+	if err != nil {
+		return value, err
+	}
+	value, exists := values[string(text)]
+	if !exists {
+		return value, d.newError(" is %q, expected %s", truncateText(text), expected)
+	}
+	return value, nil
+}
+
+func (d *decoder) readNullableValue() (*lagboundv1.Value, error) {
+	isNull, err := d.skipNull()
+	switch {
+	case err != nil:
+		return nil, err
+	case isNull:
+		return &lagboundv1.Value{}, d.charge(valueHeapBytes)
+	default:
+		return d.readValue()
+	}
+}
+
+// resolveNulls makes null mean "absent" in every operation but a patch.
+func (c *change) resolveNulls() error {
+	if c.Op != patchKind {
+		c.ClearEmbedding, c.ClearPayload = false, false
+		maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })
+	} else if c.hasNullFields {
+		return apierror.New(apierror.InvalidArgument, "fields is null in a patch, expected an object that sets each field to clear to null")
+	}
+	return nil
+}
+
+// OperationErrors maps the index of each invalid operation of a write to its error.
+type OperationErrors map[int]*apierror.Error
+
+// Apply puts the errors into response, in place of the service's less specific ones.
+func (e OperationErrors) Apply(response *lagboundv1.WriteResponse) {
+	for index, result := range response.GetResults() {
+		if err := e[index]; err != nil {
+			result.Error = err.ToProto()
+		}
+	}
+}
+
+// DecodeWriteRequest decodes a batch. An operation that is well-formed JSON but
+// invalid keeps only its id, so the service refuses it and the later operations
+// on that id. Its error is in the returned OperationErrors.
+func DecodeWriteRequest(input Input) (*lagboundv1.WriteRequest, OperationErrors, error) {
+	operationErrors := OperationErrors{}
+	request, err := decode(input, func(d *decoder, request *lagboundv1.WriteRequest) error {
+		return d.readObject([]string{"operations", "elastic"}, func(key string) (err error) {
+			if key == "elastic" {
+				request.Elastic, err = d.readBool()
+				return err
+			}
+			return d.readArray(record.MaxBatchSize, func() error {
+				operation, err := d.readOperation(len(request.Operations))
+				if err != nil {
+					operationErrors[len(request.Operations)] = apierror.From(err, apierror.InvalidArgument)
+					operation = &lagboundv1.Operation{Id: operation.Id}
+				}
+				request.Operations = append(request.Operations, operation)
+				return d.fatalError
+			})
+		})
+	})
+	return request, operationErrors, err
+}
+
+// readOperation reads to the end of an operation even if it is invalid, since
+// the id may follow the invalid member. It returns the first error.
+func (d *decoder) readOperation(index int) (*lagboundv1.Operation, error) {
+	change := change{Operation: &lagboundv1.Operation{}}
+	if err := d.charge(operationHeapBytes); err != nil {
+		return change.Operation, err
+	}
+	depth := d.tokens.StackDepth()
+	var seen uint
+	var firstError error
+	err := d.readContainer('{', func() error {
+		if firstError != nil {
+			return d.readOnlyID(&change)
+		}
+		key, err := d.readKey(operationKeys, &seen)
+		if err == nil {
+			firstError = d.readChangeValue(key, &change)
+			return d.skipTo(depth + 1)
+		}
+		firstError = err
+		return d.skipValue()
+	})
+	switch {
+	case d.skipTo(depth) != nil || err != nil:
+		return change.Operation, cmp.Or(d.fatalError, err)
+	case firstError != nil:
+		return change.Operation, firstError
+	case change.Op == lagboundv1.OperationKind_OPERATION_KIND_UNSPECIFIED:
+		return change.Operation, apierror.New(apierror.InvalidArgument, "operations[%d].op is missing, expected put, patch or delete", index)
+	}
+	return change.Operation, change.resolveNulls()
+}
+
+// readOnlyID skips one member of an invalid operation, unless it is the first id.
+func (d *decoder) readOnlyID(change *change) error {
+	key, err := d.readText()
+	if err != nil {
+		return err
+	}
+	if string(key) == "id" && change.Id == "" && d.tokens.PeekKind() == '"' {
+		change.Id, err = d.readString()
+		return err
+	}
+	return d.skipValue()
+}

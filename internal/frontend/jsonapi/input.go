@@ -1,0 +1,118 @@
+// Package jsonapi converts between the public JSON form and the protocol
+// buffer messages. It checks syntax, types and element counts; checks that need
+// the schema belong to the service. Every decoding error is an *apierror.Error.
+package jsonapi
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+const (
+	// maxValueBytes bounds the text of one string, number, embedding or payload,
+	// which the tokenizer buffers whole. No valid value comes near it.
+	maxValueBytes = 1 << 20
+	// maxPooledValueBytes bounds the buffer that a pooled decoder keeps.
+	maxPooledValueBytes = 16 << 10
+	// The tokenizer's buffer and its predecessor take up to this multiple of a value.
+	bufferGrowthFactor = 3
+	// A run of whitespace longer than this cannot be inside a valid string.
+	maxWhitespaceRunBytes = 2 * record.MaxPayloadBytes
+
+	byteOrderMark = "\xef\xbb\xbf"
+	whitespace    = " \t\r\n"
+)
+
+// Input is one JSON document. It is decoded as it is read, so its text is never
+// in memory whole.
+type Input struct {
+	Reader io.Reader
+	// Charge, if not nil, receives the heap size of each part of the decoded
+	// message. An error from it ends the decoding.
+	Charge func(size int64) error
+	// isRequired makes an empty document an error.
+	isRequired bool
+}
+
+// NewInput returns an Input that reads data.
+func NewInput(data []byte) Input { return Input{Reader: bytes.NewReader(data)} }
+
+// EstimateCharge returns about what Charge receives in total for a document of
+// length bytes: the message, and the tokenizer's buffer for one payload.
+func EstimateCharge(length int64) int64 {
+	return length + bufferGrowthFactor*max(0, min(length, record.MaxPayloadBytes)-maxPooledValueBytes)
+}
+
+// source feeds the tokenizer. It drops a byte order mark and bounds the
+// tokenizer's buffer.
+type source struct {
+	decoder *decoder
+	reader  io.Reader
+	// prefix holds the bytes that were read to look for a byte order mark.
+	prefix        []byte
+	prefixStorage [len(byteOrderMark)]byte
+	// err is the first error from reader.
+	err                error
+	deliveredBytes     int64
+	peakBufferedBytes  int64
+	whitespaceRunBytes int
+}
+
+func (s *source) reset(decoder *decoder, reader io.Reader) {
+	*s = source{decoder: decoder, reader: reader, peakBufferedBytes: maxPooledValueBytes}
+	length := 0
+	for length < len(s.prefixStorage) && s.err == nil {
+		var count int
+		count, s.err = reader.Read(s.prefixStorage[length:])
+		length += count
+	}
+	if string(s.prefixStorage[:length]) != byteOrderMark {
+		s.prefix = s.prefixStorage[:length]
+	}
+}
+
+func (s *source) Read(buffer []byte) (int, error) {
+	if err := s.chargeBuffer(); err != nil {
+		return 0, err
+	}
+	count := copy(buffer, s.prefix)
+	s.prefix = s.prefix[count:]
+	for count == 0 && s.err == nil {
+		count, s.err = s.reader.Read(buffer)
+		switch {
+		case len(bytes.TrimLeft(buffer[:count], whitespace)) > 0:
+			s.whitespaceRunBytes = 0
+		case s.whitespaceRunBytes > maxWhitespaceRunBytes:
+			count = 0
+		default:
+			s.whitespaceRunBytes += count
+		}
+	}
+	s.deliveredBytes += int64(count)
+	if count > 0 {
+		return count, nil
+	}
+	if !errors.Is(s.err, io.EOF) {
+		return 0, s.decoder.abort(s.err)
+	}
+	return 0, io.EOF
+}
+
+// chargeBuffer accounts for the tokenizer's buffer, which grows by doubling.
+func (s *source) chargeBuffer() error {
+	bufferedBytes := s.deliveredBytes - s.decoder.tokens.InputOffset()
+	if bufferedBytes <= s.peakBufferedBytes {
+		return nil
+	}
+	growth := bufferedBytes - s.peakBufferedBytes
+	s.peakBufferedBytes = bufferedBytes
+	if bufferedBytes > maxValueBytes {
+		return s.decoder.abort(apierror.NewTooLarge("the JSON value after byte offset %d is longer than the limit of %d bytes",
+			s.decoder.tokens.InputOffset(), maxValueBytes))
+	}
+	return s.decoder.charge(bufferGrowthFactor * int(growth))
+}

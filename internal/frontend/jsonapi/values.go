@@ -1,0 +1,192 @@
+package jsonapi
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// Heap sizes of decoded parts, rounded up, without the bytes of their strings.
+const (
+	stringHeapBytes    = 48
+	valueHeapBytes     = 96
+	mapHeapBytes       = 272
+	mapEntryHeapBytes  = 64
+	operationHeapBytes = 160
+)
+
+const maxInternedNameCount = 2 * record.MaxFieldCount
+
+func (d *decoder) readString() (string, error) {
+	text, err := d.readText()
+	if err != nil {
+		return "", err
+	}
+	return string(text), d.charge(stringHeapBytes + len(text))
+}
+
+func (d *decoder) readBool() (bool, error) {
+	kind := d.tokens.PeekKind()
+	if kind != 't' && kind != 'f' {
+		return false, d.rejectValue("true or false")
+	}
+	return kind == 't', d.skipToken()
+}
+
+func (d *decoder) readInt64() (int64, error) {
+	text, err := d.readRaw('0', "an integer")
+	if err != nil {
+		return 0, err
+	}
+	if bytes.ContainsAny(text, ".eE") {
+		return 0, d.newError(" is %s, expected an int64: an integer without a fraction or an exponent", truncateText(text))
+	}
+	value, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		return 0, d.newError(" is %s, outside the int64 range of %d to %d", truncateText(text), int64(math.MinInt64), int64(math.MaxInt64))
+	}
+	return value, nil
+}
+
+func readUnsigned[T uint32 | uint64](d *decoder) (T, error) {
+	text, err := d.readRaw('0', "an integer")
+	if err != nil {
+		return 0, err
+	}
+	value, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil || value > uint64(^T(0)) {
+		return 0, d.newError(" is %s, expected an integer that is not negative and at most %d", truncateText(text), ^T(0))
+	}
+	return T(value), nil
+}
+
+func readOptionalUnsigned[T uint32 | uint64](d *decoder) (*T, error) {
+	value, err := readUnsigned[T](d)
+	return &value, err
+}
+
+// readValue reads a keyword or an int64.
+func (d *decoder) readValue() (*lagboundv1.Value, error) {
+	if err := d.charge(valueHeapBytes); err != nil {
+		return nil, err
+	}
+	switch d.tokens.PeekKind() {
+	case '"':
+		keyword, err := d.readString()
+		return &lagboundv1.Value{Kind: &lagboundv1.Value_Keyword{Keyword: keyword}}, err
+	case '0':
+		number, err := d.readInt64()
+		return &lagboundv1.Value{Kind: &lagboundv1.Value_Int64{Int64: number}}, err
+	default:
+		return nil, d.rejectValue("a string or an integer")
+	}
+}
+
+// readFieldMap reads an object whose keys are field names.
+func readFieldMap[V any](d *decoder, readValue func(*decoder) (V, error)) (map[string]V, error) {
+	entries := map[string]V{}
+	if err := d.charge(mapHeapBytes); err != nil {
+		return nil, err
+	}
+	return entries, d.readContainer('{', func() error {
+		name, err := d.readFieldName()
+		if err != nil {
+			return err
+		}
+		if _, exists := entries[name]; exists {
+			return d.newError(" is a duplicate key")
+		}
+		if len(entries) == record.MaxFieldCount {
+			return d.newError(" exceeds the limit of %d fields", record.MaxFieldCount)
+		}
+		entries[name], err = readValue(d)
+		return err
+	})
+}
+
+func (d *decoder) readFieldName() (string, error) {
+	text, err := d.readText()
+	if err != nil {
+		return "", err
+	}
+	if name, exists := d.names[string(text)]; exists {
+		return name, d.charge(mapEntryHeapBytes)
+	}
+	name := string(text)
+	if len(name) <= maxQuotedBytes {
+		if len(d.names) == maxInternedNameCount {
+			clear(d.names)
+		}
+		d.names[name] = name
+	}
+	return name, d.charge(mapEntryHeapBytes + len(name))
+}
+
+// readEmbedding lets the tokenizer validate the whole array, then splits its
+// text, which is faster than reading a token for each number.
+func (d *decoder) readEmbedding() ([]float32, error) {
+	text, err := d.readRaw('[', "an array of numbers")
+	if err != nil {
+		return nil, err
+	}
+	text = bytes.TrimLeft(text[1:], whitespace)
+	if text[0] == ']' {
+		return nil, d.newError(" is an empty array, expected 1 to %d numbers", record.MaxDimensions)
+	}
+	d.floats = d.floats[:0]
+	for len(text) > 0 {
+		if len(d.floats) == record.MaxDimensions {
+			return nil, d.newError(" has more than the limit of %d dimensions", record.MaxDimensions)
+		}
+		if text[0] == ' ' {
+			text = text[1:]
+		}
+		value, length := parseDecimal(text)
+		if length == 0 {
+			if value, length, err = d.parseElement(text); err != nil {
+				return nil, err
+			}
+		}
+		d.floats = append(d.floats, value)
+		text = text[length+1:]
+	}
+	return slices.Clone(d.floats), d.charge(4 * len(d.floats))
+}
+
+// parseElement parses the next element of an embedding in any form. It also
+// returns the offset of the comma or bracket that ends the element.
+func (d *decoder) parseElement(text []byte) (float32, int, error) {
+	end := bytes.IndexByte(text, ',')
+	if end < 0 {
+		end = len(text) - 1
+	}
+	number := bytes.TrimSpace(text[:end])
+	value, err := strconv.ParseFloat(string(number), 32)
+	if errors.Is(err, strconv.ErrRange) {
+		return 0, 0, d.newError("[%d] is %s, outside the float32 range of ±%g", len(d.floats), truncateText(number), float32(math.MaxFloat32))
+	} else if err != nil {
+		return 0, 0, d.newError("[%d] is %s, expected a number", len(d.floats), truncateText(number))
+	}
+	return float32(value), end, nil
+}
+
+// readPayload returns the text of the next value unchanged.
+func (d *decoder) readPayload() (string, error) {
+	text, err := d.tokens.ReadValue()
+	if err != nil {
+		return "", d.abort(err)
+	}
+	if len(text) > record.MaxPayloadBytes {
+		return "", apierror.NewTooLarge("%s is %d bytes, above the limit of %d", formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)
+	}
+	if depth := record.MeasureJSONDepth(text); depth > record.MaxJSONDepth {
+		return "", d.newError(" has nesting depth %d, above the limit of %d", depth, record.MaxJSONDepth)
+	}
+	return string(text), d.charge(len(text))
+}

@@ -1,0 +1,120 @@
+package metrics
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+// NodeState is what a node knows without asking another.
+type NodeState struct {
+	Report  *peerpb.NodeReport
+	IsReady bool
+	// LagBound and ReplicaCount are zero until the node is in a cluster.
+	LagBound     time.Duration
+	ReplicaCount int
+	// RunningPurges maps each purge's ID to its deleted count.
+	RunningPurges map[uint64]uint64
+	// LastDivergenceTime is in Unix seconds, or 0.
+	LastDivergenceTime int64
+}
+
+// ObserveNode exports the result of getState at each scrape.
+func (m *Metrics) ObserveNode(getState func() (NodeState, error)) {
+	m.registry.MustRegister(nodeCollector{getState})
+}
+
+// nodeCollector describes nothing in advance, since its series come and go.
+type nodeCollector struct{ getState func() (NodeState, error) }
+
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
+	state, err := c.getState()
+	if err != nil {
+		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	e := emitter{output: output}
+	e.emitNode(state)
+	for _, replica := range state.Report.GetReplicas() {
+		e.withLabel("shard", strconv.FormatUint(replica.GetShard().GetId(), 10)).emitReplica(replica, state.Report.GetNode())
+	}
+	for reason, count := range state.Report.GetRefusalCounts() {
+		e.withLabel("reason", reason).emit(prometheus.CounterValue, "write_refusals_total", "Writes that this node, as a shard leader, refused with OVERLOADED.", float64(count))
+	}
+	for id, deletedCount := range state.RunningPurges {
+		e.withLabel("purge_id", strconv.FormatUint(id, 10)).emitGauge("purge_deleted_records", "Records that a running purge has deleted in the whole cluster.", float64(deletedCount))
+	}
+}
+
+type emitter struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (e emitter) withLabel(name, value string) emitter {
+	return emitter{e.output, prometheus.Labels{name: value}}
+}
+
+func (e emitter) emit(valueType prometheus.ValueType, name, help string, value float64) {
+	e.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(namePrefix+name, help, nil, e.labels), valueType, value)
+}
+
+func (e emitter) emitGauge(name, help string, value float64) {
+	e.emit(prometheus.GaugeValue, name, help, value)
+}
+
+func (e emitter) emitFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	e.emitGauge(name, help, value)
+}
+
+func (e emitter) emitNode(state NodeState) {
+	report := state.Report
+	var recordCount uint64
+	for _, replica := range report.GetReplicas() {
+		recordCount += replica.GetRecordCount()
+	}
+	e.emitFlag("ready", "1 while /readyz succeeds.", state.IsReady)
+	e.emitGauge("memory_bytes", "Resident memory.", float64(report.GetMemoryBytes()))
+	e.emitGauge("memory_peak_bytes", "The highest resident memory since the process started.", float64(report.GetPeakMemoryBytes()))
+	e.emitGauge("memory_limit_bytes", "The value of --memory-limit.", float64(report.GetMemoryLimitBytes()))
+	e.emitGauge("disk_bytes", "Size of the base store, the Raft log and the index checkpoint.", float64(report.GetDiskBytes()))
+	e.emitFlag("disk_full", "1 while too little disk is left for anything but deletes.", report.GetDiskFull())
+	e.emitFlag("keywords_full", "1 while too little index memory is left for new keyword values.", report.GetKeywordsFull())
+	e.emitGauge("records", "Records in the node's replicas.", float64(recordCount))
+	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.GetRecordCapacity()))
+	e.emitGauge("tombstones", "Deleted graph slots that are not yet reclaimed.", float64(report.GetTombstoneCount()))
+	e.emitGauge("fenced_replicas", "Replicas that stopped because a leader contradicted their committed log.", float64(len(report.GetFencedGroups())))
+	e.emitGauge("last_divergence_timestamp_seconds", "When a replica on this node last differed from its majority, or 0.", float64(state.LastDivergenceTime))
+	if state.LagBound > 0 {
+		e.emitGauge("index_lag_bound_seconds", "The cluster's lag bound.", state.LagBound.Seconds())
+		e.emitGauge("replication_factor", "Replicas that each shard should have.", float64(state.ReplicaCount))
+		e.emitGauge("running_purges", "Purges that are running in the cluster.", float64(len(state.RunningPurges)))
+	}
+}
+
+func (e emitter) emitReplica(replica *peerpb.ReplicaReport, node uint64) {
+	shard, voterCount := replica.GetShard(), 0
+	for _, member := range shard.GetMembers() {
+		if !member.GetLearner() {
+			voterCount++
+		}
+	}
+	e.emitGauge("replica_records", "Records in the replica.", float64(replica.GetRecordCount()))
+	e.emitGauge("replica_index_lag_seconds", "Age of the oldest change that is not yet indexed.", float64(replica.GetIndexLagMs())/1000)
+	e.emitFlag("replica_serving", "1 while the replica answers index queries, and 0 while it recovers.", replica.GetServing())
+	e.emitFlag("replica_diverged", "1 while the replica differs from the majority of its shard.", replica.GetDiverged())
+	e.emitFlag("replica_disputed", "1 while the replica differs from another, and no majority agrees.", replica.GetDisputed())
+	e.emitFlag("replica_is_leader", "1 while the replica leads its shard.", shard.GetLeader() == node)
+	e.emitFlag("replica_has_leader", "1 while the replica knows its shard's leader.", shard.GetLeader() != 0)
+	e.emitGauge("replica_term", "The replica's Raft term, which rises with each election.", float64(shard.GetTerm()))
+	e.emitGauge("replica_voters", "Voting members of the replica's shard.", float64(voterCount))
+}

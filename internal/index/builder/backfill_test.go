@@ -1,0 +1,86 @@
+package builder_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+)
+
+const allFields = record.FieldSet(3)
+
+// setDroppedFields returns once the index has the new schema.
+func (n *testNode) setDroppedFields(dropped record.FieldSet) {
+	schema := *machinetest.Schema
+	schema.Dropped, schema.Version = dropped, n.builder.GetFieldStatus().SchemaVersion+1
+	n.builder.SetSchema(&schema)
+	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().SchemaVersion == schema.Version }, waitTimeout, time.Millisecond)
+}
+
+func (n *testNode) waitUntilFieldsComplete() {
+	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().Complete == allFields }, waitTimeout, time.Millisecond)
+}
+
+func TestBackfillKeepsServingAndResumesFromACheckpoint(t *testing.T) {
+	fs, entries := vfs.NewMem(), machinetest.GenerateLog(t, 7, 1500, 12_000)
+	node := startNode(t, fs)
+	node.waitUntilIndexed()
+	node.setDroppedFields(allFields)
+	node.apply(entries[:1400])
+	node.requireConsistent()
+	require.Greater(t, node.builder.GetIndexStats().RowCount, 2048)
+
+	// A checkpoint starts between two slices of the backfill, and the store changes.
+	epoch, saved := node.feeds[0].GetProgress().Epoch, make(chan error, 1)
+	var sliceCount atomic.Int64
+	removeHook := failpoint.SetHook(func(name string) {
+		if name == "builder/after-backfill" && sliceCount.Add(1) == 1 {
+			go func() { saved <- node.builder.SaveCheckpoint(t.Context()) }()
+			read := func(*index.Index) error { return nil }
+			require.ErrorIs(t, node.builder.ReadIndex(1, read), builder.ErrFieldIncomplete)
+			require.NoError(t, node.builder.ReadIndex(0, read))
+			node.apply(entries[1400:1450])
+		}
+		if name == "builder/after-backfill" {
+			// A mutex hands over to a waiter that has waited for a millisecond.
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+	node.setDroppedFields(0)
+	require.NoError(t, <-saved)
+	node.waitUntilFieldsComplete()
+	removeHook()
+	node.requireConsistent()
+	require.Equal(t, epoch, node.feeds[0].GetProgress().Epoch)
+	node.close()
+
+	node = startNode(t, fs)
+	defer node.close()
+	node.apply(entries[1450:])
+	node.waitUntilFieldsComplete()
+	node.requireConsistent()
+}
+
+func TestReadIsVoidIfItsFieldIsDroppedAndAddedMeanwhile(t *testing.T) {
+	node := startNode(t, vfs.NewMem())
+	defer node.close()
+	node.apply(machinetest.GenerateLog(t, 8, 20, 100))
+	node.waitUntilIndexed()
+	replaceField := func(*index.Index) error {
+		node.setDroppedFields(1)
+		node.setDroppedFields(0)
+		node.waitUntilFieldsComplete()
+		return nil
+	}
+	require.ErrorIs(t, node.builder.ReadIndex(1, replaceField), builder.ErrFieldIncomplete)
+	require.NoError(t, node.builder.ReadIndex(2, replaceField))
+	node.requireConsistent()
+}

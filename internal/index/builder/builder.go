@@ -1,0 +1,182 @@
+// Package builder keeps a node's index up to date with the change logs of all
+// its replicas. It also reclaims tombstones, writes checkpoints, rebuilds from
+// the base store, and verifies the index against it.
+//
+// The index has one writer at a time, which works in bounded turns and
+// parallelizes inside them. The change log on disk is the only queue.
+package builder
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	// A run that fails within stableRunDuration of its start may have been failed
+	// by its checkpoint, so the next run rebuilds from the base store.
+	stableRunDuration = time.Minute
+	restartDelay      = 200 * time.Millisecond
+)
+
+// ErrNotLoaded reports that the index is being loaded or replaced.
+var ErrNotLoaded = errors.New("the index is being loaded")
+
+// Config configures New.
+type Config struct {
+	FS             vfs.FS
+	CheckpointPath string
+	Store          *store.Store
+	Index          index.Config
+	Logger         *slog.Logger
+	Retention      Retention
+	// CatchUpWorkers, if higher, replaces Index.Workers until the replicas are ready
+	// and IsCaughtUp, unless it is nil, reports true.
+	CatchUpWorkers int
+	IsCaughtUp     func() bool
+	// Preload, if not nil, is from StartPreload with the same file and Index.
+	Preload *Preload
+	// CheckpointInterval overrides the default of 10 s.
+	CheckpointInterval time.Duration
+}
+
+// Builder is safe for concurrent use.
+type Builder struct {
+	config Config
+	meter  admission.Meter
+	// schema names the fields to index.
+	schema atomic.Pointer[record.Schema]
+	// run is nil while no index is loaded.
+	run atomic.Pointer[run]
+	// history is guarded by the truncation mutex of the current run.
+	history logHistory
+	// preload is nil once a run has taken it.
+	preload *Preload
+	// wake signals new work, and urgent a reader that waits for it.
+	wake, urgent chan struct{}
+
+	cancel  context.CancelFunc
+	stopped sync.WaitGroup
+
+	// mutex guards the fields below, and those of every Feed.
+	mutex sync.Mutex
+	feeds []*Feed
+	// orphans are ranges that may hold rows of removed replicas.
+	orphans []*reconciliation
+	// resetCount rises whenever a watermark stops being valid.
+	resetCount uint64
+}
+
+// New returns a builder. Attach the stored replicas, then call Start.
+func New(config Config) *Builder {
+	if config.CheckpointInterval == 0 {
+		config.CheckpointInterval = 10 * time.Second
+	}
+	history := logHistory{retention: config.Retention}
+	b := &Builder{config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
+	b.schema.Store(config.Index.Schema)
+	return b
+}
+
+// Start loads the checkpoint and consumes the change logs, in the background.
+func (b *Builder) Start() {
+	var ctx context.Context
+	ctx, b.cancel = context.WithCancel(context.Background())
+	b.stopped.Go(func() { b.supervise(ctx) })
+}
+
+// Close stops the builder and frees the index.
+func (b *Builder) Close() {
+	b.cancel()
+	b.stopped.Wait()
+}
+
+// supervise replaces the index after every failure. The base store is intact,
+// so a failure costs only time.
+func (b *Builder) supervise(ctx context.Context) {
+	useCheckpoint, wasExhausted := true, false
+	for isFirstRun := true; ; isFirstRun = false {
+		start := time.Now()
+		err := b.runUntilFailure(ctx, useCheckpoint)
+		if ctx.Err() != nil {
+			return
+		}
+		// The replay after a checkpoint may exhaust the memory in every run, however long it takes.
+		isExhausted := errors.Is(err, memory.ErrExhausted)
+		useCheckpoint = (isFirstRun || time.Since(start) >= stableRunDuration) && (!isExhausted || !wasExhausted)
+		wasExhausted = isExhausted
+		b.config.Logger.Error("the index builder failed, and replaces its index", "error", err, "use_checkpoint", useCheckpoint)
+		if !concurrent.Sleep(ctx, restartDelay) {
+			return
+		}
+	}
+}
+
+func (b *Builder) notify() { concurrent.Signal(b.wake) }
+
+// GetIndex returns the index for reading, or ErrNotLoaded. What it holds for a
+// range is defined only while that range's Feed is ready.
+func (b *Builder) GetIndex() (*index.Index, error) {
+	if current := b.run.Load(); current != nil {
+		return current.index, nil
+	}
+	return nil, ErrNotLoaded
+}
+
+// GetIndexStats returns the index's statistics, which are zero until it is loaded.
+func (b *Builder) GetIndexStats() index.Stats {
+	if current := b.run.Load(); current != nil {
+		return current.index.GetStats()
+	}
+	return index.Stats{}
+}
+
+// GetDrainRate returns the admission weight per second that the builder can index.
+func (b *Builder) GetDrainRate() float64 { return b.meter.GetRate() }
+
+// SaveCheckpoint writes a checkpoint now, so that the next start replays little.
+func (b *Builder) SaveCheckpoint(ctx context.Context) error {
+	return b.withRun(ctx, func(ctx context.Context, current *run) error { return current.saveCheckpoint(ctx) })
+}
+
+func (b *Builder) listFeeds() []*Feed {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.feeds)
+}
+
+// assignWatermarks starts every feed from the checkpoint's watermark for its
+// range, or from the base store if there is none.
+func (b *Builder) assignWatermarks(watermarks []watermark) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var owned []record.Range
+	for _, feed := range b.feeds {
+		state := feed.state
+		owned = append(owned, state.Range)
+		feed.resetLocked()
+		for _, candidate := range watermarks {
+			if candidate.Range.Covers(state.Range) && candidate.Sequence <= state.Sequence {
+				feed.reconciliation, feed.readyAt, feed.isIndexFull = nil, state.Sequence, false
+				feed.advanceLocked(candidate.Sequence)
+			}
+		}
+	}
+	b.orphans = nil
+	for _, unowned := range record.Complement(owned) {
+		b.orphans = append(b.orphans, &reconciliation{keyRange: unowned})
+	}
+}

@@ -1,0 +1,166 @@
+package builder_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+)
+
+func TestFullIndexRecoversAfterDeletes(t *testing.T) {
+	const budgetBytes, keptCount, deletedCount = 4 << 20, 10_000, 16_000
+	for name, complete := range map[string]func(operation *record.Operation, number int){
+		"embeddings": func(operation *record.Operation, number int) {
+			operation.Embedding = operation.Embedding.AppendValues([]float32{100, float32(number % 50), float32(number / 50 % 50), float32(number / 2500), 0, 0, 0, 0})
+		},
+		// The memory that the deleted records free is of no use to the others.
+		"keywords of the deleted records": func(operation *record.Operation, number int) {
+			if number >= keptCount {
+				operation.Fields = operation.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+			} else {
+				operation.Embedding = operation.Embedding.AppendValues([]float32{100, float32(number % 100), float32(number / 100), 0, 0, 0, 0, 0})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs := vfs.NewMem()
+			node := startNode(t, fs)
+			var puts, deletes []record.Operation
+			for number := range keptCount + deletedCount {
+				puts = append(puts, machinetest.NewOperation(record.Put, fmt.Sprint(number)))
+				if complete(&puts[number], number); number >= keptCount {
+					deletes = append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+				}
+			}
+			node.applyInBatches(puts)
+			require.NoError(t, node.store.Flush())
+			node.close()
+
+			node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+			defer node.close()
+			require.Eventually(t, func() bool { return node.feeds[0].GetProgress().IndexFull }, waitTimeout, time.Millisecond)
+			require.False(t, node.feeds[0].GetProgress().Ready)
+			node.applyInBatches(deletes)
+			node.requireConsistent()
+			require.False(t, node.feeds[0].GetProgress().IndexFull)
+		})
+	}
+}
+
+func (n *testNode) applyInBatches(operations []record.Operation) {
+	for batch := range slices.Chunk(operations, record.MaxBatchSize) {
+		n.applyOperations(batch...)
+	}
+}
+
+// The replacement of a fragmented index loads the checkpoint, and has room for its replay.
+func TestFullIndexRecoversFromItsCheckpoint(t *testing.T) {
+	const budgetBytes, keywordCount, embeddingCount = 4 << 20, 6_000, 10_000
+	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, budgetBytes)
+	defer node.close()
+	var puts, deletes []record.Operation
+	for number := range keywordCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+		puts, deletes = append(puts, put), append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+	}
+	for _, operations := range [][]record.Operation{puts, deletes} {
+		node.applyInBatches(operations)
+		node.waitUntilIndexed()
+	}
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	fragmented, err := node.builder.GetIndex()
+	require.NoError(t, err)
+
+	puts = nil
+	for number := range embeddingCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Embedding = put.Embedding.AppendValues([]float32{100, float32(number % 100), float32(number / 100), 0, 0, 0, 0, 0})
+		puts = append(puts, put)
+	}
+	node.applyInBatches(puts)
+	node.requireConsistent()
+	replacement, err := node.builder.GetIndex()
+	require.NoError(t, err)
+	require.NotSame(t, fragmented, replacement)
+	require.False(t, node.feeds[0].GetProgress().IndexFull)
+}
+
+// The replay gives all memory to keywords, and no pass fails, because the kept records fit.
+func TestExhaustedIndexRegainsCapacityAfterDeletes(t *testing.T) {
+	const budgetBytes, keptCount, deletedCount = 4 << 20, 2_000, 24_000
+	fs := vfs.NewMem()
+	node := startNode(t, fs)
+	node.waitUntilIndexed()
+	var puts, deletes []record.Operation
+	for number := range keptCount + deletedCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+		put.Embedding = put.Embedding.AppendValues([]float32{100, float32(number % 50), 0, 0, 0, 0, 0, 0})
+		if puts = append(puts, put); number >= keptCount {
+			deletes = append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+		}
+	}
+	node.applyInBatches(puts[:keptCount])
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	node.applyInBatches(slices.Concat(puts[keptCount:], deletes))
+	require.NoError(t, node.store.Flush())
+	node.close()
+
+	node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	defer node.close()
+	require.Eventually(t, func() bool {
+		return node.feeds[0].GetProgress().Ready && node.builder.GetIndexStats().RecordCapacity > keptCount
+	}, waitTimeout, time.Millisecond)
+	node.requireConsistent()
+}
+
+// All replicas reach this state together, so a replacement would leave none to answer queries.
+func TestDeletesDoNotReplaceAServingIndex(t *testing.T) {
+	t.Run("filled while serving", func(t *testing.T) { checkServingIndexIsKept(t, false) })
+	t.Run("filled by a catch-up", func(t *testing.T) { checkServingIndexIsKept(t, true) })
+}
+
+func checkServingIndexIsKept(t *testing.T, restarts bool) {
+	const budgetBytes, keywordCount = 4 << 20, 1_000
+	fs := vfs.NewMem()
+	node := startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	defer func() { node.close() }()
+	node.waitUntilIndexed()
+	var puts, deletes []record.Operation
+	for number := range node.builder.GetIndexStats().RecordCapacity + keywordCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		if number < keywordCount {
+			put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+			deletes = append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+		}
+		puts = append(puts, put)
+	}
+	node.applyInBatches(puts)
+	if restarts {
+		require.NoError(t, node.store.Flush())
+		node.close()
+		node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	}
+	node.waitUntilIndexed()
+	epoch := node.feeds[0].GetProgress().Epoch
+	// The repeated puts make the builder finish a turn before and after the deletes.
+	for _, operations := range [][]record.Operation{puts[len(puts)-1:], deletes, puts[len(puts)-1:]} {
+		node.applyInBatches(operations)
+		node.waitUntilIndexed()
+	}
+	require.Equal(t, epoch, node.feeds[0].GetProgress().Epoch)
+	stats := node.builder.GetIndexStats()
+	require.GreaterOrEqual(t, stats.RowCount, stats.RecordCapacity)
+	require.Equal(t, stats.FreeKeywordBytes, stats.KeywordBytesAvailable)
+	require.Greater(t, stats.FreeKeywordBytes, int64(budgetBytes/64))
+}

@@ -1,0 +1,101 @@
+package builder_test
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	checkpointPath = "/store/checkpoint"
+	waitTimeout    = time.Minute
+)
+
+// testNode is a store, a state machine for shard 1 and a builder.
+type testNode struct {
+	t       *testing.T
+	store   *store.Store
+	builder *builder.Builder
+	machine *statemachine.Machine
+	state   *store.ShardState
+	// feeds[0] belongs to shard 1, and the others to shards split from it.
+	feeds []*builder.Feed
+}
+
+func startNode(t *testing.T, fs vfs.FS) *testNode {
+	return startNodeWithRetention(t, fs, builder.Retention{})
+}
+
+func startNodeWithRetention(t *testing.T, fs vfs.FS, retention builder.Retention) *testNode {
+	return startNodeWithBudget(t, fs, retention, 64<<20)
+}
+
+func startNodeWithBudget(t *testing.T, fs vfs.FS, retention builder.Retention, budgetBytes int64) *testNode {
+	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
+	n.state = machinetest.LoadState(t, n.store)
+	n.builder = builder.New(builder.Config{
+		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: slog.New(slog.DiscardHandler), CheckpointInterval: time.Hour,
+		Retention: retention,
+		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: 2},
+	})
+	n.feeds = []*builder.Feed{n.builder.Attach(n.state)}
+	n.machine = machinetest.NewMachine(n.store, n.state, func(commit statemachine.Commit) {
+		if n.state = commit.State; commit.Child != nil {
+			n.feeds = append(n.feeds, n.feeds[0].Split(commit.State, commit.Child))
+		} else {
+			n.feeds[0].Publish(commit.State)
+		}
+	})
+	n.builder.Start()
+	return n
+}
+
+func (n *testNode) close() {
+	n.builder.Close()
+	require.NoError(n.t, n.store.Close())
+}
+
+func (n *testNode) apply(entries []statemachine.Entry) {
+	for batch := range slices.Chunk(entries, 5) {
+		_, err := n.machine.Apply(batch, nil)
+		require.NoError(n.t, err)
+	}
+}
+
+func (n *testNode) waitUntilIndexed() {
+	require.Eventually(n.t, func() bool {
+		return !slices.ContainsFunc(n.feeds, func(feed *builder.Feed) bool {
+			progress := feed.GetProgress()
+			return !progress.Ready || progress.Lag > 0
+		})
+	}, waitTimeout, time.Millisecond)
+}
+
+func (n *testNode) verify() builder.Findings {
+	findings, err := n.builder.Verify(n.t.Context(), n.feeds)
+	require.NoError(n.t, err)
+	return findings
+}
+
+// requireConsistent also counts the rows, independently of Verify.
+func (n *testNode) requireConsistent() {
+	n.waitUntilIndexed()
+	require.Zero(n.t, n.verify())
+	require.NoError(n.t, n.store.WithView(func(view *store.View) error {
+		recordCount, err := view.CountRecords(record.FullRange)
+		require.EqualValues(n.t, recordCount, n.builder.GetIndexStats().RowCount)
+		return err
+	}))
+}

@@ -1,0 +1,217 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	// sliceKeyCount bounds the base records and index rows of one comparison.
+	sliceKeyCount = 1024
+	// During a catch-up, larger slices let row writes overlap more of the graph's work.
+	catchUpSliceKeyCount = maxBatchChanges
+	// exhaustedRetryDelay separates passes over a range that does not fit.
+	exhaustedRetryDelay = 5 * time.Second
+)
+
+// ErrIndexFull reports that a replica answers no index query for lack of memory.
+var ErrIndexFull = errors.New("the records exceed the index memory that --memory-limit allows; delete records by id, or raise the limit")
+
+// reconciliation is a pass that makes the index equal to the base store in one
+// range. Rows that already match cost no graph work. Only the index's writer
+// uses its fields.
+type reconciliation struct {
+	keyRange record.Range
+	cursor   record.Key
+	// exhaustion, if set, says that the pass skipped rows for lack of memory. The
+	// pass continues, because the rows that it removes may make room.
+	exhaustion error
+	retryAt    time.Time
+}
+
+// comparison is the result of comparing one slice of a range.
+type comparison struct {
+	// last is the last key compared, unless isFinal.
+	last    record.Key
+	isFinal bool
+	// missing lists the keys in the batch that have no row.
+	missing []record.Key
+}
+
+// compareSlice adds to differences the changes that would make the index equal
+// to the base store, for up to keyCount keys above after.
+func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, keyCount int, differences *batch) (comparison, error) {
+	rows, err := r.index.Query(ctx, index.QueryRequest{
+		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: keyCount, IsMaintenance: true,
+	})
+	if err != nil {
+		return comparison{}, err
+	}
+	result := comparison{isFinal: len(rows) < keyCount}
+	if !result.isFinal {
+		result.last = rows[len(rows)-1].Key
+	}
+	recordCount := 0
+	visit := func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+		if !result.isFinal && key.Compare(result.last) > 0 {
+			return false, nil
+		}
+		for ; len(rows) > 0 && rows[0].Key.Compare(key) <= 0; rows = rows[1:] {
+			if rows[0].Key != key {
+				differences.add(index.Change{Key: rows[0].Key, Deleted: true})
+			}
+		}
+		outcome, err := r.index.Compare(key, stored.Version, stored.Fields, embedding)
+		if outcome == index.Missing {
+			result.missing = append(result.missing, key)
+		}
+		if outcome != index.Equal {
+			differences.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding})
+		}
+		if recordCount++; recordCount == keyCount || !differences.hasRoom(1, 1) {
+			result.last, result.isFinal, rows = key, false, nil
+			return false, err
+		}
+		return true, err
+	}
+	err = r.builder.config.Store.WithView(func(view *store.View) error { return view.ScanRecords(keyRange, after, visit) })
+	for _, row := range rows {
+		differences.add(index.Change{Key: row.Key, Deleted: true})
+	}
+	return result, err
+}
+
+// advanceReconciliation repairs one slice, and reports whether the pass is complete.
+// A pass that ends without enough memory starts again at its retryAt.
+func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err error) {
+	r.batch.reset()
+	keyCount := sliceKeyCount
+	if r.catchUp.isActive {
+		keyCount = catchUpSliceKeyCount
+	}
+	result, err := r.compareSlice(r.ctx, pass.keyRange, pass.cursor, keyCount, &r.batch)
+	if err != nil {
+		return false, err
+	}
+	if err := r.applyChanges(r.batch.changes); errors.Is(err, memory.ErrExhausted) {
+		pass.exhaustion = err
+	} else if err != nil {
+		return false, err
+	}
+	failpoint.Reach("builder/after-reconcile")
+	pass.cursor = result.last
+	if result.isFinal && pass.exhaustion != nil {
+		r.builder.config.Logger.Error("the records of a replica do not fit in the index; delete records by id, or raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
+		*pass = reconciliation{keyRange: pass.keyRange, retryAt: time.Now().Add(exhaustedRetryDelay)}
+		result.isFinal = false
+	}
+	return result.isFinal, nil
+}
+
+// advanceRecovery does one slice of the most useful recovery work: replaying for
+// feeds that are close to ready, then freeing memory, then reconciling, then
+// filling added fields.
+func (r *run) advanceRecovery() (hasWorked bool, err error) {
+	b := r.builder
+	start := time.Now()
+	weight, _, err := r.replayChanges(false)
+	if weight > 0 {
+		b.meter.Record(weight, time.Since(start))
+	}
+	if weight > 0 || err != nil {
+		return true, err
+	}
+	if orphan := b.getFirstOrphan(); orphan != nil {
+		isDone, err := r.advanceReconciliation(orphan)
+		if isDone {
+			b.removeOrphan(orphan)
+		}
+		return true, err
+	}
+	for _, feed := range b.listFeeds() {
+		from := feed.getPosition()
+		if from.reconciliation != nil && start.After(from.reconciliation.retryAt) {
+			return true, r.reconcileFeed(feed, from)
+		}
+	}
+	if r.isOvercommitted() {
+		if err := r.checkFragmentation(); err != nil {
+			return false, err
+		}
+	}
+	return r.advanceBackfill()
+}
+
+// reconcileFeed repairs one slice of a feed's range.
+func (r *run) reconcileFeed(feed *Feed, from position) error {
+	if from.reconciliation.cursor == (record.Key{}) {
+		// The pass is about to read every record, so it needs no earlier change.
+		feed.update(from, func() { feed.advanceLocked(from.state.Sequence) })
+	}
+	isDone, err := r.advanceReconciliation(from.reconciliation)
+	switch {
+	case isDone:
+		if stats := r.index.GetStats(); feed.GetProgress().IndexFull && stats.RowCount >= stats.RecordCapacity || r.isOvercommitted() {
+			err = r.checkFragmentation()
+		}
+		if err == nil {
+			feed.update(from, feed.finishReconciliationLocked)
+		}
+	case from.reconciliation.retryAt.After(time.Now()):
+		feed.update(from, func() { feed.isIndexFull = true })
+		err = r.checkFragmentation()
+	}
+	return err
+}
+
+// isOvercommitted reports whether a catch-up has assigned all memory and left no room for creates,
+// as under a lower limit. It is false after the catch-up, because the same deletes
+// would then replace every replica's serving index at once.
+func (r *run) isOvercommitted() bool {
+	if !r.catchUp.isActive {
+		return false
+	}
+	stats := r.index.GetStats()
+	return stats.KeywordBytesAvailable == stats.FreeKeywordBytes && stats.RecordCapacity > 0 && stats.RowCount >= stats.RecordCapacity
+}
+
+// checkFragmentation fails a full index that holds much memory for deleted
+// keywords. Only its replacement can give that memory to rows and slots.
+func (r *run) checkFragmentation() error {
+	const maxFreeDivisor = 64
+	if freeBytes := r.index.GetStats().FreeKeywordBytes; freeBytes > r.builder.config.Index.Budget.Limit()/maxFreeDivisor {
+		return fmt.Errorf("%w: the index holds %d bytes for deleted keywords", memory.ErrExhausted, freeBytes)
+	}
+	return nil
+}
+
+func (f *Feed) finishReconciliationLocked() {
+	f.reconciliation, f.readyAt, f.isIndexFull = nil, f.state.Sequence, false
+	f.advanceLocked(f.watermark)
+}
+
+func (b *Builder) getFirstOrphan() *reconciliation {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, orphan := range b.orphans {
+		if time.Now().After(orphan.retryAt) {
+			return orphan
+		}
+	}
+	return nil
+}
+
+func (b *Builder) removeOrphan(done *reconciliation) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.orphans = slices.DeleteFunc(b.orphans, func(orphan *reconciliation) bool { return orphan == done })
+}

@@ -1,0 +1,228 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	// idleInterval is how often an idle builder looks for timed work.
+	idleInterval = 500 * time.Millisecond
+	// batchInterval separates the turns that leave no work behind, unless a reader
+	// waits. A turn has a fixed cost, and a larger batch overlaps more cache misses.
+	batchInterval = 4 * time.Millisecond
+)
+
+// run is the life of one index, from its load to the first failure.
+type run struct {
+	builder *Builder
+	index   *index.Index
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	// users is held for reading by every task that uses the index as a writer.
+	users       sync.RWMutex
+	fieldStatus atomic.Pointer[FieldStatus]
+
+	// turn is held by the index's writer, and guards the fields below.
+	turn       sync.Mutex
+	batch      batch
+	sweep      sweepSchedule
+	background backgroundShare
+	backfill   backfill
+	catchUp    catchUp
+	// busyTime sums the turns that a restart from the checkpoint would repeat.
+	busyTime time.Duration
+
+	checkpointMutex sync.Mutex
+	// hasCopiedSlice says that a checkpoint has taken a turn since the builder's last.
+	hasCopiedSlice atomic.Bool
+	// truncation guards savedWatermarks, which are those of the durable checkpoint.
+	truncation      sync.Mutex
+	savedWatermarks []watermark
+}
+
+func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error {
+	r := &run{builder: b}
+	r.ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	var loaded loadedCheckpoint
+	if useCheckpoint {
+		var err error
+		if loaded, err = b.takeCheckpoint(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			b.config.Logger.Warn("the index checkpoint is unusable, so the index is rebuilt from the base store", "error", err)
+		}
+	}
+	if r.index = loaded.index; r.index == nil {
+		// startFields adds the fields.
+		config := b.config.Index
+		config.Schema = &record.Schema{Dimensions: config.Schema.Dimensions, Metric: config.Schema.Metric}
+		var err error
+		if r.index, err = index.New(config); err != nil {
+			return err
+		}
+	}
+	if err := r.startFields(loaded.position); err != nil {
+		r.index.Close()
+		return err
+	}
+	// A crash may have left records that belong to no replica.
+	if err := b.config.Store.DeleteGarbage(store.KeepAllChanges); err != nil {
+		r.index.Close()
+		return err
+	}
+	r.savedWatermarks = loaded.watermarks
+	b.assignWatermarks(loaded.watermarks)
+	b.run.Store(r)
+
+	var tasks sync.WaitGroup
+	tasks.Go(r.prefetchChanges)
+	for _, task := range []func() error{r.build, r.saveCheckpoints, r.expireChanges} {
+		tasks.Go(func() { r.fail(concurrent.CatchPanic(task)) })
+	}
+	<-r.ctx.Done()
+	b.run.Store(nil)
+	b.assignWatermarks(nil)
+	tasks.Wait()
+	r.users.Lock()
+	defer r.users.Unlock()
+	r.index.Close()
+	return context.Cause(r.ctx)
+}
+
+// withRun calls task with the current run, which stays open until task returns.
+// The task's context ends with ctx or with the run.
+func (b *Builder) withRun(ctx context.Context, task func(context.Context, *run) error) error {
+	r := b.run.Load()
+	if r == nil {
+		return ErrNotLoaded
+	}
+	r.users.RLock()
+	defer r.users.RUnlock()
+	if r.ctx.Err() != nil {
+		return ErrNotLoaded
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	return task(ctx, r)
+}
+
+// takeTurn calls work as the index's only writer. A panic fails the run before
+// another writer can see what it left behind.
+func (r *run) takeTurn(work func() error) error {
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	err := concurrent.CatchPanic(work)
+	if errors.Is(err, concurrent.ErrPanic) {
+		r.fail(err)
+	}
+	return err
+}
+
+// build takes turns for as long as there is work, and then waits for more.
+func (r *run) build() error {
+	timer := time.NewTimer(idleInterval)
+	defer timer.Stop()
+	for {
+		start, hasMoreWork := time.Now(), false
+		err := r.takeTurn(func() (err error) {
+			hasMoreWork, err = r.advance()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if r.hasCopiedSlice.Swap(false) && hasMoreWork {
+			// One slice per turn would stretch a checkpoint over half a minute under a
+			// backlog, and a restart would have that much more to replay.
+			time.Sleep(min(time.Since(start)/checkpointShareDivisor, maxCheckpointYield))
+		}
+		if !hasMoreWork && !r.waitForSignal(timer, batchInterval-time.Since(start), nil) {
+			timeout := concurrent.GetTickDelay(idleInterval)
+			if r.index.GetStats().SweepInProgress || slices.ContainsFunc(r.builder.listFeeds(), func(feed *Feed) bool { return feed.GetProgress().Lag > 0 }) {
+				timeout = batchInterval
+			}
+			r.waitForSignal(timer, timeout, r.builder.wake)
+		}
+	}
+}
+
+// waitForSignal waits for timeout or wake, and reports true if a reader ends the wait.
+func (r *run) waitForSignal(timer *time.Timer, timeout time.Duration, wake <-chan struct{}) (isUrgent bool) {
+	timer.Reset(timeout)
+	select {
+	case <-r.builder.urgent:
+		return true
+	case <-wake:
+	case <-timer.C:
+	case <-r.ctx.Done():
+	}
+	return false
+}
+
+// advance is one turn: a batch of changes, a slice of the sweep, and a slice of
+// recovery if recovery has not had more than its share.
+func (r *run) advance() (hasMoreWork bool, err error) {
+	if err := r.applySchema(); err != nil {
+		return false, err
+	}
+	start := time.Now()
+	select {
+	case <-r.builder.urgent:
+	default:
+	}
+	weight, isBacklogged, err := r.replayChanges(true)
+	if err != nil {
+		return false, err
+	}
+	if err := r.updateCatchUp(); err != nil {
+		return false, err
+	}
+	hasSwept := r.advanceSweep(time.Since(start), isBacklogged || r.catchUp.isActive)
+	if weight > 0 {
+		// A sweep slows intake only when changes are waiting for it.
+		busy := time.Since(start)
+		if !isBacklogged {
+			busy -= r.sweep.lastSlice
+		}
+		r.builder.meter.Record(weight, busy)
+	}
+	hasRecovered := false
+	if r.background.isDue(time.Since(start), isBacklogged) {
+		recoveryStart := time.Now()
+		if hasRecovered, err = r.advanceRecovery(); err != nil {
+			return false, err
+		}
+		r.background.charge(time.Since(recoveryStart))
+	}
+	if weight > 0 || hasSwept || hasRecovered {
+		r.busyTime += time.Since(start)
+	}
+	return isBacklogged || hasSwept || hasRecovered, nil
+}
+
+// backgroundShare gives recovery all idle time, and a quarter of the time while
+// ready feeds have a backlog.
+type backgroundShare struct{ credit time.Duration }
+
+func (s *backgroundShare) isDue(foregroundTime time.Duration, isBacklogged bool) bool {
+	if s.credit = min(s.credit+foregroundTime/3, 0); !isBacklogged {
+		s.credit = 0
+	}
+	return s.credit == 0
+}
+
+func (s *backgroundShare) charge(duration time.Duration) { s.credit -= duration }

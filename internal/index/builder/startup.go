@@ -1,0 +1,132 @@
+package builder
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/index"
+)
+
+const (
+	// A catch-up replays larger batches, in which more changes supersede each other.
+	// Each multiple takes about 2 MiB of the heap that queries would otherwise use,
+	// and requires indexBytesPerBatchScale of index budget. See journal/restart.md.
+	maxBatchScale           = 4
+	indexBytesPerBatchScale = 90 << 20
+)
+
+// loadedCheckpoint is the content of a checkpoint.
+type loadedCheckpoint struct {
+	index      *index.Index
+	watermarks []watermark
+	position   backfillPosition
+	// storeStamp covers every change in index. It is zero in version 1.
+	storeStamp lineage.Stamp
+}
+
+// Preload is a load of the checkpoint that runs while the node opens its store.
+type Preload struct {
+	done   sync.WaitGroup
+	loaded loadedCheckpoint
+	err    error
+}
+
+// StartPreload starts loading the checkpoint, for the builder that gets the result
+// as Config.Preload. It does not use config.Store.
+func StartPreload(config Config) *Preload {
+	p := &Preload{}
+	p.done.Go(func() { p.loaded, p.err = loadCheckpoint(config) })
+	return p
+}
+
+// take waits for the load, and passes its index to the caller.
+func (p *Preload) take() (loaded loadedCheckpoint, err error) {
+	p.done.Wait()
+	loaded, p.loaded = p.loaded, loadedCheckpoint{}
+	return loaded, p.err
+}
+
+// Close frees the index if no builder has taken it. That builder must be closed.
+func (p *Preload) Close() {
+	if loaded, _ := p.take(); loaded.index != nil {
+		loaded.index.Close()
+	}
+}
+
+// takeCheckpoint returns the preloaded checkpoint once, and then reads the file. It
+// refuses a checkpoint with changes that the store lacks.
+func (b *Builder) takeCheckpoint() (loaded loadedCheckpoint, err error) {
+	if b.preload != nil {
+		loaded, err = b.preload.take()
+		b.preload = nil
+	} else {
+		loaded, err = loadCheckpoint(b.config)
+	}
+	if err != nil {
+		return loadedCheckpoint{}, err
+	}
+	if err := b.config.Store.CheckStamp(b.config.CheckpointPath, loaded.storeStamp); err != nil {
+		loaded.index.Close()
+		return loadedCheckpoint{}, err
+	}
+	return loaded, nil
+}
+
+// prefetchChanges reads ahead the changes that a restart replays. Their chunks
+// point to each other, so the replay would otherwise wait for one read at a time.
+func (r *run) prefetchChanges() {
+	for _, feed := range r.builder.listFeeds() {
+		if from := feed.getPosition(); from.reconciliation == nil {
+			r.builder.config.Store.PrefetchChanges(r.ctx, from.state, from.watermark)
+		}
+	}
+}
+
+// catchUp lasts from a moment at which no feed is ready until all are, and
+// Config.IsCaughtUp agrees. The node answers few queries meanwhile, so the index
+// gets every processor and defers sweeps.
+type catchUp struct {
+	isActive bool
+	start    time.Time
+}
+
+func (r *run) updateCatchUp() error {
+	c, config := &r.catchUp, &r.builder.config
+	readyCount, recoveringCount := r.builder.countFeeds()
+	switch {
+	case !c.isActive && readyCount == 0 && recoveringCount > 0:
+		*c = catchUp{isActive: true, start: time.Now()}
+		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
+	case c.isActive && recoveringCount == 0 && (config.IsCaughtUp == nil || config.IsCaughtUp()):
+		c.isActive, r.batch = false, batch{}
+		config.Logger.Info("the index caught up", "duration", time.Since(c.start))
+		return r.index.SetWorkerCount(config.Index.Workers)
+	default:
+		return nil
+	}
+}
+
+// getBatchScale returns the factor on the limits of a batch from the change logs.
+func (r *run) getBatchScale() int {
+	if !r.catchUp.isActive {
+		return 1
+	}
+	return int(min(max(r.builder.config.Index.Budget.Limit()/indexBytesPerBatchScale, 1), maxBatchScale))
+}
+
+// countFeeds omits the feeds that wait for deletes, which may take any time.
+func (b *Builder) countFeeds() (readyCount, recoveringCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, feed := range b.feeds {
+		if feed.isReadyLocked() {
+			readyCount++
+		} else if !feed.isIndexFull {
+			recoveringCount++
+		}
+	}
+	return readyCount, recoveringCount
+}
+
+func (c *Config) getCatchUpWorkerCount() int { return max(c.CatchUpWorkers, c.Index.Workers) }

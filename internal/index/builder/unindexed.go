@@ -1,0 +1,179 @@
+package builder
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	// unindexedChunkOverheadBytes is the size of an unindexedChunk beside its data.
+	unindexedChunkOverheadBytes = 64
+	// Each processor lets queries filter this much a second, which takes up to a
+	// tenth of its time. Beyond that they wait for the builder, which costs no CPU.
+	unindexedBytesPerProcessorSecond = 80 << 20
+	unindexedCreditHorizon           = 200 * time.Millisecond
+)
+
+// unindexedChunk holds the key and length-prefixed fields of each of a shard's changes
+// above after and up to last, except deletes. Only referenceCount changes.
+type unindexedChunk struct {
+	after, last uint64
+	data        []byte
+	// referenceCount counts the cache and the queries that hold the chunk. The
+	// cache's mutex guards it.
+	referenceCount int
+}
+
+func (c *unindexedChunk) getSize() int { return cap(c.data) + unindexedChunkOverheadBytes }
+
+// UnindexedCache holds the fields of changes that are logged but not yet indexed, so
+// that a field query can merge them instead of waiting for the builder. Queries fill
+// it from the change log. It is safe for concurrent use.
+type UnindexedCache struct {
+	maxBytes       int
+	bytesPerSecond float64
+
+	mutex sync.Mutex
+	// chunks has consecutive chunks for each feed.
+	chunks map[*Feed][]*unindexedChunk
+	// size includes the evicted chunks that queries still hold.
+	size int
+	// paidUntil is when bytesPerSecond will have covered all that queries have read.
+	paidUntil time.Time
+	buffer    []byte
+}
+
+// NewUnindexedCache returns a cache of maxBytes for a node with processorCount processors.
+func NewUnindexedCache(maxBytes, processorCount int) *UnindexedCache {
+	return &UnindexedCache{
+		maxBytes: maxBytes, bytesPerSecond: float64(processorCount) * unindexedBytesPerProcessorSecond, chunks: map[*Feed][]*unindexedChunk{},
+	}
+}
+
+// UnindexedChanges is one query's share of an UnindexedCache.
+type UnindexedChanges struct {
+	cache  *UnindexedCache
+	chunks []*unindexedChunk
+}
+
+// NewChanges returns an empty set of changes. The caller must call its Release.
+func (c *UnindexedCache) NewChanges() *UnindexedChanges { return &UnindexedChanges{cache: c} }
+
+// Release empties the set, and returns its memory to the cache.
+func (u *UnindexedChanges) Release() {
+	if len(u.chunks) == 0 {
+		return
+	}
+	u.cache.mutex.Lock()
+	defer u.cache.mutex.Unlock()
+	for _, chunk := range u.chunks {
+		u.cache.releaseChunkLocked(chunk)
+	}
+	u.chunks = nil
+}
+
+func (c *UnindexedCache) releaseChunkLocked(chunk *unindexedChunk) {
+	if chunk.referenceCount--; chunk.referenceCount == 0 {
+		c.size -= chunk.getSize()
+	}
+}
+
+// Include adds the changes of feed up to sequence that a later read of the index may
+// lack. It reports false if the caller must wait for the index instead.
+func (u *UnindexedChanges) Include(feed *Feed, sequence uint64) (bool, error) {
+	if feed.GetProgress().Watermark >= sequence {
+		return true, nil
+	}
+	c := u.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictIndexedLocked()
+	from, now := feed.getPosition(), time.Now()
+	if !from.isReady || from.state.Sequence < sequence || c.paidUntil.Sub(now) > unindexedCreditHorizon {
+		return false, nil
+	}
+	if isLoaded, err := c.loadLocked(feed, from, sequence); !isLoaded {
+		return false, err
+	}
+	size := 0
+	for _, chunk := range c.chunks[feed] {
+		if chunk.after < sequence {
+			chunk.referenceCount++
+			u.chunks, size = append(u.chunks, chunk), size+chunk.getSize()
+		}
+	}
+	c.paidUntil = now.Add(max(c.paidUntil.Sub(now), 0) + time.Duration(float64(size)/c.bytesPerSecond*float64(time.Second)))
+	return true, nil
+}
+
+// evictIndexedLocked drops the chunks that the index holds, and all chunks of a feed
+// that is not ready or whose watermark has moved back.
+func (c *UnindexedCache) evictIndexedLocked() {
+	for feed, chunks := range c.chunks {
+		progress := feed.GetProgress()
+		isValid := progress.Ready && chunks[0].after <= progress.Watermark
+		for len(chunks) > 0 && (!isValid || chunks[0].last <= progress.Watermark) {
+			c.releaseChunkLocked(chunks[0])
+			chunks[0], chunks = nil, chunks[1:]
+		}
+		if c.chunks[feed] = chunks; len(chunks) == 0 {
+			delete(c.chunks, feed)
+		}
+	}
+}
+
+// loadLocked extends the chunks of feed, and reports whether they cover the changes
+// from the watermark up to sequence.
+func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) (bool, error) {
+	const maxChunkBytes = 64 << 10
+	after := from.watermark
+	if chunks := c.chunks[feed]; len(chunks) > 0 {
+		if chunks[0].after > from.watermark {
+			return false, nil
+		}
+		after = chunks[len(chunks)-1].last
+	}
+	err := feed.builder.config.Store.WithView(func(view *store.View) error {
+		for after < sequence && c.size < c.maxBytes {
+			c.buffer = c.buffer[:0]
+			last, err := view.ScanChanges(from.state, after, func(change *store.Change) bool {
+				if !change.Deleted {
+					c.buffer = wire.AppendBytes(append(c.buffer, change.Key[:]...), change.Fields)
+				}
+				return len(c.buffer) < maxChunkBytes
+			})
+			if err != nil {
+				return err
+			}
+			chunk := &unindexedChunk{after: after, last: last, data: slices.Clone(c.buffer), referenceCount: 1}
+			c.chunks[feed], c.size, after = append(c.chunks[feed], chunk), c.size+chunk.getSize(), last
+		}
+		return nil
+	})
+	// The log may have been truncated below a watermark that has advanced meanwhile.
+	if errors.Is(err, store.ErrChangesMissing) {
+		return false, nil
+	}
+	return err == nil && after >= sequence, err
+}
+
+// All yields the key and fields of each change. They may include changes that are
+// already indexed or were superseded, and keys that a split has moved to another shard.
+func (u *UnindexedChanges) All() iter.Seq2[record.Key, record.Fields] {
+	return func(yield func(record.Key, record.Fields) bool) {
+		for _, chunk := range u.chunks {
+			for decoder := wire.NewDecoder(chunk.data); decoder.HasMore(); {
+				if !yield(record.ReadKey(&decoder), decoder.ReadBytes()) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,269 @@
+package fieldindex
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+const (
+	// loadedLeafCount is the number of entries that a bulk load puts in a leaf.
+	loadedLeafCount = 108
+	// maxConcurrentSorts bounds a bulk load's scratch memory at 20 bytes per row,
+	// plus 8 per cell of the dictionaries that are being sorted.
+	maxConcurrentSorts = 2
+)
+
+// LoadedRow is the input of AppendUnindexed.
+type LoadedRow struct {
+	Key         record.Key
+	VersionByte uint8
+	Fields      record.Fields
+}
+
+// AppendUnindexed adds rows, numbered from GetRowLimit on, during a bulk load into
+// an empty table. It fills the columns on at most workerCount goroutines, and no
+// ordered index. Until BuildIndexes returns, no method may look up, change or
+// delete a row. After an error the table can only be closed.
+func (t *Table) AppendUnindexed(rows []LoadedRow, workerCount int) error {
+	firstRow := t.GetRowLimit()
+	var group loadGroup
+	group.SetLimit(max(1, workerCount))
+	fillColumns := func(columns ...*column) {
+		group.startTask(func() (err error) {
+			for i := 0; err == nil && i < len(columns); i++ {
+				err = columns[i].appendValues(firstRow, rows)
+			}
+			return err
+		})
+	}
+	// The dictionaries share a pool of cells, so one goroutine fills all keyword columns.
+	fillColumns(slices.DeleteFunc(slices.Clone(t.columns), func(c *column) bool { return c.dictionary == nil })...)
+	for _, c := range t.columns {
+		if c.dictionary == nil {
+			fillColumns(c)
+		}
+	}
+	// The table must not be closed, even after a panic, while its columns are being filled.
+	err := concurrent.CatchPanic(func() error { return t.appendHeaders(rows) })
+	return errors.Join(err, group.Wait())
+}
+
+func (t *Table) appendHeaders(rows []LoadedRow) error {
+	err := t.growHeaders(len(rows))
+	for i := 0; err == nil && i < len(rows); i++ {
+		t.initializeRow(rows[i].Key, rows[i].VersionByte)
+	}
+	return err
+}
+
+func (c *column) appendValues(firstRow int, rows []LoadedRow) error {
+	if err := c.grow(firstRow + len(rows)); err != nil {
+		return err
+	}
+	for i := range rows {
+		value := rows[i].Fields.Get(c.field.ID)
+		stored, err := c.acquireValue(&value)
+		if err != nil {
+			return err
+		}
+		c.store(uint32(firstRow+i), stored)
+	}
+	return nil
+}
+
+// BuildIndexes ends a bulk load, on at most workerCount goroutines. Of several
+// rows with one key it keeps the first.
+func (t *Table) BuildIndexes(workerCount int) error {
+	scratch, err := newScratchArray[uint32](t.GetRowLimit())
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	entries, err := t.buildKeyIndex(scratch.Items[:0])
+	if err != nil {
+		return err
+	}
+	var group loadGroup
+	group.SetLimit(max(1, min(workerCount, maxConcurrentSorts)))
+	for _, c := range t.columns {
+		group.startTask(func() error { return c.buildIndex(entries) })
+	}
+	return group.Wait()
+}
+
+// loadGroup is a group of goroutines whose panics become errors.
+type loadGroup struct{ errgroup.Group }
+
+func (g *loadGroup) startTask(task func() error) {
+	g.Go(func() error { return concurrent.CatchPanic(task) })
+}
+
+// newScratchArray returns off-heap memory, which Close returns to the system at
+// once. It is outside the table's budget, which a load may need all of.
+func newScratchArray[T any](length int) (*memory.Array[T], error) {
+	array, err := memory.NewArray[T](memory.NewBudget("bulk load", math.MaxInt64), max(1, length))
+	if err == nil {
+		err = array.Grow(length)
+	}
+	if err != nil {
+		array.Close()
+	}
+	return array, err
+}
+
+// buildKeyIndex appends the index's entries, in key order, to entries.
+func (t *Table) buildKeyIndex(entries []uint32) ([]uint32, error) {
+	scratch, err := newScratchArray[uint64](t.GetRowLimit())
+	if err != nil {
+		return nil, err
+	}
+	defer scratch.Close()
+	items, headers, rowMask := scratch.Items[:t.GetRowLimit()], t.rows.array.Items, uint64(t.rowMask)
+	for row := range items {
+		items[row] = headers[row].keyHigh&^rowMask | uint64(row)
+	}
+	sortItems(items, rowMask, func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(headers[a].keyHigh, headers[b].keyHigh), cmp.Compare(headers[a].keyLow, headers[b].keyLow))
+	})
+	for i, item := range items {
+		row := uint32(item & rowMask)
+		if i > 0 && item^items[i-1] <= rowMask && headers[row] == headers[entries[len(entries)-1]&t.rowMask] {
+			t.deleteUnindexed(row)
+		} else {
+			entries = append(entries, row|t.getFingerprint(headers[row].keyLow))
+		}
+	}
+	return entries, t.keyIndex.fillLeaves(len(entries), func(rank int) uint32 { return entries[rank] })
+}
+
+// buildIndex sorts the key index's entries by value, and keeps their order within a value.
+func (c *column) buildIndex(entries []uint32) error {
+	scratch, err := newScratchArray[uint64](len(entries))
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	items, rowMask := scratch.Items[:len(entries)], c.index.table.rowMask
+	for i, entry := range entries {
+		if c.dictionary != nil {
+			items[i] = uint64(c.keywordIDs.Items[entry&rowMask])
+		} else {
+			items[i] = c.codes.Items[entry&rowMask]
+		}
+	}
+	if c.dictionary != nil {
+		if err := c.dictionary.convertIDsToRanks(items); err != nil {
+			return err
+		}
+	}
+	isPresent := func(i int) bool { return items[i] != 0 || c.get(entries[i]&rowMask).isPresent }
+	lowest, highest := uint64(math.MaxUint64), uint64(0)
+	for i, code := range items {
+		if isPresent(i) {
+			lowest, highest = min(lowest, code), max(highest, code)
+		}
+	}
+	// An item is the leading bits of a value, and an index of entries.
+	shift, indexMask, count := bits.LeadingZeros64(highest-lowest), uint64(rowMask), 0
+	for i, code := range items {
+		if isPresent(i) {
+			items[count] = (code-lowest)<<shift&^indexMask | uint64(i)
+			count++
+		}
+	}
+	var compareValues func(a, b uint64) int
+	if shift < bits.Len64(indexMask) {
+		// Only an int64 can lose bits: a keyword's rank has at most 32.
+		compareValues = func(a, b uint64) int {
+			return cmp.Compare(c.codes.Items[entries[a]&rowMask], c.codes.Items[entries[b]&rowMask])
+		}
+	}
+	sortItems(items[:count], indexMask, compareValues)
+	return c.index.fillLeaves(count, func(rank int) uint32 { return entries[items[rank]&indexMask] })
+}
+
+// convertIDsToRanks replaces each keyword ID except noKeyword with a positive
+// number in the order of the keywords.
+func (d *dictionary) convertIDsToRanks(ids []uint64) error {
+	cellCount := d.cells.blockCount
+	scratch, err := newScratchArray[uint32](2 * cellCount)
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	ranks, distinctIDs := scratch.Items[:cellCount], scratch.Items[cellCount:cellCount]
+	for _, id := range ids {
+		if id != noKeyword && ranks[id] == 0 {
+			ranks[id], distinctIDs = 1, append(distinctIDs, uint32(id))
+		}
+	}
+	slices.SortFunc(distinctIDs, func(a, b uint32) int {
+		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
+			return order
+		}
+		return d.compareIDs(a, b)
+	})
+	for i, id := range distinctIDs {
+		ranks[id] = uint32(i + 1)
+	}
+	for i, id := range ids {
+		ids[i] = uint64(ranks[id])
+	}
+	return nil
+}
+
+// fillLeaves puts count sorted entries in an empty index.
+func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) error {
+	leafCount := max(1, count/loadedLeafCount, (count+maxRebalancedCount-1)/maxRebalancedCount)
+	pageCount := (leafCount + maxMergedPageCount - 1) / maxMergedPageCount
+	if err := x.leaves.reserve(leafCount - 1); err != nil {
+		return err
+	}
+	if err := x.pages.reserve(pageCount - 1); err != nil {
+		return err
+	}
+	for pageIndex := range pageCount {
+		var (
+			separators  []sortKey
+			entryCounts []uint8
+		)
+		for leafIndex := pageIndex * leafCount / pageCount; leafIndex < (pageIndex+1)*leafCount/pageCount; leafIndex++ {
+			start, end := leafIndex*count/leafCount, (leafIndex+1)*count/leafCount
+			separator := *x.getSeparator(location{})
+			if leafIndex > 0 {
+				separator = x.getSortKey(getEntry(start) & x.table.rowMask)
+				separator.payload = x.leaves.allocate()
+				x.dictionary.retain(separator.keywordID)
+			}
+			entries := x.leaves.get(separator.payload)[:end-start]
+			for i := range entries {
+				entries[i] = getEntry(start + i)
+			}
+			separators, entryCounts = append(separators, separator), append(entryCounts, uint8(end-start))
+		}
+		if pageIndex > 0 {
+			x.root = append(x.root, pageSummary{first: sortKey{payload: x.pages.allocate()}})
+		}
+		x.fillPage(pageIndex, separators, entryCounts)
+	}
+	x.entryCount = count
+	return nil
+}
+
+func (t *Table) deleteUnindexed(row uint32) {
+	for _, c := range t.columns {
+		c.releaseValue(c.get(row))
+		c.store(row, storedValue{})
+	}
+	t.liveRows.set(row, false)
+	t.rows.release(row)
+}

@@ -1,0 +1,170 @@
+package fieldindex
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// Matcher selects the rows that are in a set of key ranges and satisfy a filter.
+// It serves one goroutine, which must call Refresh after the table has changed.
+type Matcher struct {
+	table      *Table
+	predicates []*predicate
+	// requiredColumns must stay indexed while the matcher is in use.
+	requiredColumns []*column
+
+	ranges []record.Range // sorted and disjoint
+	// excludesRows reports whether a row may be outside ranges, as of insertCount.
+	excludesRows bool
+	insertCount  uint64
+
+	terms []term // set by Estimate
+}
+
+// NewMatcher compiles filter, which it retains. It returns ErrNotIndexed for a
+// condition on a field that has no column.
+func (t *Table) NewMatcher(ranges []record.Range, filter record.Filter) (*Matcher, error) {
+	m := &Matcher{table: t, ranges: mergeRanges(ranges), insertCount: t.insertCount}
+	for i := range filter {
+		c, err := m.requireColumn(filter[i].Field)
+		if err != nil {
+			return nil, err
+		}
+		p, err := newPredicate(c, &filter[i])
+		if err != nil {
+			return nil, err
+		}
+		m.predicates = append(m.predicates, p)
+	}
+	m.excludesRows = m.hasRowsOutsideRanges()
+	return m, nil
+}
+
+func (m *Matcher) requireColumn(id record.FieldID) (*column, error) {
+	c, err := m.table.findColumn(id)
+	if err == nil {
+		m.requiredColumns = append(m.requiredColumns, c)
+	}
+	return c, err
+}
+
+// mergeRanges returns the union of ranges as sorted ranges with gaps between them.
+func mergeRanges(ranges []record.Range) []record.Range {
+	sorted := slices.Clone(ranges)
+	slices.SortFunc(sorted, func(a, b record.Range) int { return cmp.Compare(a.First, b.First) })
+	merged := sorted[:0]
+	for _, r := range sorted {
+		switch last := len(merged) - 1; {
+		case r.First > r.Last:
+		case last >= 0 && (r.First == 0 || r.First-1 <= merged[last].Last):
+			merged[last].Last = max(merged[last].Last, r.Last)
+		default:
+			merged = append(merged, r)
+		}
+	}
+	return merged
+}
+
+// getRangeIntervals returns the intervals of the key index that are in the ranges.
+func (m *Matcher) getRangeIntervals() []interval {
+	intervals := make([]interval, len(m.ranges))
+	for i, r := range m.ranges {
+		intervals[i] = interval{bound{}.withHash(r.First, false), bound{}.withHash(r.Last, true)}
+	}
+	return intervals
+}
+
+// hasRowsOutsideRanges counts the rows in each gap between the ranges.
+func (m *Matcher) hasRowsOutsideRanges() bool {
+	var gap interval
+	for _, r := range m.ranges {
+		if gap.upper = (bound{}).withHash(r.First, false); m.table.keyIndex.countRows(&gap) > 0 {
+			return true
+		}
+		gap.lower = bound{}.withHash(r.Last, true)
+	}
+	gap.upper = bound{}.withHash(math.MaxUint64, true)
+	return m.table.keyIndex.countRows(&gap) > 0
+}
+
+// Refresh adapts the matcher to the table's current state. It returns
+// ErrNotIndexed if a field that the matcher uses was dropped.
+func (m *Matcher) Refresh() error {
+	for _, c := range m.requiredColumns {
+		if c.isClosed {
+			return fmt.Errorf("%w: field %q was dropped during the query", ErrNotIndexed, c.field.Name)
+		}
+	}
+	for _, p := range m.predicates {
+		p.refresh()
+	}
+	if !m.excludesRows && m.insertCount != m.table.insertCount {
+		m.excludesRows, m.insertCount = m.hasRowsOutsideRanges(), m.table.insertCount
+	}
+	return nil
+}
+
+// MatchesAll reports whether the matcher has no condition and no row is outside its ranges.
+func (m *Matcher) MatchesAll() bool { return len(m.predicates) == 0 && !m.excludesRows }
+
+// Filter compacts live rows, in order, to those that match.
+func (m *Matcher) Filter(rows []uint32) []uint32 { return m.filterExcept(rows, nil) }
+
+// FilterLeaf is Filter for rows that walk has returned since the table last changed.
+func (m *Matcher) FilterLeaf(walk *Walk, rows []uint32) []uint32 {
+	return m.filterExcept(rows, walk.satisfied)
+}
+
+func (m *Matcher) filterExcept(rows []uint32, satisfied *predicate) []uint32 {
+	for _, p := range m.predicates {
+		if p != satisfied {
+			rows = p.filter(rows)
+		}
+	}
+	if m.excludesRows {
+		rows = m.filterByRanges(rows)
+	}
+	return rows
+}
+
+func (m *Matcher) filterByRanges(rows []uint32) []uint32 {
+	var hashes [filterBatchSize]uint64
+	count := 0
+	for start := 0; start < len(rows); start += filterBatchSize {
+		batch := rows[start:min(len(rows), start+filterBatchSize)]
+		for i, row := range batch {
+			hashes[i] = m.table.rows.get(row).keyHigh
+		}
+		for i, row := range batch {
+			rows[count] = row
+			for _, r := range m.ranges {
+				count += convertToInt(hashes[i]-r.First <= r.Last-r.First)
+			}
+		}
+	}
+	return rows[:count]
+}
+
+// CountByRank returns the exact number of matches from the counts in an ordered
+// index. It reports false if more than one index restricts the matches.
+func (m *Matcher) CountByRank() (count int, ok bool) {
+	if len(m.predicates)+convertToInt(m.excludesRows) > 1 {
+		return 0, false
+	}
+	if m.MatchesAll() {
+		return m.table.GetRowCount(), true
+	}
+	only := m.buildTerms()[0]
+	countRows := only.index.countRows
+	if only.index.dictionary != nil && only.predicate.condition.HasIn {
+		countRows = only.index.countKeywordRows
+	}
+	for i := range only.intervals {
+		count += countRows(&only.intervals[i])
+	}
+	return count + only.countMatchingAbsentRows(), true
+}

@@ -1,0 +1,135 @@
+package fieldindex
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+var testFields = []record.Field{{ID: 0, Name: "time", Type: record.Int64}, {ID: 1, Name: "owner", Type: record.Keyword}}
+
+func newTestTable(t *testing.T, maxRows int) *Table {
+	table, err := NewTable(memory.NewBudget("table", 64<<20), maxRows)
+	require.NoError(t, err)
+	t.Cleanup(table.Close)
+	require.NoError(t, table.SetFields(testFields))
+	return table
+}
+
+func getKey(number int) record.Key { return record.NewKey(fmt.Sprint(number)) }
+
+// insertRow adds a row whose time is number and whose keyword is unique.
+func insertRow(t *testing.T, table *Table, number int) {
+	keyword := fmt.Sprint(number, strings.Repeat("-", number%60))
+	fields := record.Fields{}.Append(0, record.NewInt64(int64(number))).Append(1, record.NewKeyword(keyword))
+	if _, err := table.Insert(getKey(number), 1, fields); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireValidStructure(t *testing.T, table *Table) {
+	duplicateCount, corruptCount := table.CheckStructure(func() {})
+	require.Zero(t, duplicateCount+corruptCount)
+	for _, index := range []*orderedIndex{&table.keyIndex, &table.columns[0].index, &table.columns[1].index} {
+		require.LessOrEqual(t, index.leaves.getUsedCount(), countMaxLeaves(index.entryCount))
+		require.LessOrEqual(t, index.pages.getUsedCount(), countMaxPages(index.entryCount))
+	}
+}
+
+func TestMemoryIsLevelUnderMonotonicChurn(t *testing.T) {
+	const rowCount = 20000
+	table := newTestTable(t, rowCount)
+	for number := range 5 * rowCount {
+		if number >= rowCount {
+			table.Delete(table.FindRow(getKey(number - rowCount)))
+		}
+		if insertRow(t, table, number); number%rowCount == rowCount-1 {
+			requireValidStructure(t, table)
+			keywordBytes, _ := table.GetKeywordBytes()
+			require.LessOrEqual(t, table.budget.Used()-keywordBytes, table.EstimateBytes(rowCount))
+			require.LessOrEqual(t, keywordBytes, int64(rowCount*GetKeywordCost(50)))
+		}
+	}
+	require.Equal(t, rowCount, table.GetRowLimit())
+	for i, number := range rand.New(rand.NewPCG(1, 1)).Perm(rowCount) {
+		if table.Delete(table.FindRow(getKey(4*rowCount + number))); i%4000 == 0 {
+			requireValidStructure(t, table)
+		}
+	}
+	require.Zero(t, table.columns[1].dictionary.keywordCount)
+	require.Equal(t, 1, table.columns[1].dictionary.cells.getUsedCount())
+	require.Equal(t, 1, table.keyIndex.leaves.getUsedCount())
+}
+
+func TestFindRowsWithShortFingerprints(t *testing.T) {
+	table := newTestTable(t, 1<<29) // leaves two fingerprint bits
+	keys := make([]record.Key, 1000)
+	for number := range keys {
+		if keys[number] = getKey(number); number < 900 {
+			insertRow(t, table, number)
+		}
+	}
+	rows := make([]uint32, len(keys))
+	table.FindRows(keys, rows)
+	for number, row := range rows[:900] {
+		require.EqualValues(t, number, row)
+	}
+	require.Equal(t, slices.Repeat([]uint32{NoRow}, 100), rows[900:])
+}
+
+func TestMatcherFollowsReusedKeywordID(t *testing.T) {
+	table := newTestTable(t, 10)
+	insertRow(t, table, 0)
+	filter := record.Filter{{Field: 1, HasIn: true, In: []record.Value{record.NewKeyword("0")}}}
+	matcher, err := table.NewMatcher([]record.Range{record.FullRange}, filter)
+	require.NoError(t, err)
+	table.Delete(0)
+	insertRow(t, table, 1)
+	insertRow(t, table, 0)
+	require.NoError(t, matcher.Refresh())
+	require.Equal(t, []uint32{1}, matcher.Filter([]uint32{0, 1}))
+}
+
+func TestCheckStructureFindsPlantedDamage(t *testing.T) {
+	for name, damage := range map[string]func(*Table){
+		"changed key":        func(table *Table) { table.rows.get(7).keyHigh ^= 1 << 63 },
+		"changed int64":      func(table *Table) { table.columns[0].codes.Items[7] += 500 },
+		"invalid keyword ID": func(table *Table) { table.columns[1].keywordIDs.Items[7] = 1 << 30 },
+		"missing entry":      func(table *Table) { table.columns[0].index.remove(7) },
+		"repeated entry":     func(table *Table) { table.columns[0].index.insert(7) },
+		"dead row":           func(table *Table) { table.liveRows.set(7, false) },
+		"wrong count":        func(table *Table) { table.keyIndex.root[0].entryCount++ },
+		"repeated key":       func(table *Table) { insertRow(t, table, 7) },
+	} {
+		table := newTestTable(t, 2000)
+		for number := range 1000 {
+			insertRow(t, table, number)
+		}
+		damage(table)
+		duplicateCount, corruptCount := table.CheckStructure(func() {})
+		require.Equal(t, [2]bool{name == "repeated key", name != "repeated key"}, [2]bool{duplicateCount > 0, corruptCount > 0}, name)
+	}
+}
+
+func TestDroppedColumnLeavesItsKeywordMemoryToOthers(t *testing.T) {
+	table := newTestTable(t, 20_000)
+	for number := range 10_000 {
+		insertRow(t, table, number)
+	}
+	cellCount := table.cells.blockCount
+	require.NoError(t, table.SetFields(testFields[:1]))
+	require.Equal(t, 1, table.cells.getUsedCount())
+	require.NoError(t, table.SetFields(testFields))
+	for number := range 5000 {
+		insertRow(t, table, 10_000+number)
+	}
+	require.Equal(t, cellCount, table.cells.blockCount)
+	requireValidStructure(t, table)
+}

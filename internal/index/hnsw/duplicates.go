@@ -1,0 +1,129 @@
+package hnsw
+
+import (
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+const (
+	slotsPerBucket = 2
+	// lookupCount is the number of lookups whose cache misses overlap.
+	lookupCount = maxDegree
+)
+
+// duplicateIndex finds the live slot of a code. It is a chained hash table that
+// grows one bucket at a time (linear hashing), so it never pauses to rehash.
+// Links hold slot+1, and 0 ends a chain. Only writer methods use it.
+type duplicateIndex struct {
+	codes       *vector.CodeTable
+	seed        uint64
+	buckets     memory.PackedArray
+	links       memory.PackedArray
+	bucketCount int
+}
+
+func countBuckets(slotCount int) int { return slotCount/slotsPerBucket + 1 }
+
+func (d *duplicateIndex) initialize(config Config, codes *vector.CodeTable) error {
+	d.codes, d.seed, d.bucketCount = codes, rand.Uint64(), 1
+	var bucketsErr, linksErr error
+	d.buckets, bucketsErr = memory.NewPackedArray(config.Budget, countBuckets(config.MaxSlots), uint32(config.MaxSlots))
+	d.links, linksErr = memory.NewPackedArray(config.Budget, config.MaxSlots, uint32(config.MaxSlots))
+	return errors.Join(bucketsErr, linksErr)
+}
+
+func (d *duplicateIndex) grow(slotCount int) error {
+	if err := errors.Join(d.links.Grow(slotCount), d.buckets.Grow(countBuckets(slotCount))); err != nil {
+		return err
+	}
+	for d.bucketCount < countBuckets(slotCount) {
+		splitBucket := uint32(d.bucketCount - 1<<(bits.Len(uint(d.bucketCount))-1))
+		link := d.buckets.Get(splitBucket)
+		d.buckets.Set(splitBucket, 0)
+		d.bucketCount++
+		for link != 0 {
+			slot := link - 1
+			link = d.links.Get(slot)
+			d.add(slot)
+		}
+	}
+	return nil
+}
+
+func (d *duplicateIndex) close() {
+	d.buckets.Close()
+	d.links.Close()
+}
+
+func (d *duplicateIndex) getBucket(hash uint32) uint32 {
+	mask := uint32(1)<<bits.Len(uint(d.bucketCount)) - 1
+	bucket := uint32(mixBits(d.seed+uint64(hash))>>32) & mask
+	return bucket & (mask >> convertToInt(int(bucket) >= d.bucketCount))
+}
+
+// find returns a slot that has code, or NoSlot.
+func (d *duplicateIndex) find(code *vector.Code) uint32 {
+	for link := d.buckets.Get(d.getBucket(d.codes.ComputeHash(code))); link != 0; link = d.links.Get(link - 1) {
+		if stored := d.codes.GetCode(link - 1); stored.Equal(code) {
+			return link - 1
+		}
+	}
+	return NoSlot
+}
+
+// appendFound appends a slot for each of at most lookupCount hashes that a code
+// has. It follows all chains one step at a time, so that their cache misses overlap.
+func (d *duplicateIndex) appendFound(found, hashes []uint32) []uint32 {
+	var pending, slots, links [lookupCount]uint32
+	count := copy(pending[:], hashes)
+	for i, hash := range pending[:count] {
+		links[i] = d.buckets.Get(d.getBucket(hash))
+	}
+	for count > 0 {
+		remainingCount := 0
+		for i, link := range links[:count] {
+			pending[remainingCount], slots[remainingCount] = pending[i], link-1
+			remainingCount += convertToInt(link != 0)
+		}
+		count = remainingCount
+		d.codes.Prefetch(slots[:count])
+		for i, slot := range slots[:count] {
+			links[i] = d.links.Get(slot)
+		}
+		for i, slot := range slots[:count] {
+			if d.codes.ComputeSlotHash(slot) == pending[i] {
+				found, links[i] = append(found, slot), 0
+			}
+		}
+	}
+	return found
+}
+
+func (d *duplicateIndex) add(slot uint32) {
+	bucket := d.getBucket(d.codes.ComputeSlotHash(slot))
+	d.links.Set(slot, d.buckets.Get(bucket))
+	d.buckets.Set(bucket, slot+1)
+}
+
+// prefetchSlots loads what removing up to lookupCount slots reads.
+func (d *duplicateIndex) prefetchSlots(slots []uint32) {
+	var hashes, found [lookupCount]uint32
+	d.codes.Prefetch(slots)
+	for i, slot := range slots {
+		hashes[i] = d.codes.ComputeSlotHash(slot)
+	}
+	d.appendFound(found[:0], hashes[:len(slots)])
+}
+
+// remove requires that slot was added.
+func (d *duplicateIndex) remove(slot uint32) {
+	array, index := &d.buckets, d.getBucket(d.codes.ComputeSlotHash(slot))
+	for array.Get(index) != slot+1 {
+		array, index = &d.links, array.Get(index)-1
+	}
+	array.Set(index, d.links.Get(slot))
+}

@@ -1,0 +1,123 @@
+package hnsw
+
+import (
+	"errors"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+)
+
+// slotTable holds the state and generation of each slot.
+type slotTable struct {
+	occupied    bitset // every slot that is not free
+	live        bitset
+	retired     bitset
+	generations *memory.Array[uint8]
+
+	count atomic.Int64
+	// stateCounts holds the tombstone count in its high half and the live count
+	// in its low half, so that GetStats reads a consistent pair.
+	stateCounts atomic.Int64
+	// firstFreeWord is a lower bound on the first word with a free slot.
+	firstFreeWord int
+}
+
+const (
+	liveUnit      = 1
+	tombstoneUnit = 1 << 32
+)
+
+func (t *slotTable) initialize(config Config) (err error) {
+	t.generations, err = memory.NewArray[uint8](config.Budget, config.MaxSlots)
+	return errors.Join(err, t.occupied.initialize(config), t.live.initialize(config), t.retired.initialize(config))
+}
+
+func (t *slotTable) grow(slotCount int) error {
+	return errors.Join(t.generations.Grow(slotCount), t.occupied.grow(slotCount), t.live.grow(slotCount), t.retired.grow(slotCount))
+}
+
+func (t *slotTable) close() {
+	t.generations.Close()
+	t.occupied.array.Close()
+	t.live.array.Close()
+	t.retired.array.Close()
+}
+
+func (t *slotTable) getCount() int { return int(t.count.Load()) }
+
+func (t *slotTable) getWordCount() int { return countWords(t.getCount()) }
+
+func (t *slotTable) getStateCounts() (liveCount, tombstoneCount int) {
+	counts := t.stateCounts.Load()
+	return int(counts % tombstoneUnit), int(counts / tombstoneUnit)
+}
+
+// getUnretiredWord returns the bits of the slots that outlast the current sweep.
+func (t *slotTable) getUnretiredWord(wordIndex int) uint64 {
+	return t.occupied.words[wordIndex].Load() &^ t.retired.words[wordIndex].Load()
+}
+
+// findFree returns the lowest free slot, which is the slot count if there is none.
+func (t *slotTable) findFree() uint32 {
+	for ; t.firstFreeWord < t.getWordCount(); t.firstFreeWord++ {
+		if free := ^t.occupied.words[t.firstFreeWord].Load(); free != 0 {
+			return uint32(t.firstFreeWord*slotsPerWord + bits.TrailingZeros64(free))
+		}
+	}
+	return uint32(t.getCount())
+}
+
+// appendFree fills the capacity of slots with the free slots that findFree will
+// return next, as far as they are near the first.
+func (t *slotTable) appendFree(slots []uint32) []uint32 {
+	const maxWordCount = 256
+	for wordIndex := t.firstFreeWord; wordIndex < min(t.firstFreeWord+maxWordCount, t.getWordCount()); wordIndex++ {
+		for slot := range iterateSlots(wordIndex, ^t.occupied.words[wordIndex].Load()) {
+			if len(slots) == cap(slots) || int(slot) >= t.getCount() {
+				return slots
+			}
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// cancelAllocation frees an occupied slot that was never live.
+func (t *slotTable) cancelAllocation(slot uint32) {
+	t.occupied.remove(slot)
+	t.firstFreeWord = min(t.firstFreeWord, int(slot/slotsPerWord))
+}
+
+func (t *slotTable) markLive(slot uint32) {
+	t.live.add(slot)
+	t.stateCounts.Add(liveUnit)
+}
+
+func (t *slotTable) markDeleted(slot uint32) {
+	t.live.remove(slot)
+	t.stateCounts.Add(tombstoneUnit - liveUnit)
+}
+
+// retireTombstones marks every tombstone as retired.
+func (t *slotTable) retireTombstones() {
+	for i := range t.getWordCount() {
+		if tombstones := t.occupied.words[i].Load() &^ t.live.words[i].Load(); tombstones != 0 {
+			t.retired.words[i].Store(tombstones)
+		}
+	}
+}
+
+// freeRetired makes every retired slot available for reuse.
+func (t *slotTable) freeRetired() {
+	var freedCount int64
+	for i := range t.getWordCount() {
+		if retired := t.retired.words[i].Load(); retired != 0 {
+			t.occupied.words[i].And(^retired)
+			t.retired.words[i].Store(0)
+			freedCount += int64(bits.OnesCount64(retired))
+		}
+	}
+	t.stateCounts.Add(-freedCount * tombstoneUnit)
+	t.firstFreeWord = 0
+}

@@ -1,0 +1,135 @@
+package hnsw
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+)
+
+// maxRankedCount bounds the slots that a worker ranks at a time.
+const maxRankedCount = max(upperConstructionWidth, 2*maxDegree)
+
+// worker holds the scratch memory of one goroutine of a writer method.
+type worker struct {
+	*Graph
+	yielder      concurrent.Yielder
+	linkers      [groupSize]linker
+	neighborhood neighborhood
+	repairQueue  repairQueue
+
+	ranked    [maxRankedCount]candidate
+	remaining [maxRankedCount]uint32
+	limits    [maxRankedCount]float32
+	distances [maxRankedCount]float32
+}
+
+func newWorker(g *Graph) *worker {
+	w := &worker{Graph: g, neighborhood: neighborhood{graph: g}}
+	for i := range w.linkers {
+		w.linkers[i].graph = g
+	}
+	return w
+}
+
+// runWorkers calls work on up to workerCount workers, one of them on the
+// calling goroutine, to which it forwards any panic.
+func (g *Graph) runWorkers(workerCount int, work func(w *worker)) {
+	workerCount = min(workerCount, len(g.workers))
+	if workerCount <= 1 {
+		work(g.workers[0])
+		return
+	}
+	concurrent.RunParallelForwardingPanic(workerCount, func(index int) { work(g.workers[index]) })
+}
+
+// runForEach calls work for each index below count, in ascending order of
+// start, on up to workerCount workers.
+func (g *Graph) runForEach(count, workerCount int, work func(w *worker, index int)) {
+	var next atomic.Int64
+	g.runWorkers(workerCount, func(w *worker) {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			work(w, index)
+		}
+	})
+}
+
+// measureSlots returns the distances from source to slots, valid until the
+// worker's next computation.
+func (w *worker) measureSlots(source uint32, slots []uint32) []float32 {
+	w.codes.ComputeLinkDistances(source, slots, w.distances[:])
+	return w.distances[:len(slots)]
+}
+
+// rankTargets returns the targets of edges, nearest to source first, valid
+// until the next call.
+func (w *worker) rankTargets(source uint32, edges []uint32) []candidate {
+	slots, ranked := w.remaining[:len(edges)], w.ranked[:len(edges)]
+	for i, edge := range edges {
+		slots[i] = edge &^ treeFlag
+	}
+	w.codes.Prefetch(slots)
+	for i, distance := range w.measureSlots(source, slots) {
+		ranked[i] = newCandidate(distance, slots[i])
+	}
+	slices.Sort(ranked)
+	return ranked
+}
+
+// selectNeighbors appends to selected up to maxDegree of the sorted candidates,
+// skipping each one that is nearer to a selected slot than to the source.
+func (w *worker) selectNeighbors(selected []uint32, candidates []candidate) []uint32 {
+	slots, limits := w.remaining[:len(candidates)], w.limits[:len(candidates)]
+	for i, item := range candidates {
+		slots[i], limits[i] = item.getSlot(), item.getDistance()
+	}
+	for len(slots) > 0 && len(selected) < maxDegree {
+		nearest := slots[0]
+		selected = append(selected, nearest)
+		count := 0
+		for i, distance := range w.measureSlots(nearest, slots[1:]) {
+			limit := limits[i+1]
+			slots[count], limits[count] = slots[i+1], limit
+			count += convertToInt(distance >= limit)
+		}
+		slots = slots[:count]
+	}
+	return selected
+}
+
+// addEdges adds edges, whose targets differ, to the row of slot, pruning it whenever it is full.
+func (w *worker) addEdges(slot uint32, layer int, edges ...uint32) {
+	row := w.edges.lockRow(slot, layer)
+	defer row.unlock()
+	// A new slot's row is empty, unless a concurrent insert has linked to it.
+	if row.isEmpty() && len(edges) <= row.getCapacity() {
+		row.setEdges(edges)
+		return
+	}
+	for _, edge := range edges {
+		w.addEdgeLocked(slot, layer, edge)
+	}
+}
+
+func (w *worker) addEdgeLocked(slot uint32, layer int, edge uint32) {
+	row := w.edges.getRow(slot, layer)
+	if row.tryAppend(edge) {
+		return
+	}
+	var buffer, selectedBuffer, keptBuffer edgeBuffer
+	edges := append(row.loadEdges(&buffer), edge)
+	selected := w.selectNeighbors(selectedBuffer[:0], w.rankTargets(slot, edges))
+	kept := keptBuffer[:0]
+	for _, edge := range edges {
+		if edge&treeFlag != 0 {
+			kept = append(kept, edge)
+		}
+	}
+	treeEdges := kept
+	for _, target := range selected {
+		if len(kept) < row.getCapacity() && !slices.Contains(treeEdges, target|treeFlag) {
+			kept = append(kept, target)
+		}
+	}
+	row.setEdges(kept)
+}

@@ -1,0 +1,187 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	initialIndex = 10
+	initialTerm  = 1
+
+	appliedStateVersion = 1
+	// maxRaftValue bounds IDs, terms and indexes from peers, so that none
+	// overflows or collides with the IDs that Raft reserves.
+	maxRaftValue = 1 << 62
+)
+
+// GroupID identifies a Raft group.
+type GroupID uint64
+
+// Member is one replica of a group.
+type Member struct {
+	// ReplicaID is the Raft ID. A group never reuses one.
+	ReplicaID uint64
+	Node      transport.NodeID
+	Learner   bool
+}
+
+// AppliedState is the Raft state that a state machine stores with its data.
+// Members is immutable.
+type AppliedState struct {
+	Index, Term   uint64
+	Members       []Member
+	NextReplicaID uint64
+}
+
+// NewInitialState returns the state of a new group whose voters are nodes. All
+// of them must pass the same nodes in the same order.
+func NewInitialState(nodes []transport.NodeID) AppliedState {
+	state := AppliedState{Index: initialIndex, Term: initialTerm, NextReplicaID: uint64(len(nodes)) + 1}
+	for i, node := range nodes {
+		state.Members = append(state.Members, Member{ReplicaID: uint64(i) + 1, Node: node})
+	}
+	return state
+}
+
+// NewSplitState returns the initial state of a group with the same members.
+func (s AppliedState) NewSplitState() AppliedState {
+	return AppliedState{Index: initialIndex, Term: initialTerm, Members: slices.Clone(s.Members), NextReplicaID: s.NextReplicaID}
+}
+
+// MarshalBinary encodes the state. It never fails.
+func (s AppliedState) MarshalBinary() ([]byte, error) {
+	return s.appendTo(make([]byte, 0, 64)), nil
+}
+
+func (s AppliedState) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarints(buffer, appliedStateVersion, s.Index, s.Term, s.NextReplicaID, uint64(len(s.Members)))
+	for _, member := range s.Members {
+		var learner uint64
+		if member.Learner {
+			learner = 1
+		}
+		buffer = wire.AppendUvarints(buffer, member.ReplicaID, uint64(member.Node), learner)
+	}
+	return buffer
+}
+
+// UnmarshalBinary decodes the output of MarshalBinary.
+func (s *AppliedState) UnmarshalBinary(data []byte) error {
+	reader := wire.NewDecoder(data)
+	if version := reader.ReadUvarint(); version != appliedStateVersion {
+		return fmt.Errorf("applied state has version %d, expected %d", version, appliedStateVersion)
+	}
+	state := AppliedState{Index: reader.ReadUvarint(), Term: reader.ReadUvarint(), NextReplicaID: reader.ReadUvarint()}
+	for range reader.ReadListLength(3) {
+		state.Members = append(state.Members, Member{reader.ReadUvarint(), transport.NodeID(reader.ReadUvarint()), reader.ReadUvarint() != 0})
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode applied state: %w", err)
+	}
+	*s = state
+	return nil
+}
+
+func (s AppliedState) validate() error {
+	if s.Index == 0 || s.Term == 0 || max(s.Index, s.Term, s.NextReplicaID) > maxRaftValue {
+		return fmt.Errorf("applied state has index %d, term %d and next replica ID %d, expected 1 to %d", s.Index, s.Term, s.NextReplicaID, uint64(maxRaftValue))
+	}
+	for _, member := range s.Members {
+		if member.ReplicaID == 0 || member.ReplicaID >= s.NextReplicaID || member.Node == 0 ||
+			s.findReplica(member.ReplicaID) != member || s.findNode(member.Node) != member {
+			return fmt.Errorf("applied state has an invalid or duplicate member %+v", member)
+		}
+	}
+	if s.countVoters() == 0 {
+		return fmt.Errorf("applied state has no voter among %d members", len(s.Members))
+	}
+	return nil
+}
+
+// findReplica returns the zero Member if replicaID is not a member.
+func (s AppliedState) findReplica(replicaID uint64) Member {
+	for _, member := range s.Members {
+		if member.ReplicaID == replicaID {
+			return member
+		}
+	}
+	return Member{}
+}
+
+// findNode returns the zero Member if node holds no replica.
+func (s AppliedState) findNode(node transport.NodeID) Member {
+	for _, member := range s.Members {
+		if member.Node == node {
+			return member
+		}
+	}
+	return Member{}
+}
+
+func (m Member) isVoter() bool { return m.ReplicaID != 0 && !m.Learner }
+
+func (s AppliedState) countVoters() (count int) {
+	for _, member := range s.Members {
+		if !member.Learner {
+			count++
+		}
+	}
+	return count
+}
+
+func (s AppliedState) newConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, member := range s.Members {
+		if member.Learner {
+			state.Learners = append(state.Learners, member.ReplicaID)
+		} else {
+			state.Voters = append(state.Voters, member.ReplicaID)
+		}
+	}
+	return state
+}
+
+func newMembershipChange(kind raftpb.ConfChangeType, member Member) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: &kind, NodeId: &member.ReplicaID, Context: binary.LittleEndian.AppendUint64(nil, uint64(member.Node))}
+}
+
+// applyMembershipChange returns the state after a membership entry, and the
+// change to pass to Raft. Every replica ignores an invalid entry alike, and
+// then the change is nil.
+func (s AppliedState) applyMembershipChange(data []byte) (AppliedState, *raftpb.ConfChange) {
+	change := &raftpb.ConfChange{}
+	if proto.Unmarshal(data, change) != nil || len(change.GetContext()) != 8 {
+		return s, nil
+	}
+	member := Member{
+		ReplicaID: change.GetNodeId(),
+		Node:      transport.NodeID(binary.LittleEndian.Uint64(change.GetContext())),
+		Learner:   change.GetType() == raftpb.ConfChangeAddLearnerNode,
+	}
+	next := s
+	next.Members = slices.Clone(s.Members)
+	position := slices.IndexFunc(s.Members, func(m Member) bool { return m.ReplicaID == member.ReplicaID && m.Node == member.Node })
+	switch {
+	case position < 0 && member.Learner && member.ReplicaID == s.NextReplicaID:
+		next.Members = append(next.Members, member)
+		next.NextReplicaID++
+	case position >= 0 && change.GetType() == raftpb.ConfChangeRemoveNode:
+		next.Members = slices.Delete(next.Members, position, position+1)
+	case position >= 0 && (member.Learner || change.GetType() == raftpb.ConfChangeAddNode):
+		next.Members[position] = member
+	default:
+		return s, nil
+	}
+	if next.validate() != nil {
+		return s, nil
+	}
+	return next, change
+}

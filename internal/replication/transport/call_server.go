@@ -1,0 +1,187 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+// Unary calls share one Stream per address. Every frame starts with a call ID. A
+// request continues with a timeout in microseconds, the node to relay it to, the
+// method, the caller's identity and the message. An ID alone cancels its call. A
+// response continues with a responseKind, and a message or a status.
+const (
+	callStreamName = "calls"
+	callIDBytes    = 8
+
+	// maxInboundCalls bounds the calls that all peers together have in progress.
+	maxInboundCalls = 1024
+	// A request up to smallRequestBytes is not charged to the budget, so that
+	// reports and membership calls pass during an overload.
+	smallRequestBytes = 1 << 10
+	// frameCopies counts a frame and its decoded message.
+	frameCopies = 2
+	// maxBacklogBytes is the backlog at which a stream takes no further call.
+	maxBacklogBytes    = 4 << 20
+	overloadRetryDelay = 50 * time.Millisecond
+)
+
+type unaryMethod struct {
+	handler        grpc.MethodHandler
+	implementation any
+}
+
+// callServer serves the calls of one stream.
+type callServer struct {
+	transport *Transport
+	stream    *Stream
+	mutex     sync.Mutex
+	cancels   map[uint64]context.CancelFunc
+}
+
+func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream.budgets = t.backlogs
+	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
+	for err == nil {
+		err = server.readRequest(ctx)
+	}
+	return err
+}
+
+// readRequest admits a request before it reads the message into memory.
+func (s *callServer) readRequest(ctx context.Context) error {
+	id, size, err := s.stream.readCallID()
+	if err != nil {
+		return err
+	}
+	if size == 0 {
+		s.cancelCall(id)
+		return nil
+	}
+	if s.stream.GetBacklogBytes() > maxBacklogBytes {
+		s.stream.WaitUntilDrained()
+	}
+	t := s.transport
+	if err := t.admitCall(size); err != nil {
+		s.sendResponse(id, nil, notSentError{apierror.NewOverloaded(overloadRetryDelay, "node %s: %v", t.config.AdvertiseAddress, err)})
+		return s.stream.skipBytes(size)
+	}
+	buffer := BufferPool.Get(size)
+	if _, err := io.ReadFull(s.stream.reader, *buffer); err != nil {
+		t.releaseCall(size)
+		return err
+	}
+	decoder := wire.NewDecoder(*buffer)
+	ctx = s.addCall(ctx, id, time.Duration(decoder.ReadUvarint())*time.Microsecond)
+	t.workers.Go(func() {
+		defer t.releaseCall(size)
+		defer BufferPool.Put(buffer)
+		defer s.cancelCall(id)
+		response, err := t.invokeHandler(ctx, decoder)
+		s.sendResponse(id, response, err)
+	})
+	return nil
+}
+
+func (t *Transport) admitCall(size int) (err error) {
+	if t.inboundCount.Add(1) > maxInboundCalls {
+		err = fmt.Errorf("the limit of %d peer calls in progress is reached", maxInboundCalls)
+	} else if size > smallRequestBytes {
+		err = t.config.Budget.TryReserve(computeCharge(t.config.Budget, size))
+	}
+	if err != nil {
+		t.inboundCount.Add(-1)
+	}
+	return err
+}
+
+func (t *Transport) releaseCall(size int) {
+	if size > smallRequestBytes {
+		t.config.Budget.Release(computeCharge(t.config.Budget, size))
+	}
+	t.inboundCount.Add(-1)
+}
+
+// computeCharge is capped, so that any valid message fits an unused budget.
+func computeCharge(budget *memory.Budget, size int) int64 {
+	return min(int64(frameCopies*size), budget.Limit()/2)
+}
+
+func (s *callServer) addCall(ctx context.Context, id uint64, timeout time.Duration) context.Context {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if timeout > 0 {
+		ctx, s.cancels[id] = context.WithTimeout(ctx, timeout)
+	} else {
+		ctx, s.cancels[id] = context.WithCancel(ctx)
+	}
+	return ctx
+}
+
+func (s *callServer) cancelCall(id uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cancel := s.cancels[id]; cancel != nil {
+		delete(s.cancels, id)
+		cancel()
+	}
+}
+
+func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (any, error) {
+	relayTo, name := NodeID(request.ReadUvarint()), request.ReadBytes()
+	if _, err := t.checkIdentity(string(request.ReadBytes())); err != nil {
+		return nil, notSentError{status.Error(codes.FailedPrecondition, err.Error())}
+	}
+	if relayTo != 0 {
+		var response encodedMessage
+		err := t.GetConnection(relayTo).Invoke(ctx, string(name), new(encodedMessage(request.Remaining())), &response)
+		return &response, err
+	}
+	method, exists := t.methods[string(name)]
+	if !exists {
+		return nil, notSentError{status.Errorf(codes.Unimplemented, "%s has no method %q", t.config.AdvertiseAddress, name)}
+	}
+	response, err := method.handler(method.implementation, ctx, func(message any) error { return decodeMessage(request.Remaining(), message) }, nil)
+	if err != nil {
+		// A handler may return the error of a call of its own that was not sent.
+		return nil, convertToStatus(err).Err()
+	}
+	return response, nil
+}
+
+func convertToStatus(err error) *status.Status {
+	if converted, ok := status.FromError(err); ok {
+		return converted
+	}
+	return status.FromContextError(err)
+}
+
+func (s *callServer) sendResponse(id uint64, response any, err error) {
+	var header [callIDBytes + 1]byte
+	binary.LittleEndian.PutUint64(header[:], id)
+	if err == nil {
+		err = withEncoding(response, func(body []byte) error { return s.stream.Send(header[:], body) })
+	}
+	if err == nil {
+		return
+	}
+	if header[callIDBytes] = byte(responseError); WasNotSent(err) {
+		header[callIDBytes] = byte(responseRefusal)
+	}
+	if withEncoding(convertToStatus(err).Proto(), func(body []byte) error { return s.stream.Send(header[:], body) }) != nil {
+		s.stream.Close()
+	}
+}

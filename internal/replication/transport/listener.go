@@ -1,0 +1,133 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+const (
+	helloTimeout     = 10 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// grpcListener hands the connections that are not Streams to the gRPC server.
+type grpcListener struct {
+	net.Listener
+	ctx         context.Context
+	connections chan net.Conn
+}
+
+func (l grpcListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// replayingConnection returns the bytes that were read to identify it first.
+type replayingConnection struct {
+	net.Conn
+	reader io.Reader
+	// cancel releases the context whose end closes the connection.
+	cancel context.CancelFunc
+}
+
+func (c replayingConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (c replayingConnection) Close() error {
+	defer c.cancel()
+	return c.Conn.Close()
+}
+
+// Serve blocks while it accepts calls, and returns nil after Close.
+func (t *Transport) Serve() error {
+	listener := grpcListener{t.config.Listener, t.ctx, make(chan net.Conn)}
+	t.tasks.Start(func(context.Context) {
+		_ = t.server.Serve(listener) // Fails only once the transport is closed.
+	})
+	for {
+		connection, err := t.config.Listener.Accept()
+		switch {
+		case err == nil:
+			if !t.tasks.Start(func(context.Context) { t.serveConnection(connection, listener) }) {
+				_ = connection.Close() // Nothing was sent on it.
+			}
+		case t.isClosed():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			t.config.Logger.Warn("could not accept a peer connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (t *Transport) serveConnection(connection net.Conn, listener grpcListener) {
+	closeConnection := func() { _ = connection.Close() } // Fails only if already closed.
+	// This also covers a gRPC connection, since Server.Stop would wait for its handshake.
+	ctx, cancel := context.WithCancel(t.ctx)
+	context.AfterFunc(ctx, closeConnection)
+	timeout := time.AfterFunc(helloTimeout, closeConnection)
+	defer timeout.Stop()
+	preface := make([]byte, len(streamPreface))
+	_, err := io.ReadFull(connection, preface)
+	switch err = errors.Join(err, setUserTimeout(connection)); {
+	case err != nil:
+	case string(preface) == streamPreface:
+		err = t.serveStream(newSocket(connection), timeout)
+	default:
+		select {
+		case listener.connections <- replayingConnection{connection, io.MultiReader(bytes.NewReader(preface), connection), cancel}:
+			return
+		case <-t.ctx.Done():
+		}
+	}
+	t.config.Logger.Debug("closed a peer connection", "address", connection.RemoteAddr(), "error", err)
+	cancel()
+}
+
+func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
+	var secured net.Conn = base
+	if t.config.ServerTLS != nil {
+		secured = tls.Server(base, t.config.ServerTLS)
+	}
+	stream := newStream(base, secured, &t.frames)
+	size, err := stream.readLength(maxHelloBytes)
+	if err != nil {
+		return err
+	}
+	var name, header string
+	if err := stream.readBody(size, func(hello []byte) error {
+		decoder := wire.NewDecoder(hello)
+		name = string(decoder.ReadBytes())
+		header = string(decoder.Remaining())
+		return decoder.Err()
+	}); err != nil {
+		return err
+	}
+	sender, refusal := t.checkIdentity(header)
+	handler := t.streamHandlers[name]
+	if refusal == nil && handler == nil {
+		refusal = fmt.Errorf("%s has no stream handler %q", t.config.AdvertiseAddress, name)
+	}
+	if refusal != nil {
+		defer stream.WaitUntilDrained()
+		return errors.Join(refusal, stream.Send(nil, []byte(refusal.Error())))
+	}
+	timeout.Stop()
+	if err := stream.Send(nil, nil); err != nil {
+		return err
+	}
+	return handler(t.ctx, sender, stream)
+}

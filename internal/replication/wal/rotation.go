@@ -1,0 +1,129 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+const (
+	segmentNameFormat = "%010d.wal"
+	temporaryName     = "next.tmp"
+)
+
+func formatSegmentName(number uint32) string { return fmt.Sprintf(segmentNameFormat, number) }
+
+func (l *Log) getPath(name string) string { return l.config.FS.PathJoin(l.config.Directory, name) }
+
+// rotateSegment starts a segment with a checkpoint, and then removes the
+// segments that the checkpoint does not need. A segment gets its name only once
+// its checkpoint is durable.
+func (l *Log) rotateSegment() error {
+	next := &segment{number: 1, size: int64(segmentHeaderBytes)}
+	if len(l.segments) > 0 {
+		next.number += l.segments[len(l.segments)-1].number
+	}
+	checkpoint, needed := l.appendCheckpoint(l.writer.beginFrame(), next.number)
+	if err := l.createSegmentFile(next); err != nil {
+		return err
+	}
+	if err := l.writer.writeFrame(checkpoint, l.GetStamp().Counter); err != nil {
+		return err
+	}
+	fs, path := l.config.FS, l.getPath(formatSegmentName(next.number))
+	failpoint.Reach("wal/before-rename")
+	if err := fs.Rename(l.getPath(temporaryName), path); err != nil {
+		return err
+	}
+	failpoint.Reach("wal/after-rename")
+	if err := safefile.SyncDirectory(fs, l.config.Directory); err != nil {
+		return err
+	}
+	var err error
+	if next.file, err = fs.Open(path); err != nil {
+		return err
+	}
+	l.readMutex.Lock()
+	l.mutex.Lock()
+	previous := l.segments
+	l.segments = append(slices.Clone(needed), next)
+	l.mutex.Unlock()
+	l.readMutex.Unlock()
+	for _, old := range previous {
+		if !slices.Contains(needed, old) {
+			err = errors.Join(err, old.file.Close(), l.removeFile(formatSegmentName(old.number)))
+		}
+	}
+	return err
+}
+
+func (l *Log) removeFile(name string) error {
+	failpoint.Reach("wal/before-remove")
+	if l.writer.spareName == "" {
+		l.writer.spareName = name
+		return nil
+	}
+	return l.config.FS.Remove(l.getPath(name))
+}
+
+func (l *Log) createSegmentFile(next *segment) (err error) {
+	previous := l.writer
+	l.writer = segmentWriter{segment: next, salt: rand.Uint64() | 1}
+	if previous.file != nil {
+		if err := previous.file.Close(); err != nil {
+			return err
+		}
+	}
+	var file vfs.File
+	if previous.spareName != "" {
+		file, err = l.config.FS.ReuseForWrite(l.getPath(previous.spareName), l.getPath(temporaryName), vfs.WriteCategoryUnspecified)
+	} else {
+		file, err = l.config.FS.Create(l.getPath(temporaryName), vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return err
+	}
+	l.writer.file = file
+	// Not every file system can preallocate, and a full disk fails a later write.
+	_ = file.Preallocate(0, l.getSegmentBytes())
+	_, err = file.Write(append([]byte(segmentMagic), formatVersion, ^byte(formatVersion)))
+	return err
+}
+
+// appendCheckpoint encodes the first frame of segment number, and returns the
+// older segments that hold untruncated entries.
+func (l *Log) appendCheckpoint(frame []byte, number uint32) ([]byte, []*segment) {
+	groups := l.listGroups()
+	frame = wire.AppendUvarints(l.stamps.appendCheckpoint(frame), uint64(number), uint64(len(groups)))
+	isNeeded := map[uint32]bool{}
+	for _, group := range groups {
+		frame = group.appendCheckpoint(frame, isNeeded)
+	}
+	needed := slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return !isNeeded[s.number] })
+	frame = wire.AppendUvarints(frame, uint64(len(needed)))
+	for _, segment := range needed {
+		frame = wire.AppendUvarints(frame, uint64(segment.number), uint64(segment.size))
+	}
+	return frame, needed
+}
+
+func (g *GroupLog) appendCheckpoint(frame []byte, isNeeded map[uint32]bool) []byte {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for i := 0; i < len(g.positions); i = g.searchPositions(g.positions[i].segment + 1) {
+		isNeeded[g.positions[i].segment] = true
+	}
+	frame = g.state.appendTo(wire.AppendUvarints(frame, g.id))
+	frame = wire.AppendUvarints(frame, g.base.Index, g.base.Term, uint64(len(g.positions)), uint64(len(g.termStarts)))
+	for _, start := range g.termStarts {
+		frame = wire.AppendUvarints(frame, start.Index, start.Term)
+	}
+	return frame
+}

@@ -1,0 +1,201 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+)
+
+const (
+	// A segment starts with the magic string, the format version and the
+	// version's complement, which tells another version from a damaged one.
+	segmentMagic       = "lagbound-wal"
+	formatVersion      = 1
+	segmentHeaderBytes = len(segmentMagic) + 2
+
+	// A frame header holds the segment's salt (8 bytes), the sync counter (8),
+	// the payload's size (4) and checksum (4), and its own checksum (4). The
+	// random salt tells frames from entry data and from a recycled file's
+	// previous content.
+	frameHeaderBytes = 28
+	scanBufferBytes  = 256 << 10
+)
+
+// errInvalidFrame reports the end of a segment's intact frames.
+var errInvalidFrame = errors.New("incomplete frame or checksum mismatch")
+
+type segment struct {
+	number uint32
+	// size is the end of the last intact frame.
+	size int64
+	file vfs.File
+}
+
+func (s *segment) readAt(data []byte, offset int64) error {
+	size, err := s.file.ReadAt(data, offset)
+	if size == len(data) {
+		return nil
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: segment %d ends before offset %d", ErrCorrupt, s.number, offset+int64(len(data)))
+	}
+	return err
+}
+
+// segmentWriter belongs to the writer goroutine.
+type segmentWriter struct {
+	segment    *segment
+	file       vfs.File
+	salt       uint64
+	entryCount int
+	buffer     []byte
+	// spareName is an obsolete segment's file, kept because overwriting it
+	// needs no file system metadata in each sync.
+	spareName string
+}
+
+// beginFrame returns a buffer to append the payload to.
+func (w *segmentWriter) beginFrame() []byte {
+	return append(w.buffer[:0], make([]byte, frameHeaderBytes)...)
+}
+
+// writeFrame completes the header of frame, appends it to the file and syncs.
+func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
+	payload := frame[frameHeaderBytes:]
+	binary.LittleEndian.PutUint64(frame, w.salt)
+	binary.LittleEndian.PutUint64(frame[8:], counter)
+	binary.LittleEndian.PutUint32(frame[16:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(frame[20:], crc32.Checksum(payload, castagnoli))
+	binary.LittleEndian.PutUint32(frame[24:], crc32.Checksum(frame[:24], castagnoli))
+	if _, err := w.file.Write(frame); err != nil {
+		return err
+	}
+	w.segment.size += int64(len(frame))
+	if cap(frame) <= maxIdleBufferBytes {
+		w.buffer = frame
+	}
+	failpoint.Reach("wal/before-sync")
+	return w.file.SyncData()
+}
+
+func isValidHeader(header []byte) bool {
+	return len(header) >= frameHeaderBytes && crc32.Checksum(header[:24], castagnoli) == binary.LittleEndian.Uint32(header[24:])
+}
+
+func isValidPayload(header, payload []byte) bool {
+	return crc32.Checksum(payload, castagnoli) == binary.LittleEndian.Uint32(header[20:])
+}
+
+// frameReader reads a segment's frames in order.
+type frameReader struct {
+	segment  *segment
+	source   *bufio.Reader
+	fileSize int64
+	salt     []byte
+	// The last frame read extends from frameOffset to offset, and has payload and counter.
+	frameOffset, offset int64
+	payload             []byte
+	counter             uint64
+}
+
+// newFrameReader returns a reader whose current frame is the checkpoint.
+func newFrameReader(s *segment) (*frameReader, error) {
+	header := make([]byte, segmentHeaderBytes)
+	if err := s.readAt(header, 0); err != nil {
+		return nil, err
+	}
+	version := header[len(segmentMagic)]
+	if !bytes.HasPrefix(header, []byte(segmentMagic)) || header[len(segmentMagic)+1] != ^version {
+		return nil, fmt.Errorf("%w: segment %d has an invalid header", ErrCorrupt, s.number)
+	}
+	if version != formatVersion {
+		return nil, fmt.Errorf("%w: segment %d has version %d, and this build reads version %d", safefile.ErrUnsupportedVersion, s.number, version, formatVersion)
+	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	r := &frameReader{segment: s, fileSize: info.Size(), offset: int64(segmentHeaderBytes)}
+	r.source = bufio.NewReaderSize(io.NewSectionReader(s.file, r.offset, r.fileSize-r.offset), scanBufferBytes)
+	return r, r.readSyncedFrame()
+}
+
+func (r *frameReader) getPayloadOffset() int64 { return r.offset - int64(len(r.payload)) }
+
+func (r *frameReader) readFrame() error {
+	if r.offset+frameHeaderBytes > r.fileSize {
+		return errInvalidFrame
+	}
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(r.source, header[:]); err != nil {
+		return err
+	}
+	if r.salt == nil {
+		r.salt = bytes.Clone(header[:8])
+	}
+	size := int64(binary.LittleEndian.Uint32(header[16:]))
+	if !isValidHeader(header[:]) || !bytes.Equal(header[:8], r.salt) || r.offset+frameHeaderBytes+size > r.fileSize {
+		return errInvalidFrame
+	}
+	r.payload = slices.Grow(r.payload[:0], int(size))[:size]
+	if _, err := io.ReadFull(r.source, r.payload); err != nil {
+		return err
+	}
+	if !isValidPayload(header[:], r.payload) {
+		return errInvalidFrame
+	}
+	r.counter = binary.LittleEndian.Uint64(header[8:])
+	r.frameOffset, r.offset = r.offset, r.offset+frameHeaderBytes+size
+	return nil
+}
+
+// rereadFrame returns the last intact frame with its header. If the kernel has since evicted
+// pages that it never wrote, the error is not ErrCorrupt: the next replay finds a torn frame.
+func (r *frameReader) rereadFrame() ([]byte, error) {
+	frame := make([]byte, r.offset-r.frameOffset)
+	if err := r.segment.readAt(frame, r.frameOffset); err != nil {
+		return nil, err
+	}
+	if !isValidHeader(frame) || !bytes.HasPrefix(frame, r.salt) || !isValidPayload(frame, frame[frameHeaderBytes:]) {
+		return nil, fmt.Errorf("the frame at offset %d of segment %d changed during replay", r.frameOffset, r.segment.number)
+	}
+	return frame, nil
+}
+
+// readSyncedFrame reads a frame that is known to have been synced.
+func (r *frameReader) readSyncedFrame() error {
+	err := r.readFrame()
+	if errors.Is(err, errInvalidFrame) {
+		return fmt.Errorf("%w: offset %d of segment %d: %w", ErrCorrupt, r.offset, r.segment.number, err)
+	}
+	return err
+}
+
+// checkTornTail returns ErrCorrupt if a frame follows the invalid one. A frame
+// is written only after the previous one is synced, so only the last can be torn.
+func (r *frameReader) checkTornTail() error {
+	buffer := make([]byte, scanBufferBytes+frameHeaderBytes)
+	for offset := r.offset + 1; offset < r.fileSize; offset += scanBufferBytes {
+		chunk := buffer[:min(int64(len(buffer)), r.fileSize-offset)]
+		if err := r.segment.readAt(chunk, offset); err != nil {
+			return err
+		}
+		for start := bytes.Index(chunk, r.salt); start >= 0; start = bytes.Index(chunk, r.salt) {
+			if isValidHeader(chunk[start:]) {
+				return fmt.Errorf("%w: the frame at offset %d of segment %d is damaged and is not the last", ErrCorrupt, r.offset, r.segment.number)
+			}
+			chunk = chunk[start+1:]
+		}
+	}
+	return nil
+}

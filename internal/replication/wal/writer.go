@@ -1,0 +1,75 @@
+package wal
+
+import (
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+)
+
+func (l *Log) wakeWriter() { concurrent.Signal(l.wakeup) }
+
+func (l *Log) runWriter() {
+	defer close(l.stopped)
+	var writes []Write
+	for isClosed := false; !isClosed && l.err == nil; {
+		<-l.wakeup
+		l.mutex.Lock()
+		writes, l.queue, isClosed = l.queue, writes[:0], l.isClosed
+		l.mutex.Unlock()
+		l.err = l.commitWrites(writes)
+		clear(writes)
+	}
+	if l.err == nil {
+		// A trailing frame proves that the frame before it was synced.
+		l.err = l.writer.writeFrame(l.writer.beginFrame(), l.GetStamp().Counter)
+		return
+	}
+	l.err = fmt.Errorf("write the Raft log in %s: %w", l.config.Directory, l.err)
+	l.mutex.Lock()
+	l.isClosed, l.queue = true, nil
+	l.mutex.Unlock()
+	l.config.OnFailure(l.err)
+}
+
+// commitWrites stores writes as one frame with one sync.
+func (l *Log) commitWrites(writes []Write) error {
+	frame := l.writer.beginFrame()
+	for i := range writes {
+		frame = appendWrite(frame, &writes[i])
+		l.writer.entryCount += len(writes[i].Entries)
+	}
+	// Witnessed stamps do not raise the counter, or idle nodes would make each
+	// other sync forever.
+	counter := l.GetStamp().Counter
+	if len(frame) > frameHeaderBytes {
+		counter++
+	}
+	if frame = l.stamps.appendUnsaved(frame); len(frame) > frameHeaderBytes {
+		// The file system may modify the buffer, so the tables are updated first.
+		current := l.writer.segment
+		if err := l.applyRecords(frame[frameHeaderBytes:], current.number, current.size+frameHeaderBytes); err != nil {
+			return err
+		}
+		if err := l.writer.writeFrame(frame, counter); err != nil {
+			return err
+		}
+		l.stamps.setCounter(counter)
+		failpoint.Reach("wal/after-sync")
+	}
+	for i := range writes {
+		if len(writes[i].Entries) > 0 {
+			writes[i].Group.cacheEntries(writes[i].Entries)
+		}
+	}
+	for i := range writes {
+		writes[i].Done()
+	}
+	if l.config.OnCommit != nil {
+		l.config.OnCommit()
+	}
+	if l.writer.segment.size >= l.getSegmentBytes() || l.writer.entryCount >= maxSegmentEntries {
+		return l.rotateSegment()
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package dataservice
+
+import (
+	"context"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+// BackfillServer implements peerpb.BackfillServer.
+type BackfillServer struct {
+	peerpb.UnimplementedBackfillServer
+	service *Service
+}
+
+// NewBackfillServer returns a server for the index of service.
+func NewBackfillServer(service *Service) *BackfillServer { return &BackfillServer{service: service} }
+
+// GetProgress implements peerpb.BackfillServer.
+func (b *BackfillServer) GetProgress(context.Context, *peerpb.GetProgressRequest) (*peerpb.GetProgressResponse, error) {
+	var status builder.FieldStatus
+	if data := b.service.data.Load(); data != nil {
+		status = data.Builder.GetFieldStatus()
+	}
+	return &peerpb.GetProgressResponse{
+		SchemaVersion: status.SchemaVersion, CompleteFields: uint64(status.Complete), Fraction: status.Fraction, BlockedReason: status.BlockedReason,
+	}, nil
+}
+
+// EstimateField implements peerpb.BackfillServer.
+func (b *BackfillServer) EstimateField(_ context.Context, request *peerpb.EstimateFieldRequest) (*peerpb.EstimateFieldResponse, error) {
+	data := b.service.data.Load()
+	if data == nil {
+		return nil, apierror.From(builder.ErrNotLoaded, apierror.Unavailable)
+	}
+	requiredBytes, availableBytes, err := data.Builder.EstimateField(record.Field{ID: record.FieldID(request.GetFieldId()), Type: record.FieldType(request.GetFieldType())})
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return &peerpb.EstimateFieldResponse{RequiredBytes: requiredBytes, AvailableBytes: availableBytes}, nil
+}

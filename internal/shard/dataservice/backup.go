@@ -1,0 +1,234 @@
+package dataservice
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	// An open snapshot keeps overwritten data on disk, so abandoned ones expire.
+	leaseDuration = time.Minute
+	maxLeaseCount = 16
+)
+
+// BackupServer implements peerpb.BackupServer. It is safe for concurrent use.
+type BackupServer struct {
+	peerpb.UnimplementedBackupServer
+	service *Service
+
+	// openMutex is held while a snapshot is opened, which takes time, and by Close.
+	openMutex sync.Mutex
+	// mutex guards leases, which is nil after Close.
+	mutex  sync.Mutex
+	leases map[uint64]*lease
+}
+
+// lease is an open snapshot of one key range.
+type lease struct {
+	keyRange record.Range
+	expiry   *time.Timer
+	// mutex guards snapshot, which is nil once the lease has ended.
+	mutex    sync.Mutex
+	snapshot *store.Snapshot
+}
+
+// NewBackupServer returns a server that must be closed before the store is.
+func NewBackupServer(service *Service) *BackupServer {
+	return &BackupServer{service: service, leases: map[uint64]*lease{}}
+}
+
+// Close ends every lease.
+func (b *BackupServer) Close() error {
+	b.openMutex.Lock()
+	defer b.openMutex.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var err error
+	for _, held := range b.leases {
+		err = errors.Join(err, held.close())
+	}
+	b.leases = nil
+	return err
+}
+
+func (l *lease) close() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.expiry.Stop()
+	snapshot := l.snapshot
+	l.snapshot = nil
+	return snapshot.Close()
+}
+
+func (b *BackupServer) endLease(id uint64) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	held := b.leases[id]
+	if held == nil {
+		return nil
+	}
+	delete(b.leases, id)
+	return held.close()
+}
+
+// OpenSnapshot implements peerpb.BackupServer.
+func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSnapshotRequest) (*peerpb.OpenSnapshotResponse, error) {
+	keyRange := request.GetRange().ToRange()
+	replica, refusal := b.service.findReplica(record.Range{First: keyRange.First, Last: keyRange.First})
+	if refusal != nil {
+		return &peerpb.OpenSnapshotResponse{Refusal: refusal}, nil
+	}
+	var response *peerpb.OpenSnapshotResponse
+	_, err := replica.ReadBarrier(ctx)
+	if err == nil {
+		response, err = b.startLease(replica.GetState().ID, keyRange)
+	}
+	if err != nil {
+		return &peerpb.OpenSnapshotResponse{Refusal: b.service.refuse(keyRange, err)}, nil
+	}
+	return response, nil
+}
+
+func (b *BackupServer) startLease(shardID uint64, keyRange record.Range) (*peerpb.OpenSnapshotResponse, error) {
+	b.openMutex.Lock()
+	defer b.openMutex.Unlock()
+	b.mutex.Lock()
+	isClosed, leaseCount := b.leases == nil, len(b.leases)
+	b.mutex.Unlock()
+	if isClosed {
+		return nil, errors.New("the node is shutting down")
+	}
+	if leaseCount >= maxLeaseCount {
+		return nil, apierror.NewOverloaded(time.Second, "backups hold %d snapshots on this node, which is the limit; an unused one expires after %s", maxLeaseCount, leaseDuration)
+	}
+	snapshot, err := b.service.config.Store.OpenSnapshot(shardID)
+	if err != nil {
+		return nil, err
+	}
+	if !snapshot.State.Range.Contains(keyRange.First) {
+		return nil, errors.Join(fmt.Errorf("shard %d was split", shardID), snapshot.Close())
+	}
+	keyRange.Last = min(keyRange.Last, snapshot.State.Range.Last)
+	id := rand.Uint64()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// An expired lease has no caller to report a failure of Close to.
+	b.leases[id] = &lease{keyRange: keyRange, snapshot: snapshot, expiry: time.AfterFunc(leaseDuration, func() { _ = b.endLease(id) })}
+	return &peerpb.OpenSnapshotResponse{LeaseId: id, Range: peerpb.NewRange(keyRange), MaxVersion: snapshot.State.Version}, nil
+}
+
+// ReadSnapshot implements peerpb.BackupServer.
+func (b *BackupServer) ReadSnapshot(_ context.Context, request *peerpb.ReadSnapshotRequest) (*peerpb.ReadSnapshotResponse, error) {
+	if size := len(request.GetAfterKey()); size != record.KeySize {
+		return nil, newMalformedError("after_key", fmt.Errorf("%d bytes, expected %d", size, record.KeySize))
+	}
+	b.mutex.Lock()
+	held := b.leases[request.GetLeaseId()]
+	b.mutex.Unlock()
+	if held == nil {
+		return nil, errLeaseEnded
+	}
+	budget := b.service.config.Requests
+	if err := budget.TryReserve(2 * peerpb.SnapshotPageBytes); err != nil {
+		return nil, apierror.NewOverloaded(100*time.Millisecond, "%v", err)
+	}
+	defer budget.Release(2 * peerpb.SnapshotPageBytes)
+	response, err := held.readPage(record.Key(request.GetAfterKey()))
+	if err == nil && response.Done {
+		err = b.endLease(request.GetLeaseId())
+	}
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return response, nil
+}
+
+var errLeaseEnded = apierror.New(apierror.NotFound, "the snapshot is closed: it was read to its end, was unused for %s, or its node restarted", leaseDuration)
+
+func (l *lease) readPage(after record.Key) (*peerpb.ReadSnapshotResponse, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.snapshot == nil {
+		return nil, errLeaseEnded
+	}
+	l.expiry.Reset(leaseDuration)
+	page := &peerpb.ReadSnapshotResponse{Done: true}
+	return page, l.snapshot.WithView(func(view *store.View) error {
+		size, separatedKeys := 0, map[int]record.Key{}
+		err := view.ScanRecords(l.keyRange, after, func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+			if store.HasSeparatedPayload(stored) {
+				separatedKeys[len(page.Records)] = key
+			}
+			element := &peerpb.StoredRecord{Record: stored.Append(nil), Embedding: bytes.Clone(embedding)}
+			page.Records = append(page.Records, element)
+			size += len(element.Record) + len(element.Embedding)
+			page.Done = size < peerpb.SnapshotPageBytes && len(page.Records) < record.MaxBatchSize
+			return page.Done, nil
+		})
+		if err != nil {
+			return err
+		}
+		return readSeparatedPayloads(view, page, separatedKeys)
+	})
+}
+
+// readSeparatedPayloads completes the records at the indexes in keys, and cuts
+// the page where that takes it past its size.
+func readSeparatedPayloads(view *store.View, page *peerpb.ReadSnapshotResponse, keys map[int]record.Key) (err error) {
+	size := 0
+	for i, element := range page.Records {
+		if size >= peerpb.SnapshotPageBytes {
+			page.Records, page.Done = page.Records[:i], false
+			return nil
+		}
+		if key, isSeparated := keys[i]; isSeparated {
+			if element.Record, err = view.ReadRecord(key); err != nil {
+				return err
+			}
+		}
+		size += len(element.Record) + len(element.Embedding)
+	}
+	return nil
+}
+
+// Restore implements peerpb.BackupServer.
+func (b *BackupServer) Restore(ctx context.Context, request *peerpb.RestoreRequest) (*peerpb.RestoreResponse, error) {
+	if err := checkOperationsSize(request.GetOperations()); err != nil {
+		return nil, err
+	}
+	command, err := statemachine.NewRestore(request.GetOperations(), request.GetVersionFloor(), request.GetVersionLimit())
+	if err != nil {
+		return nil, newMalformedError("operations", err)
+	}
+	s, keyRange := b.service, request.GetRange().ToRange()
+	replica, refusal := s.findExactReplica(keyRange)
+	if refusal != nil {
+		return &peerpb.RestoreResponse{Refusal: refusal}, nil
+	}
+	proposal, refusal := s.propose(replica, keyRange, command, true)
+	if refusal != nil {
+		return &peerpb.RestoreResponse{Refusal: refusal}, nil
+	}
+	result, refusal := s.waitForResult(ctx, keyRange, proposal)
+	state := replica.GetState()
+	switch {
+	case refusal != nil:
+	case len(result.Errors) > 0:
+		refusal = s.refuse(keyRange, result.Errors[0].Error)
+	case state.Range != keyRange:
+		// After a split, the result would not hold for all of the requested range.
+		refusal = s.refuseRange(keyRange)
+	}
+	return &peerpb.RestoreResponse{Refusal: refusal, RecordCount: state.RecordCount, MaxVersion: state.Version}, nil
+}

@@ -1,0 +1,124 @@
+package dataservice
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+// loggedChangeBytes is the size of a peerpb.LoggedChange without its byte fields.
+const loggedChangeBytes = 192
+
+// ChangeLogServer implements peerpb.ChangeLogServer. It keeps no state for a consumer.
+type ChangeLogServer struct {
+	peerpb.UnimplementedChangeLogServer
+	service *Service
+}
+
+// NewChangeLogServer returns a server for the replicas of service.
+func NewChangeLogServer(service *Service) *ChangeLogServer { return &ChangeLogServer{service: service} }
+
+// ScanChanges implements peerpb.ChangeLogServer.
+func (c *ChangeLogServer) ScanChanges(ctx context.Context, request *peerpb.ScanChangesRequest) (*peerpb.ScanChangesResponse, error) {
+	s, keyRange := c.service, request.GetRange().ToRange()
+	replica, refusal := s.findExactReplica(keyRange)
+	if refusal != nil {
+		return &peerpb.ScanChangesResponse{Refusal: refusal}, nil
+	}
+	// Without the barrier, a partitioned replica would report forever that there
+	// is no change.
+	if _, err := replica.ReadBarrier(ctx); err != nil {
+		return &peerpb.ScanChangesResponse{Refusal: s.refuse(keyRange, err)}, nil
+	}
+	maxBytes := int(min(request.GetMaxBytes(), maxResponseBytes))
+	if err := s.config.Requests.TryReserve(int64(maxBytes)); err != nil {
+		return &peerpb.ScanChangesResponse{Refusal: s.refuse(keyRange, apierror.NewOverloaded(overloadRetryDelay, "%v", err))}, nil
+	}
+	defer s.config.Requests.Release(int64(maxBytes))
+	scan := changeScan{request: request, maxBytes: maxBytes, response: &peerpb.ScanChangesResponse{}}
+	if err := s.config.Store.WithView(func(view *store.View) error { return scan.run(view, replica.GetState().ID) }); err != nil {
+		return &peerpb.ScanChangesResponse{Refusal: s.refuse(keyRange, err)}, nil
+	}
+	return scan.response, nil
+}
+
+// changeScan assembles one response.
+type changeScan struct {
+	request  *peerpb.ScanChangesRequest
+	maxBytes int
+	response *peerpb.ScanChangesResponse
+}
+
+func measureChange(change *peerpb.LoggedChange) int {
+	return loggedChangeBytes + len(change.Id) + len(change.Fields) + len(change.Embedding) + len(change.Payload)
+}
+
+func (c *changeScan) run(view *store.View, shardID uint64) error {
+	// The halves of a split number their changes independently, so the range and
+	// the sequence must come from one view.
+	state, err := view.GetState(shardID)
+	if err != nil {
+		return err
+	}
+	if state == nil || state.Range != c.request.GetRange().ToRange() {
+		return fmt.Errorf("the replica of shard %d was split or removed", shardID)
+	}
+	response, after, size := c.response, c.request.GetAfterSequence(), 0
+	if c.request.AfterSequence == nil {
+		response.LastSequence = state.Sequence
+		return nil
+	}
+	response.LastSequence, err = view.ScanChanges(state, after, func(change *store.Change) bool {
+		logged := &peerpb.LoggedChange{
+			Sequence: change.Sequence, Id: bytes.Clone(change.ID), Version: change.Version, Deleted: change.Deleted,
+			Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
+		}
+		if c.request.GetWithEmbedding() {
+			logged.Embedding = bytes.Clone(change.Embedding)
+		}
+		response.Changes, size = append(response.Changes, logged), size+measureChange(logged)
+		return len(response.Changes) < int(c.request.GetLimit()) && size < c.maxBytes
+	})
+	if errors.Is(err, store.ErrChangesMissing) {
+		if len(response.Changes) == 0 {
+			return apierror.New(apierror.CursorExpired, "the changes after the cursor are no longer retained")
+		}
+		err = nil // Another replica may have the changes in the gap.
+	}
+	if err != nil || !c.request.GetWithPayload() {
+		return err
+	}
+	return c.readPayloads(view)
+}
+
+// readPayloads adds the payloads, which only base records hold, and cuts the page
+// where that takes it past its size.
+func (c *changeScan) readPayloads(view *store.View) error {
+	size := 0
+	for i, change := range c.response.Changes {
+		if !change.Deleted {
+			encoded, err := view.ReadRecord(record.NewKey(string(change.Id)))
+			var stored record.Record
+			if encoded != nil {
+				stored, err = record.DecodeRecord(encoded)
+			}
+			if err != nil {
+				return err
+			}
+			if change.Superseded = stored.Version != change.Version; !change.Superseded {
+				change.Payload = stored.Payload
+			}
+		}
+		if size += measureChange(change); size >= c.maxBytes {
+			c.response.Changes, c.response.LastSequence = c.response.Changes[:i+1], change.Sequence
+			return nil
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package dataservice
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+const (
+	// A leader that takes writes polls its followers every activePollInterval.
+	// Other replicas poll slowly, so that a new leader has reports at once.
+	activePollInterval = 100 * time.Millisecond
+	idlePollInterval   = time.Second
+	pollTimeout        = time.Second
+)
+
+// peerReport is the latest report of a node that shares a shard with this one.
+type peerReport struct {
+	report            *peerpb.NodeReport
+	receivedAt        time.Time
+	polledAt          time.Time
+	isPolling, isUsed bool
+	// wasPolled is set once a poll has succeeded or failed.
+	wasPolled bool
+}
+
+// reportExchange turns the reports of each shard's members into its admission policy.
+type reportExchange struct {
+	service *Service
+	polls   sync.WaitGroup
+	// mutex guards hasRecovered, peers and their fields.
+	mutex sync.Mutex
+	peers map[transport.NodeID]*peerReport
+	// hasRecovered is false from a start with stored replicas until one has recovered.
+	hasRecovered bool
+}
+
+func newReportExchange(service *Service) *reportExchange {
+	return &reportExchange{service: service, peers: map[transport.NodeID]*peerReport{}}
+}
+
+func (e *reportExchange) run(ctx context.Context) {
+	defer e.polls.Wait()
+	for isRunning := true; isRunning; isRunning = concurrent.WaitForTick(ctx, activePollInterval) {
+		e.updatePolicies(func(node transport.NodeID, peer *peerReport, isActive bool) { e.pollIfDue(ctx, node, peer, isActive) })
+	}
+}
+
+func skipPoll(transport.NodeID, *peerReport, bool) {}
+
+// updatePolicies calls poll for each other member of each shard.
+func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *peerReport, isActive bool)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	own := &peerReport{report: e.service.newReport(), receivedAt: time.Now()}
+	for _, replica := range e.service.data.Load().Replicas.List() {
+		state, status := replica.GetState(), replica.GetRaftStatus()
+		var reports []admission.Report
+		voterCount, entryVersion := 0, uint32(statemachine.EntryVersion)
+		for _, member := range status.Members {
+			if !member.Learner {
+				voterCount++
+			}
+			source := own
+			if member.Node != e.service.config.Transport.NodeID() {
+				source = e.getPeer(member.Node)
+			}
+			reported := source.report.FindReplica(state.ID)
+			report := source.newAdmissionReport(reported, member)
+			entryVersion = min(entryVersion, e.getEntryVersion(member.Node, source))
+			if reported != nil {
+				reports = append(reports, report)
+			}
+			if source != own {
+				isActive := status.IsLeader && (!report.Serving || report.IndexedWeight != state.Weight)
+				poll(member.Node, source, isActive)
+			}
+		}
+		policy := admission.NewPolicy(reports, voterCount)
+		policy.EntryVersion = uint8(entryVersion)
+		replica.SetPolicy(policy)
+	}
+	for node, peer := range e.peers {
+		if !peer.isUsed {
+			delete(e.peers, node)
+		}
+		peer.isUsed = false
+	}
+	e.updateRecovery(own.report)
+}
+
+// updateRecovery makes a restarted node leave leadership to a peer that serves,
+// because its catch-up takes all processors and yields no hints.
+func (e *reportExchange) updateRecovery(own *peerpb.NodeReport) {
+	hasServingPeer := false
+	for _, peer := range e.peers {
+		if time.Since(peer.receivedAt) < admission.ReportLifetime {
+			hasServingPeer = hasServingPeer || slices.ContainsFunc(peer.report.GetReplicas(), (*peerpb.ReplicaReport).GetServing)
+		}
+	}
+	e.hasRecovered = e.hasRecovered || len(own.GetReplicas()) == 0 || slices.ContainsFunc(own.GetReplicas(), hasRecovered)
+	e.service.data.Load().Replicas.SetRecovering(hasServingPeer && !e.hasRecovered)
+}
+
+func hasRecovered(replica *peerpb.ReplicaReport) bool {
+	return replica.GetServing() || replica.GetIndexFull()
+}
+
+func (e *reportExchange) getPeer(node transport.NodeID) *peerReport {
+	if e.peers[node] == nil {
+		e.peers[node] = &peerReport{}
+	}
+	e.peers[node].isUsed = true
+	return e.peers[node]
+}
+
+func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, peer *peerReport, isActive bool) {
+	if peer.isPolling || !isActive && time.Since(peer.polledAt) < idlePollInterval {
+		return
+	}
+	peer.isPolling, peer.polledAt = true, time.Now()
+	e.polls.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		report, err := peerpb.NewDataClient(e.service.config.Transport.GetConnection(node)).GetReport(ctx, &peerpb.GetReportRequest{})
+		e.mutex.Lock()
+		isFirst := err == nil && peer.report == nil
+		// After a failure the previous report stays, and its age makes it count less.
+		peer.isPolling, peer.wasPolled = false, true
+		if err == nil {
+			peer.report, peer.receivedAt = report, time.Now()
+		}
+		e.mutex.Unlock()
+		if isFirst {
+			// A restarted node may lead before the next tick.
+			e.updatePolicies(skipPoll)
+		}
+	})
+}
+
+func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member multiraft.Member) admission.Report {
+	return admission.Report{
+		Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
+		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
+		RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(),
+		KeywordWindow: replica.GetKeywordWindow(), KeywordBytes: replica.GetKeywordBytes(),
+	}
+}

@@ -1,0 +1,149 @@
+package dataservice
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+const (
+	purgeStepDuration = 700 * time.Millisecond
+	// A foreground write waits behind at most one purge batch.
+	purgeBatchSize = 256
+	purgePageSize  = 8 * purgeBatchSize
+	// After each batch, a node's purges pause purgePauseFactor times as long as it
+	// took. They slow down by themselves when the node is busy.
+	purgePauseFactor = 2
+	maxPurgePause    = 100 * time.Millisecond
+)
+
+// StepPurge implements peerpb.DataServer.
+func (s *Service) StepPurge(ctx context.Context, request *peerpb.StepPurgeRequest) (*peerpb.StepPurgeResponse, error) {
+	filter, err := record.DecodeFilter(request.GetFilter())
+	if err != nil {
+		return nil, newMalformedError("filter", err)
+	}
+	keyRange := request.GetRange().ToRange()
+	replica, refusal := s.findExactReplica(keyRange)
+	if refusal != nil {
+		return &peerpb.StepPurgeResponse{Refusal: refusal}, nil
+	}
+	step := &purgeStep{service: s, request: request, replica: replica, filter: filter, deadline: time.Now().Add(purgeStepDuration)}
+	refusal = step.run(ctx)
+	// After a split, the result would not hold for all of the requested range.
+	state := replica.GetState()
+	if refusal == nil && state.Range != keyRange {
+		refusal = s.refuseRange(keyRange)
+	}
+	progress := state.GetPurge(request.GetPurgeId())
+	return &peerpb.StepPurgeResponse{Refusal: refusal, Done: refusal == nil && progress.Done, DeletedCount: progress.DeletedCount}, nil
+}
+
+// purgeStep deletes matches in key order, from the shard's replicated cursor.
+type purgeStep struct {
+	service  *Service
+	request  *peerpb.StepPurgeRequest
+	replica  *shard.Replica
+	filter   record.Filter
+	deadline time.Time
+	// hasLocalBarrier means that the local index has reached a barrier in this
+	// step, so that no match is missed after a change of leader.
+	hasLocalBarrier bool
+}
+
+func (p *purgeStep) run(ctx context.Context) *peerpb.Refusal {
+	for time.Now().Before(p.deadline) {
+		progress := p.replica.GetState().GetPurge(p.request.GetPurgeId())
+		if progress.Done {
+			return nil
+		}
+		var keys []record.Key
+		var refusal *peerpb.Refusal
+		if !p.request.GetCancel() {
+			keys, refusal = p.listMatches(ctx, progress.Cursor)
+		}
+		if refusal == nil {
+			refusal = p.deleteKeys(ctx, keys)
+		}
+		if refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// listMatches asks the local index, or another replica's while that is recovering.
+// Another replica must pass a barrier for every page.
+func (p *purgeStep) listMatches(ctx context.Context, after record.Key) ([]record.Key, *peerpb.Refusal) {
+	request := &peerpb.QueryRequest{
+		Scope: &peerpb.Scope{Ranges: []*peerpb.Range{p.request.GetRange()}, Filter: p.request.GetFilter(), Strong: !p.hasLocalBarrier},
+		After: record.Position{Key: after}.Append(nil), Limit: purgePageSize,
+	}
+	keys, refusal := p.decodeMatches(p.service.Query(ctx, request))
+	p.hasLocalBarrier = refusal == nil
+	request.Scope.Strong = true
+	peers := p.service.config.Transport
+	for _, member := range p.replica.GetRaftStatus().Members {
+		if refusal != nil && member.Node != peers.NodeID() {
+			callContext, cancel := context.WithTimeout(ctx, p.service.data.Load().LagBound)
+			keys, refusal = p.decodeMatches(peerpb.NewDataClient(peers.GetConnection(member.Node)).Query(callContext, request))
+			cancel()
+		}
+	}
+	return keys, refusal
+}
+
+func (p *purgeStep) decodeMatches(response *peerpb.QueryResponse, err error) (keys []record.Key, refusal *peerpb.Refusal) {
+	decoder := wire.NewDecoder(response.GetPositions())
+	for decoder.HasMore() {
+		keys = append(keys, record.ReadPosition(&decoder).Key)
+	}
+	if err = errors.Join(err, decoder.Err()); err != nil {
+		return nil, p.service.refuse(p.request.GetRange().ToRange(), err)
+	}
+	if refusals := response.GetRefusals(); len(refusals) > 0 {
+		return nil, refusals[0]
+	}
+	return keys, nil
+}
+
+// deleteKeys proposes one page in batches, until the step's deadline. A page
+// that is not full ends the purge.
+func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.Refusal {
+	isLastPage := len(keys) < purgePageSize
+	for {
+		count := min(len(keys), purgeBatchSize)
+		command := &statemachine.Purge{ID: p.request.GetPurgeId(), Filter: p.filter, Keys: keys[:count], Done: isLastPage && count == len(keys)}
+		refusal := p.executeThrottled(ctx, command)
+		if refusal == nil {
+			if keys = keys[count:]; len(keys) == 0 {
+				return nil
+			}
+		} else if failure := apierror.FromProto(refusal.GetError()); failure.Code == apierror.Overloaded {
+			time.Sleep(min(failure.RetryAfter, time.Until(p.deadline)))
+		} else {
+			return refusal
+		}
+		if time.Now().After(p.deadline) {
+			return nil
+		}
+	}
+}
+
+func (p *purgeStep) executeThrottled(ctx context.Context, command *statemachine.Purge) *peerpb.Refusal {
+	concurrent.Sleep(ctx, p.replica.ScheduleDeletes(command.GetWeight(), *p.service.lastRead.Load()))
+	p.service.purgeMutex.Lock()
+	defer p.service.purgeMutex.Unlock()
+	start := time.Now()
+	refusal := p.service.execute(ctx, p.replica, p.request.GetRange().ToRange(), command, true)
+	time.Sleep(min(purgePauseFactor*time.Since(start), maxPurgePause))
+	return refusal
+}

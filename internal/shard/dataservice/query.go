@@ -1,0 +1,95 @@
+package dataservice
+
+import (
+	"context"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+// Search implements peerpb.DataServer.
+func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
+	startToken := peerpb.NewStartToken()
+	search := index.SearchRequest{
+		Embedding: record.Embedding(request.GetEmbedding()).Decode(nil),
+		Limit:     int(min(request.GetLimit(), peerpb.MaxCandidateCount)),
+		ClientEf:  int(min(request.GetClientEf(), peerpb.MaxCandidateCount)),
+		Ef:        int(min(request.GetEf(), peerpb.MaxCandidateCount)),
+		Exact:     request.GetExact(),
+	}
+	if len(request.GetAfterKey()) == record.KeySize {
+		search.After = &index.Candidate{Key: record.Key(request.GetAfterKey()), Distance: request.GetAfterDistance()}
+	}
+	var candidates []index.Candidate
+	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), nil, func(current *index.Index, scope index.Scope) (err error) {
+		search.Scope = scope
+		candidates, err = current.Search(ctx, search)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &peerpb.SearchResponse{
+		Keys: make([]byte, 0, len(candidates)*record.KeySize), Distances: make([]float32, len(candidates)), Refusals: outcome.refusals,
+		StartToken: startToken,
+	}
+	for i := range candidates {
+		response.Keys, response.Distances[i] = append(response.Keys, candidates[i].Key[:]...), candidates[i].Distance
+	}
+	return response, nil
+}
+
+// Query implements peerpb.DataServer.
+func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*peerpb.QueryResponse, error) {
+	query := index.QueryRequest{
+		Order: record.Order{HasField: request.OrderField != nil, Field: record.FieldID(request.GetOrderField()), Descending: request.GetDescending()},
+		Limit: int(min(request.GetLimit(), peerpb.MaxCandidateCount)),
+	}
+	if len(request.GetAfter()) > 0 {
+		decoder := wire.NewDecoder(request.GetAfter())
+		if query.After = new(record.ReadPosition(&decoder)); decoder.Err() != nil {
+			return nil, newMalformedError("after", decoder.Err())
+		}
+	}
+	// A purge reads in key order, and relies on the index itself having reached the barrier.
+	// A merge that delays other scans also slows the builder, which lengthens the next merge.
+	var unindexed *builder.UnindexedChanges
+	if query.Order.HasField && s.canStartScan() {
+		unindexed = s.unindexed.NewChanges()
+		defer unindexed.Release()
+		query.Unindexed = unindexed.All()
+	}
+	response := &peerpb.QueryResponse{StartToken: peerpb.NewStartToken()}
+	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), unindexed, func(current *index.Index, scope index.Scope) error {
+		query.Scope = scope
+		return s.data.Load().Builder.ReadIndex(query.Order.GetFieldSet(), func(*index.Index) error {
+			positions, err := current.Query(ctx, query)
+			for _, position := range positions {
+				response.Positions = position.Append(response.Positions)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Watermarks, response.Refusals = outcome.watermarks, outcome.refusals
+	return response, nil
+}
+
+// Count implements peerpb.DataServer. No base record is read, so the index must
+// reach a barrier at either consistency level.
+func (s *Service) Count(ctx context.Context, request *peerpb.CountRequest) (*peerpb.CountResponse, error) {
+	var count int
+	outcome, err := s.scanIndex(ctx, request.GetScope(), true, nil, func(current *index.Index, scope index.Scope) (err error) {
+		count, err = current.Count(ctx, scope)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &peerpb.CountResponse{Count: uint64(count), Refusals: outcome.refusals}, nil
+}

@@ -1,0 +1,165 @@
+package dataservice
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	// A response reserves memory in steps, after a first step that is free.
+	responseStepBytes = 128 << 10
+	maxResponseBytes  = 4 << 20
+	storedRecordBytes = 16
+)
+
+// Read implements peerpb.DataServer.
+func (s *Service) Read(ctx context.Context, request *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
+	s.updateLastRead()
+	if size := len(request.GetKeys()); size%record.KeySize != 0 {
+		return nil, newMalformedError("keys", fmt.Errorf("%d bytes are not a multiple of %d", size, record.KeySize))
+	}
+	data := s.data.Load()
+	if data == nil {
+		return nil, errNoReplicas
+	}
+	reader := &recordReader{service: s, request: request, response: &peerpb.ReadResponse{}, metric: data.Metric}
+	reader.query = record.Embedding(request.GetDistanceFrom()).Decode(nil)
+	reader.passBarriers(ctx, data.Replicas.List())
+	defer func() { s.config.Requests.Release(reader.reservedBytes) }()
+	if err := s.config.Store.WithView(reader.readRecords); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return reader.response, nil
+}
+
+type recordReader struct {
+	service  *Service
+	request  *peerpb.ReadRequest
+	response *peerpb.ReadResponse
+	// replicas are those that have passed a barrier for this request.
+	replicas      []*shard.Replica
+	metric        vector.Metric
+	query, values []float32
+	reservedBytes int64
+}
+
+func findOwner(replicas []*shard.Replica, hash uint64) *shard.Replica {
+	for _, replica := range replicas {
+		if replica.Owns(hash) {
+			return replica
+		}
+	}
+	return nil
+}
+
+func (r *recordReader) passBarriers(ctx context.Context, replicas []*shard.Replica) {
+	var owners []*shard.Replica
+	for key := range slices.Chunk(r.request.GetKeys(), record.KeySize) {
+		if owner := findOwner(replicas, record.Key(key).Hash()); owner != nil && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	request := newBarrierRequest(ctx)
+	request.Since = peerpb.ApplyStartToken(request.Since, r.request.GetStartToken())
+	barriers := shard.PassBarriers(ctx, owners, request)
+	for i, owner := range owners {
+		if barriers[i].Err == nil {
+			r.replicas = append(r.replicas, owner)
+		} else {
+			r.response.Refusals = append(r.response.Refusals, r.service.refuse(owner.GetState().Range, barriers[i].Err))
+		}
+	}
+}
+
+func (r *recordReader) readRecords(view *store.View) error {
+	keys := make([]record.Key, len(r.request.GetKeys())/record.KeySize)
+	for i := range keys {
+		keys[i] = record.Key(r.request.GetKeys()[i*record.KeySize:])
+	}
+	view.Prefetch(keys, store.Parts{Embedding: r.request.GetWithEmbedding() || len(r.query) > 0, Payload: true})
+	stored := make([]peerpb.StoredRecord, len(keys))
+	r.response.Records = make([]*peerpb.StoredRecord, 0, len(keys))
+	maxBytes := int64(maxResponseBytes)
+	if requested := int64(r.request.GetMaxBytes()); requested > 0 {
+		maxBytes = min(maxBytes, requested)
+	}
+	size := int64(0)
+	for i, key := range keys {
+		if findOwner(r.replicas, key.Hash()) == nil {
+			r.refuseKey(key.Hash())
+		} else if err := r.readRecord(view, key, &stored[i]); err != nil {
+			return err
+		}
+		size += int64(len(stored[i].Record) + len(stored[i].Embedding) + storedRecordBytes)
+		if i > 0 && (size > maxBytes || !r.reserveUpTo(size)) {
+			break
+		}
+		r.response.Records = append(r.response.Records, &stored[i])
+	}
+	return nil
+}
+
+func (r *recordReader) reserveUpTo(size int64) bool {
+	for ; size > r.reservedBytes+responseStepBytes; r.reservedBytes += responseStepBytes {
+		if r.service.config.Requests.TryReserve(responseStepBytes) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// refuseKey refuses the whole range around hash that passed no barrier.
+func (r *recordReader) refuseKey(hash uint64) {
+	if slices.ContainsFunc(r.response.Refusals, func(refusal *peerpb.Refusal) bool { return refusal.GetRange().ToRange().Contains(hash) }) {
+		return
+	}
+	var served []record.Range
+	for _, replica := range r.replicas {
+		if keyRange := replica.GetState().Range; !keyRange.Contains(hash) {
+			served = append(served, keyRange)
+		}
+	}
+	for _, gap := range record.Complement(served) {
+		if gap.Contains(hash) {
+			r.response.Refusals = append(r.response.Refusals, r.service.refuseRange(gap))
+		}
+	}
+}
+
+func (r *recordReader) readRecord(view *store.View, key record.Key, stored *peerpb.StoredRecord) (err error) {
+	if stored.Record, err = view.ReadRecord(key); stored.Record == nil || !r.request.GetWithEmbedding() && len(r.query) == 0 {
+		return err
+	}
+	embedding, err := view.GetEmbedding(key)
+	if len(embedding) == 0 {
+		return err
+	}
+	if r.request.GetWithEmbedding() {
+		stored.Embedding = bytes.Clone(embedding)
+	}
+	if len(r.query) > 0 {
+		if r.values = embedding.Decode(r.values[:0]); len(r.values) != len(r.query) {
+			return newMalformedError("distance_from", fmt.Errorf("%d dimensions, expected %d", len(r.query), len(r.values)))
+		}
+		stored.Distance = vector.ComputeDistance(r.metric, r.query, r.values)
+	}
+	return nil
+}
+
+// updateLastRead records the time of a read. Bulk deletes are throttled while it is recent.
+func (s *Service) updateLastRead() {
+	const resolution = 100 * time.Millisecond
+	if time.Since(*s.lastRead.Load()) > resolution {
+		s.lastRead.Store(new(time.Now()))
+	}
+}

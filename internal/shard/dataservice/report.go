@@ -1,0 +1,98 @@
+package dataservice
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/process"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/shard/divergence"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	sampleLifetime = 200 * time.Millisecond
+	// keywordMarginBytes of free index memory are not offered for keywords, since arrays
+	// grow in steps. Below minKeywordBytes, only small writes can add keywords.
+	keywordMarginBytes = 256 << 10
+	minKeywordBytes    = 512 << 10
+)
+
+// nodeSample holds the measurements that are too costly to take for each report.
+type nodeSample struct {
+	time     time.Time
+	load     store.Load
+	diskFull bool
+	// getUsage measures on first use, because admission does not need it.
+	getUsage func() process.Usage
+}
+
+func (s *Service) getSample() *nodeSample {
+	sample := s.sample.Load()
+	if sample == nil || time.Since(sample.time) > sampleLifetime {
+		sample = &nodeSample{time.Now(), s.config.Store.GetLoad(), s.config.IsDiskFull(), sync.OnceValue(process.GetUsage)}
+		s.sample.Store(sample)
+	}
+	return sample
+}
+
+// GetReport implements peerpb.DataServer.
+func (s *Service) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
+	report, usage := s.newReport(), s.getSample().getUsage()
+	report.MemoryBytes, report.PeakMemoryBytes = usage.ResidentBytes, usage.PeakResidentBytes
+	if s.config.CompleteReport != nil {
+		s.config.CompleteReport(report)
+	}
+	return report, nil
+}
+
+func (s *Service) newReport() *peerpb.NodeReport {
+	sample := s.getSample()
+	report := &peerpb.NodeReport{
+		Node:             uint64(s.config.Transport.NodeID()),
+		MemoryLimitBytes: uint64(s.config.MemoryLimit),
+		CpuSeconds:       process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
+		UnixSeconds: time.Now().Unix(),
+	}
+	data := s.data.Load()
+	if data == nil {
+		return report
+	}
+	// The statuses come first, so that the free memory reflects at least their weights.
+	replicas := data.Replicas.List()
+	statuses := make([]shard.IndexStatus, len(replicas))
+	for i, replica := range replicas {
+		statuses[i] = replica.GetIndexStatus()
+	}
+	stats := data.Builder.GetIndexStats()
+	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
+	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
+
+	// Keys are hashed, so a shard's share of records and of work follows its range.
+	totalFraction := 0.0
+	for _, replica := range replicas {
+		totalFraction += replica.GetState().Range.Fraction()
+	}
+	for i, replica := range replicas {
+		state, status := replica.GetState(), statuses[i]
+		share := state.Range.Fraction() / totalFraction
+		load := admission.Load{
+			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt,
+			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()),
+		}
+		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
+			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
+			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
+			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion,
+			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
+			RecordLimit:   uint64(share * float64(stats.RecordCapacity)),
+			KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(stats.KeywordBytesAvailable-keywordMarginBytes))),
+			KeywordBytes:  uint64(share * float64(max(min(stats.KeywordBytesAvailable, stats.KeywordReserveBytes)-keywordMarginBytes, 0))),
+		})
+	}
+	return report
+}

@@ -1,0 +1,180 @@
+package dataservice
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
+)
+
+// scanQueueTimeout is how long a query waits for Service.scans before it is refused.
+const scanQueueTimeout = 500 * time.Millisecond
+
+// scopePart is one replica's share of a requested range.
+type scopePart struct {
+	rangeIndex int
+	replica    *shard.Replica
+	// keyRange and epoch are the replica's when the request arrived.
+	keyRange    record.Range
+	epoch       uint64
+	minSequence uint64
+	err         error
+}
+
+// isCurrent reports whether the replica and its index have held all of keyRange since
+// the request arrived. A range shrinks only at its end.
+func (p *scopePart) isCurrent() bool {
+	return p.replica.GetFeed().GetProgress().Epoch == p.epoch && p.replica.Owns(p.keyRange.Last)
+}
+
+// scanOutcome says which parts of a scope a scan covered.
+type scanOutcome struct {
+	watermarks []*peerpb.Watermark
+	refusals   []*peerpb.Refusal
+}
+
+// scanIndex calls scan with the requested ranges for which the index is fresh
+// enough, unless there are none. If it returns an error, the scan's result is invalid.
+// If unindexed is not nil, it may receive changes that the index lacks, which scan must merge.
+func (s *Service) scanIndex(
+	ctx context.Context, request *peerpb.Scope, strong bool, unindexed *builder.UnindexedChanges, scan func(*index.Index, index.Scope) error,
+) (scanOutcome, error) {
+	refusals := make([]*peerpb.Refusal, len(request.GetRanges()))
+	parts := s.resolveScope(request, refusals)
+	waitForParts(ctx, parts, strong, unindexed)
+	for _, part := range parts {
+		if part.err != nil {
+			refusals[part.rangeIndex] = s.refuse(request.GetRanges()[part.rangeIndex].ToRange(), part.err)
+		}
+	}
+	var outcome scanOutcome
+	var ranges []record.Range
+	for i, refusal := range refusals {
+		if refusal != nil {
+			outcome.refusals = append(outcome.refusals, refusal)
+		} else {
+			ranges = append(ranges, request.GetRanges()[i].ToRange())
+		}
+	}
+	if len(ranges) == 0 {
+		return outcome, nil
+	}
+	if err := s.runScan(ctx, ranges, request.GetFilter(), scan); err != nil {
+		return scanOutcome{}, apierror.From(err, apierror.Unavailable)
+	}
+	for _, part := range parts {
+		if refusals[part.rangeIndex] != nil {
+			continue
+		}
+		if !part.isCurrent() {
+			return scanOutcome{}, apierror.From(builder.ErrNotReady, apierror.Unavailable)
+		}
+		outcome.watermarks = append(outcome.watermarks, &peerpb.Watermark{Range: peerpb.NewRange(part.keyRange), Sequence: part.minSequence})
+	}
+	return outcome, nil
+}
+
+// resolveScope returns the parts of the ranges that local replicas cover, and
+// sets the refusals of the others.
+func (s *Service) resolveScope(request *peerpb.Scope, refusals []*peerpb.Refusal) []scopePart {
+	var parts []scopePart
+	for i, requested := range request.GetRanges() {
+		start, next, isCovered := len(parts), requested.GetFirst(), false
+		for _, replica := range s.findReplicas(requested.ToRange()) {
+			part := scopePart{rangeIndex: i, replica: replica, epoch: replica.GetFeed().GetProgress().Epoch, keyRange: replica.GetState().Range}
+			if !part.keyRange.Contains(next) {
+				break
+			}
+			for _, watermark := range request.GetMinWatermarks() {
+				if watermark.GetRange().ToRange().Overlaps(part.keyRange) {
+					part.minSequence = max(part.minSequence, watermark.GetSequence())
+				}
+			}
+			parts, next, isCovered = append(parts, part), part.keyRange.Last+1, part.keyRange.Last >= requested.GetLast()
+		}
+		if !isCovered {
+			parts, refusals[i] = parts[:start], s.refuseRange(requested.ToRange())
+		}
+	}
+	return parts
+}
+
+// newBarrierRequest lets only the searches and queries of this node's own
+// coordinator be deferred, because their barriers overlap an index scan.
+func newBarrierRequest(ctx context.Context) shard.BarrierRequest {
+	start, isRecorded := peerpb.GetStartTime(ctx)
+	return shard.BarrierRequest{Since: start, IsDeferrable: isRecorded}
+}
+
+// waitForParts waits for the index of each part. A bounded scan for this node's
+// own coordinator starts the barriers that the read of its candidates will need.
+func waitForParts(ctx context.Context, parts []scopePart, strong bool, unindexed *builder.UnindexedChanges) {
+	replicas := make([]*shard.Replica, len(parts))
+	for i := range parts {
+		replicas[i] = parts[i].replica
+	}
+	if request := newBarrierRequest(ctx); strong {
+		for i, barrier := range shard.PassBarriers(ctx, replicas, request) {
+			parts[i].minSequence, parts[i].err = max(parts[i].minSequence, barrier.Sequence), barrier.Err
+		}
+	} else if request.IsDeferrable {
+		shard.StartBarriers(replicas, request)
+	}
+	for i := range parts {
+		if part := &parts[i]; part.err == nil {
+			part.err = part.waitForIndex(ctx, unindexed)
+		}
+	}
+}
+
+// waitForIndex returns once the index is within the lag bound, and holds the changes up
+// to minSequence that unindexed does not.
+func (p *scopePart) waitForIndex(ctx context.Context, unindexed *builder.UnindexedChanges) error {
+	awaited := p.minSequence
+	if unindexed != nil {
+		if isIncluded, err := unindexed.Include(p.replica.GetFeed(), awaited); err != nil {
+			return err
+		} else if isIncluded {
+			awaited = 0
+		}
+	}
+	reached, err := p.replica.WaitForIndex(ctx, false, awaited)
+	p.minSequence = max(p.minSequence, reached)
+	return err
+}
+
+// canStartScan reports whether a scan would start without waiting for another.
+func (s *Service) canStartScan() bool {
+	if !s.scans.TryAcquire(1) {
+		return false
+	}
+	s.scans.Release(1)
+	return true
+}
+
+// runScan decodes the filter only after its wait, because a decoded value is up to 20 times as large.
+func (s *Service) runScan(ctx context.Context, ranges []record.Range, encodedFilter []byte, scan func(*index.Index, index.Scope) error) error {
+	if !concurrent.AcquireWithin(ctx, s.scans, 1, scanQueueTimeout) {
+		return apierror.NewOverloaded(overloadRetryDelay, "index queries have waited more than %s on this node", scanQueueTimeout)
+	}
+	defer s.scans.Release(1)
+	filter, err := record.DecodeFilter(encodedFilter)
+	if err != nil {
+		return newMalformedError("filter", err)
+	}
+	err = s.data.Load().Builder.ReadIndex(filter.GetFieldSet(), func(current *index.Index) error {
+		return scan(current, index.Scope{Ranges: ranges, Filter: filter})
+	})
+	if errors.Is(err, memory.ErrExhausted) {
+		return apierror.NewOverloaded(overloadRetryDelay, "%v", err)
+	}
+	return err
+}

@@ -1,0 +1,278 @@
+package dataservice
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+const (
+	localNode, otherNode = 1, 2
+	parentID, childID    = 1, 2
+	upperRecordCount     = 20
+	waitTimeout          = 30 * time.Second
+)
+
+var upperHalf = record.FullRange.Divide(2)[1]
+
+// splitFixture is the only replica of a shard whose records all lie in upperHalf.
+type splitFixture struct {
+	t       *testing.T
+	service *Service
+	backups *BackupServer
+	host    *multiraft.Host
+	replica *shard.Replica
+	keys    []byte
+	// startToken follows the writes, and lets a read reuse any later barrier.
+	startToken []byte
+}
+
+func startSplitFixture(t *testing.T) *splitFixture {
+	filesystem, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	requests := memory.NewBudget("requests", 64<<20)
+	peers := transport.New(transport.Config{NodeID: localNode, Listener: bufconn.Listen(1), Logger: logger})
+	t.Cleanup(peers.Close)
+	base, err := store.Open(store.Config{
+		FS: filesystem, Directory: "/store", MemtableBytes: 1 << 20, CacheBytes: 1 << 20, Logger: logger,
+		OnFailure: func(err error) { t.Error(err) },
+	})
+	require.NoError(t, err)
+	host, err := multiraft.Open(multiraft.Config{FS: filesystem, Directory: "/raft", Transport: peers})
+	require.NoError(t, err)
+	schema, err := record.NewSchema(2, vector.Cosine, record.DefaultFieldTypes)
+	require.NoError(t, err)
+	data := &Data{LagBound: waitTimeout, Builder: builder.New(builder.Config{
+		FS: filesystem, CheckpointPath: "/checkpoint", Store: base, Logger: logger,
+		Index: index.Config{Schema: schema, Budget: memory.NewBudget("index", 32<<20), Workers: 1},
+	})}
+	data.Replicas, err = shard.Open(shard.Config{
+		NodeID: localNode, Store: base, Builder: data.Builder, Host: host, LagBound: 5 * time.Second,
+		Proposals: memory.NewBudget("proposals", 1<<20), OnRefusal: func(string) {}, Logger: logger,
+	})
+	require.NoError(t, err)
+	require.NoError(t, data.Replicas.Bootstrap(parentID, record.FullRange, newRaftState(localNode)))
+	f := &splitFixture{t: t, host: host, replica: data.Replicas.Get(parentID)}
+	f.service = New(Config{Transport: peers, Store: base, Requests: requests, UnindexedBytes: 1 << 20})
+	f.service.data.Store(data)
+	f.backups = NewBackupServer(f.service)
+	data.Builder.Start()
+	host.Start()
+	t.Cleanup(func() {
+		assert.NoError(t, f.backups.Close())
+		assert.NoError(t, host.Close())
+		data.Replicas.Close()
+		data.Builder.Close()
+		assert.NoError(t, base.Close())
+	})
+	require.Eventually(t, func() bool { return f.replica.GetRaftStatus().IsLeader }, waitTimeout, time.Millisecond)
+	f.putRecords()
+	f.startToken = peerpb.NewStartToken()
+	return f
+}
+
+func newRaftState(node transport.NodeID) multiraft.AppliedState {
+	return multiraft.NewInitialState([]transport.NodeID{node})
+}
+
+func encodeEmbedding(values ...float32) record.Embedding {
+	return record.Embedding{}.AppendValues(values)
+}
+
+// executeCommand bypasses the check of a split's members, as a leader of release 0.3.0 does.
+func (f *splitFixture) executeCommand(command statemachine.Command) {
+	entry := statemachine.EncodeEntry(statemachine.Header{RecordLimit: 100}, []statemachine.Command{command})
+	result := make(chan error, 1)
+	f.host.GetGroup(parentID).Propose(entry, func(_ any, err error) { result <- err })
+	require.NoError(f.t, <-result)
+}
+
+func (f *splitFixture) putRecords() {
+	var operations []byte
+	for i := 0; len(f.keys) < upperRecordCount*record.KeySize; i++ {
+		id := fmt.Sprint(i)
+		if key := record.NewKey(id); upperHalf.Contains(key.Hash()) {
+			put := record.Operation{Kind: record.Put, Key: key, ID: []byte(id), Embedding: encodeEmbedding(1, float32(i))}
+			operations, f.keys = put.Append(operations), append(f.keys, key[:]...)
+		}
+	}
+	write, err := statemachine.NewWrite(operations, nil, nil)
+	require.NoError(f.t, err)
+	f.executeCommand(write)
+}
+
+func (f *splitFixture) newSplit(childNode transport.NodeID) *statemachine.Split {
+	raftState, err := newRaftState(childNode).MarshalBinary()
+	require.NoError(f.t, err)
+	return &statemachine.Split{Range: record.FullRange, NewShardID: childID, Raft: raftState}
+}
+
+func (f *splitFixture) removeReplica() {
+	require.NoError(f.t, f.host.RemoveGroup(parentID, 2))
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		require.NoError(t, f.service.config.Store.WithDurableView(func(view *store.View) error {
+			states, err := view.ListStates()
+			assert.Empty(t, states)
+			return err
+		}))
+	}, waitTimeout, time.Millisecond)
+}
+
+// recordCounter returns how many records of upperHalf one kind of request finds.
+type recordCounter func(context.Context) (count int, isAnswered bool)
+
+func (f *splitFixture) listCounters() map[string]recordCounter {
+	scope := &peerpb.Scope{Ranges: []*peerpb.Range{peerpb.NewRange(upperHalf)}, Filter: record.Filter{}.Encode()}
+	return map[string]recordCounter{
+		"read": f.countReadRecords,
+		"feed": f.countChanges,
+		"backup": func(ctx context.Context) (int, bool) {
+			return f.countBackupRecords(ctx, f.openBackup(ctx))
+		},
+		"count": func(ctx context.Context) (int, bool) {
+			response, err := f.service.Count(ctx, &peerpb.CountRequest{Scope: scope})
+			return int(response.GetCount()), err == nil && len(response.GetRefusals()) == 0
+		},
+		"search": func(ctx context.Context) (int, bool) {
+			request := &peerpb.SearchRequest{Scope: scope, Embedding: encodeEmbedding(1, 0), Limit: 100, Exact: true}
+			response, err := f.service.Search(ctx, request)
+			return len(response.GetDistances()), err == nil && len(response.GetRefusals()) == 0
+		},
+		"query": func(ctx context.Context) (int, bool) {
+			return f.countPositions(ctx, &peerpb.QueryRequest{Scope: scope, Limit: 100})
+		},
+		"sorted query": func(ctx context.Context) (int, bool) {
+			return f.countPositions(ctx, &peerpb.QueryRequest{Scope: scope, Limit: 100, OrderField: new(uint32(1))})
+		},
+	}
+}
+
+func (f *splitFixture) countReadRecords(ctx context.Context) (count int, isAnswered bool) {
+	response, err := f.service.Read(ctx, &peerpb.ReadRequest{Keys: f.keys, StartToken: f.startToken})
+	for _, stored := range response.GetRecords() {
+		if len(stored.GetRecord()) > 0 {
+			count++
+		}
+	}
+	return count, err == nil && len(response.GetRefusals()) == 0
+}
+
+func (f *splitFixture) countPositions(ctx context.Context, request *peerpb.QueryRequest) (count int, isAnswered bool) {
+	response, err := f.service.Query(ctx, request)
+	for decoder := wire.NewDecoder(response.GetPositions()); decoder.HasMore(); count++ {
+		record.ReadPosition(&decoder)
+	}
+	return count, err == nil && len(response.GetRefusals()) == 0
+}
+
+func (f *splitFixture) countChanges(ctx context.Context) (count int, isAnswered bool) {
+	response, err := NewChangeLogServer(f.service).ScanChanges(ctx, &peerpb.ScanChangesRequest{
+		Range: peerpb.NewRange(record.FullRange), AfterSequence: new(uint64(0)), Limit: 100, MaxBytes: 1 << 20, WithPayload: true,
+	})
+	for _, change := range response.GetChanges() {
+		if !change.GetSuperseded() {
+			count++
+		}
+	}
+	return count, err == nil && response.GetRefusal() == nil
+}
+
+// openBackup returns 0 after a refusal.
+func (f *splitFixture) openBackup(ctx context.Context) (leaseID uint64) {
+	response, err := f.backups.OpenSnapshot(ctx, &peerpb.OpenSnapshotRequest{Range: peerpb.NewRange(upperHalf)})
+	assert.NoError(f.t, err)
+	return response.GetLeaseId()
+}
+
+func (f *splitFixture) countBackupRecords(ctx context.Context, leaseID uint64) (count int, isAnswered bool) {
+	request := &peerpb.ReadSnapshotRequest{LeaseId: leaseID, AfterKey: make([]byte, record.KeySize)}
+	response, err := f.backups.ReadSnapshot(ctx, request)
+	return len(response.GetRecords()), err == nil
+}
+
+// TestAnswersAreCompleteWhileARangeChangesOwner sends each kind of request continually,
+// and also directly before and after each commit.
+func TestAnswersAreCompleteWhileARangeChangesOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeOwner func(*splitFixture)
+		staysLocal  bool
+	}{
+		"split that excludes the node": {func(f *splitFixture) { f.executeCommand(f.newSplit(otherNode)) }, false},
+		"split that includes the node": {func(f *splitFixture) { f.executeCommand(f.newSplit(localNode)) }, true},
+		"removal of the replica":       {(*splitFixture).removeReplica, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startSplitFixture(t)
+			counters := f.listCounters()
+			checkAnswer := func(kind string) (isAnswered bool) {
+				// Inside the hook, a new barrier waits for the paused Apply until this timeout.
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+				defer cancel()
+				count, isAnswered := counters[kind](ctx)
+				return isAnswered && assert.Equal(t, upperRecordCount, count, "records found by a %s", kind)
+			}
+			for kind := range counters {
+				require.Eventually(t, func() bool { return checkAnswer(kind) }, waitTimeout, time.Millisecond, kind)
+			}
+			leaseID := f.openBackup(t.Context())
+
+			var readers sync.WaitGroup
+			var isStopped atomic.Bool
+			defer readers.Wait()
+			defer isStopped.Store(true)
+			for kind := range counters {
+				readers.Go(func() {
+					for ; !isStopped.Load() && !t.Failed(); time.Sleep(100 * time.Microsecond) {
+						checkAnswer(kind)
+					}
+				})
+			}
+			defer failpoint.SetHook(func(name string) {
+				if name == "apply/before-commit" || name == "apply/after-commit" {
+					for kind := range counters {
+						checkAnswer(kind)
+					}
+				}
+			})()
+			test.changeOwner(f)
+
+			for _, kind := range []string{"read", "count"} {
+				require.Eventually(t, func() bool { return checkAnswer(kind) == test.staysLocal }, waitTimeout, time.Millisecond, kind)
+			}
+			count, _ := f.countBackupRecords(t.Context(), leaseID)
+			require.Equal(t, upperRecordCount, count, "records of a backup that was opened before the change")
+		})
+	}
+}
+
+func TestLeaderDoesNotLogASplitThatExcludesAMember(t *testing.T) {
+	f := startSplitFixture(t)
+	proposal, failure := f.replica.Propose(f.newSplit(otherNode), false)
+	require.Nil(t, failure)
+	_, failure = proposal.Wait(t.Context())
+	require.NotNil(t, failure)
+	require.Contains(t, failure.Message, "the membership is changing")
+	require.Equal(t, record.FullRange, f.replica.GetState().Range)
+}

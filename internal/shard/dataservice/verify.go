@@ -1,0 +1,75 @@
+package dataservice
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+// StartChecksum implements peerpb.DataServer.
+func (s *Service) StartChecksum(ctx context.Context, request *peerpb.StartChecksumRequest) (*peerpb.StartChecksumResponse, error) {
+	keyRange := request.GetRange().ToRange()
+	replica, refusal := s.findExactReplica(keyRange)
+	if refusal == nil {
+		refusal = s.execute(ctx, replica, keyRange, &statemachine.Checksum{ID: request.GetChecksumId()}, false)
+	}
+	if refusal != nil {
+		return &peerpb.StartChecksumResponse{Refusal: refusal}, nil
+	}
+	info := describeShard(replica)
+	if info.GetRange().ToRange() != keyRange {
+		return &peerpb.StartChecksumResponse{Refusal: s.refuseRange(keyRange)}, nil
+	}
+	return &peerpb.StartChecksumResponse{Shard: info}, nil
+}
+
+// Verify implements peerpb.DataServer.
+func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*peerpb.VerifyResponse, error) {
+	data := s.data.Load()
+	if data == nil {
+		return nil, errNoReplicas
+	}
+	replicas := make([]*shard.Replica, len(request.GetShardIds()))
+	for i, id := range request.GetShardIds() {
+		if replicas[i] = data.Replicas.Get(id); replicas[i] == nil {
+			return nil, apierror.New(apierror.Unavailable, "this node has no replica of shard %d", id)
+		}
+	}
+	errs := make([]error, len(replicas))
+	concurrent.RunParallel(len(replicas), func(i int) { _, errs[i] = replicas[i].WaitForIndex(ctx, true, 0) })
+	if err := errors.Join(errs...); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	response := &peerpb.VerifyResponse{}
+	var feeds []*builder.Feed
+	var checksumTasks []func() error
+	for i, replica := range replicas {
+		// The snapshot would expire while its task waits for a worker.
+		snapshot, err := replica.TakeChecksumSnapshot(request.GetChecksumId())
+		if err != nil {
+			return nil, apierror.From(err, apierror.Unavailable)
+		}
+		closeSnapshot := sync.OnceValue(snapshot.Close)
+		defer func() { _ = closeSnapshot() }() // For a task that does not run, because Verify has failed.
+		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i], RecordCount: snapshot.State.RecordCount}
+		feeds, response.Checksums = append(feeds, replica.GetFeed()), append(response.Checksums, checksum)
+		checksumTasks = append(checksumTasks, func() (err error) {
+			checksum.Checksum, err = snapshot.ComputeChecksum()
+			return errors.Join(err, closeSnapshot())
+		})
+	}
+	findings, err := data.Builder.Verify(ctx, feeds, checksumTasks...)
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	response.MissingCount, response.StaleCount = findings.MissingCount, findings.StaleCount
+	response.DuplicateCount, response.UnreachableCount = findings.DuplicateCount, findings.UnreachableCount
+	return response, nil
+}

@@ -1,0 +1,135 @@
+package statemachine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+// EntryVersion is the newest version of a log entry, which is a Header and
+// a sequence of commands. A command's first byte is its kind. Version 2 has the
+// encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch.
+const EntryVersion = 3
+
+const (
+	writeKind = iota + 1
+	purgeKind
+	splitKind
+	checksumKind
+	restoreKind
+	recoveryKind
+)
+
+// Header carries the leader's observations, so that all replicas decide alike.
+type Header struct {
+	// Version is the entry's version, which every replica must support. 0 is encoded as 1.
+	Version uint8
+	// ElapsedMillis is the monotonic time since the previous entry that the
+	// leader of Term proposed.
+	Term, ElapsedMillis uint64
+	// RecordLimit is the record count at which creates fail.
+	RecordLimit uint64
+	// With KeywordsFull, operations that set a keyword fail. With DiskFull, all
+	// but deletes do.
+	KeywordsFull, DiskFull bool
+}
+
+// Command is one request in a log entry: *Write, *Purge, *Restore, *Recovery, *Split or *Checksum.
+type Command interface {
+	// GetWeight returns the command's admission weight.
+	GetWeight() uint64
+	// GetSize returns roughly the size of the command's encoding.
+	GetSize() int
+
+	appendTo(buffer []byte) []byte
+	applyTo(*transaction) (Result, error)
+}
+
+// IsExclusive reports whether command needs a log entry to itself, because it
+// acts on the stored content of the shard at exactly its own index.
+func IsExclusive(command Command) bool {
+	switch command.(type) {
+	case *Split, *Recovery, *Checksum:
+		return true
+	default:
+		return false
+	}
+}
+
+// GetRequiredVersion returns the oldest entry version that can hold command.
+func GetRequiredVersion(command Command) uint8 {
+	if versioned, isVersioned := command.(interface{ getRequiredVersion() uint8 }); isVersioned {
+		return versioned.getRequiredVersion()
+	}
+	return 1
+}
+
+// IsDeleteOnly reports whether command is a Write whose operations are all deletes.
+func IsDeleteOnly(command Command) bool {
+	write, isWrite := command.(*Write)
+	return isWrite && !slices.ContainsFunc(write.operations, func(operation record.Operation) bool { return operation.Kind != record.Delete })
+}
+
+// SumKeywordCosts adds getCost of the length of each keyword value in a Write. It
+// returns 0 for other commands.
+func SumKeywordCosts(command Command, getCost func(length int) int) (total uint64) {
+	if write, isWrite := command.(*Write); isWrite {
+		for i := range write.operations {
+			for _, value := range write.operations[i].Fields.All() {
+				if value.Type == record.Keyword {
+					total += uint64(getCost(len(value.Keyword)))
+				}
+			}
+		}
+	}
+	return total
+}
+
+// EncodeEntry returns the log entry that Machine.Apply reads. Its version is at least
+// the one that commands require, so a replica that is too old stops at the entry.
+func EncodeEntry(header Header, commands []Command) []byte {
+	size, version := 64, max(header.Version, 1)
+	for _, command := range commands {
+		size += command.GetSize()
+		version = max(version, GetRequiredVersion(command))
+	}
+	buffer := append(make([]byte, 0, size), version)
+	buffer = wire.AppendUvarints(buffer, header.Term, header.ElapsedMillis, header.RecordLimit)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, header.KeywordsFull), header.DiskFull)
+	for _, command := range commands {
+		buffer = command.appendTo(buffer)
+	}
+	return buffer
+}
+
+func decodeEntry(data []byte) (Header, []Command, error) {
+	decoder := wire.NewDecoder(data)
+	version := decoder.ReadUint8()
+	if version == 0 || version > EntryVersion {
+		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads versions 1 to %d", safefile.ErrUnsupportedVersion, version, EntryVersion)
+	}
+	header := Header{version, decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()}
+	var commands []Command
+	for decoder.HasMore() {
+		switch decoder.ReadUint8() {
+		case writeKind:
+			commands = append(commands, readWrite(&decoder))
+		case purgeKind:
+			commands = append(commands, readPurge(&decoder))
+		case restoreKind:
+			commands = append(commands, readRestore(&decoder))
+		case splitKind:
+			commands = append(commands, readSplit(&decoder))
+		case recoveryKind:
+			commands = append(commands, &Recovery{})
+		case checksumKind:
+			commands = append(commands, &Checksum{ID: decoder.ReadUint64()})
+		default:
+			decoder.Fail()
+		}
+	}
+	return header, commands, decoder.Err()
+}

@@ -1,0 +1,124 @@
+package statemachine
+
+import (
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+// outcome is the result of an operation that succeeded.
+type outcome struct {
+	version uint64
+	found   bool
+}
+
+func (t *transaction) applyOperation(operation *record.Operation) (outcome, *apierror.Error) {
+	target := t.getRow(operation.Key)
+	if failure := checkCondition(operation, target); failure != nil {
+		return outcome{}, failure
+	}
+	if failure := t.checkCapacity(operation, target); failure != nil {
+		return outcome{}, failure
+	}
+	t.state.Version++
+	applied := outcome{version: t.state.Version, found: target.exists}
+	switch {
+	case operation.Kind != record.Delete:
+		t.updateRow(target, operation)
+	case target.exists:
+		t.deleteRow(target)
+	}
+	return applied, nil
+}
+
+func checkCondition(operation *record.Operation, target *row) *apierror.Error {
+	switch {
+	case operation.Kind == record.Patch && !operation.Upsert && !target.exists:
+		return apierror.New(apierror.NotFound, "record %q does not exist", operation.ID)
+	case !operation.HasIfVersion || operation.IfVersion == target.record.Version:
+		return nil
+	case target.exists:
+		return apierror.New(apierror.VersionConflict, "if_version is %d, but record %q has version %d", operation.IfVersion, operation.ID, target.record.Version)
+	default:
+		return apierror.New(apierror.VersionConflict, "if_version is %d, but record %q does not exist", operation.IfVersion, operation.ID)
+	}
+}
+
+func (t *transaction) checkCapacity(operation *record.Operation, target *row) *apierror.Error {
+	switch {
+	case operation.Kind == record.Delete:
+		return nil
+	case t.header.DiskFull:
+		return apierror.New(apierror.CapacityExceeded, "the disks of shard %d are full; delete records, or add disk space or nodes", t.state.ID)
+	case !target.exists && t.state.RecordCount >= t.header.RecordLimit:
+		return apierror.New(apierror.CapacityExceeded, "shard %d holds %d records, and --memory-limit leaves room for %d; delete records or add nodes",
+			t.state.ID, t.state.RecordCount, t.header.RecordLimit)
+	case t.header.KeywordsFull && changesKeyword(operation.Fields, target.record.Fields):
+		return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory for the keyword values of this request; send fewer operations, delete records, raise --memory-limit or add nodes", t.state.ID)
+	default:
+		return nil
+	}
+}
+
+func changesKeyword(requested, current record.Fields) bool {
+	for id, value := range requested.All() {
+		if value.Type == record.Keyword {
+			if old := current.Get(id); old.Type != record.Keyword || old.Compare(value) != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// updateRow applies a put or a patch.
+func (t *transaction) updateRow(target *row, operation *record.Operation) {
+	isPut := operation.Kind == record.Put
+	if !target.exists {
+		t.state.RecordCount++
+	}
+	stored := &target.record
+	if isPut || operation.ReplaceFields {
+		stored.Fields = nil
+	}
+	start := len(t.arena)
+	t.arena = record.Fields(t.arena).AppendPatched(stored.Fields, operation.Fields)
+	stored.Fields, stored.ID, stored.Version = t.arena[start:], operation.ID, t.state.Version
+	target.exists, target.recordChanged = true, true
+	if isPut || operation.ClearPayload || len(operation.Payload) > 0 {
+		target.setPayload(operation.Payload)
+	}
+	change := store.Change{Key: target.key, ID: stored.ID, Version: stored.Version, Fields: stored.Fields}
+	if isPut || operation.ClearEmbedding || len(operation.Embedding) > 0 {
+		target.setEmbedding(operation.Embedding)
+		change.EmbeddingChanged, change.Embedding = true, operation.Embedding
+	}
+	t.logChange(&change)
+}
+
+func (t *transaction) deleteRow(target *row) {
+	t.state.RecordCount--
+	t.logChange(&store.Change{Key: target.key, ID: target.record.ID, Version: t.state.Version, Deleted: true})
+	target.setEmbedding(nil)
+	target.setPayload(nil)
+	target.record, target.exists, target.recordChanged = record.Record{}, false, true
+}
+
+func (t *transaction) logChange(change *store.Change) {
+	t.state.Sequence++
+	change.Sequence = t.state.Sequence
+	t.changes.Append(change)
+}
+
+func (r *row) setEmbedding(embedding record.Embedding) {
+	r.embeddingChanged = r.embeddingChanged || r.record.HasEmbedding || len(embedding) > 0
+	r.embedding, r.record.HasEmbedding = embedding, len(embedding) > 0
+}
+
+func (r *row) setPayload(payload []byte) {
+	isLarge := len(payload) > store.MaxInlinePayloadBytes
+	r.payloadChanged = r.payloadChanged || isLarge || store.HasSeparatedPayload(&r.record)
+	if r.payload, r.record.Payload = nil, payload; isLarge {
+		r.payload, r.record.Payload = payload, store.SeparatedPayload
+	}
+}

@@ -1,0 +1,91 @@
+package statemachine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+// maxFinishedPurges is how many finished purges keep their deleted count.
+const maxFinishedPurges = 64
+
+// Purge deletes those of Keys that still match Filter, and records the job's
+// progress.
+type Purge struct {
+	ID     uint64
+	Filter record.Filter
+	// Keys are in ascending order.
+	Keys []record.Key
+	// Done ends the job in this shard. Later commands of the job do nothing.
+	Done bool
+}
+
+// GetWeight implements Command.
+func (p *Purge) GetWeight() uint64 {
+	return uint64(len(p.Keys)) * admission.ComputeWeight(true, false, 0)
+}
+
+// GetSize implements Command.
+func (p *Purge) GetSize() int { return len(p.Keys)*record.KeySize + len(p.Filter.Encode()) + 32 }
+
+func (p *Purge) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, purgeKind), p.ID), p.Filter.Encode())
+	buffer = binary.AppendUvarint(wire.AppendBool(buffer, p.Done), uint64(len(p.Keys)))
+	for _, key := range p.Keys {
+		buffer = append(buffer, key[:]...)
+	}
+	return buffer
+}
+
+func readPurge(decoder *wire.Decoder) *Purge {
+	purge := &Purge{ID: decoder.ReadUvarint()}
+	var err error
+	if purge.Filter, err = record.DecodeFilter(decoder.ReadBytes()); err != nil {
+		decoder.Fail()
+	}
+	purge.Done = decoder.ReadBool()
+	for range decoder.ReadCount() {
+		purge.Keys = append(purge.Keys, record.ReadKey(decoder))
+	}
+	return purge
+}
+
+func (p *Purge) applyTo(t *transaction) (Result, error) {
+	progress := t.state.GetPurge(p.ID)
+	if progress.Done {
+		return Result{}, nil
+	}
+	for _, key := range p.Keys {
+		if !t.state.Range.Contains(key.Hash()) {
+			continue
+		}
+		if target := t.getRow(key); target.exists && p.Filter.Matches(target.record.Fields) {
+			t.state.Version++
+			t.deleteRow(target)
+			progress.DeletedCount++
+		}
+		if key.Compare(progress.Cursor) > 0 {
+			progress.Cursor = key
+		}
+	}
+	progress.Done = p.Done
+	savePurge(t.state, progress)
+	return Result{}, nil
+}
+
+func savePurge(state *store.ShardState, progress store.Purge) {
+	i, exists := slices.BinarySearchFunc(state.Purges, progress.ID, func(purge store.Purge, id uint64) int { return cmp.Compare(purge.ID, id) })
+	if exists {
+		state.Purges[i] = progress
+	} else {
+		state.Purges = slices.Insert(state.Purges, i, progress)
+	}
+	for len(state.Purges) > maxFinishedPurges && state.Purges[0].Done {
+		state.PurgeFloor, state.Purges = state.Purges[0].ID, state.Purges[1:]
+	}
+}

@@ -1,0 +1,38 @@
+package statemachine
+
+import "github.com/lagbound/lagbound/internal/base/record"
+
+// recoveryGap exceeds the number of writes that a replica can have missed: it is
+// more than 100 days of 120,000 writes a second to one shard.
+const recoveryGap = 1 << 40
+
+// Recovery follows the last entry of a shard that continues without its majority. It skips
+// the versions and sequences that lost writes may have had, so that no version is
+// given out twice and every earlier change feed cursor expires.
+type Recovery struct{}
+
+// GetWeight implements Command.
+func (*Recovery) GetWeight() uint64 { return 0 }
+
+// GetSize implements Command.
+func (*Recovery) GetSize() int { return 1 }
+
+func (*Recovery) appendTo(buffer []byte) []byte { return append(buffer, recoveryKind) }
+
+func (*Recovery) applyTo(t *transaction) (Result, error) {
+	t.state.Version += recoveryGap
+	t.state.Sequence += recoveryGap
+	return Result{}, nil
+}
+
+// PredictSplit returns what applying entry leaves of a shard's keyRange, and the ID
+// of the shard that takes the rest, or 0.
+func PredictSplit(entry []byte, keyRange record.Range) (remaining record.Range, newShardID uint64, err error) {
+	_, commands, err := decodeEntry(entry)
+	for _, command := range commands {
+		if split, isSplit := command.(*Split); isSplit && split.appliesTo(keyRange) {
+			return keyRange.Divide(2)[0], split.NewShardID, err
+		}
+	}
+	return keyRange, 0, err
+}

@@ -1,0 +1,168 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+// row is a record as the transaction sees it.
+type row struct {
+	key    record.Key
+	exists bool
+	record record.Record
+	// With its flag, each of these replaces the stored value; empty deletes it.
+	embedding record.Embedding
+	payload   []byte
+
+	recordChanged, embeddingChanged, payloadChanged bool
+}
+
+// transaction buffers the effects of consecutive entries, so that a key that
+// changes often is read and written once. It reuses its memory.
+type transaction struct {
+	config Config
+	commit Commit
+	state  *store.ShardState
+	header Header
+	view   *store.View
+	batch  *store.Batch
+
+	rows       []row
+	rowIndexes map[record.Key]int
+	// arena holds the fields of patched records.
+	arena   []byte
+	changes store.ChangeWriter
+	results map[resultKey][]byte
+}
+
+func (t *transaction) begin() {
+	t.state = t.commit.State.Clone()
+	t.commit, t.batch = Commit{State: t.state}, t.config.Store.NewBatch()
+	if t.rowIndexes == nil || cap(t.arena) > 2*maxTransactionBytes {
+		t.rowIndexes, t.results, t.arena, t.changes = map[record.Key]int{}, map[resultKey][]byte{}, nil, store.ChangeWriter{}
+	}
+}
+
+func (t *transaction) getBufferedBytes() int {
+	const rowBytes = 450
+	return t.batch.GetSize() + len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows)
+}
+
+// getView returns a view of the store as of the previous commit.
+func (t *transaction) getView() *store.View {
+	if t.view == nil {
+		t.view = t.config.Store.NewView()
+	}
+	return t.view
+}
+
+// closeView ignores the error of Close, which repeats that of an earlier read.
+func (t *transaction) closeView() {
+	if t.view != nil {
+		_ = t.view.Close()
+		t.view = nil
+	}
+}
+
+// loadRows reads the records that commands name.
+func (t *transaction) loadRows(commands []Command) error {
+	var keys []record.Key
+	for _, command := range commands {
+		switch command := command.(type) {
+		case *Write:
+			for i := range command.operations {
+				keys = append(keys, command.operations[i].Key)
+			}
+		case *Purge:
+			keys = append(keys, command.Keys...)
+		}
+	}
+	view := t.getView()
+	view.Prefetch(keys, store.Parts{})
+	for _, key := range keys {
+		if _, isLoaded := t.rowIndexes[key]; !isLoaded {
+			if err := t.loadRow(view, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *transaction) loadRow(view *store.View, key record.Key) error {
+	encoded, err := view.GetRecordForUpdate(t.batch, key)
+	if err != nil {
+		return err
+	}
+	loaded := row{key: key, exists: encoded != nil}
+	if loaded.exists {
+		if loaded.record, err = record.DecodeRecord(encoded); err != nil {
+			return fmt.Errorf("%w: record %x: %w", store.ErrCorrupt, key, err)
+		}
+	}
+	t.rowIndexes[key] = len(t.rows)
+	t.rows = append(t.rows, loaded)
+	return nil
+}
+
+func (t *transaction) getRow(key record.Key) *row { return &t.rows[t.rowIndexes[key]] }
+
+// finish commits the buffered effects together with the shard's state.
+func (t *transaction) finish() error {
+	t.closeView()
+	batch := t.batch
+	t.writeRows(batch)
+	batch.AppendChanges(t.state.ID, &t.changes)
+	for key, results := range t.results {
+		batch.SetResults(key.generation, key.key, results)
+	}
+	if t.commit.Abandoned != nil {
+		batch.DeleteRecords(*t.commit.Abandoned)
+	}
+	if t.commit.Child != nil {
+		batch.SetState(t.commit.Child)
+	}
+	batch.SetState(t.state)
+	clear(t.rows)
+	clear(t.rowIndexes)
+	clear(t.results)
+	t.rows, t.arena = t.rows[:0], t.arena[:0]
+	t.changes.Reset()
+
+	failpoint.Reach("apply/before-commit")
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	failpoint.Reach("apply/after-commit")
+	return t.config.OnCommit(t.commit)
+}
+
+func (t *transaction) restart() error {
+	err := t.finish()
+	t.begin()
+	return err
+}
+
+func (t *transaction) writeRows(batch *store.Batch) {
+	for i := range t.rows {
+		changed := &t.rows[i]
+		if !changed.exists {
+			if changed.recordChanged {
+				batch.SetRecord(changed.key, nil)
+			}
+			continue
+		}
+		if changed.embeddingChanged {
+			batch.SetEmbedding(changed.key, changed.embedding)
+		}
+		if changed.payloadChanged {
+			batch.SetPayload(changed.key, changed.payload)
+		}
+		if changed.recordChanged {
+			batch.SetRecord(changed.key, &changed.record)
+		}
+	}
+}

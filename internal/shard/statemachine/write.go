@@ -1,0 +1,129 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+// Write is a client's operations on one shard.
+type Write struct {
+	encoded        []byte
+	idempotencyKey []byte
+	ordinals       []uint32
+	operations     []record.Operation
+	// ends[i] is the offset in encoded at which operation i ends.
+	ends            []int
+	weight          uint64
+	hasPatchOptions bool
+}
+
+// NewWrite decodes concatenated operations, and retains its arguments. See
+// peerpb.ShardWrite for their meaning.
+func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error) {
+	write := &Write{encoded: encoded, idempotencyKey: idempotencyKey, ordinals: ordinals}
+	count := 0
+	decoder := wire.NewDecoder(encoded)
+	for ; decoder.HasMore(); count++ {
+		record.ReadOperation(&decoder)
+	}
+	if decoder.Err() != nil || count == 0 || count > record.MaxBatchSize ||
+		len(ordinals) != 0 && len(ordinals) != count || len(idempotencyKey) != 0 && len(idempotencyKey) != record.KeySize {
+		return nil, fmt.Errorf("%w: a write has %d operations, %d ordinals and an idempotency key of %d bytes",
+			wire.ErrMalformed, count, len(ordinals), len(idempotencyKey))
+	}
+	write.operations, write.ends = make([]record.Operation, count), make([]int, count)
+	decoder = wire.NewDecoder(encoded)
+	for i := range write.operations {
+		write.operations[i] = record.ReadOperation(&decoder)
+		write.ends[i] = len(encoded) - len(decoder.Remaining())
+		write.weight += computeWeight(&write.operations[i])
+		write.hasPatchOptions = write.hasPatchOptions || write.operations[i].HasPatchOptions()
+	}
+	return write, nil
+}
+
+// GetRange returns the smallest range that contains all the keys.
+func (w *Write) GetRange() record.Range {
+	first := w.operations[0].Key.Hash()
+	keyRange := record.Range{First: first, Last: first}
+	for i := range w.operations {
+		hash := w.operations[i].Key.Hash()
+		keyRange.First, keyRange.Last = min(keyRange.First, hash), max(keyRange.Last, hash)
+	}
+	return keyRange
+}
+
+// GetWeight implements Command.
+func (w *Write) GetWeight() uint64 { return w.weight }
+
+// GetSize implements Command.
+func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + 32 }
+
+func (w *Write) getRequiredVersion() uint8 {
+	if w.hasPatchOptions {
+		return 3
+	}
+	return 1
+}
+
+func (w *Write) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, writeKind), w.encoded), w.idempotencyKey)
+	buffer = binary.AppendUvarint(buffer, uint64(len(w.ordinals)))
+	for _, ordinal := range w.ordinals {
+		buffer = binary.AppendUvarint(buffer, uint64(ordinal))
+	}
+	return buffer
+}
+
+func readWrite(decoder *wire.Decoder) *Write {
+	encoded, idempotencyKey := decoder.ReadBytes(), decoder.ReadBytes()
+	ordinals := make([]uint32, decoder.ReadCount())
+	for i := range ordinals {
+		ordinals[i] = uint32(decoder.ReadUvarint())
+	}
+	write, err := NewWrite(encoded, idempotencyKey, ordinals)
+	if err != nil {
+		decoder.Fail()
+	}
+	return write
+}
+
+func (w *Write) applyTo(t *transaction) (Result, error) {
+	if !t.state.Range.Covers(w.GetRange()) {
+		return Result{OutOfRange: true}, nil
+	}
+	history, err := t.loadHistory(w)
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{Versions: make([]uint64, len(w.operations)), Found: make([]bool, len(w.operations))}
+	var failures map[record.Key]*apierror.Error
+	for i := range w.operations {
+		operation := &w.operations[i]
+		var applied outcome
+		var failure *apierror.Error
+		if earlier := failures[operation.Key]; earlier != nil {
+			failure = apierror.New(earlier.Code, "an earlier operation on id %q in this batch failed: %s", operation.ID, earlier.Message)
+		} else if applied, failure = history.applyOnce(t, i); failure != nil {
+			if failures == nil {
+				failures = map[record.Key]*apierror.Error{}
+			}
+			failures[operation.Key] = failure
+		}
+		if failure != nil {
+			result.Errors = append(result.Errors, OperationError{Index: i, Error: failure})
+		}
+		result.Versions[i], result.Found[i] = applied.version, applied.found
+	}
+	history.save(t)
+	return result, nil
+}
+
+func computeWeight(operation *record.Operation) uint64 {
+	return admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
+}

@@ -1,0 +1,247 @@
+// Package datalog is an append-only log of checksummed frames in segment files.
+//
+// A manifest lists the segments and their synced sizes. Open ignores everything
+// that it does not list, so a crash leaves a prefix of the frames, and any damage
+// within that prefix is corruption rather than a torn write.
+package datalog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+)
+
+// Config configures Open.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// SegmentBytes is the size from which the next frame starts another segment.
+	SegmentBytes uint64
+}
+
+// Segment describes one file of the log.
+type Segment struct {
+	Number, Size uint64
+	// RetiredAt is the end of the log at the call of Retire, or zero.
+	RetiredAt Position
+	// epoch is the one in which the segment was written.
+	epoch uint64
+}
+
+func (s Segment) getEnd() Position { return Position{s.Number, s.Size} }
+
+// IsRetired reports whether Retire was called for the segment.
+func (s Segment) IsRetired() bool { return s.RetiredAt != Position{} }
+
+type segmentFile struct {
+	Segment
+	file vfs.File
+	// Log.syncMutex guards these. isUnlisted means that the segment is retired and
+	// that the durable manifest omits it.
+	syncedSize uint64
+	isUnlisted bool
+}
+
+// Log is safe for concurrent use, but only one goroutine at a time may be between
+// StartFrame and AppendFrame.
+type Log struct {
+	config Config
+	// files is replaced rather than modified.
+	files atomic.Pointer[map[Slot]vfs.File]
+	// head receives appends. It is nil until the first one after Open.
+	head *segmentFile
+	// history ends with the epoch that Open began. It does not change afterwards.
+	history lineage.History
+	// manifest is the durable one, and is replaced rather than modified.
+	manifest atomic.Pointer[manifest]
+
+	// mutex guards segments, which is in order of number, their Segment, and end.
+	mutex    sync.Mutex
+	segments []*segmentFile
+	end      Position
+
+	// syncMutex precedes mutex, and keeps files open while they are synced.
+	syncMutex sync.Mutex
+	synced    Position
+	syncError error
+}
+
+func classifyError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", safefile.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (l *Log) getSegmentPath(number uint64) string {
+	return l.config.FS.PathJoin(l.config.Directory, fmt.Sprintf("%010d%s", number, segmentSuffix))
+}
+
+// addSegmentLocked requires that the slot of segment is free.
+func (l *Log) addSegmentLocked(segment *segmentFile) {
+	files := maps.Clone(*l.files.Load())
+	files[GetSlot(segment.Number)] = segment.file
+	l.files.Store(&files)
+	l.segments = append(l.segments, segment)
+}
+
+// StartFrame empties frame and sets its position.
+func (l *Log) StartFrame(frame *Frame) error {
+	if l.head == nil || l.head.Size >= l.config.SegmentBytes {
+		number := l.GetEnd().Segment + 1
+		for (*l.files.Load())[GetSlot(number)] != nil {
+			number++
+		}
+		file, err := l.config.FS.Create(l.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		vfs.RandomReadsOption.Apply(file)
+		l.head = &segmentFile{Segment: Segment{Number: number, epoch: l.history.GetLast().Epoch}, file: file}
+		l.mutex.Lock()
+		l.addSegmentLocked(l.head)
+		l.mutex.Unlock()
+	}
+	frame.Position, frame.Data = Position{l.head.Number, l.head.Size}, append(frame.Data[:0], make([]byte, frameHeaderBytes)...)
+	return nil
+}
+
+// AppendFrame writes a frame, and returns the new end of the log. After an error
+// the log is unchanged.
+func (l *Log) AppendFrame(frame *Frame) (Position, error) {
+	end := Position{frame.Position.Segment, frame.Position.Offset + uint64(len(frame.Data)) + frameTrailerBytes}
+	if end.Offset > maxOffset {
+		return Position{}, fmt.Errorf("a frame has %d bytes, expected at most %d", len(frame.Data), maxOffset-frame.Position.Offset)
+	}
+	frame.Data = appendTrailer(frame.Data, l.head.epoch, end)
+	frame.writeHeader()
+	if _, err := l.head.file.WriteAt(frame.Data, int64(frame.Position.Offset)); err != nil {
+		return Position{}, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.head.Size, l.end = end.Offset, end
+	return end, nil
+}
+
+// GetEnd returns the position after the last frame.
+func (l *Log) GetEnd() Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.end
+}
+
+// ListSegments returns all segments that have not been removed, oldest first.
+func (l *Log) ListSegments() []Segment {
+	_, segments := l.copySegments()
+	return segments
+}
+
+func (l *Log) copySegments() ([]*segmentFile, []Segment) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	segments := make([]Segment, len(l.segments))
+	for i, segment := range l.segments {
+		segments[i] = segment.Segment
+	}
+	return slices.Clone(l.segments), segments
+}
+
+func (l *Log) appendRead(buffer []byte, slot Slot, offset uint32, size int) ([]byte, error) {
+	file := (*l.files.Load())[slot]
+	if file == nil {
+		return nil, fmt.Errorf("%w: the segment in slot %d of %s is missing", safefile.ErrCorrupt, slot, l.config.Directory)
+	}
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)[:start+size]
+	if _, err := file.ReadAt(buffer[start:], int64(offset)); err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d of segment slot %d: %w", size, offset, slot, classifyError(err))
+	}
+	return buffer, nil
+}
+
+// Prefetch starts to read size bytes into the page cache, without waiting for them.
+func (l *Log) Prefetch(slot Slot, offset uint32, size int) {
+	if file := (*l.files.Load())[slot]; file != nil {
+		_ = file.Prefetch(int64(offset), int64(size)) // The read that follows reports any error.
+	}
+}
+
+// PrefetchSegment is like Prefetch, for all of a segment from offset on.
+func (l *Log) PrefetchSegment(segment Segment, offset uint64) {
+	if file := (*l.files.Load())[GetSlot(segment.Number)]; file != nil {
+		safefile.Prefetch(file, int64(offset), int64(segment.Size))
+	}
+}
+
+// AppendLocation appends the bytes at location, which the caller must verify.
+func (l *Log) AppendLocation(buffer []byte, location Location) ([]byte, error) {
+	return l.appendRead(buffer, location.GetSlot(), location.GetOffset(), location.GetSize())
+}
+
+// AppendPointer appends the verified value at pointer.
+func (l *Log) AppendPointer(buffer []byte, pointer Pointer) ([]byte, error) {
+	start := len(buffer)
+	buffer, err := l.appendRead(buffer, pointer.Slot, pointer.Offset, int(pointer.Size))
+	if err == nil && ComputeChecksum(uint64(pointer.Offset), buffer[start:]) != pointer.Checksum {
+		return nil, fmt.Errorf("%w: the value at offset %d of segment slot %d has a wrong checksum", safefile.ErrCorrupt, pointer.Offset, pointer.Slot)
+	}
+	return buffer, err
+}
+
+// Retire declares that the frames so far make a full segment unnecessary. It
+// stays readable until RemoveRetired.
+func (l *Log) Retire(number uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, segment := range l.segments {
+		if segment.Number == number {
+			segment.RetiredAt = l.end
+		}
+	}
+}
+
+// RemoveRetired deletes the segments whose retirement is durable, except those
+// for which isInUse returns true.
+func (l *Log) RemoveRetired(isInUse func(Segment) bool) (err error) {
+	for _, segment := range l.detachRetired(isInUse) {
+		err = errors.Join(err, segment.file.Close(), l.config.FS.Remove(l.getSegmentPath(segment.Number)))
+	}
+	return err
+}
+
+func (l *Log) detachRetired(isInUse func(Segment) bool) (detached []*segmentFile) {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments = slices.DeleteFunc(l.segments, func(segment *segmentFile) bool {
+		if !segment.isUnlisted || isInUse(segment.Segment) {
+			return false
+		}
+		files := maps.Clone(*l.files.Load())
+		delete(files, GetSlot(segment.Number))
+		l.files.Store(&files)
+		detached = append(detached, segment)
+		return true
+	})
+	return detached
+}
+
+// Close closes the log without syncing it.
+func (l *Log) Close() (err error) {
+	for _, segment := range l.segments {
+		err = errors.Join(err, segment.file.Close())
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package datalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+)
+
+// ErrSyncFailed reports a failed sync of a segment. The kernel may have dropped
+// the data, so every later Sync fails too.
+var ErrSyncFailed = errors.New("the data log could not be synced")
+
+// Sync makes the frames before end durable, with the retirements that they
+// allow. Successive calls must not decrease end. witnessStamp is stored with any change.
+func (l *Log) Sync(end Position, witnessStamp lineage.Stamp) error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if l.syncError != nil {
+		return l.syncError
+	}
+	next := &manifest{witnessStamp: witnessStamp, lastRetired: l.manifest.Load().lastRetired}
+	var unlisted []*segmentFile
+	files, segments := l.copySegments()
+	for i, segment := range segments {
+		if segment.Number == end.Segment {
+			segment.Size = end.Offset
+		}
+		switch file := files[i]; {
+		case segment.Number > end.Segment || file.isUnlisted:
+		case segment.IsRetired() && !end.IsBefore(segment.RetiredAt):
+			unlisted, next.lastRetired = append(unlisted, file), max(next.lastRetired, segment.Number)
+		default:
+			if file.syncedSize < segment.Size {
+				if err := file.file.SyncData(); err != nil {
+					return l.failSyncLocked(err)
+				}
+				file.syncedSize = segment.Size
+			}
+			next.segments = append(next.segments, segment)
+		}
+	}
+	if end == l.synced && len(unlisted) == 0 {
+		return nil
+	}
+	if end.Segment != l.synced.Segment {
+		if err := safefile.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
+			return l.failSyncLocked(err)
+		}
+	}
+	next.history = slices.Clone(l.history)
+	next.history.SetCounter(end.GetAddress())
+	failpoint.Reach("datalog/before-manifest")
+	if err := l.config.writeManifest(next); err != nil {
+		return err
+	}
+	l.manifest.Store(next)
+	l.synced = end
+	for _, file := range unlisted {
+		file.isUnlisted = true
+	}
+	return nil
+}
+
+func (l *Log) failSyncLocked(err error) error {
+	l.syncError = fmt.Errorf("%w: %w", ErrSyncFailed, err)
+	return l.syncError
+}
+
+// StartWriteback asks the kernel to write the appended data, so that the next
+// Sync has little to write and does not delay other files' syncs.
+func (l *Log) StartWriteback() error {
+	const pageBytes = 4096
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	files, segments := l.copySegments()
+	for i, segment := range segments {
+		// The last page is left alone, because an append would wait for its write.
+		if size := segment.Size / pageBytes * pageBytes; size > files[i].syncedSize {
+			if _, err := files[i].file.SyncTo(int64(size)); err != nil {
+				return l.failSyncLocked(err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,297 @@
+// Package resultstore keeps saved idempotency results, whose number no memory
+// budget bounds, in a small Pebble instance without a write-ahead log.
+//
+// The caller logs each result elsewhere. A result stays in memory until that log
+// is durable, so Pebble never holds one whose write a crash can undo, and the
+// log repeats those that Pebble loses.
+package resultstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+)
+
+const (
+	// separatedValueBytes is the size from which values go to blob files, where
+	// compactions do not rewrite them.
+	separatedValueBytes = 256
+
+	// Pebble stops writes at stopSublevelCount. Admission slows from
+	// slowSublevelCount, so that committed entries never wait for a compaction.
+	slowSublevelCount = 12
+	stopSublevelCount = 40
+
+	bufferedResultBytes = 100
+	// maxManifestBytes bounds what each Flush reads for its checksum.
+	maxManifestBytes = 1 << 20
+
+	// compactionTimeout ends CompactDeleted on a full disk, where Pebble retries forever.
+	compactionTimeout = 5 * time.Second
+)
+
+// Group identifies results that are scanned and deleted together.
+type Group [16]byte
+
+// Key is a Group followed by an idempotency key.
+type Key [32]byte
+
+// GetGroup returns the group that k belongs to.
+func (k Key) GetGroup() Group { return Group(k[:]) }
+
+// getBounds returns Pebble keys below and above all keys in g.
+func (g Group) getBounds() (start, end []byte) {
+	end = append(make([]byte, 0, len(Key{})+1), g[:]...)
+	for len(end) < cap(end) {
+		end = append(end, 0xff)
+	}
+	return g[:], end
+}
+
+// Config configures Open.
+type Config struct {
+	FS                        vfs.FS
+	Directory                 string
+	MustExist                 bool
+	MemtableBytes, CacheBytes int64
+	Logger                    *slog.Logger
+	// OnFailure is called when Pebble finds corruption or cannot continue.
+	OnFailure func(error)
+}
+
+// Store is safe for concurrent use, except that Seal and Persist must be called
+// by one goroutine at a time, and so must CompactDeleted and Flush.
+type Store struct {
+	db       *pebble.DB
+	manifest *manifestVerifier
+	// upperBound is the last argument of SetUpperBound.
+	upperBound lineage.Stamp
+
+	mutex sync.Mutex
+	// active holds the results since the last Seal, and sealed the earlier ones
+	// that are not yet in Pebble.
+	active, sealed           map[Key][]byte
+	activeBytes, sealedBytes int
+	// writeCount changes after results are written to Pebble.
+	writeCount uint64
+	// deleted holds the groups that await CompactDeleted.
+	deleted []Group
+}
+
+// Open opens or creates the store in config.Directory, and locks it.
+func Open(config Config) (*Store, error) {
+	manifest := &manifestVerifier{fs: config.FS, directory: config.Directory}
+	if err := errors.Join(manifest.verifyChecksum(), removeOptionsFiles(config)); err != nil {
+		return nil, err
+	}
+	if err := skipFileNumbers(config); err != nil {
+		return nil, err
+	}
+	filesystem := &pebbleFS{FS: config.FS, config: config}
+	options := &pebble.Options{
+		FS:                 filesystem,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		ErrorIfNotExists:   config.MustExist,
+		// Pebble deducts its memtables from the cache size.
+		CacheSize:                   config.CacheBytes + 2*config.MemtableBytes,
+		MemTableSize:                uint64(config.MemtableBytes),
+		MemTableStopWritesThreshold: 2,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       stopSublevelCount,
+		LBaseMaxBytes:               8 * config.MemtableBytes,
+		Logger:                      pebbleLogger{config},
+		MaxManifestFileSize:         maxManifestBytes,
+		EventListener: &pebble.EventListener{
+			ManifestCreated: manifest.handleCreation,
+			BackgroundError: func(err error) {
+				filesystem.hasBackgroundError.Store(true)
+				config.Logger.Error("background work on the saved results failed, and will be retried", "error", err)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				config.OnFailure(fmt.Errorf("%w: %s: %w", safefile.ErrCorrupt, info.Path, info.Details))
+			},
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+	}
+	db, err := pebble.Open(config.Directory, options)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	if err := filesystem.checkBlobFiles(db); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return &Store{db: db, manifest: manifest, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil
+}
+
+func classifyError(err error) error {
+	// Pebble's error for a truncated table has no type.
+	isTruncated := err != nil && strings.Contains(err.Error(), "object size mismatch")
+	if isTruncated || pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", safefile.ErrCorrupt, err)
+	}
+	return err
+}
+
+// Add retains a result whose log record is not yet durable.
+func (s *Store) Add(key Key, value []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.active[key] = value
+	s.activeBytes += len(value) + bufferedResultBytes
+}
+
+// GetBufferedBytes returns the memory of the results that await Persist.
+func (s *Store) GetBufferedBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.activeBytes + s.sealedBytes
+}
+
+// Seal selects the results added so far for the next Persist.
+func (s *Store) Seal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.Copy(s.sealed, s.active)
+	clear(s.active)
+	s.activeBytes, s.sealedBytes = 0, s.sealedBytes+s.activeBytes
+}
+
+// Persist moves the sealed results to Pebble. Their log records must be durable.
+func (s *Store) Persist() error {
+	for key, value := range s.sealed {
+		if err := s.Restore(key, value); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.sealed)
+	s.sealedBytes = 0
+	return nil
+}
+
+// Restore writes a result whose log record is durable.
+func (s *Store) Restore(key Key, value []byte) error {
+	err := s.db.Set(key[:], value, pebble.NoSync)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeCount++
+	return err
+}
+
+// DeleteGroups deletes the persisted results of groups.
+func (s *Store) DeleteGroups(groups []Group) (err error) {
+	for _, group := range groups {
+		start, end := group.getBounds()
+		err = errors.Join(err, s.db.DeleteRange(start, end, pebble.NoSync))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deleted = append(s.deleted, groups...)
+	return err
+}
+
+// CompactDeleted frees the disk space of the deleted groups. Pebble would leave it
+// until later writes cause a compaction, which takes minutes under load.
+func (s *Store) CompactDeleted(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
+	defer cancel()
+	for {
+		group, exists := s.takeDeletedGroup()
+		if !exists {
+			return nil
+		}
+		start, end := group.getBounds()
+		if err := s.db.Compact(ctx, start, end, false); ctx.Err() != nil {
+			return nil // A later compaction frees the rest.
+		} else if err != nil {
+			return classifyError(err)
+		}
+	}
+}
+
+// takeDeletedGroup returns no group while a flush is pending or Pebble is near a write
+// stall. Compact would wait for either, whatever its context, and block all writes.
+func (s *Store) takeDeletedGroup() (group Group, exists bool) {
+	s.mutex.Lock()
+	count := len(s.deleted)
+	s.mutex.Unlock()
+	if count == 0 {
+		return Group{}, false
+	}
+	if metrics := s.db.Metrics(); metrics.MemTable.Count > 1 || metrics.Levels[0].Sublevels >= slowSublevelCount {
+		return Group{}, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	group, s.deleted = s.deleted[0], s.deleted[1:]
+	return group, true
+}
+
+// ListGroups returns the groups that have persisted results.
+func (s *Store) ListGroups() (groups []Group, err error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{UpperBound: boundsGroup[:]})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	for isValid := iterator.First(); isValid; {
+		groups = append(groups, Group(iterator.Key()))
+		_, end := groups[len(groups)-1].getBounds()
+		isValid = iterator.SeekGE(end)
+	}
+	return groups, classifyError(iterator.Close())
+}
+
+// Flush makes the persisted results durable without the caller's log.
+func (s *Store) Flush() error {
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	return s.manifest.saveChecksum()
+}
+
+// GetLoad returns the size on disk, and a debt that rises from 0 to 1 as Pebble
+// approaches a write stall.
+func (s *Store) GetLoad() (diskBytes uint64, debt float64) {
+	metrics := s.db.Metrics()
+	debt = float64(metrics.Levels[0].Sublevels-slowSublevelCount) / (stopSublevelCount - slowSublevelCount)
+	return metrics.DiskSpaceUsage(), min(max(debt, 0), 1)
+}
+
+// Close closes the store without flushing. All readers must be closed.
+func (s *Store) Close() error { return s.db.Close() }
+
+type pebbleLogger struct{ config Config }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.config.Logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.config.Logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return, because Pebble's state is undefined afterwards.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.config.OnFailure(fmt.Errorf(format, arguments...))
+	select {}
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+)
+
+// maxRetainedBytes bounds a buffer that is kept for reuse.
+const maxRetainedBytes = 2 << 20
+
+// Batch collects writes that commit atomically. Its methods copy their
+// arguments, and Commit reports their errors.
+type Batch struct {
+	store        *Store
+	writes       []write
+	writeIndexes map[record.Key]int
+	chunks       []pendingChunk
+	// arena holds the bytes of writes and chunks.
+	arena []byte
+	// edit holds everything else, and the commit completes it.
+	edit   edit
+	digest digestEdit
+
+	// With isRelocation, each write copies what its key has in sourceSlot.
+	isRelocation bool
+	sourceSlot   datalog.Slot
+	// staged, unless nil, receives the updates instead of the directory.
+	staged *StagedSnapshot
+}
+
+// write is the change of one key.
+type write struct {
+	// previous is the key's item, if the directory still has its entry.
+	previous item
+	// With its flag, each of these replaces the stored value; nil deletes it.
+	record    []byte
+	parts     [partCount][]byte
+	hasRecord bool
+	hasParts  [partCount]bool
+	// loggedEmbeddingStart, unless 0, is the index in the frame of the key's last
+	// large embedding in the change log, which the item can share.
+	loggedEmbeddingStart int
+}
+
+func (w *write) isChanged() bool { return w.hasRecord || w.hasParts != [partCount]bool{} }
+
+var batchPool = sync.Pool{New: func() any { return &Batch{writeIndexes: map[record.Key]int{}} }}
+
+// NewBatch returns an empty batch, which has no effect until Commit.
+func (s *Store) NewBatch() *Batch {
+	batch := batchPool.Get().(*Batch)
+	batch.store = s
+	return batch
+}
+
+func (b *Batch) release() {
+	const writeBytes = 256
+	if cap(b.arena)+writeBytes*cap(b.writes) > maxRetainedBytes {
+		return
+	}
+	clear(b.writes)
+	clear(b.writeIndexes)
+	*b = Batch{writes: b.writes[:0], writeIndexes: b.writeIndexes, arena: b.arena[:0]}
+	batchPool.Put(b)
+}
+
+// GetSize returns the bytes that the batch has copied or read.
+func (b *Batch) GetSize() int { return len(b.arena) }
+
+// getWrite returns a pointer that is valid until the next call.
+func (b *Batch) getWrite(key record.Key) *write {
+	index, exists := b.writeIndexes[key]
+	if !exists {
+		index, b.writeIndexes[key] = len(b.writes), len(b.writes)
+		b.writes = append(b.writes, write{previous: item{key: key}})
+	}
+	return &b.writes[index]
+}
+
+// copyValue returns nil if value is empty.
+func (b *Batch) copyValue(value []byte) []byte {
+	if len(value) == 0 {
+		return nil
+	}
+	b.arena = append(b.arena, value...)
+	return b.arena[len(b.arena)-len(value):]
+}
+
+// SetRecord writes a record. A nil value deletes it, with its embedding and payload.
+func (b *Batch) SetRecord(key record.Key, value *record.Record) {
+	target := b.getWrite(key)
+	if target.hasRecord = true; value == nil {
+		target.record, target.parts, target.hasParts = nil, [partCount][]byte{}, [partCount]bool{true, true}
+		return
+	}
+	start := len(b.arena)
+	b.arena = value.Append(b.arena)
+	target.record = b.arena[start:]
+}
+
+func (b *Batch) setPart(key record.Key, index int, value []byte) {
+	target := b.getWrite(key)
+	target.parts[index], target.hasParts[index] = b.copyValue(value), true
+}
+
+// SetEmbedding writes the embedding of a record that exists after the batch, or
+// deletes it if embedding is empty.
+func (b *Batch) SetEmbedding(key record.Key, embedding record.Embedding) {
+	b.setPart(key, embeddingPart, embedding)
+}
+
+// SetPayload is like SetEmbedding for a separated payload.
+func (b *Batch) SetPayload(key record.Key, payload []byte) { b.setPart(key, payloadPart, payload) }
+
+// SetResults saves the results of an idempotency key, which must not be empty.
+func (b *Batch) SetResults(generation Generation, key record.Key, results []byte) {
+	b.edit.results = append(b.edit.results, savedResult{generation.getResultKey(key), bytes.Clone(results)})
+}
+
+// SetState writes a shard's state.
+func (b *Batch) SetState(state *ShardState) {
+	b.edit.states = append(b.edit.states, stateChange{state.ID, state.encode()})
+}
+
+// DeleteState removes a shard's state.
+func (b *Batch) DeleteState(id uint64) { b.edit.states = append(b.edit.states, stateChange{id: id}) }
+
+// DeleteRecords removes all records in keyRange, including those that the batch
+// writes.
+func (b *Batch) DeleteRecords(keyRange record.Range) {
+	b.edit.replacedRanges = append(b.edit.replacedRanges, keyRange)
+}
+
+// Commit makes the writes visible, but not yet durable, and frees the batch.
+// After an error none of them is visible.
+func (b *Batch) Commit() error {
+	s := b.store
+	if err := s.limitUnflushed(); err != nil {
+		return err
+	}
+	if len(b.edit.replacedRanges) == 0 {
+		return s.commit(b, nil)
+	}
+	replaced := &replacement{ranges: b.edit.replacedRanges}
+	return s.replaceRanges(replaced, func() error { return s.commit(b, replaced) })
+}

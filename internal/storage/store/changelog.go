@@ -1,0 +1,190 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+)
+
+// chunkBytes is the size at which a ChangeWriter starts another chunk. A chunk
+// is a pointer to the shard's previous chunk, its first sequence as a uvarint,
+// and consecutive changes.
+const chunkBytes = 32 << 10
+
+// ErrChangesMissing reports that the change log does not continue from a
+// sequence, because it was truncated or a snapshot skipped part of it.
+var ErrChangesMissing = errors.New("the change log has a gap")
+
+// Change is one entry of a shard's change log.
+type Change struct {
+	Sequence uint64
+	Key      record.Key
+	ID       []byte
+	Version  uint64
+	Deleted  bool
+	// Fields holds all the record's fields after the change.
+	Fields record.Fields
+	// With EmbeddingChanged, Embedding is the new embedding, or empty for none.
+	EmbeddingChanged bool
+	Embedding        record.Embedding
+}
+
+// ChangeWriter encodes consecutive changes. Its zero value is empty.
+type ChangeWriter struct {
+	buffer []byte
+	chunks []chunk
+}
+
+type chunk struct {
+	start, end                  int
+	firstSequence, lastSequence uint64
+	embeddings                  []loggedEmbedding
+}
+
+// loggedEmbedding is a large embedding at offset in its chunk.
+type loggedEmbedding struct {
+	key    record.Key
+	offset int
+}
+
+type pendingChunk struct {
+	chunk
+	shardID uint64
+	data    []byte
+}
+
+// Reset empties the writer and keeps its memory.
+func (w *ChangeWriter) Reset() { w.buffer, w.chunks = w.buffer[:0], w.chunks[:0] }
+
+// GetSize returns the size of the encoded changes in bytes.
+func (w *ChangeWriter) GetSize() int { return len(w.buffer) }
+
+// Append adds the change that follows the previous one.
+func (w *ChangeWriter) Append(change *Change) {
+	if count := len(w.chunks); count == 0 || len(w.buffer)-w.chunks[count-1].start >= chunkBytes {
+		w.chunks = append(w.chunks, chunk{start: len(w.buffer), firstSequence: change.Sequence})
+		w.buffer = binary.AppendUvarint(w.buffer, change.Sequence)
+	}
+	buffer := wire.AppendBytes(append(w.buffer, change.Key[:]...), change.ID)
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, change.Version), change.Deleted)
+	buffer = wire.AppendBool(wire.AppendBytes(buffer, change.Fields), change.EmbeddingChanged)
+	w.buffer = wire.AppendBytes(buffer, change.Embedding)
+	last := &w.chunks[len(w.chunks)-1]
+	last.end, last.lastSequence = len(w.buffer), change.Sequence
+	if len(change.Embedding) > maxInlinePartBytes {
+		last.embeddings = append(last.embeddings, loggedEmbedding{change.Key, last.end - last.start - len(change.Embedding)})
+	}
+}
+
+func readChange(decoder *wire.Decoder, sequence uint64) Change {
+	return Change{
+		Sequence:         sequence,
+		Key:              record.ReadKey(decoder),
+		ID:               decoder.ReadBytes(),
+		Version:          decoder.ReadUvarint(),
+		Deleted:          decoder.ReadBool(),
+		Fields:           decoder.ReadBytes(),
+		EmbeddingChanged: decoder.ReadBool(),
+		Embedding:        decoder.ReadBytes(),
+	}
+}
+
+// AppendChanges adds the writer's changes to a shard's log.
+func (b *Batch) AppendChanges(shardID uint64, writer *ChangeWriter) {
+	for _, chunk := range writer.chunks {
+		b.chunks = append(b.chunks, pendingChunk{chunk, shardID, b.copyValue(writer.buffer[chunk.start:chunk.end])})
+	}
+}
+
+func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
+	for _, pending := range b.chunks {
+		previous := logs[pending.shardID].getLastRun().last
+		for _, earlier := range b.edit.chunks {
+			if earlier.shardID == pending.shardID {
+				previous = earlier.run.last
+			}
+		}
+		start := len(frame.Data)
+		frame.Data = previous.Append(frame.Data)
+		for _, embedding := range pending.embeddings {
+			if index, exists := b.writeIndexes[embedding.key]; exists {
+				b.writes[index].loggedEmbeddingStart = len(frame.Data) + embedding.offset
+			}
+		}
+		frame.Data = append(frame.Data, pending.data...)
+		run := newChunkRun(pending.firstSequence, pending.lastSequence, frame.GetPointer(start, len(frame.Data)))
+		b.edit.chunks = append(b.edit.chunks, loggedChunk{pending.shardID, run})
+	}
+}
+
+// readChunks returns, newest first, the chunks of run that hold the sequences from
+// first on, without their pointers.
+func (s *Store) readChunks(buffer *[]byte, chunks [][]byte, run chunkRun, first uint64) ([][]byte, error) {
+	for pointer := run.last; ; {
+		data, err := s.readPart(buffer, &part{pointer: pointer})
+		if err != nil {
+			return nil, err
+		}
+		decoder := wire.NewDecoder(data)
+		pointer = datalog.ReadPointer(&decoder)
+		if chunks = append(chunks, decoder.Remaining()); decoder.ReadUvarint() <= first {
+			return chunks, nil
+		}
+	}
+}
+
+// ScanChanges visits, in order, the changes to keys in the shard's range with
+// sequences above after and up to state.Sequence, until visit returns false. A
+// change is valid only during its visit. It returns the last sequence examined.
+func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) bool) (_ uint64, err error) {
+	buffer := chunkBufferPool.Get().(*[]byte)
+	defer chunkBufferPool.Put(buffer)
+	var chunks [][]byte
+	var change Change
+	for logs := state.listLogs(); after < state.Sequence; {
+		run, log, exists := v.pin.findRun(logs, after+1)
+		if !exists {
+			return after, fmt.Errorf("%w: shard %d lacks sequence %d", ErrChangesMissing, state.ID, after+1)
+		}
+		*buffer = (*buffer)[:0]
+		if chunks, err = v.store.readChunks(buffer, chunks[:0], run, after+1); err != nil {
+			return after, err
+		}
+		for _, chunk := range slices.Backward(chunks) {
+			decoder := wire.NewDecoder(chunk)
+			for sequence := decoder.ReadUvarint(); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
+				if change = readChange(&decoder, sequence); decoder.Err() != nil || sequence > after+1 {
+					break
+				} else if sequence <= after {
+					continue
+				}
+				if after = sequence; state.Range.Contains(change.Key.Hash()) && !visit(&change) {
+					return after, nil
+				}
+			}
+		}
+		if after < min(run.lastSequence, log.LastSequence) {
+			return after, v.store.fail(fmt.Errorf("%w: change %d of shard %d is malformed", ErrCorrupt, after+1, log.ShardID))
+		}
+	}
+	return after, nil
+}
+
+// findRun looks for sequence in all of a shard's logs that reach it, because a log
+// that came from a snapshot also holds the changes of its ancestors.
+func (v *version) findRun(logs []Ancestor, sequence uint64) (chunkRun, Ancestor, bool) {
+	for _, log := range logs {
+		if run, exists := v.logs[log.ShardID].findRun(sequence); exists && sequence <= log.LastSequence {
+			return run, log, true
+		}
+	}
+	return chunkRun{}, Ancestor{}, false
+}
+
+var chunkBufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -1,0 +1,231 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
+)
+
+// writer is the state of commits, which mutex serializes.
+type writer struct {
+	mutex   sync.Mutex
+	frame   datalog.Frame
+	entries []keydir.Entry
+	usage   segmentUsages
+	// installedTables are the tables that the frames after the checkpoint need.
+	installedTables []uint64
+	// stagingStarts holds, for each snapshot that is being received, the oldest
+	// segment that may hold its records.
+	stagingStarts map[uint64]uint64
+	// digestReplacedAt holds, for each shard, the last version whose Digest.Sum does not follow from the one before.
+	digestReplacedAt map[uint64]uint64
+}
+
+// commit appends and publishes a batch, and frees it. With a replacement, the
+// caller must hold replacementMutex.
+func (s *Store) commit(b *Batch, replaced *replacement) error {
+	defer b.release()
+	s.lockWriter(b)
+	defer s.writer.mutex.Unlock()
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	frame := &s.writer.frame
+	defer func() {
+		if cap(frame.Data) > maxRetainedBytes {
+			frame.Data = nil
+		}
+	}()
+	if err := s.encodeBatch(b, frame); err != nil {
+		return err
+	}
+	end, err := s.log.AppendFrame(frame)
+	if err != nil {
+		return err
+	}
+	failpoint.Reach("store/after-append")
+	for _, result := range b.edit.results {
+		s.results.Add(result.key, result.value)
+	}
+	s.publishEdit(&b.edit, end, replaced)
+	s.countAppended(len(frame.Data))
+	if b.staged != nil {
+		return b.staged.addEdit(&b.edit)
+	}
+	return nil
+}
+
+// lockWriter first waits for a replacement of any key that b writes.
+func (s *Store) lockWriter(b *Batch) {
+	for {
+		s.writer.mutex.Lock()
+		pending := s.current.replacement
+		if pending == nil || b.staged != nil || s.getFailure() != nil ||
+			!slices.ContainsFunc(b.writes, func(w write) bool { return pending.contains(w.previous.key.Hash()) }) {
+			return
+		}
+		s.writer.mutex.Unlock()
+		<-pending.done
+	}
+}
+
+func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
+	if err := s.log.StartFrame(frame); err != nil {
+		return err
+	}
+	logs := s.current.logs
+	if b.staged != nil {
+		logs = b.staged.logs
+	}
+	b.encodeChunks(frame, logs)
+	b.edit.isStaged, b.edit.updates = b.staged != nil, make([]update, 0, len(b.writes))
+	for i := range b.writes {
+		if w := &b.writes[i]; w.isChanged() || b.isRelocation {
+			if err := s.encodeWrite(b, w, frame); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.encodeDigests(b); err != nil {
+		return err
+	}
+	slices.SortFunc(b.edit.updates, func(a, b update) int { return cmp.Compare(a.hash, b.hash) })
+	frame.StartMetadata()
+	frame.Data = b.edit.appendTo(frame.Data)
+	return nil
+}
+
+// refreshPrevious makes w.previous the current item of its key.
+func (s *Store) refreshPrevious(b *Batch, w *write) error {
+	known := w.previous.getEntry()
+	s.writer.entries, _ = s.directory.AppendRange(s.writer.entries[:0], known.Hash, known.Hash, 1)
+	if slices.Contains(s.writer.entries, known) {
+		return nil
+	}
+	return s.findItem(&b.arena, w.previous.key, s.writer.entries, &w.previous)
+}
+
+func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) (err error) {
+	if b.staged == nil {
+		if err := s.refreshPrevious(b, w); err != nil {
+			return err
+		}
+	}
+	if b.isRelocation && !w.previous.dependsOn(b.sourceSlot) {
+		return nil
+	}
+	next := w.previous
+	if next.location = 0; w.hasRecord {
+		next.record = w.record
+	}
+	for index := range next.parts {
+		stored := &next.parts[index]
+		if b.isRelocation && stored.isBlob() && stored.pointer.Slot == b.sourceSlot {
+			if w.parts[index], err = s.readPart(&b.arena, stored); err != nil {
+				return err
+			}
+			w.hasParts[index] = true
+		}
+		if w.hasParts[index] && next.record != nil || w.hasRecord && w.record == nil {
+			b.replacePart(w, index, stored, frame)
+		}
+	}
+	if next.record != nil {
+		if err := next.appendTo(frame); err != nil {
+			return err
+		}
+	}
+	if !b.isRelocation {
+		b.digest.delta += w.getDigestDelta(&next)
+	}
+	if w.previous.location != 0 || next.location != 0 {
+		b.edit.updates = append(b.edit.updates, update{next.key.Hash(), w.previous.location, next.location})
+	}
+	return nil
+}
+
+// replacePart sets stored to the write's part, and appends a large one as a blob.
+func (b *Batch) replacePart(w *write, index int, stored *part, frame *datalog.Frame) {
+	if stored.isBlob() {
+		b.edit.addBlobBytes(stored.pointer.Slot, -int64(stored.pointer.Size))
+	}
+	value := w.parts[index]
+	if len(value) <= maxInlinePartBytes || w.hasRecord && w.record == nil {
+		*stored = part{value: value}
+		return
+	}
+	start := w.loggedEmbeddingStart
+	if start == 0 || !bytes.HasPrefix(frame.Data[start:], value) {
+		start, frame.Data = len(frame.Data), append(frame.Data, value...)
+	}
+	*stored = part{pointer: frame.GetPointer(start, start+len(value))}
+	b.edit.addBlobBytes(stored.pointer.Slot, int64(len(value)))
+	b.edit.blobHashes = append(b.edit.blobHashes, w.previous.key.Hash())
+}
+
+// publishEdit makes an edit the current version, apart from its saved results.
+func (s *Store) publishEdit(e *edit, end datalog.Position, replaced *replacement) {
+	next := s.current
+	next.number, next.end, next.replacement = next.number+1, end, cmp.Or(replaced, next.replacement)
+	if len(e.states) > 0 {
+		next.states = cloneMap(next.states)
+	}
+	for _, change := range e.states {
+		if next.states[change.id] = bytes.Clone(change.encoded); len(change.encoded) == 0 {
+			delete(next.states, change.id)
+		}
+	}
+	if len(e.chunks)+len(e.truncations) > 0 && !e.isStaged {
+		next.logs = editChangeLogs(next.logs, e)
+	}
+	if e.install.tableID != 0 {
+		s.writer.installedTables = append(s.writer.installedTables, e.install.tableID)
+	}
+
+	s.directoryMutex.Lock()
+	defer s.directoryMutex.Unlock()
+	if !e.isStaged {
+		for _, change := range e.updates {
+			s.applyUpdate(change)
+		}
+		// An install's blobs are counted after those that it replaces.
+		if e.install.tableID == 0 {
+			s.writer.usage.addBlobBytes(e.blobBytes)
+		}
+		next.undo = &undoNode{updates: e.updates}
+		s.current.undo.next = next.undo
+	}
+	s.current = next
+}
+
+func (s *Store) applyUpdate(change update) {
+	var isRemoved, isInserted bool
+	switch previous := (keydir.Entry{Hash: change.hash, Location: change.previous}); {
+	case change.previous == 0:
+		isInserted = s.directory.Insert(keydir.Entry{Hash: change.hash, Location: change.next})
+	case change.next == 0:
+		isRemoved = s.directory.Remove(previous)
+	default:
+		isRemoved, isInserted = s.directory.Move(previous, change.next)
+	}
+	if isRemoved {
+		s.writer.usage.get(change.previous.GetSlot()).itemBytes -= getItemBytes(change.previous)
+	}
+	if isInserted {
+		s.writer.usage.get(change.next.GetSlot()).itemBytes += getItemBytes(change.next)
+	}
+}
+
+// cloneMap is maps.Clone with a result that is never nil.
+func cloneMap[K comparable, V any](source map[K]V) map[K]V {
+	if source == nil {
+		return map[K]V{}
+	}
+	return maps.Clone(source)
+}

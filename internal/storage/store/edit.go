@@ -1,0 +1,146 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+	"github.com/lagbound/lagbound/internal/storage/resultstore"
+)
+
+// edit is the metadata of a frame: everything that recovery and the cleaner need
+// to know about it.
+type edit struct {
+	// updates is in order of hash. With isStaged, they and the chunks belong to a
+	// snapshot, and take effect only through its install.
+	updates  []update
+	isStaged bool
+	// blobHashes holds the hashes of the keys that have a blob in the frame.
+	blobHashes []uint64
+	// blobBytes is the change in each segment's live blob bytes.
+	blobBytes map[datalog.Slot]int64
+
+	chunks      []loggedChunk
+	truncations []truncation
+	states      []stateChange
+	results     []savedResult
+	// deletedGroups repeats deletions that the store of saved results can lose.
+	deletedGroups []resultstore.Group
+
+	// replacedRanges lose their records after the updates. If install.tableID is
+	// not 0, they receive that table's.
+	replacedRanges []record.Range
+	install        install
+}
+
+// update replaces the entry of hash at previous with one at next. Either may be
+// 0. Repeating the updates since a moment gives the right directory from any mix
+// of its later states, so a checkpoint needs no lock.
+type update struct {
+	hash           uint64
+	previous, next datalog.Location
+}
+
+type loggedChunk struct {
+	shardID uint64
+	run     chunkRun
+}
+
+// truncation drops a shard's changes up to sequence.
+type truncation struct{ shardID, sequence uint64 }
+
+// stateChange deletes a state if encoded is empty.
+type stateChange struct {
+	id      uint64
+	encoded []byte
+}
+
+type savedResult struct {
+	key   resultstore.Key
+	value []byte
+}
+
+type install struct{ shardID, tableID, entryCount uint64 }
+
+func (e *edit) addBlobBytes(slot datalog.Slot, size int64) {
+	if e.blobBytes == nil {
+		e.blobBytes = map[datalog.Slot]int64{}
+	}
+	e.blobBytes[slot] += size
+}
+
+func appendList[T any](buffer []byte, elements []T, appendElement func([]byte, T) []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(elements)))
+	for _, element := range elements {
+		buffer = appendElement(buffer, element)
+	}
+	return buffer
+}
+
+func readList[T any](decoder *wire.Decoder, elements []T, readElement func() T) []T {
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		elements = append(elements, readElement())
+	}
+	return elements
+}
+
+func (e *edit) appendTo(buffer []byte) []byte {
+	appendUint64 := binary.BigEndian.AppendUint64
+	buffer = appendList(wire.AppendBool(buffer, e.isStaged), e.updates, func(buffer []byte, u update) []byte {
+		return appendUint64(appendUint64(appendUint64(buffer, u.hash), uint64(u.previous)), uint64(u.next))
+	})
+	buffer = wire.AppendUvarints(appendList(buffer, e.blobHashes, appendUint64), uint64(len(e.blobBytes)))
+	for slot, size := range e.blobBytes {
+		buffer = binary.AppendVarint(wire.AppendUvarints(buffer, uint64(slot)), size)
+	}
+	buffer = appendList(buffer, e.chunks, func(buffer []byte, c loggedChunk) []byte {
+		return wire.AppendUvarints(c.run.last.Append(buffer), c.shardID, c.run.firstSequence, c.run.lastSequence, c.run.cost)
+	})
+	buffer = appendList(buffer, e.truncations, func(buffer []byte, t truncation) []byte { return wire.AppendUvarints(buffer, t.shardID, t.sequence) })
+	buffer = appendList(buffer, e.states, func(buffer []byte, s stateChange) []byte {
+		return wire.AppendBytes(wire.AppendUvarints(buffer, s.id), s.encoded)
+	})
+	buffer = appendList(buffer, e.results, func(buffer []byte, r savedResult) []byte {
+		return wire.AppendBytes(append(buffer, r.key[:]...), r.value)
+	})
+	buffer = appendList(buffer, e.deletedGroups, func(buffer []byte, g resultstore.Group) []byte { return append(buffer, g[:]...) })
+	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte { return wire.AppendUvarints(buffer, r.First, r.Last) })
+	return wire.AppendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
+}
+
+// decode reuses the memory of e.updates. The edit aliases data.
+func (e *edit) decode(data []byte) error {
+	decoder := wire.NewDecoder(data)
+	d := &decoder
+	*e = edit{isStaged: d.ReadBool(), updates: e.updates[:0]}
+	e.updates = readList(d, e.updates, func() update {
+		return update{d.ReadUint64(), datalog.Location(d.ReadUint64()), datalog.Location(d.ReadUint64())}
+	})
+	e.blobHashes = readList(d, nil, d.ReadUint64)
+	for range d.ReadCount() {
+		e.addBlobBytes(datalog.Slot(d.ReadUvarint()), d.ReadVarint())
+	}
+	e.chunks = readList(d, nil, func() loggedChunk {
+		last := datalog.ReadPointer(d)
+		return loggedChunk{d.ReadUvarint(), chunkRun{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), last}}
+	})
+	e.truncations = readList(d, nil, func() truncation { return truncation{d.ReadUvarint(), d.ReadUvarint()} })
+	e.states = readList(d, nil, func() stateChange { return stateChange{d.ReadUvarint(), d.ReadBytes()} })
+	e.results = readList(d, nil, func() (result savedResult) {
+		copy(result.key[:], d.ReadFixed(uint64(len(result.key))))
+		result.value = d.ReadBytes()
+		return result
+	})
+	e.deletedGroups = readList(d, nil, func() (group resultstore.Group) {
+		copy(group[:], d.ReadFixed(uint64(len(group))))
+		return group
+	})
+	e.replacedRanges = readList(d, nil, func() record.Range { return record.Range{First: d.ReadUvarint(), Last: d.ReadUvarint()} })
+	e.install = install{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
+	if d.Finish() != nil {
+		return fmt.Errorf("%w: the %d bytes of a frame's metadata are malformed", ErrCorrupt, len(data))
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+)
+
+const maintenanceInterval = time.Second
+
+// maintenance is the state of the goroutine that checkpoints and cleans.
+type maintenance struct {
+	wakeups chan struct{}
+	// replayStart is the position of the checkpoint on disk.
+	replayStart     datalog.Position
+	checkpointBytes atomic.Uint64
+	behindSince     atomic.Pointer[time.Time]
+}
+
+func (m *maintenance) getDebt() float64 {
+	if since := m.behindSince.Load(); since != nil {
+		return min(max(float64(time.Since(*since)-debtDelay)/float64(debtRiseTime), 0), 1)
+	}
+	return 0
+}
+
+func (s *Store) runMaintenance() {
+	for cmp.Or(s.ctx.Err(), s.getFailure()) == nil {
+		hasCleaned, err := s.runMaintenanceStep()
+		if s.checkError(err) != nil && s.ctx.Err() == nil {
+			s.config.Logger.Warn("could not checkpoint or clean the store", "error", err)
+			concurrent.Sleep(s.ctx, retryDelay)
+		} else if !hasCleaned {
+			select {
+			case <-s.maintenance.wakeups:
+			case <-time.After(concurrent.GetTickDelay(maintenanceInterval)):
+			case <-s.ctx.Done():
+			}
+		}
+	}
+}
+
+// runMaintenanceStep cleans even if the checkpoint fails, to free a full disk.
+func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
+	if s.isCheckpointDue() {
+		err = s.saveCheckpoint()
+	}
+	var cleanError error
+	segment, hasCleaned := s.selectSegment()
+	if hasCleaned {
+		cleanError = s.cleanSegment(segment)
+	}
+	return hasCleaned, errors.Join(err, cleanError, s.log.RemoveRetired(s.isSegmentPinned), s.results.CompactDeleted(s.ctx))
+}

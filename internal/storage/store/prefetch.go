@@ -1,0 +1,129 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
+)
+
+const (
+	// A read that takes slowReadTime has probably missed the page cache. An
+	// interrupt can delay one too, so prefetching starts after minSlowReadCount.
+	slowReadTime     = 25 * time.Microsecond
+	minSlowReadCount = 2
+	// scanPrefetchCount is the number of items that a scan prefetches at a time.
+	scanPrefetchCount = 128
+	// maxChangePrefetchSegments keeps PrefetchChanges from evicting what it has read.
+	maxChangePrefetchSegments = 8
+)
+
+// clockOrigin lets time.Since read only the monotonic clock, unlike time.Now.
+var clockOrigin = time.Now()
+
+// Parts selects the values that are read besides a record.
+type Parts struct{ Embedding, Payload bool }
+
+// pendingReads are the reads that a view expects and has not prefetched: the keys
+// of Prefetch, or the entries of a scan.
+type pendingReads struct {
+	keys          []record.Key
+	entries       []keydir.Entry
+	parts         Parts
+	slowReadCount int
+}
+
+// Prefetch announces lookups of keys, in order, and of their parts. Once they
+// prove slow, the disk reads the rest concurrently. The view retains keys.
+func (v *View) Prefetch(keys []record.Key, parts Parts) {
+	v.pending = pendingReads{keys: keys, parts: parts}
+	v.store.directoryMutex.RLock()
+	defer v.store.directoryMutex.RUnlock()
+	v.store.directory.Prefetch(len(keys), func(i int) uint64 { return keys[i].Hash() })
+}
+
+// startRead returns the argument for finishRead, which is 0 if no reads are pending.
+func (v *View) startRead() time.Duration {
+	if len(v.pending.keys)+len(v.pending.entries) == 0 {
+		return 0
+	}
+	return time.Since(clockOrigin)
+}
+
+// finishRead prefetches the pending reads after key if enough reads were slow.
+func (v *View) finishRead(start time.Duration, key record.Key) (err error) {
+	if start == 0 || time.Since(clockOrigin)-start < slowReadTime {
+		return nil
+	}
+	pending := &v.pending
+	if pending.slowReadCount++; pending.slowReadCount < minSlowReadCount {
+		return nil
+	}
+	count := min(len(pending.entries), scanPrefetchCount)
+	entries := slices.Clone(pending.entries[:count])
+	for _, later := range pending.keys[slices.Index(pending.keys, key)+1:] {
+		if entries, _, err = v.appendEntries(entries, later.Hash(), later.Hash(), 1); err != nil {
+			return err
+		}
+	}
+	*pending = pendingReads{entries: pending.entries[count:], parts: pending.parts}
+	return v.store.prefetchItems(entries, pending.parts)
+}
+
+// prefetchItems has to wait for the items if it needs the pointers to their parts.
+func (s *Store) prefetchItems(entries []keydir.Entry, parts Parts) error {
+	for _, entry := range entries {
+		s.log.Prefetch(entry.Location.GetSlot(), entry.Location.GetOffset(), entry.Location.GetSize())
+	}
+	if parts == (Parts{}) {
+		return nil
+	}
+	var buffer []byte
+	var stored item
+	for _, entry := range entries {
+		buffer = buffer[:0]
+		if err := s.readItem(&buffer, entry.Location, &stored); err != nil {
+			return err
+		}
+		for index, isSelected := range [partCount]bool{embeddingPart: parts.Embedding, payloadPart: parts.Payload} {
+			if blob := &stored.parts[index]; isSelected && blob.isBlob() {
+				s.log.Prefetch(blob.pointer.Slot, blob.pointer.Offset, int(blob.pointer.Size))
+			}
+		}
+	}
+	return nil
+}
+
+// readPart is Store.readPart with prefetching.
+func (v *View) readPart(buffer *[]byte, stored *item, index int) ([]byte, error) {
+	if !stored.parts[index].isBlob() {
+		return stored.parts[index].value, nil
+	}
+	start := v.startRead()
+	value, err := v.store.readPart(buffer, &stored.parts[index])
+	if err != nil {
+		return nil, err
+	}
+	return value, v.finishRead(start, stored.key)
+}
+
+// PrefetchChanges starts to read the log into the page cache, from about the change
+// of a shard that follows the sequence after.
+func (s *Store) PrefetchChanges(ctx context.Context, state *ShardState, after uint64) {
+	pinned := s.pinCurrent()
+	run, _, exists := pinned.findRun(state.listLogs(), after+1)
+	s.pins.remove(pinned)
+	segments := s.log.ListSegments()
+	first := slices.IndexFunc(segments, func(segment datalog.Segment) bool { return datalog.GetSlot(segment.Number) == run.last.Slot })
+	if !exists || first < 0 {
+		return
+	}
+	for _, segment := range segments[first:min(first+maxChangePrefetchSegments, len(segments))] {
+		if ctx.Err() == nil {
+			s.log.PrefetchSegment(segment, 0)
+		}
+	}
+}

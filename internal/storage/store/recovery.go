@@ -1,0 +1,143 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
+	"github.com/lagbound/lagbound/internal/storage/resultstore"
+)
+
+func (s *Store) recoverState() error {
+	if err := s.openFiles(); err != nil {
+		return err
+	}
+	var err error
+	if s.directory, err = keydir.New(s.config.Budget); err != nil {
+		return err
+	}
+	var checkpointStamp lineage.Stamp
+	load := func(reader io.Reader) error { return s.loadCheckpoint(reader, &checkpointStamp) }
+	if err := safefile.Read(s.config.FS, s.getPath(checkpointName), checkpointFormat, load); err != nil {
+		return err
+	}
+	if err := s.checkLineage(checkpointStamp); err != nil {
+		return err
+	}
+	if err := s.results.SetUpperBound(s.GetStamp()); err != nil {
+		return err
+	}
+	if err := s.replayLog(); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return err
+	}
+	if count := s.directory.GetCount(); count > s.GetRecordCapacity() {
+		s.config.Logger.Warn("the store has more records than its memory budget allows", "record_count", count, "record_capacity", s.GetRecordCapacity())
+	}
+	return errors.Join(s.log.RemoveUnlisted(), s.removeUnusedTables())
+}
+
+// openFiles creates the checkpoint last, so a store exists exactly if it has one.
+func (s *Store) openFiles() error {
+	config := s.config
+	_, err := config.FS.Stat(s.getPath(checkpointName))
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew && config.MustExist {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil && !isNew {
+		return err
+	}
+	// This also syncs the rename of the checkpoint, before anything depends on it.
+	if err := safefile.CreateDirectory(config.FS, s.getPath(tablesName)); err != nil {
+		return err
+	}
+	s.results, err = resultstore.Open(resultstore.Config{
+		FS: config.FS, Directory: s.getPath("results"), MustExist: !isNew, MemtableBytes: config.MemtableBytes, CacheBytes: config.CacheBytes,
+		Logger: config.Logger, OnFailure: func(err error) { _ = s.fail(err) },
+	})
+	if err != nil {
+		return err
+	}
+	logConfig := datalog.Config{FS: config.FS, Directory: s.getPath("log"), SegmentBytes: config.SegmentBytes}
+	if isNew {
+		if err := datalog.Create(logConfig); err != nil {
+			return err
+		}
+		err := safefile.Write(config.FS, s.getPath(checkpointName), checkpointFormat, func(writer io.Writer) error {
+			_, err := writeCheckpointBase(writer, &edit{}, datalog.Position{})
+			return errors.Join(err, binary.Write(writer, binary.BigEndian, lineage.Stamp{}))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	s.log, err = datalog.Open(logConfig)
+	return err
+}
+
+func (s *Store) replayLog() error {
+	start, end := s.maintenance.replayStart, s.log.GetEnd()
+	var replayed edit
+	isPresent := map[datalog.Slot]bool{}
+	for _, segment := range s.log.ListSegments() {
+		isPresent[datalog.GetSlot(segment.Number)] = true
+		if segment.Number < start.Segment {
+			continue
+		}
+		offset := uint64(0)
+		if segment.Number == start.Segment {
+			offset = start.Offset
+		}
+		s.log.PrefetchSegment(segment, offset)
+		if err := s.log.ScanFrames(segment, offset, func(frame *datalog.Frame) error { return s.replayFrame(frame, &replayed) }); err != nil {
+			return err
+		}
+	}
+	s.current.end, s.current.undo = end, &undoNode{}
+	removeDanglingRuns(s.current.logs, isPresent)
+	for slot, usage := range s.writer.usage {
+		if !isPresent[slot] && usage.itemBytes != 0 {
+			return fmt.Errorf("%w: the segment in slot %d has live records, but the manifest omits it", ErrCorrupt, slot)
+		} else if !isPresent[slot] {
+			delete(s.writer.usage, slot)
+		}
+	}
+	return nil
+}
+
+func (s *Store) replayFrame(frame *datalog.Frame, e *edit) (err error) {
+	if err := e.decode(frame.GetMetadata()); err != nil {
+		return err
+	}
+	s.publishEdit(e, frame.Position, nil)
+	if err := s.results.DeleteGroups(e.deletedGroups); err != nil {
+		return err
+	}
+	for _, result := range e.results {
+		if err := s.results.Restore(result.key, result.value); err != nil {
+			return err
+		}
+	}
+	if len(e.replacedRanges) == 0 {
+		return nil
+	}
+	replaced := &replacement{ranges: e.replacedRanges}
+	if e.install.tableID != 0 {
+		if replaced.table, err = keydir.OpenTable(s.config.FS, s.getTablePath(e.install.tableID, entriesSuffix), int(e.install.entryCount)); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, replaced.table.Close()) }()
+		replaced.blobBytes = e.blobBytes
+		if err := s.loadInstalledResults(e.install); err != nil {
+			return err
+		}
+	}
+	return s.applyReplacement(replaced)
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
+	"github.com/lagbound/lagbound/internal/storage/resultstore"
+)
+
+// Snapshot is one shard at one log index. Its directory entries are in a file, so
+// unlike a View it may stay open for a long scan. It keeps overwritten data on disk.
+type Snapshot struct {
+	State   *ShardState
+	store   *Store
+	pin     *pin
+	results *resultstore.Snapshot
+	tableID uint64
+	table   *keydir.Table
+	// err is the failure to write table. Reads report it instead of OpenSnapshot,
+	// whose caller may be applying a command that cannot fail.
+	err error
+	// versionNumber is the number of the version that the snapshot shows.
+	versionNumber  uint64
+	hasWrongDigest bool
+}
+
+// OpenSnapshot returns the current content of a shard. The caller must close it.
+func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
+	snapshot := &Snapshot{store: s, tableID: s.tableCount.Add(1)}
+	s.ownershipMutex.Lock()
+	s.writer.mutex.Lock()
+	view := s.NewView()
+	state, err := view.GetState(shardID)
+	if state != nil {
+		snapshot.State, snapshot.results = state, s.results.OpenSnapshot(listResultGroups(state))
+	}
+	s.writer.mutex.Unlock()
+	s.ownershipMutex.Unlock()
+	if state == nil {
+		return nil, errors.Join(fmt.Errorf("the node has no replica of shard %d", shardID), err, view.Close())
+	}
+	snapshot.pin = s.pins.add(&pin{version: version{end: view.pin.end, states: view.pin.states, logs: view.pin.logs}, isDetached: true})
+	snapshot.versionNumber = view.pin.number
+	snapshot.err = view.readAndClose(snapshot.copyEntries)
+	return snapshot, nil
+}
+
+func (s *Snapshot) copyEntries(view *View) (err error) {
+	if s.table, err = keydir.CreateTable(s.store.config.FS, s.store.getTablePath(s.tableID, entriesSuffix)); err != nil {
+		return err
+	}
+	err = view.scanEntries(s.State.Range, func(entries []keydir.Entry) (bool, error) {
+		for _, entry := range entries {
+			if err := s.table.Add(entry); err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+	return errors.Join(err, s.table.Finish())
+}
+
+// WithView calls read with a new view of the snapshot, and closes the view. The
+// view has only the records in the shard's range, and may stay open for long.
+func (s *Snapshot) WithView(read func(*View) error) error {
+	if s.err != nil {
+		return fmt.Errorf("open a snapshot of shard %d: %w", s.State.ID, s.err)
+	}
+	view := s.store.newView(&pin{version: s.pin.version})
+	view.snapshot = s
+	return view.readAndClose(read)
+}
+
+// Close frees the snapshot.
+func (s *Snapshot) Close() error {
+	s.store.pins.remove(s.pin)
+	if s.table != nil {
+		s.store.logCleanupError(s.table.Close())
+		s.store.removeTableFiles(s.tableID)
+	}
+	return s.results.Close()
+}
+
+// Encode writes the stream that StageSnapshot reads.
+func (s *Snapshot) Encode(destination io.Writer) error { return s.encode(destination, s.State, true) }
+
+// ComputeChecksum returns a digest that is equal on replicas with equal content.
+// It omits the changes, because each node truncates them at its own time.
+func (s *Snapshot) ComputeChecksum() ([]byte, error) {
+	state := s.State.Clone()
+	state.Raft = nil
+	digest := sha256.New()
+	err := s.encode(digest, state, false)
+	return digest.Sum(nil), err
+}
+
+func (s *Snapshot) encode(destination io.Writer, state *ShardState, withChanges bool) error {
+	return safefile.Encode(destination, snapshotFormat, func(writer io.Writer) error {
+		stream := &messageWriter{writer: writer}
+		if err := stream.write(stateMessage, state.encode()); err != nil {
+			return err
+		}
+		if err := s.WithView(func(view *View) error { return s.encodeRecords(view, stream) }); err != nil {
+			return err
+		}
+		if withChanges {
+			if err := s.WithView(func(view *View) error { return s.encodeChanges(view, stream) }); err != nil {
+				return err
+			}
+		}
+		for _, group := range listResultGroups(state) {
+			if err := s.results.Scan(group, func(key resultstore.Key, value []byte) error { return stream.write(resultMessage, key[:], value) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Snapshot) encodeRecords(view *View, stream *messageWriter) error {
+	var buffer []byte
+	return s.scanAndCorrectDigest(view, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
+		buffer = buffer[:0]
+		var values [partCount][]byte
+		for index := range values {
+			if values[index], err = view.readPart(&buffer, stored, index); err != nil {
+				return err
+			}
+		}
+		return stream.write(recordMessage, stored.key[:], stored.record, values[embeddingPart], values[payloadPart])
+	})
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/storage/resultstore"
+)
+
+// ShardState is everything that a replica stores besides records, changes and
+// saved results. Apart from Raft, it is the same on all replicas at one
+// AppliedIndex. It is immutable once shared.
+type ShardState struct {
+	ID    uint64
+	Range record.Range
+	// AppliedIndex is the Raft index of the last applied command. Raft is an
+	// encoded multiraft.AppliedState, which may be a few commands older.
+	AppliedIndex uint64
+	Raft         []byte
+	// Sequence numbers the last change, and Version is the highest version given
+	// out. Both halves of a split continue them.
+	Sequence uint64
+	Version  uint64
+	// Weight sums the admission weight of all applied commands.
+	Weight      uint64
+	RecordCount uint64
+	// ClockMillis sums the elapsed times that leaders have logged, and ClockTerm
+	// is the term of the last leader to log one.
+	ClockMillis uint64
+	ClockTerm   uint64
+	// Generations hold the saved results, oldest first. The last one is open.
+	Generations []Generation
+	// Ancestors are the shards that this one was split from, oldest first.
+	Ancestors []Ancestor
+	// Purges is in order of ID. A purge that is absent and has an ID of at most
+	// PurgeFloor is finished.
+	Purges     []Purge
+	PurgeFloor uint64
+}
+
+// Generation is a group of saved results that expire together. The halves of a
+// split share the generations that were closed by it.
+type Generation struct {
+	ShardID, Number uint64
+	// OpenedAtMillis is a value of ShardState.ClockMillis.
+	OpenedAtMillis uint64
+}
+
+func (g Generation) getResultKey(key record.Key) (result resultstore.Key) {
+	binary.BigEndian.PutUint64(result[:], g.ShardID)
+	binary.BigEndian.PutUint64(result[8:], g.Number)
+	copy(result[16:], key[:])
+	return result
+}
+
+// listResultGroups returns the groups that hold the saved results of states.
+func listResultGroups(states ...*ShardState) (groups []resultstore.Group) {
+	for _, state := range states {
+		for _, generation := range state.Generations {
+			groups = append(groups, generation.getResultKey(record.Key{}).GetGroup())
+		}
+	}
+	return groups
+}
+
+// Ancestor says that the changes up to LastSequence are in another shard's log.
+type Ancestor struct{ ShardID, LastSequence uint64 }
+
+// Purge is a shard's progress in one purge job.
+type Purge struct {
+	ID uint64
+	// Cursor is the last key examined, or the zero Key before the first.
+	Cursor       record.Key
+	Done         bool
+	DeletedCount uint64
+}
+
+// NewShardState returns the state of an empty shard.
+func NewShardState(id uint64, keyRange record.Range) *ShardState {
+	return &ShardState{ID: id, Range: keyRange, Generations: []Generation{{ShardID: id}}}
+}
+
+// Clone returns a copy that may be modified.
+func (s *ShardState) Clone() *ShardState {
+	clone := *s
+	clone.Generations = slices.Clone(s.Generations)
+	clone.Ancestors = slices.Clone(s.Ancestors)
+	clone.Purges = slices.Clone(s.Purges)
+	return &clone
+}
+
+// GetPurge returns the progress of purge id, which may not have begun.
+func (s *ShardState) GetPurge(id uint64) Purge {
+	for _, purge := range s.Purges {
+		if purge.ID == id {
+			return purge
+		}
+	}
+	return Purge{ID: id, Done: id <= s.PurgeFloor}
+}
+
+// listLogs returns the change logs that hold the shard's history, oldest first.
+func (s *ShardState) listLogs() []Ancestor {
+	return append(slices.Clip(s.Ancestors), Ancestor{ShardID: s.ID, LastSequence: s.Sequence})
+}
+
+func (s *ShardState) listScalars() []*uint64 {
+	return []*uint64{
+		&s.ID, &s.Range.First, &s.Range.Last, &s.AppliedIndex, &s.Sequence, &s.Version,
+		&s.Weight, &s.RecordCount, &s.ClockMillis, &s.ClockTerm, &s.PurgeFloor,
+	}
+}
+
+func (s *ShardState) encode() []byte {
+	buffer := wire.AppendBytes(make([]byte, 0, 256), s.Raft)
+	for _, scalar := range s.listScalars() {
+		buffer = wire.AppendUvarints(buffer, *scalar)
+	}
+	buffer = wire.AppendUvarints(buffer, uint64(len(s.Generations)))
+	for _, generation := range s.Generations {
+		buffer = wire.AppendUvarints(buffer, generation.ShardID, generation.Number, generation.OpenedAtMillis)
+	}
+	buffer = wire.AppendUvarints(buffer, uint64(len(s.Ancestors)))
+	for _, ancestor := range s.Ancestors {
+		buffer = wire.AppendUvarints(buffer, ancestor.ShardID, ancestor.LastSequence)
+	}
+	buffer = wire.AppendUvarints(buffer, uint64(len(s.Purges)))
+	for _, purge := range s.Purges {
+		buffer = wire.AppendUvarints(buffer, purge.ID, purge.DeletedCount)
+		buffer = wire.AppendBool(append(buffer, purge.Cursor[:]...), purge.Done)
+	}
+	return buffer
+}
+
+func decodeShardState(data []byte) (*ShardState, error) {
+	decoder := wire.NewDecoder(data)
+	return readShardState(&decoder)
+}
+
+func readShardState(decoder *wire.Decoder) (*ShardState, error) {
+	state := &ShardState{Raft: slices.Clone(decoder.ReadBytes())}
+	for _, scalar := range state.listScalars() {
+		*scalar = decoder.ReadUvarint()
+	}
+	for range decoder.ReadCount() {
+		state.Generations = append(state.Generations, Generation{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()})
+	}
+	for range decoder.ReadCount() {
+		state.Ancestors = append(state.Ancestors, Ancestor{decoder.ReadUvarint(), decoder.ReadUvarint()})
+	}
+	for range decoder.ReadCount() {
+		state.Purges = append(state.Purges, Purge{
+			ID: decoder.ReadUvarint(), DeletedCount: decoder.ReadUvarint(), Cursor: record.ReadKey(decoder), Done: decoder.ReadBool(),
+		})
+	}
+	if decoder.Err() != nil || len(state.Generations) == 0 || state.Range.First > state.Range.Last {
+		return nil, fmt.Errorf("%w: the state of shard %d is malformed", ErrCorrupt, state.ID)
+	}
+	return state, nil
+}

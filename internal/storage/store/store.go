@@ -1,0 +1,169 @@
+// Package store keeps a node's base records, change logs, saved results and
+// shard states.
+//
+// Each Batch is one frame of an append-only data log. An in-memory directory maps
+// key hashes to the records in that log, and a cleaner copies live records out of
+// sparse segments. Open loads a checkpoint of the directory and replays the frames
+// after it.
+//
+// A commit is durable only after a flush. A crash loses a suffix of the commits,
+// which the Raft log then repeats.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
+	"github.com/lagbound/lagbound/internal/storage/resultstore"
+)
+
+const defaultBudgetBytes = 32 << 20
+
+// ErrCorrupt reports damaged files. The node must be repaired from its peers.
+var ErrCorrupt = safefile.ErrCorrupt
+
+// Config configures Open.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// MustExist makes a missing store ErrCorrupt instead of a new store.
+	MustExist bool
+	// Budget holds the directory, and determines GetRecordCapacity. The default
+	// is a budget of 32 MiB.
+	Budget *memory.Budget
+	// MemtableBytes and CacheBytes size the store of saved results.
+	MemtableBytes int64
+	CacheBytes    int64
+	// SegmentBytes is the size of the log's files. The default and maximum is
+	// datalog.MaxSegmentBytes.
+	SegmentBytes uint64
+	// IsDiskFull may be nil. While it returns true, the cleaner keeps less garbage.
+	IsDiskFull func() bool
+	Logger     *slog.Logger
+	// OnFailure is called when the store finds corruption or cannot continue.
+	OnFailure func(error)
+}
+
+// Store is safe for concurrent use. Its mutexes are acquired in the order in which
+// they are declared.
+type Store struct {
+	config  Config
+	log     *datalog.Log
+	results *resultstore.Store
+
+	// ownershipMutex keeps an install apart from the deletion of unowned data, and
+	// from the opening of snapshots.
+	ownershipMutex sync.Mutex
+	// replacementMutex is held from the commit of a replacement until the
+	// directory reflects it.
+	replacementMutex sync.Mutex
+	flusher          flusher
+	writer           writer
+	// directoryMutex guards directory and current. They change only while
+	// writer.mutex is held too, so either mutex allows reading them.
+	directoryMutex sync.RWMutex
+	directory      *keydir.Directory
+	current        version
+	pins           pinSet
+
+	maintenance maintenance
+	// tableCount gives the table IDs. It starts at a random value, so that a table from
+	// another Open never has the name that a frame refers to.
+	tableCount atomic.Uint64
+	// failure, once set, stops commits and checkpoints.
+	failure atomic.Pointer[error]
+	ctx     context.Context
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+}
+
+// Open opens or creates the store in config.Directory.
+func Open(config Config) (*Store, error) {
+	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, datalog.MaxSegmentBytes), datalog.MaxSegmentBytes)
+	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
+	s := &Store{config: config, current: version{undo: &undoNode{}}}
+	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]uint64{}, map[*pin]struct{}{}
+	s.flusher.wakeups, s.maintenance.wakeups = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.tableCount.Store(rand.Uint64() >> 1)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if err := s.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", config.Directory, err), s.Close())
+	}
+	s.flusher.durable = s.pinCurrent()
+	s.tasks.Go(s.runFlusher)
+	s.tasks.Go(s.runMaintenance)
+	return s, nil
+}
+
+func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
+
+// fail stops the store, whose memory or files can no longer be trusted.
+func (s *Store) fail(err error) error {
+	if s.failure.CompareAndSwap(nil, &err) {
+		s.config.OnFailure(err)
+	}
+	return err
+}
+
+func (s *Store) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// checkError returns err, after it stops the store if err is not recoverable.
+func (s *Store) checkError(err error) error {
+	if err != nil && (errors.Is(err, ErrCorrupt) || errors.Is(err, datalog.ErrSyncFailed)) {
+		return s.fail(err)
+	}
+	return err
+}
+
+// GetRecordCapacity returns the number of records whose directory entries fit in
+// Config.Budget. A commit beyond it succeeds, and takes Go heap.
+func (s *Store) GetRecordCapacity() int { return int(s.config.Budget.Limit() / keydir.BytesPerEntry) }
+
+// Load describes the store's size and backlog.
+type Load struct {
+	DiskBytes uint64
+	// CompactionDebt rises from 0 to 1 as garbage collection falls behind.
+	CompactionDebt float64
+}
+
+// GetLoad returns the current Load.
+func (s *Store) GetLoad() Load {
+	diskBytes, debt := s.results.GetLoad()
+	for _, segment := range s.log.ListSegments() {
+		diskBytes += segment.Size
+	}
+	return Load{DiskBytes: diskBytes + s.maintenance.checkpointBytes.Load(), CompactionDebt: max(debt, s.maintenance.getDebt())}
+}
+
+// Close closes the store without flushing. All views must be closed.
+func (s *Store) Close() (err error) {
+	s.cancel()
+	s.tasks.Wait()
+	if s.directory != nil {
+		s.directory.Close()
+	}
+	if s.log != nil {
+		err = s.log.Close()
+	}
+	if s.results != nil {
+		err = errors.Join(err, s.results.Close())
+	}
+	return err
+}
