@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,4 +41,7 @@ type Config struct {
 	// FS replaces the operating system's file system, for tests. The process-wide
 	// memory limit is then left alone, since the process may hold several nodes.
 	FS vfs.FS
+	// Listen and DialPeer replace the operating system's TCP, in tests that set FS.
+	Listen   func(address *net.TCPAddr) (net.Listener, error)
+	DialPeer func(ctx context.Context, address string) (net.Conn, error)
 }

@@ -34,6 +34,9 @@ func (c *Config) listenOn(address string) (net.Listener, error) {
 	if err := c.checkExposure(resolved); err != nil {
 		return nil, err
 	}
+	if c.Listen != nil {
+		return c.Listen(resolved)
+	}
 	return net.Listen("tcp", resolved.String())
 }
 

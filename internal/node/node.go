@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -26,9 +25,6 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
-
-// dialPeer is nil, which selects plain TCP, except in a build with the tag "faults".
-var dialPeer func(ctx context.Context, address string) (net.Conn, error)
 
 // node holds the parts of a running node.
 type node struct {
@@ -94,7 +90,8 @@ func (n *node) start(sockets listeners) error {
 	nodeID := n.directory.identity.NodeID
 	n.transport = transport.New(transport.Config{
 		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger, Budget: n.requests,
-		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(), Dial: dialPeer,
+		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(),
+		Dial: n.config.DialPeer,
 	})
 	if err := n.checkForCopy(self.peer, sockets.peer); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"syscall"
 	"time"
 
@@ -28,6 +29,9 @@ const (
 // The cause has been logged.
 var ErrRestart = errors.New("the node must restart")
 
+// dialPeer is nil, which selects plain TCP, except in a build with the tag "faults".
+var dialPeer func(ctx context.Context, address string) (net.Conn, error)
+
 // Run serves until ctx ends, and then shuts down gracefully.
 func Run(ctx context.Context, config Config) error {
 	if config.Name == "" {
@@ -39,7 +43,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ownsProcess := config.FS == nil
 	if ownsProcess {
-		config.FS = vfs.Default
+		config.FS, config.DialPeer = vfs.Default, dialPeer
 	}
 	loaded, err := config.loadCredentials()
 	if err != nil {

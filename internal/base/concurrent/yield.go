@@ -28,9 +28,17 @@ type Yielder struct {
 	credit time.Duration
 }
 
+// YieldHook replaces YieldIfDue in a simulation, which has no network poller.
+// It must be set before any Yielder is used.
+var YieldHook func()
+
 // YieldIfDue lets all runnable goroutines run, if the caller has worked for long enough.
 // The caller must hold no lock that a request needs.
 func (y *Yielder) YieldIfDue() {
+	if YieldHook != nil {
+		YieldHook()
+		return
+	}
 	worked := time.Since(y.resumedAt)
 	if worked < yieldInterval {
 		return
