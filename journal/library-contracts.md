@@ -85,7 +85,7 @@ Faults 17 and 18 were shown with scripted messages, not by a seed.
 changes, cut links and delayed messages. It runs 4 seeds by default. A seed does not fix goroutine scheduling, so a failure may not repeat.
 
 ```sh
-go test ./internal/replication/multiraft -run RandomStalls -parallel 200 -first-seed 0 -seed-count 2500
+go test ./internal/replication/host -run RandomStalls -parallel 200 -first-seed 0 -seed-count 2500
 ```
 
 | code | failed seeds |

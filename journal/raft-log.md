@@ -46,7 +46,7 @@ We chose our own segments. The decisions inside that choice were made by reasoni
 
 ## Measurements
 
-`GOMAXPROCS=4 go test -run xxx -bench . ./internal/replication/multiraft`: three nodes in one process on a shared,
+`GOMAXPROCS=4 go test -run xxx -bench . ./internal/replication/host`: three nodes in one process on a shared,
 loaded 32-core AMD EPYC VM, ext4, loopback. CPU is the sum of the three nodes. Single runs with the
 profiler on, unless a range is given.
 

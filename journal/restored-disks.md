@@ -8,7 +8,7 @@ synced frame was damaged is in the same position. Neither can be seen from the f
 
 ## Options
 
-These were compared by reasoning. `internal/replication/multiraft/restore_test.go` tests the one that was built.
+These were compared by reasoning. `internal/replication/host/restore_test.go` tests the one that was built.
 
 | option | why it is not enough |
 |---|---|

@@ -18,7 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/frontend/httpapi"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/dataservice"
 	"github.com/lagbound/lagbound/internal/shard/hints"
@@ -49,7 +49,7 @@ type node struct {
 	preload    *builder.Preload
 	store      *store.Store
 	transport  *transport.Transport
-	host       *multiraft.Host
+	host       *host.Host
 	service    *dataservice.Service
 	hints      *hints.Exchange
 	cluster    *cluster.Manager

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -27,9 +27,9 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 		n.diskSample.Store(sample)
 	}
 	report.DiskBytes += sample.byteCount
-	groups := []multiraft.GroupID{cluster.MetadataGroup}
+	groups := []membership.GroupID{cluster.MetadataGroup}
 	for _, replica := range report.Replicas {
-		groups = append(groups, multiraft.GroupID(replica.GetShard().GetId()))
+		groups = append(groups, membership.GroupID(replica.GetShard().GetId()))
 	}
 	for _, id := range groups {
 		if group := n.host.GetGroup(id); group != nil && group.GetStatus().IsFenced {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // checkReady returns nil if every replica that the cluster assigns to the node
@@ -32,7 +32,7 @@ func (n *node) checkReady() error {
 		if replica != nil && replica.GetIndexStatus().IndexFull {
 			return fmt.Errorf("shard %d: %w", assigned.ID, builder.ErrIndexFull)
 		}
-		if n.isAwaitingVote(multiraft.GroupID(assigned.ID), assigned) || replica != nil && !replica.GetIndexStatus().Serving {
+		if n.isAwaitingVote(membership.GroupID(assigned.ID), assigned) || replica != nil && !replica.GetIndexStatus().Serving {
 			return fmt.Errorf("the replica of shard %d is recovering", assigned.ID)
 		}
 	}
@@ -40,13 +40,13 @@ func (n *node) checkReady() error {
 }
 
 // isAwaitingVote reports whether the node should be a voter of a group, and is not.
-func (n *node) isAwaitingVote(id multiraft.GroupID, assigned cluster.Shard) bool {
+func (n *node) isAwaitingVote(id membership.GroupID, assigned cluster.Shard) bool {
 	self := n.transport.NodeID()
 	if !slices.Contains(assigned.Target, self) {
 		return false
 	}
 	group := n.host.GetGroup(id)
-	return group == nil || !slices.ContainsFunc(group.GetStatus().Members, func(member multiraft.Member) bool {
+	return group == nil || !slices.ContainsFunc(group.GetStatus().Members, func(member membership.Member) bool {
 		return member.Node == self && !member.Learner
 	})
 }

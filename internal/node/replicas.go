@@ -10,7 +10,8 @@ import (
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/dataservice"
@@ -113,11 +114,11 @@ func (n *node) pruneRetiredData(state *cluster.State) {
 	}
 }
 
-func (n *node) bootstrapShard(id uint64, keyRange record.Range, initial multiraft.AppliedState) error {
+func (n *node) bootstrapShard(id uint64, keyRange record.Range, initial membership.AppliedState) error {
 	return n.data.Load().Replicas.Bootstrap(id, keyRange, initial)
 }
 
-func (n *node) stageSnapshot(group multiraft.GroupID, applied multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+func (n *node) stageSnapshot(group membership.GroupID, applied membership.AppliedState, stream io.Reader) (host.StagedSnapshot, error) {
 	if group == cluster.MetadataGroup {
 		return n.cluster.StageSnapshot(applied, stream)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
 const (
@@ -116,7 +116,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		return nil
 	case errors.Is(err, cluster.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):
 		return err
-	case errors.Is(err, multiraft.ErrStaleDisk), errors.Is(err, multiraft.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
+	case errors.Is(err, replica.ErrStaleDisk), errors.Is(err, replica.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
 		if n.hasOnlyCopy() {
 			return fmt.Errorf("the data in %s is damaged, and the cluster has no other replica: %w", n.config.DataDirectory, err)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard/dataservice"
 	"github.com/lagbound/lagbound/internal/shard/hints"
@@ -61,7 +61,7 @@ func (n *node) openStore() (err error) {
 }
 
 func (n *node) openRaftHost() (err error) {
-	n.host, err = multiraft.Open(multiraft.Config{
+	n.host, err = host.Open(host.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
 		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
 	})

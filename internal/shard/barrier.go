@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
 )
 
 // barrierTimeout outlasts an election, after which another replica is asked.
@@ -30,7 +30,7 @@ type BarrierResult struct {
 	// Sequence is at or above the writes that the barrier covers.
 	Sequence uint64
 	Err      error
-	joined   multiraft.Barrier
+	joined   host.Barrier
 }
 
 // BarrierRequest describes the read barriers of one request.

@@ -10,7 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
@@ -96,7 +96,7 @@ func (r *Replica) HasServingPolicy() bool {
 // is certainly not applied.
 func (r *Replica) Propose(command statemachine.Command, elastic bool) (*Proposal, *apierror.Error) {
 	if !r.GetRaftStatus().IsLeader {
-		return nil, r.convertProposalError(multiraft.ErrNotLeader)
+		return nil, r.convertProposalError(replica.ErrNotLeader)
 	}
 	if err := r.checkContent(); err != nil {
 		return nil, apierror.New(apierror.Unavailable, "shard %d: %v", r.id, err)
@@ -172,7 +172,7 @@ func (r *Replica) proposeQueued() {
 		}
 		group := r.getGroup()
 		if group == nil {
-			r.completeEntry(proposals, nil, multiraft.ErrNotLeader)
+			r.completeEntry(proposals, nil, replica.ErrNotLeader)
 			continue
 		}
 		commands := make([]statemachine.Command, len(proposals))
@@ -251,7 +251,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bool {
 	results, _ := result.([]statemachine.Result)
 	if err == nil && (len(results) != len(proposals) || r.checkContent() != nil) {
-		err = multiraft.ErrOutcomeUnknown
+		err = replica.ErrOutcomeUnknown
 	}
 	p := &r.proposer
 	p.mutex.Lock()
@@ -272,12 +272,12 @@ func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bo
 
 func (r *Replica) convertProposalError(err error) *apierror.Error {
 	switch {
-	case errors.Is(err, multiraft.ErrNotLeader):
+	case errors.Is(err, replica.ErrNotLeader):
 		return apierror.New(apierror.Unavailable, "this node does not lead shard %d", r.id)
-	case errors.Is(err, multiraft.ErrBacklogFull):
+	case errors.Is(err, replica.ErrBacklogFull):
 		r.set.config.OnRefusal("log_backlog")
 		return apierror.NewOverloaded(backlogRetry, "shard %d did not log the write: %v", r.id, err)
-	case errors.Is(err, multiraft.ErrDropped):
+	case errors.Is(err, replica.ErrDropped):
 		return apierror.New(apierror.Unavailable, "shard %d did not log the write: %v", r.id, err)
 	default:
 		return apierror.New(apierror.OutcomeUnknown, "shard %d: %v", r.id, err)

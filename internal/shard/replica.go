@@ -11,7 +11,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/shard/divergence"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -67,22 +69,22 @@ func (r *Replica) narrowRange(remaining record.Range) {
 }
 
 // getGroup returns nil for a moment after the replica is created or destroyed.
-func (r *Replica) getGroup() *multiraft.Group {
-	if group := r.set.config.Host.GetGroup(multiraft.GroupID(r.id)); r.ctx.Err() == nil {
+func (r *Replica) getGroup() *host.Group {
+	if group := r.set.config.Host.GetGroup(membership.GroupID(r.id)); r.ctx.Err() == nil {
 		return group
 	}
 	return nil
 }
 
 // GetRaftStatus returns the status of the replica's group.
-func (r *Replica) GetRaftStatus() multiraft.Status {
+func (r *Replica) GetRaftStatus() replica.Status {
 	if group := r.getGroup(); group != nil {
 		return group.GetStatus()
 	}
-	return multiraft.Status{}
+	return replica.Status{}
 }
 
-func decodeRaftState(state *store.ShardState) (applied multiraft.AppliedState, err error) {
+func decodeRaftState(state *store.ShardState) (applied membership.AppliedState, err error) {
 	if err := applied.UnmarshalBinary(state.Raft); err != nil {
 		return applied, fmt.Errorf("shard %d: %w", state.ID, err)
 	}
@@ -94,7 +96,7 @@ func (r *Replica) startGroup() error {
 	if err != nil {
 		return err
 	}
-	group, err := r.set.config.Host.StartGroup(multiraft.GroupID(r.id), newRaftMachine(r), applied)
+	group, err := r.set.config.Host.StartGroup(membership.GroupID(r.id), newRaftMachine(r), applied)
 	if err == nil {
 		group.SetDiverged(r.GetVerdict() == divergence.Diverged)
 	}
@@ -120,8 +122,8 @@ func newRaftMachine(replica *Replica) *raftMachine {
 }
 
 // decodeMembers returns nil if raftState is invalid.
-func decodeMembers(raftState []byte) []multiraft.Member {
-	var applied multiraft.AppliedState
+func decodeMembers(raftState []byte) []membership.Member {
+	var applied membership.AppliedState
 	if applied.UnmarshalBinary(raftState) != nil {
 		return nil
 	}
@@ -129,20 +131,20 @@ func decodeMembers(raftState []byte) []multiraft.Member {
 }
 
 func (s *Set) isMember(raftState []byte) bool {
-	isLocal := func(member multiraft.Member) bool { return member.Node == s.config.NodeID }
+	isLocal := func(member membership.Member) bool { return member.Node == s.config.NodeID }
 	return slices.ContainsFunc(decodeMembers(raftState), isLocal)
 }
 
 // listChildMembers returns nil unless command is a split. Its members must be the parent's:
 // any other replica deletes the child's records, and its snapshots delete them elsewhere.
-func listChildMembers(command statemachine.Command) []multiraft.Member {
+func listChildMembers(command statemachine.Command) []membership.Member {
 	if split, isSplit := command.(*statemachine.Split); isSplit {
 		return decodeMembers(split.Raft)
 	}
 	return nil
 }
 
-func (m *raftMachine) Apply(commands []multiraft.Entry, applied multiraft.AppliedState) ([]any, error) {
+func (m *raftMachine) Apply(commands []host.Entry, applied membership.AppliedState) ([]any, error) {
 	start, startWeight := time.Now(), m.replica.GetState().Weight
 	entries := make([]statemachine.Entry, len(commands))
 	for i, command := range commands {

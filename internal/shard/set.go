@@ -15,7 +15,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
@@ -25,7 +26,7 @@ type Config struct {
 	NodeID    transport.NodeID
 	Store     *store.Store
 	Builder   *builder.Builder
-	Host      *multiraft.Host
+	Host      *host.Host
 	Transport *transport.Transport
 	LagBound  time.Duration
 	// Proposals holds admitted writes until they are applied.
@@ -88,7 +89,7 @@ func (s *Set) Close() {
 }
 
 // Bootstrap creates an empty replica durably, unless the node has that shard.
-func (s *Set) Bootstrap(id uint64, keyRange record.Range, initial multiraft.AppliedState) error {
+func (s *Set) Bootstrap(id uint64, keyRange record.Range, initial membership.AppliedState) error {
 	replica, err := s.createEmptyReplica(id, keyRange, initial)
 	if replica == nil {
 		return err
@@ -96,7 +97,7 @@ func (s *Set) Bootstrap(id uint64, keyRange record.Range, initial multiraft.Appl
 	return replica.startGroup()
 }
 
-func (s *Set) createEmptyReplica(id uint64, keyRange record.Range, initial multiraft.AppliedState) (*Replica, error) {
+func (s *Set) createEmptyReplica(id uint64, keyRange record.Range, initial membership.AppliedState) (*Replica, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// The shard's leader may have been faster, and sent a snapshot.

@@ -7,17 +7,19 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/snapshot"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 type outgoingSnapshot struct {
 	*store.Snapshot
-	applied multiraft.AppliedState
+	applied membership.AppliedState
 	replica *Replica
 }
 
-func (m *raftMachine) OpenSnapshot() (multiraft.Snapshot, error) {
+func (m *raftMachine) OpenSnapshot() (snapshot.Source, error) {
 	if err := m.replica.checkSnapshotSource(); err != nil {
 		return nil, err
 	}
@@ -32,7 +34,7 @@ func (m *raftMachine) OpenSnapshot() (multiraft.Snapshot, error) {
 	return &outgoingSnapshot{snapshot, applied, m.replica}, nil
 }
 
-func (s *outgoingSnapshot) GetState() multiraft.AppliedState { return s.applied }
+func (s *outgoingSnapshot) GetState() membership.AppliedState { return s.applied }
 
 // WriteTo ends with a comparison of digests. After an error, the recipient discards the stream.
 func (s *outgoingSnapshot) WriteTo(destination io.Writer) (int64, error) {
@@ -67,7 +69,7 @@ type stagedSnapshot struct {
 
 // StageSnapshot receives a snapshot of a data shard. It refuses one that
 // overlaps another shard's replica, which has yet to apply a split or be removed.
-func (s *Set) StageSnapshot(group multiraft.GroupID, stream io.Reader) (multiraft.StagedSnapshot, error) {
+func (s *Set) StageSnapshot(group membership.GroupID, stream io.Reader) (host.StagedSnapshot, error) {
 	staged := &stagedSnapshot{set: s}
 	var err error
 	staged.tables, err = s.config.Store.StageSnapshot(stream, func(state *store.ShardState) error {
@@ -122,7 +124,7 @@ func (s *stagedSnapshot) Discard() {
 	s.releaseRange()
 }
 
-func (s *stagedSnapshot) Install() (multiraft.StateMachine, error) {
+func (s *stagedSnapshot) Install() (host.StateMachine, error) {
 	defer s.Discard()
 	set, state := s.set, s.tables.State
 	set.mutex.Lock()

@@ -79,8 +79,8 @@ func (c *testCluster) crashInCatchUp() {
 	require.NoError(c.t, victim.stop())
 	c.sleepBetween(6*time.Second, 8*time.Second)
 	hasFired := victim.arm(faultinject.Trigger{Failpoint: chooseOne(c,
-		"multiraft/after-stage", "multiraft/before-install", "snapshot/before-ingest", "snapshot/after-ingest",
-		"multiraft/after-install", "builder/after-reconcile")})
+		"host/after-stage", "host/before-install", "snapshot/before-ingest", "snapshot/after-ingest",
+		"host/after-install", "builder/after-reconcile")})
 	victim.start()
 	c.waitUntilFired(hasFired)
 	victim.restartAfterCrash(hasFired)
@@ -89,12 +89,12 @@ func (c *testCluster) crashInCatchUp() {
 func (c *testCluster) crashInTruncation() {
 	victim := c.chooseVictim()
 	hasFired := victim.arm(faultinject.Trigger{Failpoint: chooseOne(c,
-		"multiraft/before-truncate", "wal/before-remove", "wal/before-rename", "wal/after-rename")})
+		"host/before-truncate", "wal/before-remove", "wal/before-rename", "wal/after-rename")})
 	c.waitUntilFired(hasFired)
 	victim.restartAfterCrash(hasFired)
 }
 
-var shortRaftLog = patch{"internal/replication/multiraft/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"}
+var shortRaftLog = patch{"internal/replication/host/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"}
 
 // TestTruncatedRaftLog retains so little log that the workload truncates it continually.
 func TestTruncatedRaftLog(t *testing.T) {

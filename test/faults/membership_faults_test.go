@@ -15,8 +15,8 @@ import (
 func (c *testCluster) crashDuringChange(candidates []*testNode) (poll, finish func()) {
 	victim := chooseOne(c, candidates...)
 	hasFired := victim.arm(faultinject.Trigger{Failpoint: chooseOne(c,
-		"cluster/split-reserved", "split/before-flush", "split/after-flush", "cluster/state-stored", "multiraft/before-install",
-		"multiraft/before-tombstone", "multiraft/before-destroy", "multiraft/after-destroy")})
+		"cluster/split-reserved", "split/before-flush", "split/after-flush", "cluster/state-stored", "host/before-install",
+		"host/before-tombstone", "host/before-destroy", "host/after-destroy")})
 	isFinished := false
 	finish = func() {
 		if !isFinished {

@@ -77,8 +77,8 @@ func (m move) crashDuring(victim *testNode, hasReachedStep func() bool) {
 func TestMoveSurvivesCrashOfDestination(t *testing.T) {
 	t.Parallel()
 	for i, failpoint := range []string{
-		"snapshot/after-ingest", "multiraft/after-stage", "multiraft/before-install", "snapshot/before-ingest",
-		"snapshot/before-results", "multiraft/after-install", "builder/after-reconcile",
+		"snapshot/after-ingest", "host/after-stage", "host/before-install", "snapshot/before-ingest",
+		"snapshot/before-results", "host/after-install", "builder/after-reconcile",
 	} {
 		t.Run(failpoint, func(t *testing.T) {
 			if i > 0 {

@@ -157,7 +157,7 @@ func (c *testCluster) panicBuilder() {
 func (c *testCluster) crashInSteadyState() {
 	victim := c.chooseVictim()
 	hasFired := victim.arm(faultinject.Trigger{SkipCount: c.random.Int64N(3), Failpoint: chooseOne(c,
-		"wal/before-sync", "wal/after-sync", "apply/before-commit", "apply/after-commit", "multiraft/after-apply",
+		"wal/before-sync", "wal/after-sync", "apply/before-commit", "apply/after-commit", "host/after-apply",
 		"builder/before-apply", "builder/after-apply", "builder/after-repair")})
 	c.waitUntilFired(hasFired)
 	c.holdFault(victim)
@@ -187,8 +187,8 @@ func (c *testCluster) crashInRepair() {
 	victim.removeData()
 	hasFired := victim.arm(faultinject.Trigger{Failpoint: chooseOne(c,
 		"identity/before-rename", "identity/after-rename", "wal/before-rename", "wal/after-rename",
-		"cluster-state/before-rename", "cluster/state-stored", "multiraft/after-stage", "multiraft/before-install",
-		"multiraft/after-install", "snapshot/before-ingest", "snapshot/after-ingest", "builder/after-reconcile")})
+		"cluster-state/before-rename", "cluster/state-stored", "host/after-stage", "host/before-install",
+		"host/after-install", "snapshot/before-ingest", "snapshot/after-ingest", "builder/after-reconcile")})
 	victim.start()
 	c.waitUntilFired(hasFired)
 	victim.restartAfterCrash(hasFired)

@@ -125,7 +125,7 @@ func TestStatusWarnsOfFencedReplica(t *testing.T) {
 	c.putRecords("a", 100)
 	node := c.nodes[0]
 	require.NoError(t, node.Stop(newContext(t)))
-	// Package multiraft tests the failure that stores this mark.
+	// Package host tests the failure that stores this mark.
 	log, err := wal.Open(wal.Config{
 		FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "current", "raft"), OnFailure: func(err error) { t.Error(err) },
 	})

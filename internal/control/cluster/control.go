@@ -122,7 +122,7 @@ func (m *Manager) runControlStep(observed *liveness) {
 
 // requestSplits asks the leaders of shards with a reserved SplitID to split. The
 // request names the range, so it can be repeated until the split is observed.
-func (m *Manager) requestSplits(state *State, replicasByShard map[uint64][]replica) {
+func (m *Manager) requestSplits(state *State, replicasByShard map[uint64][]reportedReplica) {
 	var ids []uint64
 	for _, shard := range state.Shards {
 		if shard.SplitID != 0 && findLeader(replicasByShard[shard.ID]) != 0 {

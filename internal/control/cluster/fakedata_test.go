@@ -14,8 +14,10 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/snapshot"
 )
 
 const (
@@ -29,7 +31,7 @@ var fakeShardFormat = safefile.Format{Name: "fake-shard", Version: 1}
 type fakeData struct {
 	peerpb.UnimplementedDataServer
 	fs     vfs.FS
-	host   *multiraft.Host
+	host   *host.Host
 	mutex  sync.Mutex
 	shards map[uint64]*fakeShard
 }
@@ -38,11 +40,11 @@ type fakeData struct {
 type fakeContent struct {
 	ID      uint64
 	Range   record.Range
-	Applied multiraft.AppliedState
+	Applied membership.AppliedState
 }
 
-func (c fakeContent) GetState() multiraft.AppliedState { return c.Applied }
-func (c fakeContent) Close() error                     { return nil }
+func (c fakeContent) GetState() membership.AppliedState { return c.Applied }
+func (c fakeContent) Close() error                      { return nil }
 
 func (c fakeContent) WriteTo(writer io.Writer) (int64, error) {
 	return 0, json.NewEncoder(writer).Encode(c)
@@ -77,7 +79,7 @@ func (s *fakeShard) storeContent(content fakeContent) error {
 	})
 }
 
-func (s *fakeShard) Apply(commands []multiraft.Entry, applied multiraft.AppliedState) ([]any, error) {
+func (s *fakeShard) Apply(commands []host.Entry, applied membership.AppliedState) ([]any, error) {
 	content := s.getContent()
 	content.Applied = applied
 	for _, command := range commands {
@@ -96,12 +98,12 @@ func (s *fakeShard) Apply(commands []multiraft.Entry, applied multiraft.AppliedS
 	return make([]any, len(commands)), s.storeContent(content)
 }
 
-func (s *fakeShard) GetDurableIndex() uint64                   { return s.getContent().Applied.Index }
-func (s *fakeShard) RequestFlush()                             {}
-func (s *fakeShard) OpenSnapshot() (multiraft.Snapshot, error) { return s.getContent(), nil }
-func (s *fakeShard) Discard()                                  {}
+func (s *fakeShard) GetDurableIndex() uint64                { return s.getContent().Applied.Index }
+func (s *fakeShard) RequestFlush()                          {}
+func (s *fakeShard) OpenSnapshot() (snapshot.Source, error) { return s.getContent(), nil }
+func (s *fakeShard) Discard()                               {}
 
-func (s *fakeShard) Install() (multiraft.StateMachine, error) {
+func (s *fakeShard) Install() (host.StateMachine, error) {
 	return s, s.storeContent(s.getContent())
 }
 
@@ -121,7 +123,7 @@ func (d *fakeData) listContents() (contents []fakeContent) {
 	return contents
 }
 
-func (d *fakeData) createShard(id uint64, keyRange record.Range, initial multiraft.AppliedState) error {
+func (d *fakeData) createShard(id uint64, keyRange record.Range, initial membership.AppliedState) error {
 	for _, content := range d.listContents() {
 		if content.ID == id {
 			return nil
@@ -135,7 +137,7 @@ func (d *fakeData) startShard(content fakeContent) error {
 	if err := shard.storeContent(content); err != nil {
 		return err
 	}
-	_, err := d.host.StartGroup(multiraft.GroupID(content.ID), shard, content.Applied)
+	_, err := d.host.StartGroup(membership.GroupID(content.ID), shard, content.Applied)
 	return err
 }
 
@@ -151,7 +153,7 @@ func (d *fakeData) startStoredShards() error {
 	return err
 }
 
-func (d *fakeData) stageSnapshot(id uint64, applied multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+func (d *fakeData) stageSnapshot(id uint64, applied membership.AppliedState, stream io.Reader) (host.StagedSnapshot, error) {
 	data, err := io.ReadAll(stream)
 	staged := &fakeShard{data: d}
 	if err = errors.Join(err, json.Unmarshal(data, &staged.content)); err != nil {
@@ -169,7 +171,7 @@ func (d *fakeData) stageSnapshot(id uint64, applied multiraft.AppliedState, stre
 func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
 	report := &peerpb.NodeReport{RecordCapacity: fakeRecordCapacity}
 	for _, content := range d.listContents() {
-		if group := d.host.GetGroup(multiraft.GroupID(content.ID)); group != nil {
+		if group := d.host.GetGroup(membership.GroupID(content.ID)); group != nil {
 			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
 				Shard:   group.GetStatus().ToShardInfo(content.ID, peerpb.NewRange(content.Range)),
 				Serving: true, RecordCount: uint64(fakeRecordCount * content.Range.Fraction()),
@@ -181,7 +183,7 @@ func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb
 
 func (d *fakeData) Split(_ context.Context, request *peerpb.SplitRequest) (*peerpb.SplitResponse, error) {
 	for _, content := range d.listContents() {
-		if group := d.host.GetGroup(multiraft.GroupID(content.ID)); group != nil && content.Range == request.Range.ToRange() {
+		if group := d.host.GetGroup(membership.GroupID(content.ID)); group != nil && content.Range == request.Range.ToRange() {
 			command, err := json.Marshal(fakeSplit{Range: content.Range, NewID: request.NewShardId})
 			if err != nil {
 				return nil, err

@@ -20,7 +20,8 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -130,7 +131,7 @@ func (c *testCluster) waitUntilSettled() (state *State) {
 			require.NotNil(t, recorded)
 			require.Equal(t, node.self.inheritFrom(recorded), *recorded)
 			for _, shard := range state.listGroups() {
-				isPresent := node.host.GetGroup(multiraft.GroupID(shard.ID)) != nil
+				isPresent := node.host.GetGroup(membership.GroupID(shard.ID)) != nil
 				require.Equal(t, slices.Contains(shard.Target, node.self.ID), isPresent, "group %d on %s", shard.ID, node.self.Name)
 				if isPresent {
 					replicaCounts[shard.ID]++
@@ -185,10 +186,10 @@ func (n *testNode) start() *testNode {
 		ReplaceAfter: n.cluster.replaceAfter, PollInterval: n.cluster.pollInterval,
 	})
 	require.NoError(t, err)
-	data.host, err = multiraft.Open(multiraft.Config{
+	data.host, err = host.Open(host.Config{
 		FS: crashtest.FS{MemFS: n.fs}, Directory: "/raft", Transport: peers, Logger: logger, Budget: memory.NewBudget("raft", 16<<20),
 		OnFailure: func(err error) { failures <- err },
-		StageSnapshot: func(group multiraft.GroupID, state multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+		StageSnapshot: func(group membership.GroupID, state membership.AppliedState, stream io.Reader) (host.StagedSnapshot, error) {
 			if group == MetadataGroup {
 				return manager.StageSnapshot(state, stream)
 			}

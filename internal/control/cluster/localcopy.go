@@ -14,8 +14,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -190,7 +191,7 @@ func (m *Manager) bootstrapReplicasLocked(state *encodedState) error {
 		if !slices.Contains(shard.InitialNodes, m.config.Self.ID) {
 			continue
 		}
-		initial := multiraft.NewInitialState(shard.InitialNodes)
+		initial := membership.NewInitialState(shard.InitialNodes)
 		var err error
 		if shard == &state.Metadata {
 			err = m.bootstrapRegister(initial, state)
@@ -232,7 +233,7 @@ func (m *Manager) updateTransport(previous, state *State) {
 func (m *Manager) getDepartureError(state *State) error {
 	switch id := m.config.Self.ID; {
 	case slices.Contains(state.RetiredNodes, id):
-		return fmt.Errorf("%w: node ID %016x is retired, because another data directory joined under its name", multiraft.ErrStaleDisk, uint64(id))
+		return fmt.Errorf("%w: node ID %016x is retired, because another data directory joined under its name", replica.ErrStaleDisk, uint64(id))
 	case slices.Contains(state.DecommissionedNodes, id):
 		return ErrDecommissioned
 	}

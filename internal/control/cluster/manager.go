@@ -21,14 +21,15 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // MetadataGroup is the Raft group of the metadata. Data shards have IDs from 1,
 // and a shard's ID is its group's ID.
-const MetadataGroup multiraft.GroupID = 0
+const MetadataGroup membership.GroupID = 0
 
 const (
 	defaultReplaceAfter = time.Minute
@@ -67,9 +68,9 @@ type Config struct {
 	// group, unless the node has the replica. It is called after OnState, only on
 	// the nodes that init assigned, and never again once all calls have succeeded.
 	// GetState returns nil until then, and the node must refuse snapshots.
-	BootstrapShard func(id uint64, keyRange record.Range, initial multiraft.AppliedState) error
+	BootstrapShard func(id uint64, keyRange record.Range, initial membership.AppliedState) error
 	// OnFailure is called at most once, and must not wait for Close. The error
-	// matches multiraft.ErrStaleDisk if this node ID is retired, ErrDecommissioned
+	// matches replica.ErrStaleDisk if this node ID is retired, ErrDecommissioned
 	// or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)
 	// ReplaceAfter is how long a node stays down before its replicas are
@@ -85,7 +86,7 @@ type Config struct {
 type Manager struct {
 	config Config
 	// host is set by Start, before isStarted.
-	host      *multiraft.Host
+	host      *host.Host
 	isStarted atomic.Bool
 
 	localCopy localCopy
@@ -142,7 +143,7 @@ func Open(config Config) (*Manager, error) {
 // begins background work. From then on the Manager keeps the transport's
 // addresses and the targets of host's groups up to date, and removes leftover
 // replicas.
-func (m *Manager) Start(host *multiraft.Host) error {
+func (m *Manager) Start(host *host.Host) error {
 	m.host = host
 	if err := m.checkLineage(); err != nil {
 		return err
@@ -187,7 +188,7 @@ func (m *Manager) IsLeader() bool {
 	return group != nil && group.GetStatus().IsLeader && m.GetState() != nil
 }
 
-func (m *Manager) getMetadataGroup() *multiraft.Group {
+func (m *Manager) getMetadataGroup() *host.Group {
 	if !m.isStarted.Load() {
 		return nil
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -146,7 +146,7 @@ func TestWipedSeedReplacesItsRetiredID(t *testing.T) {
 
 	retired := c.addNode()
 	retired.self.ID, retired.self.Name, retired.fs = previousID, seed.self.Name, previousDisk
-	require.ErrorIs(t, retired.start().waitForFailure(), multiraft.ErrStaleDisk)
+	require.ErrorIs(t, retired.start().waitForFailure(), replica.ErrStaleDisk)
 	require.Equal(t, state, c.waitUntilSettled())
 }
 

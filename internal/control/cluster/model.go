@@ -91,7 +91,7 @@ func (s *State) applyModel(model *placement.Cluster) {
 
 // observeReplicas records the ranges and configurations that replicas report.
 // Replicas report only what they have applied, so all of it is committed.
-func (s *State) observeReplicas(replicasByShard map[uint64][]replica) {
+func (s *State) observeReplicas(replicasByShard map[uint64][]reportedReplica) {
 	s.Metadata.observeConfiguration(replicasByShard[s.Metadata.ID])
 	for i := 0; i < len(s.Shards); i++ {
 		shard := &s.Shards[i]
@@ -113,7 +113,7 @@ func (s *State) observeReplicas(replicasByShard map[uint64][]replica) {
 	}
 }
 
-func (s *Shard) observeConfiguration(replicas []replica) {
+func (s *Shard) observeConfiguration(replicas []reportedReplica) {
 	if len(replicas) == 0 {
 		return
 	}
@@ -133,7 +133,7 @@ func (s *Shard) observeConfiguration(replicas []replica) {
 	slices.Sort(learners)
 	isUnchanged := slices.Equal(voters, s.Members) && slices.Equal(learners, s.Learners)
 	if !isUnchanged || !slices.ContainsFunc(s.InitialNodes, func(node transport.NodeID) bool {
-		return !slices.ContainsFunc(replicas, func(replica replica) bool { return replica.node == node })
+		return !slices.ContainsFunc(replicas, func(replica reportedReplica) bool { return replica.node == node })
 	}) {
 		s.InitialNodes = nil
 	}

@@ -124,7 +124,7 @@ func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]su
 		if hasLostMember && len(replicas[shard.ID]) > 0 {
 			// The last observation may be of entries that were lost.
 			shard.ObservedIndex, shard.InitialNodes = 0, nil
-			shard.observeConfiguration([]replica{{ReplicaReport: &peerpb.ReplicaReport{Shard: findNewestInfo(replicas[shard.ID])}}})
+			shard.observeConfiguration([]reportedReplica{{ReplicaReport: &peerpb.ReplicaReport{Shard: findNewestInfo(replicas[shard.ID])}}})
 		}
 	}
 	for _, id := range lost {

@@ -8,7 +8,8 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -78,7 +79,7 @@ func (m *Manager) inspectMetadata(response *peerpb.InspectSurvivorResponse) erro
 func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reported *peerpb.ReplicaReport) error {
 	keyRange := reported.GetShard().GetRange().ToRange()
 	var pendingIDs []uint64
-	survivor, err := m.inspectGroup(multiraft.GroupID(reported.GetShard().GetId()), func(command []byte) error {
+	survivor, err := m.inspectGroup(membership.GroupID(reported.GetShard().GetId()), func(command []byte) error {
 		remaining, newShardID, err := statemachine.PredictSplit(command, keyRange)
 		if newShardID != 0 {
 			keyRange, pendingIDs = remaining, append(pendingIDs, newShardID)
@@ -94,13 +95,13 @@ func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reporte
 }
 
 // inspectGroup visits the unapplied commands. It returns nil if the node has no usable replica.
-func (m *Manager) inspectGroup(id multiraft.GroupID, visit func(command []byte) error) (*peerpb.SurvivingReplica, error) {
+func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte) error) (*peerpb.SurvivingReplica, error) {
 	group := m.host.GetGroup(id)
 	if group == nil {
 		return nil, nil
 	}
 	tail, err := group.ScanLogTail(visit)
-	if errors.Is(err, multiraft.ErrNotRecoverable) {
+	if errors.Is(err, host.ErrNotRecoverable) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -123,7 +124,7 @@ func (m *Manager) serveBanNodes(_ context.Context, request *peerpb.BanNodesReque
 func (m *Manager) serveForceMembership(
 	ctx context.Context, request *peerpb.ForceMembershipRequest,
 ) (*peerpb.ForceMembershipResponse, error) {
-	group := m.host.GetGroup(multiraft.GroupID(request.Group))
+	group := m.host.GetGroup(membership.GroupID(request.Group))
 	if group == nil {
 		return nil, fmt.Errorf("node %s has no replica of group %d", m.config.Self.Name, request.Group)
 	}

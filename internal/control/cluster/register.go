@@ -13,7 +13,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/snapshot"
 )
 
 var registerFormat = safefile.Format{Name: "cluster-register", Version: 1}
@@ -30,11 +32,11 @@ type register struct {
 
 // registerValue is the durable content of a register. It is also its snapshot.
 type registerValue struct {
-	applied multiraft.AppliedState
+	applied membership.AppliedState
 	state   *encodedState
 }
 
-func (v *registerValue) GetState() multiraft.AppliedState { return v.applied }
+func (v *registerValue) GetState() membership.AppliedState { return v.applied }
 
 func (v *registerValue) WriteTo(writer io.Writer) (int64, error) {
 	size, err := writer.Write(v.state.data)
@@ -43,7 +45,7 @@ func (v *registerValue) WriteTo(writer io.Writer) (int64, error) {
 
 func (v *registerValue) Close() error { return nil }
 
-func (r *register) Apply(commands []multiraft.Entry, applied multiraft.AppliedState) ([]any, error) {
+func (r *register) Apply(commands []host.Entry, applied membership.AppliedState) ([]any, error) {
 	state := r.value.Load().state
 	for _, command := range commands {
 		proposal, err := decodeState(command.Data)
@@ -79,7 +81,7 @@ func (r *register) GetDurableIndex() uint64 { return r.value.Load().applied.Inde
 // RequestFlush has nothing to do, because Apply is durable.
 func (r *register) RequestFlush() {}
 
-func (r *register) OpenSnapshot() (multiraft.Snapshot, error) { return r.value.Load(), nil }
+func (r *register) OpenSnapshot() (snapshot.Source, error) { return r.value.Load(), nil }
 
 func (r *register) Destroy() error {
 	m := r.manager
@@ -126,7 +128,7 @@ func (m *Manager) startRegister(stored *register) error {
 	return err
 }
 
-func (m *Manager) bootstrapRegister(initial multiraft.AppliedState, state *encodedState) error {
+func (m *Manager) bootstrapRegister(initial membership.AppliedState, state *encodedState) error {
 	if m.register.Load() != nil {
 		return nil
 	}
@@ -160,7 +162,7 @@ type stagedRegister struct {
 	value   *registerValue
 }
 
-func (s *stagedRegister) Install() (multiraft.StateMachine, error) {
+func (s *stagedRegister) Install() (host.StateMachine, error) {
 	installed := &register{manager: s.manager}
 	return installed, installed.storeValue(s.value)
 }
@@ -168,7 +170,7 @@ func (s *stagedRegister) Install() (multiraft.StateMachine, error) {
 func (s *stagedRegister) Discard() {}
 
 // StageSnapshot receives a snapshot of MetadataGroup.
-func (m *Manager) StageSnapshot(applied multiraft.AppliedState, stream io.Reader) (multiraft.StagedSnapshot, error) {
+func (m *Manager) StageSnapshot(applied membership.AppliedState, stream io.Reader) (host.StagedSnapshot, error) {
 	// Until then the node may be creating an initial replica of the group.
 	if m.GetState() == nil {
 		return nil, errors.New("the node has not received its first cluster state")

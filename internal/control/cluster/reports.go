@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -75,7 +75,7 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string) {
 	for _, id := range report.GetFencedGroups() {
 		group := fmt.Sprintf("shard %d", id)
-		if multiraft.GroupID(id) == MetadataGroup {
+		if membership.GroupID(id) == MetadataGroup {
 			group = "the metadata"
 		}
 		warnings = append(warnings, fmt.Sprintf(
@@ -145,19 +145,19 @@ func extractReports(responses map[transport.NodeID]*peerpb.PollResponse) map[tra
 	return reports
 }
 
-// replica is one node's report on one shard.
-type replica struct {
+// reportedReplica is one node's report on one shard.
+type reportedReplica struct {
 	node transport.NodeID
 	*peerpb.ReplicaReport
 }
 
 // groupReplicas returns each shard's replicas, the most advanced first.
-func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][]replica {
-	replicasByShard := map[uint64][]replica{}
+func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][]reportedReplica {
+	replicasByShard := map[uint64][]reportedReplica{}
 	for node, report := range reports {
 		for _, replicaReport := range report.GetReplicas() {
 			if info := replicaReport.GetShard(); info != nil {
-				replicasByShard[info.Id] = append(replicasByShard[info.Id], replica{node, replicaReport})
+				replicasByShard[info.Id] = append(replicasByShard[info.Id], reportedReplica{node, replicaReport})
 			}
 		}
 	}
@@ -168,23 +168,23 @@ func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][
 }
 
 // listMetadataReplicas returns the metadata group's replicas, the most advanced first.
-func listMetadataReplicas(responses map[transport.NodeID]*peerpb.PollResponse) (replicas []replica) {
+func listMetadataReplicas(responses map[transport.NodeID]*peerpb.PollResponse) (replicas []reportedReplica) {
 	for id, response := range responses {
 		if response.MetadataGroup != nil {
-			replicas = append(replicas, replica{id, &peerpb.ReplicaReport{Shard: response.MetadataGroup}})
+			replicas = append(replicas, reportedReplica{id, &peerpb.ReplicaReport{Shard: response.MetadataGroup}})
 		}
 	}
 	sortReplicas(replicas)
 	return replicas
 }
 
-func sortReplicas(replicas []replica) {
-	slices.SortFunc(replicas, func(a, b replica) int {
+func sortReplicas(replicas []reportedReplica) {
+	slices.SortFunc(replicas, func(a, b reportedReplica) int {
 		return cmp.Or(cmp.Compare(b.Shard.AppliedIndex, a.Shard.AppliedIndex), cmp.Compare(a.node, b.node))
 	})
 }
 
-func listServingNodes(replicas []replica) (nodes []transport.NodeID) {
+func listServingNodes(replicas []reportedReplica) (nodes []transport.NodeID) {
 	for _, replica := range replicas {
 		if replica.Serving {
 			nodes = append(nodes, replica.node)
@@ -194,7 +194,7 @@ func listServingNodes(replicas []replica) (nodes []transport.NodeID) {
 }
 
 // findLeader returns the node that claims to lead in the highest term, or 0.
-func findLeader(replicas []replica) (leader transport.NodeID) {
+func findLeader(replicas []reportedReplica) (leader transport.NodeID) {
 	var term uint64
 	for _, replica := range replicas {
 		if transport.NodeID(replica.Shard.Leader) == replica.node && replica.Shard.Term >= term {

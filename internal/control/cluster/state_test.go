@@ -66,7 +66,7 @@ func TestObservationIgnoresOlderReports(t *testing.T) {
 		for _, node := range nodes {
 			info.Members = append(info.Members, &peerpb.Member{Node: node, Learner: node == 4})
 		}
-		state.observeReplicas(map[uint64][]replica{1: {{1, &peerpb.ReplicaReport{Shard: info}}}})
+		state.observeReplicas(map[uint64][]reportedReplica{1: {{1, &peerpb.ReplicaReport{Shard: info}}}})
 	}
 	observe(20, 3, 2, 1, 4)
 	observe(19, 1, 2, 3)
@@ -91,9 +91,9 @@ func TestInitialNodesAreClearedWhenTheLastReplicaAppears(t *testing.T) {
 	report := &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{
 		AppliedIndex: 11, NextReplicaId: 4, Members: []*peerpb.Member{{Node: 1}, {Node: 2}, {Node: 3}},
 	}}
-	shard.observeConfiguration([]replica{{1, report}, {2, report}})
+	shard.observeConfiguration([]reportedReplica{{1, report}, {2, report}})
 	require.Len(t, shard.InitialNodes, 3)
-	shard.observeConfiguration([]replica{{1, report}, {2, report}, {3, report}})
+	shard.observeConfiguration([]reportedReplica{{1, report}, {2, report}, {3, report}})
 	require.Empty(t, shard.InitialNodes)
 }
 

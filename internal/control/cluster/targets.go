@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // runTargetLoop passes the state to the local Raft groups. It also runs without
@@ -27,7 +27,7 @@ func (m *Manager) runTargetLoop() {
 func (m *Manager) applyTargets(state *State) (lastErr error) {
 	departed := slices.Concat(state.RetiredNodes, state.DecommissionedNodes)
 	for _, shard := range state.listGroups() {
-		id := multiraft.GroupID(shard.ID)
+		id := membership.GroupID(shard.ID)
 		group := m.host.GetGroup(id)
 		if group == nil {
 			continue

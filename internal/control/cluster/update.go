@@ -10,8 +10,9 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -168,7 +169,7 @@ func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeReq
 	} else {
 		err = proposeState(ctx, group, request)
 	}
-	if errors.Is(err, multiraft.ErrNotLeader) || errors.Is(err, multiraft.ErrDropped) {
+	if errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrDropped) {
 		return response, nil
 	}
 	if err != nil {
@@ -186,7 +187,7 @@ func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeReq
 }
 
 // proposeState returns once the request's state is applied or has lost its swap.
-func proposeState(ctx context.Context, group *multiraft.Group, request *peerpb.ExchangeRequest) error {
+func proposeState(ctx context.Context, group *host.Group, request *peerpb.ExchangeRequest) error {
 	// A command that does not decode would stop every replica.
 	proposal, err := decodeState(request.State)
 	if err != nil {

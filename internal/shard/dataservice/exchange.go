@@ -8,7 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -146,7 +146,7 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 	})
 }
 
-func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member multiraft.Member) admission.Report {
+func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member membership.Member) admission.Report {
 	return admission.Report{
 		Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
 		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),

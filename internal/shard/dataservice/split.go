@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
@@ -17,7 +17,7 @@ func (s *Service) Split(ctx context.Context, request *peerpb.SplitRequest) (*pee
 		return &peerpb.SplitResponse{Refusal: refusal}, nil
 	}
 	status := replica.GetRaftStatus()
-	raftState, err := multiraft.AppliedState{Members: status.Members, NextReplicaID: status.NextReplicaID}.NewSplitState().MarshalBinary()
+	raftState, err := membership.AppliedState{Members: status.Members, NextReplicaID: status.NextReplicaID}.NewSplitState().MarshalBinary()
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/multiraft"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -43,7 +44,7 @@ type splitFixture struct {
 	t       *testing.T
 	service *Service
 	backups *BackupServer
-	host    *multiraft.Host
+	host    *host.Host
 	replica *shard.Replica
 	keys    []byte
 	// startToken follows the writes, and lets a read reuse any later barrier.
@@ -60,7 +61,7 @@ func startSplitFixture(t *testing.T) *splitFixture {
 		OnFailure: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
-	host, err := multiraft.Open(multiraft.Config{FS: filesystem, Directory: "/raft", Transport: peers})
+	host, err := host.Open(host.Config{FS: filesystem, Directory: "/raft", Transport: peers})
 	require.NoError(t, err)
 	schema, err := record.NewSchema(2, vector.Cosine, record.DefaultFieldTypes)
 	require.NoError(t, err)
@@ -93,8 +94,8 @@ func startSplitFixture(t *testing.T) *splitFixture {
 	return f
 }
 
-func newRaftState(node transport.NodeID) multiraft.AppliedState {
-	return multiraft.NewInitialState([]transport.NodeID{node})
+func newRaftState(node transport.NodeID) membership.AppliedState {
+	return membership.NewInitialState([]transport.NodeID{node})
 }
 
 func encodeEmbedding(values ...float32) record.Embedding {

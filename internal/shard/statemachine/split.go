@@ -14,7 +14,7 @@ type Split struct {
 	// Range must equal the shard's range, so that a repeated command splits once.
 	Range      record.Range
 	NewShardID uint64
-	// Raft is the new shard's initial multiraft.AppliedState.
+	// Raft is the new shard's initial membership.AppliedState.
 	Raft []byte
 }
 

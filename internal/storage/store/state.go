@@ -17,7 +17,7 @@ type ShardState struct {
 	ID    uint64
 	Range record.Range
 	// AppliedIndex is the Raft index of the last applied command. Raft is an
-	// encoded multiraft.AppliedState, which may be a few commands older.
+	// encoded membership.AppliedState, which may be a few commands older.
 	AppliedIndex uint64
 	Raft         []byte
 	// Sequence numbers the last change, and Version is the highest version given

@@ -1,0 +1,72 @@
+package host
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// MaxCommandBytes is the largest command that Propose accepts.
+const MaxCommandBytes = 4 << 20
+
+const (
+	defaultTickInterval     = 50 * time.Millisecond
+	defaultRetainedLogBytes = 320 << 20
+	defaultBudgetBytes      = 16 << 20
+
+	heartbeatTicks = 2
+	// A follower gives up on a leader that is silent for electionTicks.
+	electionTicks = 10
+
+	maxAppendBytes      = 256 << 10
+	maxInflightBytes    = 2 << 20
+	maxInflightMessages = 512
+	// maxApplyingBytes bounds a group's committed entries in memory. The rest
+	// of a backlog stays on disk.
+	maxApplyingBytes = 512 << 10
+	// A follower drops appends beyond these limits, and the leader resends them.
+	maxUnappliedEntries = 128 << 10
+	maxPendingWrites    = 4096
+)
+
+// Config describes a Host.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	// Budget covers the entry cache, unsynced entries and send queues of all
+	// groups. Inbound frames may take half as much again. Nil means 16 MiB.
+	Budget *memory.Budget
+	// StageSnapshot consumes a snapshot stream into temporary storage. An error
+	// refuses the snapshot, and the leader retries later.
+	StageSnapshot func(group membership.GroupID, state membership.AppliedState, stream io.Reader) (StagedSnapshot, error)
+	// OnFailure is called once, on its own goroutine, after the host has stopped
+	// voting and sending. After ErrStaleDisk or ErrCorrupt the node must take a
+	// new identity. After any other error it may restart.
+	OnFailure func(error)
+	// TickInterval scales heartbeats (2 ticks) and the election timeout (10 ticks).
+	// Zero means 50 ms.
+	TickInterval time.Duration
+	// RetainedLogBytes is how much log stays on disk for followers that are
+	// behind. Zero means 320 MiB.
+	RetainedLogBytes int64
+}
+
+func (c *Config) setDefaults() {
+	c.TickInterval = cmp.Or(c.TickInterval, defaultTickInterval)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, defaultRetainedLogBytes)
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Budget == nil {
+		c.Budget = memory.NewBudget("raft", defaultBudgetBytes)
+	}
+}

@@ -1,0 +1,138 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
+)
+
+func (c *cluster) waitUntilDestroyed(node nodeID) {
+	c.t.Helper()
+	c.waitUntil("the replica is destroyed", func() bool {
+		p := c.getProcess(node)
+		if g := c.getGroup(c.findLeader()); g != nil {
+			require.NoError(c.t, p.host.RemoveGroup(testGroup, g.GetStatus().NextReplicaID))
+		}
+		_, err := p.fs.Stat(getMachinePath(testGroup))
+		return err != nil && p.host.findGroup(testGroup) == nil
+	})
+}
+
+func TestGroupMovesToOtherNodesAndBack(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.start(4, 5, 6)
+	c.write("a")
+	c.moveGroup([]nodeID{4, 5, 6}, nil)
+	c.write("b")
+	for _, node := range threeNodes {
+		c.waitUntilDestroyed(node)
+	}
+	c.moveGroup([]nodeID{1}, nil)
+	c.crash(1)
+	c.start(1)
+	c.requireAgreement([]nodeID{1}, "a", "b")
+	require.Equal(t, []membership.Member{{ReplicaID: 7, Node: 1}}, c.getGroup(1).GetStatus().Members)
+}
+
+func TestRetiredNodeIsReplaced(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(1)
+	c.start(4)
+	c.moveGroup([]nodeID{2, 3, 4}, []nodeID{1})
+	c.crash(2)
+	c.requireAgreement([]nodeID{3, 4}, "value")
+}
+
+func TestReplicaThatMissedItsRemovalIsDestroyed(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.requireAgreement(threeNodes)
+	c.crash(3)
+	c.moveGroup([]nodeID{1, 2}, nil)
+	c.start(3)
+	c.waitUntil("the replica is gone", func() bool { return c.getProcess(3).host.findGroup(testGroup) == nil })
+
+	// The tombstone keeps the replica ID from returning.
+	c.crash(3)
+	c.start(3)
+	p, state := c.getProcess(3), membership.NewInitialState(threeNodes)
+	machine := p.addMachine(testGroup, machineData{State: state})
+	require.NoError(t, machine.flush())
+	_, err := p.host.StartGroup(testGroup, machine, state)
+	require.NoError(t, err)
+	require.Nil(t, p.host.GetGroup(testGroup))
+	c.waitUntilDestroyed(3)
+}
+
+func TestRemoveGroupSparesNewerReplica(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	require.NoError(t, c.getProcess(3).host.RemoveGroup(testGroup, 3))
+	require.NotNil(t, c.getGroup(3))
+}
+
+func TestPlannerReachesTargetWithoutLosingItsMajority(t *testing.T) {
+	nodeSets := rapid.SliceOfNDistinct(rapid.Map(rapid.Uint64Range(1, 8), func(id uint64) nodeID { return nodeID(id) }), 1, 5, rapid.ID)
+	rapid.Check(t, func(t *rapid.T) {
+		p := planner{state: membership.NewInitialState(nodeSets.Draw(t, "voters")), leader: 1, target: target{nodes: nodeSets.Draw(t, "target")}}
+		var deadNode nodeID
+		if last := p.state.Members[len(p.state.Members)-1]; last.ReplicaID >= 3 && !p.target.includes(last.Node) {
+			deadNode = last.Node
+			if rapid.Bool().Draw(t, "isRetired") {
+				p.target.retired = []nodeID{deadNode}
+			}
+		}
+		p.getHealth = func(member membership.Member) health {
+			if member.Node == deadNode {
+				return unresponsive
+			}
+			return caughtUp
+		}
+		for count, next := 0, p.planStep(); next != (step{}); count, next = count+1, p.planStep() {
+			require.Less(t, count, 30)
+			if next.change == nil {
+				p.leader = next.transferee
+				continue
+			}
+			data, err := proto.Marshal(next.change)
+			require.NoError(t, err)
+			var change *raftpb.ConfChange
+			p.state, change = p.state.ApplyChange(data)
+			require.NotNil(t, change)
+			require.True(t, p.state.FindReplica(p.leader).IsVoter())
+			require.True(t, p.state.CountVoters() >= 3 || !p.state.FindNode(deadNode).IsVoter())
+		}
+		require.Len(t, p.state.Members, len(p.target.nodes))
+		for _, node := range p.target.nodes {
+			require.True(t, p.state.FindNode(node).IsVoter())
+		}
+	})
+}
+
+func TestCommandWithOutdatedMembersIsDropped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.write("first")
+	g := c.getGroup(1)
+	original, results := g.GetStatus(), make(chan error, 1)
+	reportResult := func(_ any, err error) { results <- err }
+
+	g.run(func() {
+		learner := membership.Member{ReplicaID: original.NextReplicaID, Node: 2}
+		g.takeStep(step{change: membership.NewChange(raftpb.ConfChangeAddLearnerNode, learner)}, 0)
+		reportResult(nil, g.appendProposal([]byte("during the change"), original.Members, func(any, error) {}))
+	})
+	require.ErrorIs(t, <-results, replica.ErrDropped)
+
+	c.waitUntil("the learner is a member", func() bool { return len(g.GetStatus().Members) == 2 })
+	g.ProposeWithMembers([]byte("after the change"), original.Members, reportResult)
+	require.ErrorIs(t, <-results, replica.ErrDropped)
+	g.ProposeWithMembers([]byte("current"), g.GetStatus().Members, reportResult)
+	require.NoError(t, <-results)
+	require.Equal(t, []string{"first", "current"}, c.read(1))
+}

@@ -1,0 +1,46 @@
+package host
+
+import "github.com/lagbound/lagbound/internal/replication/membership"
+
+// Raft's streams can outlive a fault that loses the responses to a node's calls.
+// That node would keep leading without being able to take writes. So its peers
+// flag their messages to it, and it hands over its leaderships.
+
+// maxSilentCount is the number of heartbeat intervals in which a peer may send
+// Raft frames and no response to a call. An interval without a frame does not
+// count, so neither a pause nor a lack of CPU, on either node, looks like this fault.
+const maxSilentCount = 4
+
+// checkCalls runs once per heartbeat interval, on the ticker's goroutine.
+func (p *peer) checkCalls(inbound *inboundStream) {
+	if inbound == nil || !inbound.hasNewFrame.Swap(false) {
+		return
+	}
+	config := &p.host.config
+	if config.Transport.ProbeIfSilent(p.node, heartbeatTicks*config.TickInterval) {
+		p.silentCount.Add(1)
+	} else {
+		p.silentCount.Store(0)
+	}
+}
+
+// isUnreachable reports whether a peer has lately flagged its calls as unanswered.
+func (h *Host) isUnreachable() bool {
+	return h.tick.Load()-h.unreachableTick.Load() <= responsiveTicks
+}
+
+// handOverIfUnreachable is handOverLeadership among the voters that are reachable.
+func (g *Group) handOverIfUnreachable() bool {
+	if !g.host.isUnreachable() {
+		return false
+	}
+	p := g.newPlanner()
+	getHealth := p.getHealth
+	p.getHealth = func(member membership.Member) health {
+		if g.getFollower(member.ReplicaID).isUnreachable {
+			return unresponsive
+		}
+		return getHealth(member)
+	}
+	return g.transferToSuccessor(p)
+}

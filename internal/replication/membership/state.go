@@ -1,0 +1,195 @@
+// Package membership describes the members of a Raft group, and plans their changes.
+package membership
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	// A new group starts after the entry at InitialIndex, of InitialTerm.
+	InitialIndex = 10
+	InitialTerm  = 1
+
+	appliedStateVersion = 1
+	// MaxRaftValue bounds IDs, terms and indexes from peers, so that none
+	// overflows or collides with the IDs that Raft reserves.
+	MaxRaftValue = 1 << 62
+)
+
+// GroupID identifies a Raft group.
+type GroupID uint64
+
+// Member is one replica of a group.
+type Member struct {
+	// ReplicaID is the Raft ID. A group never reuses one.
+	ReplicaID uint64
+	Node      transport.NodeID
+	Learner   bool
+}
+
+// AppliedState is the Raft state that a state machine stores with its data.
+// Members is immutable.
+type AppliedState struct {
+	Index, Term   uint64
+	Members       []Member
+	NextReplicaID uint64
+}
+
+// NewInitialState returns the state of a new group whose voters are nodes. All
+// of them must pass the same nodes in the same order.
+func NewInitialState(nodes []transport.NodeID) AppliedState {
+	state := AppliedState{Index: InitialIndex, Term: InitialTerm, NextReplicaID: uint64(len(nodes)) + 1}
+	for i, node := range nodes {
+		state.Members = append(state.Members, Member{ReplicaID: uint64(i) + 1, Node: node})
+	}
+	return state
+}
+
+// NewSplitState returns the initial state of a group with the same members.
+func (s AppliedState) NewSplitState() AppliedState {
+	return AppliedState{Index: InitialIndex, Term: InitialTerm, Members: slices.Clone(s.Members), NextReplicaID: s.NextReplicaID}
+}
+
+// MarshalBinary encodes the state. It never fails.
+func (s AppliedState) MarshalBinary() ([]byte, error) {
+	return s.AppendTo(make([]byte, 0, 64)), nil
+}
+
+// AppendTo appends the output of MarshalBinary to buffer.
+func (s AppliedState) AppendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarints(buffer, appliedStateVersion, s.Index, s.Term, s.NextReplicaID, uint64(len(s.Members)))
+	for _, member := range s.Members {
+		var learner uint64
+		if member.Learner {
+			learner = 1
+		}
+		buffer = wire.AppendUvarints(buffer, member.ReplicaID, uint64(member.Node), learner)
+	}
+	return buffer
+}
+
+// UnmarshalBinary decodes the output of MarshalBinary.
+func (s *AppliedState) UnmarshalBinary(data []byte) error {
+	reader := wire.NewDecoder(data)
+	if version := reader.ReadUvarint(); version != appliedStateVersion {
+		return fmt.Errorf("applied state has version %d, expected %d", version, appliedStateVersion)
+	}
+	state := AppliedState{Index: reader.ReadUvarint(), Term: reader.ReadUvarint(), NextReplicaID: reader.ReadUvarint()}
+	for range reader.ReadListLength(3) {
+		state.Members = append(state.Members, Member{reader.ReadUvarint(), transport.NodeID(reader.ReadUvarint()), reader.ReadUvarint() != 0})
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode applied state: %w", err)
+	}
+	*s = state
+	return nil
+}
+
+// Validate checks that Raft can run with the state.
+func (s AppliedState) Validate() error {
+	if s.Index == 0 || s.Term == 0 || max(s.Index, s.Term, s.NextReplicaID) > MaxRaftValue {
+		return fmt.Errorf("applied state has index %d, term %d and next replica ID %d, expected 1 to %d", s.Index, s.Term, s.NextReplicaID, uint64(MaxRaftValue))
+	}
+	for _, member := range s.Members {
+		if member.ReplicaID == 0 || member.ReplicaID >= s.NextReplicaID || member.Node == 0 ||
+			s.FindReplica(member.ReplicaID) != member || s.FindNode(member.Node) != member {
+			return fmt.Errorf("applied state has an invalid or duplicate member %+v", member)
+		}
+	}
+	if s.CountVoters() == 0 {
+		return fmt.Errorf("applied state has no voter among %d members", len(s.Members))
+	}
+	return nil
+}
+
+// FindReplica returns the zero Member if replicaID is not a member.
+func (s AppliedState) FindReplica(replicaID uint64) Member {
+	for _, member := range s.Members {
+		if member.ReplicaID == replicaID {
+			return member
+		}
+	}
+	return Member{}
+}
+
+// FindNode returns the zero Member if node holds no replica.
+func (s AppliedState) FindNode(node transport.NodeID) Member {
+	for _, member := range s.Members {
+		if member.Node == node {
+			return member
+		}
+	}
+	return Member{}
+}
+
+// IsVoter is false for a learner and for the zero Member.
+func (m Member) IsVoter() bool { return m.ReplicaID != 0 && !m.Learner }
+
+// CountVoters returns the number of members that are not learners.
+func (s AppliedState) CountVoters() (count int) {
+	for _, member := range s.Members {
+		if !member.Learner {
+			count++
+		}
+	}
+	return count
+}
+
+// NewConfState returns the members in Raft's form.
+func (s AppliedState) NewConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, member := range s.Members {
+		if member.Learner {
+			state.Learners = append(state.Learners, member.ReplicaID)
+		} else {
+			state.Voters = append(state.Voters, member.ReplicaID)
+		}
+	}
+	return state
+}
+
+// NewChange returns the content of a membership entry.
+func NewChange(kind raftpb.ConfChangeType, member Member) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: &kind, NodeId: &member.ReplicaID, Context: binary.LittleEndian.AppendUint64(nil, uint64(member.Node))}
+}
+
+// ApplyChange returns the state after a membership entry, and the
+// change to pass to Raft. Every replica ignores an invalid entry alike, and
+// then the change is nil.
+func (s AppliedState) ApplyChange(data []byte) (AppliedState, *raftpb.ConfChange) {
+	change := &raftpb.ConfChange{}
+	if proto.Unmarshal(data, change) != nil || len(change.GetContext()) != 8 {
+		return s, nil
+	}
+	member := Member{
+		ReplicaID: change.GetNodeId(),
+		Node:      transport.NodeID(binary.LittleEndian.Uint64(change.GetContext())),
+		Learner:   change.GetType() == raftpb.ConfChangeAddLearnerNode,
+	}
+	next := s
+	next.Members = slices.Clone(s.Members)
+	position := slices.IndexFunc(s.Members, func(m Member) bool { return m.ReplicaID == member.ReplicaID && m.Node == member.Node })
+	switch {
+	case position < 0 && member.Learner && member.ReplicaID == s.NextReplicaID:
+		next.Members = append(next.Members, member)
+		next.NextReplicaID++
+	case position >= 0 && change.GetType() == raftpb.ConfChangeRemoveNode:
+		next.Members = slices.Delete(next.Members, position, position+1)
+	case position >= 0 && (member.Learner || change.GetType() == raftpb.ConfChangeAddNode):
+		next.Members[position] = member
+	default:
+		return s, nil
+	}
+	if next.Validate() != nil {
+		return s, nil
+	}
+	return next, change
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// Status is a replica's view of its group.
+type Status struct {
+	// Leader is zero while it is unknown.
+	Leader                          transport.NodeID
+	IsLeader                        bool
+	Term, CommitIndex, AppliedIndex uint64
+	// Members is the applied membership. It must not be modified.
+	Members       []membership.Member
+	NextReplicaID uint64
+	// IsFenced reports that a leader contradicted this replica's committed log.
+	// The replica keeps its data and takes no further part.
+	IsFenced bool
+}
+
+// ToShardInfo describes the replica to other nodes. The metadata group has a nil keyRange.
+func (s Status) ToShardInfo(id uint64, keyRange *peerpb.Range) *peerpb.ShardInfo {
+	info := &peerpb.ShardInfo{
+		Id: id, Range: keyRange, Leader: uint64(s.Leader), Term: s.Term,
+		AppliedIndex: s.AppliedIndex, NextReplicaId: s.NextReplicaID,
+	}
+	for _, member := range s.Members {
+		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
+	}
+	return info
+}

@@ -1,0 +1,56 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+)
+
+// Header is the first message of a transfer.
+type Header struct {
+	Group membership.GroupID
+	// ReplicaID is the recipient's.
+	ReplicaID uint64
+	State     membership.AppliedState
+	// SenderTerm is not encoded: it is sent as senderTermHeader.
+	SenderTerm uint64
+}
+
+func (h Header) encode() []byte {
+	return h.State.AppendTo(wire.AppendUvarints(nil, uint64(h.Group), h.ReplicaID))
+}
+
+func (h *Header) decode(data []byte) error {
+	reader := wire.NewDecoder(data)
+	h.Group, h.ReplicaID = membership.GroupID(reader.ReadUvarint()), reader.ReadUvarint()
+	if err := h.State.UnmarshalBinary(reader.Remaining()); err != nil {
+		return err
+	}
+	return h.State.Validate()
+}
+
+// senderTermHeader is the gRPC metadata key of a snapshot sender's Raft term, in decimal.
+// Release 0.2.0 omits and ignores it, but would refuse another field in the stream.
+const senderTermHeader = "lagbound-raft-term-v1"
+
+func appendSenderTerm(ctx context.Context, term uint64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, senderTermHeader, strconv.FormatUint(term, 10))
+}
+
+// readSenderTerm returns zero if the call has no senderTermHeader.
+func readSenderTerm(ctx context.Context) (uint64, error) {
+	values := metadata.ValueFromIncomingContext(ctx, senderTermHeader)
+	if len(values) == 0 {
+		return 0, nil
+	}
+	term, err := strconv.ParseUint(values[0], 10, 64)
+	if err != nil || term > membership.MaxRaftValue || len(values) > 1 {
+		return 0, fmt.Errorf("header %s is %q, expected one term from 0 to %d", senderTermHeader, values, uint64(membership.MaxRaftValue))
+	}
+	return term, nil
+}
