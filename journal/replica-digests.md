@@ -33,7 +33,8 @@ the whole node would copy all its shards, and fencing would drop a vote whose lo
   could find no position common to all three. The replica then returned altered records in 2 of 10 runs. It now repeats the
   comparison until there is one, and did so in 0 of 10.
 - A replica that a majority had once confirmed at an index ignored every later difference at that index. With both peers
-  altered on an idle shard, it reported nothing. The agreement now ends when half of the voters differ.
+  altered on an idle shard, it reported nothing. Ending the agreement once half of the voters differ was not enough,
+  because the one altered peer could be the one that had agreed. Agreement is now kept for each voter.
 
 Two rules come from reasoning about what a repair could destroy. A position includes the term, because a fenced replica has
 another log at the same index, and may hold the only copy of acknowledged writes. A disputed replica sends no snapshot,

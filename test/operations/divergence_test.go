@@ -182,6 +182,7 @@ func TestDivergedLeaderIsReplaced(t *testing.T) {
 	c := startClusterToAlter(t)
 	altered, intact, absent := c.nodes[0], c.nodes[1], c.nodes[2]
 	require.NoError(t, absent.Stop(newContext(t)))
+	c.putRecords("b", alteredRecordCount) // The absent node has confirmed no replica at this log position.
 	alterRecords(t, altered, alterPayload(`"altered"`))
 	require.NoError(t, altered.Start())
 	c.waitForDisputes(altered, intact)
@@ -189,7 +190,7 @@ func TestDivergedLeaderIsReplaced(t *testing.T) {
 	require.Zero(t, countRemovals(t, altered)+countRemovals(t, intact))
 
 	require.NoError(t, absent.Start())
-	c.requireReplaced(altered, alteredRecordCount)
+	c.requireReplaced(altered, 2*alteredRecordCount)
 }
 
 func (c *testCluster) waitForLeadership(node *localcluster.Node) {
@@ -213,6 +214,13 @@ func TestDivergedReplicasWithoutMajorityAreKept(t *testing.T) {
 		require.NotContains(t, readFile(t, node.LogPath), "differs from the majority")
 		require.Zero(t, countRemovals(t, node))
 	}
+
+	// The operator chooses the replicas of the third node.
+	c.nodes[0].Kill()
+	c.nodes[1].Kill()
+	c.recoverWithout(c.nodes[2], c.nodes[:2]...)
+	c.replaceDisks(c.nodes[:2]...)
+	c.requireHealthy(alteredRecordCount + 20)
 }
 
 // A copy of either replica would outvote the other. The stored digests are equal here, so

@@ -83,8 +83,8 @@ func NewTracker(isDiverged bool) (tracker Tracker) {
 // AddSample appends sample, or replaces the last one if that has the same index.
 func (t *Tracker) AddSample(sample *peerpb.DigestSample) {
 	if last := len(t.samples) - 1; last >= 0 && t.samples[last].Index == sample.Index {
-		if t.majority.relation == equal && t.samples[last].ContentHash != sample.ContentHash {
-			t.majority = finding{}
+		if t.samples[last].ContentHash != sample.ContentHash {
+			maps.DeleteFunc(t.voters, func(_ uint64, found finding) bool { return found.relation == equal })
 		}
 		t.samples[last] = sample
 		return
@@ -105,27 +105,31 @@ func (t *Tracker) ListSamples() []*peerpb.DigestSample { return slices.Clone(t.s
 func (t *Tracker) CompareWithVoters(voters map[uint64]*peerpb.ReplicaDigests) Verdict {
 	t.majority = t.updateFinding(t.majority, slices.Collect(maps.Values(voters)))
 	findings := make(map[uint64]finding, len(voters))
-	differentCount, lastDifferenceIndex := 0, uint64(0)
 	for id, voter := range voters {
-		if voter.GetDiverged() {
-			continue
-		}
-		findings[id] = t.updateFinding(t.voters[id], []*peerpb.ReplicaDigests{voter})
-		if found := findings[id]; found.relation == different {
-			differentCount, lastDifferenceIndex = differentCount+1, max(lastDifferenceIndex, found.index)
+		if !voter.GetDiverged() {
+			findings[id] = t.updateFinding(t.voters[id], []*peerpb.ReplicaDigests{voter})
 		}
 	}
 	t.voters = findings
-	// An earlier agreement is void if those who agreed have changed or left since.
-	hasMajority := t.majority.relation == equal && t.majority.index >= lastDifferenceIndex && 2*differentCount < len(voters)
-	switch {
-	case t.majority.relation == different:
+	if t.majority.relation == different {
 		return Diverged
-	case differentCount > 0 && !hasMajority:
-		return Disputed
-	default:
-		return Consistent
 	}
+	for _, found := range findings {
+		if found.relation == different && 2*t.countEqualVoters(found.index) <= len(voters) {
+			return Disputed
+		}
+	}
+	return Consistent
+}
+
+// countEqualVoters counts the voters that were last found equal at minIndex or later.
+func (t *Tracker) countEqualVoters(minIndex uint64) (count int) {
+	for _, found := range t.voters {
+		if found.relation == equal && found.index >= minIndex {
+			count++
+		}
+	}
+	return count
 }
 
 // IsConclusive reports whether CompareWithVoters could not learn more from later samples of

@@ -74,6 +74,10 @@ func TestAgreementLastsUntilItsVotersChange(t *testing.T) {
 	require.Equal(t, Consistent, compareSamples(&tracker, a, a, b))
 	require.Equal(t, Consistent, compareSamples(&tracker, a, nil, b))
 	require.Equal(t, Disputed, compareSamples(&tracker, a, c, b))
+
+	tracker = Tracker{}
+	require.Equal(t, Consistent, compareSamples(&tracker, a, a, nil))
+	require.Equal(t, Disputed, compareSamples(&tracker, a, b, nil))
 }
 
 func TestComparisonIsConclusiveAtACommonPosition(t *testing.T) {
