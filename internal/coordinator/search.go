@@ -11,7 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/planner"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -25,8 +25,6 @@ const (
 	maxRerankFactor = 8
 	// maxReadsPerEf bounds the further reading among candidates that their codes do not resolve.
 	maxReadsPerEf = 32
-	// minShareEf is the narrowest beam that dividing a search among nodes leads to.
-	minShareEf = 16
 )
 
 // searchRanking ranks records by distance. It is immutable during a search.
@@ -36,25 +34,12 @@ type searchRanking struct {
 	rerankCount int
 }
 
-// computeEf returns the beam width for one node, or 0 for the index's default.
-// The width that a graph needs falls more slowly than its share of the result.
-func (r *searchRanking) computeEf(plan scan) int {
-	ef := r.Ef
-	if ef == 0 {
-		if plan.share > 0.5 || plan.limit > r.rerankCount {
-			return 0
-		}
-		ef = r.rerankCount * 5 / 2
-	}
-	return max(plan.limit, min(ef, minShareEf), int(math.Round(float64(ef)*math.Pow(plan.share, 0.4))))
-}
-
 func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataClient, ranges []record.Range, plan scan) (scanReply, []*peerpb.Refusal, error) {
 	// Only an exact scan can resume, so a graph search that has run out of
 	// candidates goes on as one.
 	message := &peerpb.SearchRequest{
 		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
-		Limit: uint32(plan.limit), Ef: uint32(r.computeEf(plan)), Exact: r.Exact || plan.continued,
+		Limit: uint32(plan.limit), Exact: r.Exact || plan.continued,
 	}
 	if r.Ef > 0 {
 		message.ClientEf = uint32(max(r.Ef, r.K))
@@ -101,7 +86,7 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 	// The candidates with the lowest errors come last, so a large error needs a margin.
 	isUnresolved := last.distance > 0 && lowError < -distanceTolerance*float64(last.distance) && excess > 2*lowError
 	if isUnresolved || r.isStillImproving(progress) {
-		return progress.readCount >= maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, hnsw.DefaultEf)
+		return progress.readCount >= maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf)
 	}
 	return excess <= min(lowError, distanceTolerance*math.Abs(float64(frontier.distance))) ||
 		progress.readCount >= maxReadCount
@@ -162,7 +147,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	} else {
 		// A client that limits the effort accepts a second round of reads if a candidate is
 		// stale. With like_id, the nearest candidate is always rejected.
-		collector.readsOnlyNearTies = ranking.Ef > 0 && ranking.Ef < hnsw.DefaultEf && ranking.LikeID == ""
+		collector.readsOnlyNearTies = ranking.Ef > 0 && ranking.Ef < planner.DefaultEf && ranking.LikeID == ""
 	}
 	response := &lagboundv1.SearchResponse{}
 	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(assignments []routing.Assignment) error {

@@ -79,11 +79,11 @@ func (x *Index) apply(changes []Change, mayReclaim bool) error {
 		return err
 	}
 	x.classifyChanges()
-	var err error
+	err := x.makeRoomForRows(x.table.GetRowCount() + b.countAddedRows())
 	for rest := b.inserts; err == nil && len(rest) > 0; {
 		rest, err = x.insertEmbeddings(rest, mayReclaim)
 	}
-	err = errors.Join(err, x.writeOtherRows())
+	err = errors.Join(err, x.writeOtherRows(), x.updateCells())
 	x.deleteVacatedSlots()
 	return err
 }
@@ -158,6 +158,17 @@ func (x *Index) classifyChanges() {
 			b.writes = append(b.writes, net)
 		}
 	}
+}
+
+// countAddedRows returns the creates minus the deletes of a classified batch.
+func (b *batch) countAddedRows() int {
+	count := -len(b.deletes)
+	for i, net := range b.all {
+		if b.rows[i] == noRow && !b.changes[net.last].Deleted {
+			count++
+		}
+	}
+	return count
 }
 
 // keepsSlot reports whether the row's slot has the code of its new embedding,

@@ -126,10 +126,8 @@ func (c *catalog) measureRecall(t testing.TB, x *Index, class searchCase, queryC
 		request := c.generateSearch(class)
 		found, err := x.Search(t.Context(), request)
 		require.NoError(t, err)
-		// No traversal is this wide, so the planner scans.
-		request.Ef, request.Limit = c.rowCount, 10
-		expected, err := x.Search(t.Context(), request)
-		require.NoError(t, err)
+		request.Limit = 10
+		expected := scanAllMatches(t, x, request)
 		for _, candidate := range expected {
 			if expectedCount++; slices.Contains(found, candidate) {
 				foundCount++

@@ -21,13 +21,15 @@ const (
 type Stats struct {
 	RowCount int
 	// RecordCapacity is the number of rows, each with a distinct embedding, that
-	// fit in the budget with 7% more slots, the present keywords and a reserve
+	// fit in the budget with their cells, 7% more slots, the present keywords and a reserve
 	// for new ones.
 	RecordCapacity int
 	TombstoneCount int
 	// SpareSlotCount is the number of graph inserts possible before a sweep must finish.
 	SpareSlotCount  int
 	SweepInProgress bool
+	// LacksCells says that the cells are being filled or have no memory, so that filtered searches may scan.
+	LacksCells bool
 	// KeywordBytesAvailable is the room for new keywords beside the present rows.
 	// GetKeywordCost gives a keyword's share.
 	KeywordBytesAvailable int64
@@ -49,12 +51,16 @@ func (x *Index) GetStats() Stats {
 			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph),
 			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
 		}
+		stats.LacksCells = !x.cells.isComplete && graph.LiveCount >= minCellEmbeddings
 		stats.SpareSlotCount = x.countSpareSlots(graph, stats.RecordCapacity)
 		chargedBytes, freeBytes := x.table.GetKeywordBytes()
 		stats.FreeKeywordBytes = freeBytes
 		if rowLimit := x.table.GetRowLimit(); stats.RecordCapacity < rowLimit {
 			// Keywords have taken the reserve. For allocated rows, deleted keywords count toward it.
 			stats.RecordCapacity = max(stats.RecordCapacity, min(rowLimit, x.countFittingRecords(graph, max(0, stats.KeywordReserveBytes-freeBytes))))
+		}
+		if x.cells.partition != nil {
+			chargedBytes += x.estimateCellBytes(stats.RowCount)
 		}
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.config.Budget.Limit()-chargedBytes-x.estimateBytes(stats.RowCount, graph))
 		return nil
@@ -95,7 +101,11 @@ func (x *Index) getKeywordReserveBytes() int64 {
 func (x *Index) countFittingRecords(graph hnsw.Stats, reserveBytes int64) int {
 	keywordBytes, _ := x.table.GetKeywordBytes()
 	available := x.config.Budget.Limit() - keywordBytes - reserveBytes
-	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool { return x.estimateBytes(count+1, graph) > available })
+	maxCount := x.getMaxSlots() * 100 / (100 + tombstonePercent)
+	count := sort.Search(maxCount, func(count int) bool { return x.estimateBytes(count+1, graph) > available })
+	// The cells get their share even if rows and slots that are no longer used have taken it.
+	size := x.estimateBytes(count, graph) + x.estimateCellBytes(count)
+	return int(float64(count) * min(1, float64(max(0, available))/float64(size)))
 }
 
 func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
@@ -117,7 +127,7 @@ func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
 func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
 	rowLimit, slotCount := max(recordCount, x.table.GetRowLimit()), max(addTombstoneSlack(recordCount), graph.SlotCount)
 	graphConfig := x.getGraphConfig()
-	return x.table.EstimateBytes(recordCount) + x.edits.rows.ChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
+	return x.table.EstimateBytes(recordCount) + 2*x.edits.rows.ChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
 		x.links.estimateBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
 }
 

@@ -77,7 +77,7 @@ type searchShape struct {
 	resultCount, limit, ef int
 }
 
-var searchShapes = []searchShape{{"k=10", 10, 14, 0}, {"k=100", 100, 125, 0}, {"one-of-20-nodes", 2, 5, 16}}
+var searchShapes = []searchShape{{"k=10", 10, 14, 0}, {"k=100", 100, 125, 0}, {"one-of-20-nodes", 2, 5, 0}}
 
 func (s searchShape) buildRequest(checked *checkedSearch) SearchRequest {
 	request := checked.SearchRequest

@@ -63,6 +63,14 @@ func reclaimAll(x *Index) {
 	}
 }
 
+func fillCells(t testing.TB, x *Index) {
+	for hasWorked := true; hasWorked; {
+		var err error
+		hasWorked, err = x.FillCells()
+		require.NoError(t, err)
+	}
+}
+
 func requireValidStructure(t testing.TB, x *Index) {
 	duplicateCount, unreachableCount, corruptCount := x.CheckStructure(nil)
 	require.Equal(t, [3]int{}, [3]int{duplicateCount, unreachableCount, corruptCount})

@@ -1,7 +1,7 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
-// vector graph, and the planners that answer searches, queries and counts.
+// vector graph and cells. It answers searches, queries and counts.
 //
-// Apply, ApplyAndReclaim, FillFields, VisitHints, Reclaim, ReclaimUntil, SetFields,
+// Apply, ApplyAndReclaim, FillFields, FillCells, VisitHints, Reclaim, ReclaimUntil, SetFields,
 // SetWorkerCount, CheckStructure and the checkpoint methods are writer methods: one goroutine
 // calls them at a time. All other methods may run on any goroutine, concurrently with the writer.
 //
@@ -50,11 +50,12 @@ type Index struct {
 	config Config
 	graph  *hnsw.Graph
 
-	// mutex guards the next four fields. The writer reads them without it.
+	// mutex guards the next five fields. The writer reads them without it.
 	mutex sync.RWMutex
 	table *fieldindex.Table
 	links slotLinks
 	edits editLog
+	cells cellIndex
 	// isInconsistent is true during a change, and stays true if the change panics.
 	isInconsistent bool
 
@@ -98,7 +99,9 @@ func newWithoutGraph(config Config) (*Index, error) {
 	if x.table, err = fieldindex.NewTable(config.Budget, x.getMaxRows()); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(x.links.initialize(config.Budget, x.getMaxRows(), x.getMaxSlots()), x.edits.initialize(config.Budget)); err != nil {
+	err = errors.Join(x.links.initialize(config.Budget, x.getMaxRows(), x.getMaxSlots()),
+		x.edits.initialize(config.Budget), x.cells.moves.initialize(config.Budget))
+	if err != nil {
 		x.Close()
 		return nil, err
 	}
@@ -126,6 +129,8 @@ func (x *Index) Close() {
 	x.table.Close()
 	x.links.close()
 	x.edits.rows.Close()
+	x.cells.partition.Close()
+	x.cells.moves.rows.Close()
 }
 
 // runExclusive runs change while no reader is in a slice.
@@ -175,6 +180,9 @@ func (x *Index) SetWorkerCount(count int) error {
 	return x.runExclusive(func() error {
 		x.config.Workers = count
 		x.graph.SetWorkerCount(count)
+		if x.cells.partition != nil {
+			x.cells.partition.SetWorkerCount(count)
+		}
 		return nil
 	})
 }
@@ -195,6 +203,9 @@ func (x *Index) SetFields(fields []record.Field) error {
 			}
 		}
 		x.fieldEpochs = epochs
+		if x.cells.partition != nil && x.cells.partition.SetColumns(x.listCellColumns()) != nil {
+			x.closeCells()
+		}
 		return nil
 	})
 }

@@ -25,7 +25,7 @@ func (s *search) scanInParallel() error {
 		return s.scanRows(s.offerRows)
 	}
 	x, helperBytes := s.index, int64(s.request.estimateScanBytes())
-	helperCount := x.acquireScanHelpers(s.matchCount*len(s.request.Embedding)/scanBytesPerGoroutine-1, helperBytes)
+	helperCount := x.acquireScanHelpers(s.plan.MatchCount*len(s.request.Embedding)/scanBytesPerGoroutine-1, helperBytes)
 	if helperCount == 0 {
 		return s.scanRows(s.offerRows)
 	}

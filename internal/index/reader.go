@@ -108,12 +108,16 @@ func (r *reader) runSlice(step func()) error {
 // consumeEdits passes on the matching rows that were edited since the last call.
 // It reports false if the edit log no longer has them all.
 func (r *reader) consumeEdits(consume rowConsumer) bool {
+	return r.consumeLog(&r.index.edits, &r.editPosition, consume)
+}
+
+func (r *reader) consumeLog(log *editLog, position *uint64, consume rowConsumer) bool {
 	x := r.index
-	rows, ok := x.edits.appendSince((*r.rows)[:0], r.editPosition)
+	rows, ok := log.appendSince((*r.rows)[:0], *position)
 	if !ok {
 		return false
 	}
-	*r.rows, r.editPosition = rows, x.edits.position
+	*r.rows, *position = rows, log.position
 	rows = r.matcher.Filter(slices.DeleteFunc(rows, func(row uint32) bool { return !x.table.IsLive(row) }))
 	if len(rows) > 0 {
 		consume(rows)

@@ -61,6 +61,12 @@ func (x *Index) prefetchWrites(slice []netChange) {
 		}
 	}
 	x.links.prefetchRows(movedRows)
+	if x.cells.partition != nil {
+		for i, net := range slice {
+			rowBuffer[i] = net.row
+		}
+		x.cells.partition.PrefetchRows(rowBuffer[:len(slice)])
+	}
 	x.table.PrefetchWrites(writes[:len(slice)])
 }
 
@@ -69,6 +75,7 @@ func (x *Index) writeRow(net netChange) error {
 	change := &x.batch.changes[net.last]
 	if change.Deleted {
 		x.moveRow(net.row, noSlot)
+		x.updateRowInCells(net.row, false)
 		x.table.Delete(net.row)
 		return nil
 	}
@@ -84,8 +91,9 @@ func (x *Index) writeRow(net netChange) error {
 	if err != nil {
 		return err
 	}
-	if net.lastEmbedding >= 0 && x.moveRow(net.row, net.slot) || isEdited {
+	if hasNewSlot := net.lastEmbedding >= 0 && x.moveRow(net.row, net.slot); hasNewSlot || isEdited {
 		x.edits.add(net.row)
+		x.updateRowInCells(net.row, hasNewSlot)
 	}
 	return nil
 }
@@ -96,7 +104,7 @@ func (x *Index) createRow(change *Change, slot uint32) error {
 	}
 	row, err := x.table.Insert(change.Key, change.Version, change.Fields)
 	if err == nil {
-		x.moveRow(row, slot)
+		x.updateRowInCells(row, x.moveRow(row, slot))
 	}
 	return err
 }

@@ -17,11 +17,8 @@ const (
 const (
 	// readerBytes covers the rows, slots and distances of one slice.
 	readerBytes = 128 << 10
-	// traversalBytes covers an ordinary graph traversal. The graph allows only one
-	// larger traversal at a time, which maxVisitCount bounds.
+	// traversalBytes covers a graph traversal of planner.MaxBeamWidth.
 	traversalBytes = 400 << 10
-	// beamItemBytes covers one item of a beam and its copy as an hnsw.Neighbor.
-	beamItemBytes = 24
 	// valueListBytes covers the bitmap of a condition that lists several values, and
 	// listedValueBytes one value with its code, its interval and its segments of walks.
 	valueListBytes   = 64 << 10
@@ -44,14 +41,15 @@ func (s *Scope) estimateScratchBytes() int {
 
 // estimateScanBytes returns the scratch memory of each goroutine that scans for r.
 func (r *SearchRequest) estimateScanBytes() int {
-	return r.Scope.estimateScratchBytes() + r.Limit*candidateBytes
+	return r.estimateScratchBytes() + r.Limit*candidateBytes
 }
 
-func (r *SearchRequest) estimateScratchBytes() int {
+func (x *Index) estimateSearchBytes(r *SearchRequest) int {
 	if r.Exact {
 		return r.estimateScanBytes()
 	}
-	return r.estimateScanBytes() + traversalBytes + max(r.Ef, r.Limit)*beamItemBytes
+	config := x.getCellConfig()
+	return r.estimateScanBytes() + traversalBytes + config.EstimateCursorBytes(x.getMaxSlots())
 }
 
 func (r *QueryRequest) estimateScratchBytes() int {

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/planner"
 )
 
 // scanBytesPerSlice bounds the codes that one slice of a scan reads.
@@ -18,10 +20,8 @@ const scanBytesPerSlice = 256 << 10
 type SearchRequest struct {
 	Scope
 	Embedding []float32
-	// Ef is the beam width of a graph traversal. 0 selects a default.
+	// Ef scales the effort of an approximate search. 0 selects planner.DefaultEf.
 	Limit, Ef int
-	// ClientEf is the ef that the client chose for all nodes together, or 0.
-	ClientEf int
 	// Exact considers every match, and makes each Distance a lower bound.
 	Exact bool
 	// After, which requires Exact, is the last candidate of the previous page.
@@ -58,15 +58,11 @@ type search struct {
 	request *SearchRequest
 	results topN[Candidate]
 
-	// matchCount is an estimate.
-	matchCount int
 	collection collectionPlan
-	traversal  traversalPlan
+	plan       planner.Search
 
 	slots     []uint32
 	distances []float32
-	// rejectedSlots are those that the filter kept out of the traversal's beam.
-	rejectedSlots []uint32
 }
 
 // Search returns candidates in order of distance, then key. It returns fewer
@@ -75,7 +71,7 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	if err := request.validate(x.config.Schema.Dimensions); err != nil {
 		return nil, err
 	}
-	r, err := x.openReader(ctx, request.estimateScratchBytes())
+	r, err := x.openReader(ctx, x.estimateSearchBytes(&request))
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +79,8 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	defer s.close()
 	err = s.makePlans()
 	complete := false
-	if err == nil && s.traversal.ef > 0 {
-		complete, err = s.traverseGraph()
+	if step := s.plan.PlanFirstStep(); err == nil && !request.Exact && step.Method != planner.Collect {
+		complete, err = s.searchApproximately(step)
 	}
 	if err == nil && !complete && s.collection.walk == nil {
 		err = s.scanInParallel()
@@ -107,10 +103,12 @@ func newSearch(source *reader, request *SearchRequest) *search {
 func (s *search) makePlans() error {
 	s.maxMatchesPerSlice = min(s.maxMatchesPerSlice, scanBytesPerSlice/len(s.request.Embedding))
 	return s.begin(s.request.Scope, func() error {
-		s.matchCount = s.matcher.Estimate()
+		matchCount := s.matcher.Estimate()
 		s.collection = s.planCollection()
-		if !s.request.Exact {
-			s.traversal = s.planTraversal(s.matchCount)
+		s.plan = planner.Search{
+			Dimensions: len(s.request.Embedding), RowCount: s.index.table.GetRowCount(),
+			MatchCount: matchCount, ListingNanoseconds: s.collection.cost * walkRowNanoseconds,
+			Limit: s.request.Limit, Ef: s.request.Ef, HasCells: s.index.cells.isComplete,
 		}
 		return nil
 	})
@@ -136,6 +134,15 @@ func (r *SearchRequest) validate(dimensions int) error {
 
 // offerRows measures the rows that have an embedding.
 func (s *search) offerRows(rows []uint32) {
+	if len(rows) > 0 {
+		searcher := s.index.graph.AcquireSearcher(s.request.Embedding)
+		defer searcher.Release()
+		s.measureRows(searcher, rows)
+	}
+}
+
+// measureRows is offerRows with a searcher for the request. It returns the distances.
+func (s *search) measureRows(searcher *hnsw.Searcher, rows []uint32) []float32 {
 	x, count := s.index, 0
 	s.slots = slices.Grow(s.slots[:0], len(rows))[:len(rows)]
 	slots := s.slots
@@ -146,12 +153,7 @@ func (s *search) offerRows(rows []uint32) {
 			count++
 		}
 	}
-	if count == 0 {
-		return
-	}
 	s.distances = slices.Grow(s.distances[:0], count)[:count]
-	searcher := x.graph.AcquireSearcher(s.request.Embedding)
-	defer searcher.Release()
 	if s.request.Exact {
 		searcher.ComputeLowerBounds(s.slots[:count], s.distances)
 	} else {
@@ -164,6 +166,7 @@ func (s *search) offerRows(rows []uint32) {
 			maxDistance = s.getMaxDistance()
 		}
 	}
+	return s.distances
 }
 
 func (s *search) getMaxDistance() float32 {

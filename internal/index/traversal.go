@@ -1,75 +1,103 @@
 package index
 
 import (
+	"math"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/planner"
 )
 
 const (
 	// maxSharedRows bounds the rows that one slice reads from the lists of shared slots.
 	maxSharedRows = 16 << 10
+	// A traversal that passes more than about maxDeletedRegion tombstones is unreliable.
+	maxDeletedRegion = 2048
 	// sharedRowsPerBatch is the number of a slot's rows that are filtered at a time.
 	sharedRowsPerBatch = 16
 )
 
-// traverseGraph offers the rows of the nearest slots. It reports false if the
-// traversal runs long, finds too few rows or is unreliable.
-func (s *search) traverseGraph() (complete bool, err error) {
+// searchApproximately follows the planner from step on. It reports false if every match must be measured instead.
+func (s *search) searchApproximately(step planner.Step) (complete bool, err error) {
 	searcher := s.index.graph.AcquireSearcher(s.request.Embedding)
 	defer searcher.Release()
-	if s.request.ClientEf > 0 {
-		searcher.LimitEffort(s.request.ClientEf)
+	var neighbors []hnsw.Neighbor
+	for err == nil && step.Method == planner.Traverse {
+		width := step.BeamWidth
+		neighbors, complete = searcher.Search(slices.Grow(neighbors[:0], width), width, maxDeletedRegion+4*width)
+		if complete {
+			err = s.runSlice(func() { step = s.examineBeam(searcher, neighbors, width) })
+		} else {
+			step = s.plan.PlanWithoutGraph()
+		}
 	}
-	acceptedCount := 0
-	acceptSlots := func(slots []uint32) (accepted []uint32) {
-		if err == nil {
-			err = s.runSlice(func() { accepted = s.filterSlots(slots) })
-		}
-		if acceptedCount += len(accepted); err != nil || s.isScanCheaper(searcher.GetBeamWidth(), acceptedCount) {
-			searcher.Stop()
-		}
-		return accepted
+	if err == nil && step.Method == planner.ScanCells {
+		return s.searchCells(searcher, neighbors)
 	}
-	neighbors := make([]hnsw.Neighbor, 0, s.traversal.ef)
-	for {
-		// Without a filter, only slots that are gaining or losing their rows can
-		// make the result short, so the first attempt tests none.
-		var accept func([]uint32) []uint32
-		if s.traversal.isFiltered {
-			accept = acceptSlots
-		}
-		s.rejectedSlots, acceptedCount = s.rejectedSlots[:0], 0
-		neighbors, complete = searcher.Search(neighbors[:0], s.traversal.ef, accept, s.traversal.maxVisits)
-		if err != nil || !complete {
-			return false, err
-		}
-		if !s.traversal.isWide && s.isNeighborhoodExcluded(searcher, neighbors) {
-			if !s.planWideTraversal(searcher, neighbors, acceptedCount) {
-				return false, nil
+	return step.Method == planner.Done, err
+}
+
+// examineBeam returns the next step, and offers the results if there is none.
+func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor, width int) planner.Step {
+	slots := make([]uint32, len(neighbors))
+	for i, neighbor := range neighbors {
+		slots[i] = neighbor.Slot
+	}
+	slots = s.filterSlots(slots)
+	beam, matches := planner.Beam{Width: width, Length: len(neighbors), MatchCount: len(slots)}, make([]hnsw.Neighbor, 0, len(slots))
+	for i, neighbor := range neighbors {
+		if len(matches) < len(slots) && slots[len(matches)] == neighbor.Slot {
+			matches = append(matches, neighbor)
+			if len(matches) == s.request.Limit {
+				beam.ResultEnd = i + 1
 			}
-			continue
 		}
-		if searcher.Widen() {
-			s.traversal.maxVisits = max(s.traversal.maxVisits, s.traversal.maxWideVisits)
-			continue
-		}
-		err = s.runSlice(func() { complete = s.offerNeighbors(neighbors) })
-		if err != nil || complete || s.traversal.isFiltered {
-			return complete, err
-		}
-		s.traversal.isFiltered = true
 	}
+	if len(neighbors) > 0 {
+		s.measureBeam(&beam, searcher, neighbors)
+	}
+	step := s.plan.PlanAfterTraversal(beam)
+	if step.Method == planner.Done && !s.offerNeighbors(matches) {
+		return s.plan.PlanWithoutGraph()
+	}
+	return step
+}
+
+// measureBeam sets the distances of beam. They stay 0 if the order of neighbors is not that of a Euclidean
+// distance, as for a dot product with embeddings of unequal lengths.
+func (s *search) measureBeam(beam *planner.Beam, searcher *hnsw.Searcher, neighbors []hnsw.Neighbor) {
+	metric, first, last := s.index.config.Schema.Metric, neighbors[0], neighbors[len(neighbors)-1]
+	var maxProduct float64
+	if metric == vector.Dot {
+		maxProduct = s.multiplyLengths(first.Slot)
+		if 16*math.Abs(maxProduct-s.multiplyLengths(last.Slot)) > float64(last.Distance-first.Distance) {
+			return
+		}
+	}
+	convert := func(distance float32) float64 {
+		if metric == vector.L2 {
+			return float64(distance)
+		}
+		return math.Sqrt(max(0, maxProduct+float64(distance)))
+	}
+	beam.EighthDistance, beam.LastDistance = convert(neighbors[len(neighbors)/8].Distance), convert(last.Distance)
+	beam.FarDistance = convert(searcher.SampleFarDistance())
+}
+
+// multiplyLengths returns the largest dot product that the query could have with an embedding as long as that of slot.
+func (s *search) multiplyLengths(slot uint32) float64 {
+	values, origin := make([]float32, len(s.request.Embedding)), make([]float32, len(s.request.Embedding))
+	s.index.graph.GetCodes().DecodeSlot(slot, values)
+	return float64(vector.ComputeDistance(vector.L2, values, origin)) *
+		float64(vector.ComputeDistance(vector.L2, s.request.Embedding, origin))
 }
 
 // filterSlots compacts slots to those that have a matching row. When the lists
 // are too long to tell, it keeps a slot.
 func (s *search) filterSlots(slots []uint32) []uint32 {
 	links := &s.index.links
-	rows := (*s.rows)[:0]
-	for _, slot := range slots {
-		if row := links.getFirstRow(slot); row != noRow {
-			rows = append(rows, row)
-		}
-	}
+	rows := links.replaceByFirstRows(append((*s.rows)[:0], slots...))
 	s.slots = s.slots[:0]
 	for _, row := range rows {
 		s.slots = append(s.slots, links.getNextRow(row))
@@ -92,10 +120,9 @@ func (s *search) filterSlots(slots []uint32) []uint32 {
 			})
 			isAccepted = isAccepted || !isExhaustive
 		}
-		if nextRows = nextRows[1:]; isAccepted {
+		nextRows = nextRows[1:]
+		if isAccepted {
 			accepted = append(accepted, slot)
-		} else {
-			s.rejectedSlots = append(s.rejectedSlots, slot)
 		}
 	}
 	return accepted
@@ -128,7 +155,7 @@ func (s *search) visitSharedRows(row uint32, remainingRows *int, visit func(row 
 // found for one that it had passed. It reports whether the results are complete.
 func (s *search) offerNeighbors(neighbors []hnsw.Neighbor) bool {
 	limit, matchCount, remainingRows := s.request.Limit, 0, maxSharedRows+s.request.Limit
-	s.prefetchNeighbors(neighbors[:min(limit, len(neighbors))])
+	s.index.table.PrefetchKeys(s.listFirstRows(neighbors[:min(limit, len(neighbors))]))
 	for i, neighbor := range neighbors {
 		if matchCount >= limit && neighbor.Distance > neighbors[i-1].Distance {
 			break
@@ -147,15 +174,11 @@ func (s *search) offerNeighbors(neighbors []hnsw.Neighbor) bool {
 	return matchCount >= limit && s.consumeEdits(s.offerRows)
 }
 
-// prefetchNeighbors overlaps the cache misses of offerNeighbors, of which each slot has three.
-func (s *search) prefetchNeighbors(neighbors []hnsw.Neighbor) {
-	links, rows := &s.index.links, (*s.rows)[:0]
+// listFirstRows returns a row of each of neighbors that has one, in the reader's buffer.
+func (s *search) listFirstRows(neighbors []hnsw.Neighbor) []uint32 {
+	*s.rows = (*s.rows)[:0]
 	for _, neighbor := range neighbors {
-		if row := links.getFirstRow(neighbor.Slot); row != noRow {
-			rows = append(rows, row)
-		}
+		*s.rows = append(*s.rows, neighbor.Slot)
 	}
-	*s.rows = rows
-	s.index.table.PrefetchKeys(rows)
-	links.nextRows.Prefetch(rows)
+	return s.index.links.replaceByFirstRows(*s.rows)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // linksPerCheckSlice keeps CheckStructure between yields for some milliseconds.
-const linksPerCheckSlice = 32 << 10
+const linksPerCheckSlice = 2 << 10
 
 // Comparison is the relation of a row to a base record.
 type Comparison uint8
@@ -53,7 +53,7 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 	}
 	duplicateCount, corruptCount = x.table.CheckStructure(yield)
 	for i := range max(x.table.GetRowLimit(), x.graph.GetStats().SlotCount) {
-		if i < x.table.GetRowLimit() && !x.isRowLinkValid(uint32(i)) {
+		if i < x.table.GetRowLimit() && (!x.isRowLinkValid(uint32(i)) || !x.isRowCellValid(uint32(i))) {
 			corruptCount++
 		}
 		if !x.isSlotLinkValid(uint32(i)) {

@@ -58,9 +58,8 @@ func (f *workloadFixture) measureSearches(b *testing.B, template SearchRequest, 
 		request := drawRequest()
 		found, err := f.index.Search(b.Context(), request)
 		require.NoError(b, err)
-		request.Ef, request.Limit = *workloadRowCount, resultCount
-		expected, err := f.index.Search(b.Context(), request)
-		require.NoError(b, err)
+		request.Limit = resultCount
+		expected := scanAllMatches(b, f.index, request)
 		for i, candidate := range expected {
 			// Rows with equal embeddings are interchangeable.
 			isTie := i < len(found) && found[i].Distance == candidate.Distance
@@ -79,13 +78,13 @@ func BenchmarkWorkload(b *testing.B) {
 	}
 	b.Run("mix", func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: rerankCount}, 10, drawMix) })
 	// One of many nodes supplies about one of the 10 results.
-	b.Run("mix-one-of-many-nodes", func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: 5, Ef: 16}, 2, drawMix) })
+	b.Run("mix-one-of-many-nodes", func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: 5}, 2, drawMix) })
 	for _, class := range f.generator.ListFilterClasses() {
 		drawClass := func(*rand.Rand) workload.Filter { return class.Filter }
 		b.Run("class-"+class.Name, func(b *testing.B) {
 			f.measureSearches(b, SearchRequest{Limit: rerankCount}, 10, drawClass)
 		})
-		b.Run("one-of-many-nodes-"+class.Name, func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: 5, Ef: 16}, 2, drawClass) })
+		b.Run("one-of-many-nodes-"+class.Name, func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: 5}, 2, drawClass) })
 	}
 	b.Run("query", func(b *testing.B) {
 		random, byPrice := rand.New(rand.NewPCG(1, 2)), record.Order{HasField: true, Field: priceField}

@@ -56,6 +56,7 @@ func newWorkloadFixture(b *testing.B) *workloadFixture {
 	if _, err := os.Stat(f.checkpointPath); err == nil {
 		f.index = f.loadIndex(b)
 		b.Cleanup(f.index.Close)
+		fillCells(b, f.index)
 		return f
 	}
 	f.buildIndex(b)

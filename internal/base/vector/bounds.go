@@ -26,9 +26,6 @@ func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 	return t.encodePlain(&query.Code, embedding)
 }
 
-// IsSparse reports whether under an eighth of the query's components are nonzero.
-func (q *Query) IsSparse() bool { return !hasNonzeroValues(q.embedding, len(q.embedding)/8) }
-
 func (t *CodeTable) computeErrorTerms(query *Query) {
 	embedding := query.embedding
 	query.hasErrorTerms = true

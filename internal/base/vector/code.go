@@ -87,18 +87,10 @@ func (t *CodeTable) encodePlain(code *Code, embedding []float32) error {
 	if len(embedding) != t.dimensions {
 		return fmt.Errorf("embedding has %d dimensions, expected %d", len(embedding), t.dimensions)
 	}
-	largestBits := findLargestBits(embedding)
-	largest := math.Float32frombits(largestBits)
-	if largestBits > math.Float32bits(math.MaxFloat32) {
+	largest := Quantize(embedding, t.prepareComponents(code))
+	if !(largest <= math.MaxFloat32) {
 		return fmt.Errorf("embedding contains %v, expected finite values", largest)
 	}
-	var multiplier float64
-	if largest > 0 {
-		multiplier = maxComponent / float64(largest)
-	}
-	components := t.prepareComponents(code)
-	done := quantizeSIMD(embedding, multiplier, components)
-	quantize(embedding[done:], multiplier, components[done:])
 	t.setFactors(code, largest)
 	return nil
 }

@@ -60,14 +60,6 @@ func (t *CodeTable) getStep(code *Code) float32 {
 	return min(code.scale, (1-roundingMargin)*math.MaxFloat32) / maxComponent
 }
 
-// ComputeCosineDistance returns the approximate cosine distance from query to slot, whatever the metric.
-func (t *CodeTable) ComputeCosineDistance(query *Query, slot uint32) float32 {
-	buffers := t.acquireBuffers()
-	defer t.buffers.Put(buffers)
-	t.DecodeSlot(slot, buffers.target)
-	return ComputeDistance(Cosine, query.embedding, buffers.target)
-}
-
 // measureExtendedSlots replaces the result of each of slots that has an extended
 // code with the value of measure for its decoded code.
 func (t *CodeTable) measureExtendedSlots(slots []uint32, results []float32, measure func(uint32, []float32) float32) {

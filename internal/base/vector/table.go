@@ -227,17 +227,6 @@ func (t *CodeTable) computePlainLinkDistances(source uint32, slots []uint32, dis
 	}
 }
 
-// CountOrthogonal returns how many of slots have a code whose product with that of
-// query is zero. It overwrites an element of scratch for each slot.
-func (t *CodeTable) CountOrthogonal(query *Query, slots []uint32, scratch []float32) (count int) {
-	for _, product := range t.computeProducts(&query.Code, slots, scratch) {
-		if product == 0 {
-			count++
-		}
-	}
-	return count
-}
-
 // computeProducts returns the integer dot products of code and slots. They
 // alias buffer, so that callers convert them in place.
 func (t *CodeTable) computeProducts(code *Code, slots []uint32, buffer []float32) []int32 {

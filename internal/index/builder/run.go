@@ -206,6 +206,12 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 		if hasRecovered, err = r.advanceRecovery(); err != nil {
 			return false, err
 		}
+		if !hasRecovered {
+			hasRecovered, err = r.index.FillCells()
+			if err != nil {
+				return false, err
+			}
+		}
 		r.background.charge(time.Since(recoveryStart))
 	}
 	if weight > 0 || hasSwept || hasRecovered {

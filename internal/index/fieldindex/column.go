@@ -23,6 +23,9 @@ type column struct {
 	minimumRows bitset
 	// usesMinimumRows is false if minimumRows has always been empty, which saves reading it.
 	usesMinimumRows bool
+	// tagOrigin is the code from which the tags of an Int64 column are measured.
+	tagOrigin    uint64
+	hasTagOrigin bool
 	// A Keyword column holds dictionary IDs.
 	keywordIDs *memory.Array[uint32]
 	dictionary *dictionary

@@ -2,6 +2,7 @@ package hnsw
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/planner"
 )
 
 // rerankCount is the number of records that the coordinator reads for resultCount results.
@@ -156,18 +158,33 @@ func (f *fixture) findNearest(query []float32, count int) []uint32 {
 }
 
 func searchGraph(g *Graph, query []float32, ef int) []Neighbor {
-	return appendNeighbors(nil, g, query, ef, DefaultEf)
+	return appendNeighbors(nil, g, query, ef, planner.DefaultEf)
 }
 
-// appendNeighbors searches as the index does.
+// appendNeighbors widens its beam as the planner does for an index without cells.
 func appendNeighbors(results []Neighbor, g *Graph, query []float32, ef, clientEf int) []Neighbor {
 	searcher := g.AcquireSearcher(query)
 	defer searcher.Release()
-	searcher.LimitEffort(clientEf)
-	for {
-		if neighbors, _ := searcher.Search(results, ef, nil, 0); !searcher.Widen() {
-			return neighbors
+	plan := planner.Search{Limit: min(ef, resultCount), Ef: clientEf, MatchCount: math.MaxInt32}
+	getEuclidean := func(neighbor Neighbor) float64 {
+		if g.config.Metric == vector.Cosine {
+			return math.Sqrt(float64(neighbor.Distance))
 		}
+		return float64(neighbor.Distance)
+	}
+	for width := ef; ; {
+		neighbors, _ := searcher.Search(nil, width, 0)
+		length, step := len(neighbors), planner.Step{}
+		if length > 0 && width < planner.MaxBeamWidth && g.config.Metric != vector.Dot {
+			step = plan.PlanAfterTraversal(planner.Beam{
+				Width: width, Length: length, MatchCount: length, ResultEnd: plan.Limit,
+				EighthDistance: getEuclidean(neighbors[length/8]), LastDistance: getEuclidean(neighbors[length-1]),
+			})
+		}
+		if step.Method == planner.Done {
+			return append(results, neighbors[:min(ef, length)]...)
+		}
+		width = cmp.Or(step.BeamWidth, planner.MaxBeamWidth)
 	}
 }
 
@@ -184,7 +201,7 @@ func (f *fixture) computeLimits(queries [][]float32) []float32 {
 // selectReranked returns the neighbors whose exact distances a coordinator computes first.
 func (f *fixture) selectReranked(neighbors []Neighbor) []Neighbor {
 	count := min(rerankCount, len(neighbors))
-	for f.clientEf > 0 && f.clientEf < DefaultEf && count > resultCount && !vector.IsNearTie(neighbors[resultCount-1].Distance, neighbors[count-1].Distance) {
+	for f.clientEf > 0 && f.clientEf < planner.DefaultEf && count > resultCount && !vector.IsNearTie(neighbors[resultCount-1].Distance, neighbors[count-1].Distance) {
 		count--
 	}
 	return neighbors[:count]
@@ -194,7 +211,7 @@ func (f *fixture) selectReranked(neighbors []Neighbor) []Neighbor {
 func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) float64 {
 	hitCount := 0
 	for i, query := range queries {
-		neighbors := appendNeighbors(nil, f.Graph, query, ef, cmp.Or(f.clientEf, DefaultEf))
+		neighbors := appendNeighbors(nil, f.Graph, query, ef, cmp.Or(f.clientEf, planner.DefaultEf))
 		require.True(f.t, slices.IsSortedFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) }))
 		require.Len(f.t, neighbors, min(ef, len(f.liveSlots)))
 		if *skipsRerank {

@@ -65,8 +65,6 @@ type Graph struct {
 
 	readers   readerEpochs
 	searchers sync.Pool
-	// largeSearch is held by the one Searcher whose scratch memory is large.
-	largeSearch sync.Mutex
 
 	workers      []*worker
 	sweep        sweep
@@ -208,6 +206,22 @@ func (g *Graph) HasEmbedding(slot uint32, embedding []float32) bool {
 	searcher := g.getPooledSearcher()
 	defer g.searchers.Put(searcher)
 	return int(slot) < g.slots.getCount() && g.codes.HasEmbedding(slot, embedding, &searcher.query.Code)
+}
+
+// GetCodes returns the table of the slots' codes, for reading. The caller must be the writer, or run
+// while the slots that it reads cannot be reused.
+func (g *Graph) GetCodes() *vector.CodeTable { return g.codes }
+
+// PrefetchSlots starts loading the codes of slots, and what AppendNeighbors reads.
+func (g *Graph) PrefetchSlots(slots []uint32) {
+	g.edges.prefetch(slots, 0)
+	g.codes.Prefetch(slots)
+}
+
+// AppendNeighbors appends the targets of a live slot's edges on layer 0, tombstones included.
+func (g *Graph) AppendNeighbors(slots []uint32, slot uint32) []uint32 {
+	var buffer edgeBuffer
+	return append(slots, g.edges.getRow(slot, 0).loadTargets(&buffer)...)
 }
 
 // GetStats returns the current counts. Any goroutine may call it.

@@ -178,41 +178,6 @@ func TestEstimateBytesEqualsCharges(t *testing.T) {
 	}
 }
 
-func TestFilteredSearch(t *testing.T) {
-	f := newFixture(t, newConfig(vector.Cosine, 32))
-	f.insertGenerated(3000)
-	f.deleteSlots(f.pickRandomSlots(300))
-	query := f.generateEmbeddings(1)[0]
-	isRejected := func(slot uint32) bool { return slot%50 != 0 }
-	expected := slices.DeleteFunc(f.findNearest(query, len(f.liveSlots)), isRejected)
-	offered := map[uint32]bool{}
-	accept := func(slots []uint32) []uint32 {
-		for _, slot := range slots {
-			require.True(t, f.IsLive(slot) && !offered[slot], "slot %d is deleted or repeated", slot)
-			offered[slot] = true
-		}
-		return slices.DeleteFunc(slots, isRejected)
-	}
-	searcher := f.AcquireSearcher(query)
-	defer searcher.Release()
-	for _, ef := range []int{20, 100} {
-		clear(offered)
-		neighbors, complete := searcher.Search(nil, ef, accept, 0)
-		require.True(t, complete)
-		var slots []uint32
-		for _, neighbor := range neighbors {
-			slots = append(slots, neighbor.Slot)
-		}
-		require.Len(t, slots, min(ef, len(expected)))
-		require.Subset(t, expected, slots)
-		require.Subset(t, slots, expected[:5])
-	}
-	clear(offered)
-	_, complete := searcher.Search(nil, 100, accept, 500)
-	require.False(t, complete)
-	require.Less(t, len(offered), 500+maxBatchSize)
-}
-
 func TestScansApproximateAndBoundExactDistances(t *testing.T) {
 	for _, metric := range allMetrics {
 		f := newFixture(t, newConfig(metric, 64))

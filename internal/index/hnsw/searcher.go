@@ -2,6 +2,7 @@ package hnsw
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -10,9 +11,8 @@ import (
 const (
 	// scanBatchSize is the number of slots that a scan prefetches ahead.
 	scanBatchSize = 32
-	// Beyond maxDeletedRegion tombstones around a query, they fill the beams of the
-	// upper layers, and a search misses the live clusters around them.
-	maxDeletedRegion = 2048
+	// A search's beam above layer 0 is this fraction of that on layer 0, and at least minUpperWidth.
+	upperWidthDivisor, minUpperWidth = 8, 2
 )
 
 // Neighbor is a search result.
@@ -28,14 +28,6 @@ type Searcher struct {
 	traversal traversal
 	query     vector.Query
 	epoch     uint32
-	// effort is at most 1: see LimitEffort.
-	effort float32
-	// widthIndex selects one of searchWidths.
-	widthIndex int
-	// minEf is 0 until Widen has examined the contrast of a beam.
-	minEf int
-	// previousMarker is the item at settledRank of the last beam that isOutlierSettled examined.
-	previousMarker candidate
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query
@@ -45,7 +37,7 @@ func (g *Graph) AcquireSearcher(query []float32) *Searcher {
 	if err := g.codes.EncodeQuery(&s.query, query); err != nil {
 		panic(fmt.Sprintf("invalid query: %v", err))
 	}
-	s.epoch, s.effort, s.widthIndex, s.minEf, s.previousMarker = g.readers.enter(), 1, 0, 0, noCandidate
+	s.epoch = g.readers.enter()
 	return s
 }
 
@@ -60,49 +52,34 @@ func (g *Graph) getPooledSearcher() *Searcher {
 func (s *Searcher) Release() {
 	g := s.traversal.graph
 	g.readers.leave(s.epoch)
-	s.traversal.accept = nil
 	s.traversal.releaseLargeBuffers()
-	if s.traversal.isLarge {
-		s.traversal.isLarge = false
-		g.largeSearch.Unlock()
-	}
 	g.searchers.Put(s)
 }
 
-// Search appends up to ef live, accepted slots to results, nearest first.
+// Search appends up to width live slots to results, nearest first.
 //
-// If accept is not nil, it filters a batch of slots in place and returns the
-// remainder. Rejected slots and tombstones are traversed. If maxVisits is not 0,
-// Search stops after about that many distance computations, in a large deleted region, or
-// at once for a query that is orthogonal to nearly all slots, and returns what it has,
-// with complete false. A search that needs more than 400 KiB of scratch memory waits
-// until the previous such Searcher is released.
-func (s *Searcher) Search(results []Neighbor, ef int, accept func(slots []uint32) []uint32, maxVisits int) (neighbors []Neighbor, complete bool) {
-	t, width := &s.traversal, s.getWidth(s.widthIndex)
-	t.nearestLive = noCandidate
-	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || ef < 1 {
+// It traverses tombstones. Where many surround the query, they fill the beams of the upper layers, and the search
+// misses the live clusters around them. It therefore stops after maxTombstones, unless that is 0, and returns
+// what it has, with complete false.
+func (s *Searcher) Search(results []Neighbor, width, maxTombstones int) (neighbors []Neighbor, complete bool) {
+	t := &s.traversal
+	if liveCount, _ := t.graph.slots.getStateCounts(); liveCount == 0 || width < 1 {
 		return results, true
 	}
-	if maxVisits != 0 && s.effort == 1 && s.isQueryOrthogonal() {
-		return results, false
-	}
-	plan := searchPlan{query: &s.query, upperWidth: width.upper, width: max(ef, width.base, s.minEf), accept: accept, remainingVisits: maxVisits}
-	if maxVisits != 0 {
-		plan.remainingTombstones = maxDeletedRegion + 4*plan.width
-	}
-	t.begin(plan)
+	upperWidth := max(minUpperWidth, width/upperWidthDivisor)
+	t.begin(searchPlan{query: &s.query, upperWidth: upperWidth, width: width, remainingTombstones: maxTombstones})
 	t.searchDownTo(0)
-	for _, item := range t.beam.items[:min(ef, len(t.beam.items))] {
+	for _, item := range t.beam.items {
 		results = append(results, Neighbor{Slot: item.getSlot(), Distance: item.getDistance()})
 	}
 	return results, t.isComplete()
 }
 
-// GetBeamWidth returns the width of the running or last Search on layer 0.
-func (s *Searcher) GetBeamWidth() int { return s.traversal.width }
-
-// Stop ends the running Search as incomplete. Only its accept function may call it.
-func (s *Searcher) Stop() { s.traversal.remainingVisits = 0 }
+// SampleFarDistance returns the largest distance to a few live slots.
+func (s *Searcher) SampleFarDistance() float32 {
+	t := &s.traversal
+	return slices.Max(append(t.computeDistances(t.sampleSlots()), -math.MaxFloat32))
+}
 
 // ComputeDistances stores the approximate distance to each of slots.
 func (s *Searcher) ComputeDistances(slots []uint32, distances []float32) {

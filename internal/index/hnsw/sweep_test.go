@@ -81,7 +81,7 @@ func (f *fixture) startQueries() {
 		group.Go(func() {
 			for i := 0; !stopped.Load(); i++ {
 				searcher := f.AcquireSearcher(queries[i%len(queries)])
-				neighbors, _ := searcher.Search(nil, 20, nil, 0)
+				neighbors, _ := searcher.Search(nil, 20, 0)
 				slots, generations := make([]uint32, len(neighbors)), make([]uint8, len(neighbors))
 				for j, neighbor := range neighbors {
 					slots[j], generations[j] = neighbor.Slot, f.GetGeneration(neighbor.Slot)

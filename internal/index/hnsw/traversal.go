@@ -19,9 +19,6 @@ const (
 	// These size the visited cache so that a typical search does not grow it.
 	visitedPerBeamItem = 64
 	minVisitedLength   = 2048
-	// maxSmallSearchSlots keeps a query's scratch memory under 400 KiB. One query
-	// at a time may remember more slots.
-	maxSmallSearchSlots = 16_000
 )
 
 // admission selects the slots that may enter the beam.
@@ -45,7 +42,6 @@ type searchPlan struct {
 	targetLayer       int
 	upperWidth, width int
 	admission         admission
-	accept            func(slots []uint32) []uint32
 	// remainingVisits is the number of distances that may still be computed.
 	remainingVisits int
 	// remainingTombstones is the number of tombstones that may still be traversed.
@@ -70,15 +66,10 @@ type traversal struct {
 	beam     beam
 	rejected candidateHeap // to be traversed, but not admitted to the beam
 	visited  visitedCache
-	// filtered holds the slots that were rejected or passed to accept, so that
-	// neither happens twice when visited forgets a slot.
+	// filtered holds the slots that were rejected, so that this does not happen twice when visited forgets one.
 	filtered slotSet
 	// nearestHinted is the nearest admitted slot of hintSeeds.
 	nearestHinted candidate
-	// nearestLive is the nearest live slot that a query has seen, accepted or not.
-	nearestLive candidate
-	// isLarge is set while the traversal holds Graph.largeSearch.
-	isLarge bool
 
 	// A step passes slots from expanding (rows being loaded) to measuring (codes
 	// being loaded) to the beam.
@@ -263,10 +254,6 @@ func (t *traversal) measurePending() {
 	if t.isAlone {
 		t.graph.edges.prefetch(slots[:count], t.layer)
 	}
-	if t.filtered.count+len(t.beam.items) > maxSmallSearchSlots && t.query != nil && !t.isLarge {
-		t.graph.largeSearch.Lock()
-		t.isLarge = true
-	}
 	t.beam.merge(t.admitCandidates(candidates[:count]))
 }
 
@@ -290,43 +277,17 @@ func (t *traversal) admitCandidates(candidates []candidate) []candidate {
 		return slices.DeleteFunc(candidates, func(item candidate) bool { return states.retired.contains(item.getSlot()) })
 	case t.layer > t.targetLayer:
 		return candidates
-	case t.accept != nil:
-		return t.admitAccepted(candidates)
 	}
 	admitted := candidates[:0]
 	for _, item := range candidates {
 		if states.live.contains(item.getSlot()) {
-			admitted, t.nearestLive = append(admitted, item), min(t.nearestLive, item)
+			admitted = append(admitted, item)
 		} else if t.filtered.add(item.getSlot()) {
 			t.rejected.push(item)
 			t.remainingTombstones--
 		}
 	}
 	return admitted
-}
-
-// admitAccepted returns the live candidates that the accept function keeps.
-func (t *traversal) admitAccepted(candidates []candidate) []candidate {
-	candidates = slices.DeleteFunc(candidates, func(item candidate) bool { return !t.filtered.add(item.getSlot()) })
-	slots := t.scratch.offered[:0]
-	for _, item := range candidates {
-		if t.graph.slots.live.contains(item.getSlot()) {
-			slots, t.nearestLive = append(slots, item.getSlot()), min(t.nearestLive, item)
-		}
-	}
-	t.remainingTombstones -= len(candidates) - len(slots)
-	if len(slots) > 0 {
-		slots = t.accept(slots)
-	}
-	accepted := candidates[:0]
-	for _, item := range candidates {
-		if slices.Contains(slots, item.getSlot()) {
-			accepted = append(accepted, item)
-		} else {
-			t.rejected.push(item)
-		}
-	}
-	return accepted
 }
 
 // releaseLargeBuffers bounds the memory that an idle traversal retains. The

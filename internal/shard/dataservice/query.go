@@ -16,8 +16,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 	search := index.SearchRequest{
 		Embedding: record.Embedding(request.GetEmbedding()).Decode(nil),
 		Limit:     int(min(request.GetLimit(), peerpb.MaxCandidateCount)),
-		ClientEf:  int(min(request.GetClientEf(), peerpb.MaxCandidateCount)),
-		Ef:        int(min(request.GetEf(), peerpb.MaxCandidateCount)),
+		Ef:        int(min(request.GetClientEf(), peerpb.MaxCandidateCount)),
 		Exact:     request.GetExact(),
 	}
 	if len(request.GetAfterKey()) == record.KeySize {

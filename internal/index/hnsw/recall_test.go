@@ -1,29 +1,19 @@
 package hnsw
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/index/planner"
 )
 
-func TestOnlyDistantQueriesWiden(t *testing.T) {
+func TestDistantQueriesKeepRecall(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.Cosine, vector.L2} {
 		f := newFixture(t, newConfig(metric, 64))
 		f.insertGenerated(4000)
-		widenedCount := 0
-		for _, query := range f.generateEmbeddings(200) {
-			searcher := f.AcquireSearcher(query)
-			searcher.Search(nil, 40, nil, 0)
-			widenedCount += convertToInt(searcher.Widen())
-			searcher.Release()
-		}
-		require.Less(t, widenedCount, 20)
-
 		queries := make([][]float32, 100)
 		for i := range queries {
 			queries[i] = f.addNoise(make([]float32, 64), 1)
@@ -43,38 +33,15 @@ func TestHighIntrinsicDimensionKeepsRecall(t *testing.T) {
 }
 
 func TestLimitedSearchStopsInLargeDeletedRegion(t *testing.T) {
+	const maxDeletedRegion = 2048
 	f := newFixture(t, newConfig(vector.Cosine, 16))
 	f.insertGenerated(2 * maxDeletedRegion)
 	query := f.embeddings[0]
 	f.deleteSlots(f.findNearest(query, maxDeletedRegion*3/2))
 	searcher := f.AcquireSearcher(query)
 	defer searcher.Release()
-	_, complete := searcher.Search(nil, resultCount, nil, 1<<20)
+	_, complete := searcher.Search(nil, resultCount, maxDeletedRegion)
 	require.False(t, complete)
-}
-
-func TestLargeSearchesRunOneAtATime(t *testing.T) {
-	f := newFixture(t, newConfig(vector.Cosine, 8))
-	f.insertGenerated(maxSmallSearchSlots + 1000)
-	rejectAll := func(slots []uint32) []uint32 { return slots[:0] }
-	query := slices.Clone(f.embeddings[0])
-	first := f.AcquireSearcher(query)
-	first.Search(nil, resultCount, rejectAll, 0)
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		second := f.AcquireSearcher(query)
-		defer second.Release()
-		second.Search(nil, resultCount, rejectAll, 0)
-	}()
-	require.Len(t, searchGraph(f.Graph, query, resultCount), resultCount)
-	select {
-	case <-finished:
-		t.Error("a second large search finished before the first was released")
-	case <-time.After(100 * time.Millisecond):
-	}
-	first.Release()
-	<-finished
 }
 
 func TestLimitedEffortStillWidensDistantQueries(t *testing.T) {
@@ -104,7 +71,7 @@ func TestSearchFindsEachInsertedEmbedding(t *testing.T) {
 	}
 	missedCount := 0
 	for _, slot := range f.insertEmbeddings(embeddings)[20_000:] {
-		missedCount += convertToInt(searchGraph(f.Graph, f.embeddings[slot], DefaultEf)[0].Slot != slot)
+		missedCount += convertToInt(searchGraph(f.Graph, f.embeddings[slot], planner.DefaultEf)[0].Slot != slot)
 	}
 	require.LessOrEqual(t, missedCount, 2)
 }

@@ -1,0 +1,29 @@
+package vector
+
+import "math"
+
+// GetPaddedLength returns dimensions, rounded up to the unit of the kernels.
+func GetPaddedLength(dimensions int) int { return getStride(dimensions) }
+
+// Quantize stores values as int8 components, of which the largest has magnitude 127. It returns the largest
+// magnitude in values. If that is not finite, it stores nothing.
+func Quantize(values []float32, components []byte) (largest float32) {
+	largestBits := findLargestBits(values)
+	largest = math.Float32frombits(largestBits)
+	if largestBits > math.Float32bits(math.MaxFloat32) {
+		return largest
+	}
+	var multiplier float64
+	if largest > 0 {
+		multiplier = maxComponent / float64(largest)
+	}
+	done := quantizeSIMD(values, multiplier, components)
+	quantize(values[done:], multiplier, components[done:])
+	return largest
+}
+
+// MultiplyComponents stores the int8 dot product of query and each of the given rows of table. Rows have the
+// length of query, which GetPaddedLength returned.
+func MultiplyComponents(query, table []byte, rows []uint32, products []int32) {
+	multiplyCodes(query, table, rows, products[:len(rows)])
+}

@@ -1,0 +1,109 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/planner"
+)
+
+// rerankBatchSize proposed rows are measured before the limit on the distance is lowered.
+const rerankBatchSize = 32
+
+// cellSearch is the state of one call of searchCells.
+type cellSearch struct {
+	*search
+	searcher  *hnsw.Searcher
+	partition *cells.Partition
+	cursor    *cells.Cursor
+	// movePosition is the first move between cells that the search has not examined.
+	movePosition uint64
+	// findings are the nearest rows that the cells have proposed. The first sortedCount are in order.
+	findings    []planner.Finding
+	sortedCount int
+	// hasFailed says that the cells cannot answer.
+	hasFailed bool
+	isDone    bool
+}
+
+// searchCells offers the matches of the nearest cells, starting with those of neighbors. It reports false
+// if the cells are gone, cannot represent the query, or changed faster than it read.
+func (s *search) searchCells(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor) (complete bool, err error) {
+	c := cellSearch{search: s, searcher: searcher}
+	err = s.runSlice(func() { c.openCursor(neighbors) })
+	if c.cursor == nil {
+		return false, err
+	}
+	defer c.cursor.Release()
+	for err == nil && !c.isDone && !c.hasFailed {
+		err = s.runSlice(c.advance)
+	}
+	return !c.hasFailed, err
+}
+
+func (c *cellSearch) openCursor(neighbors []hnsw.Neighbor) {
+	x := c.index
+	if !x.cells.isComplete {
+		return
+	}
+	var conditions []cells.Condition
+	c.matcher.VisitTagRanges(func(field record.FieldID, ranges [][2]uint16) {
+		condition := cells.Condition{ColumnID: uint32(field), Ranges: make([]cells.TagRange, len(ranges))}
+		for i, r := range ranges {
+			condition.Ranges[i] = cells.TagRange{First: r[0], Span: r[1] - r[0]}
+		}
+		conditions = append(conditions, condition)
+	})
+	c.distances = slices.Grow(c.distances[:0], len(c.request.Embedding))[:len(c.request.Embedding)]
+	x.graph.GetCodes().MapQuery(c.request.Embedding, c.distances)
+	c.partition, c.movePosition = x.cells.partition, x.cells.moves.position
+	c.cursor = c.partition.NewCursor(c.distances, conditions)
+	if c.cursor != nil {
+		// These cells may have distant centroids, as when few records have the embeddings of a new model.
+		c.cursor.Prefer(c.listFirstRows(neighbors))
+	}
+}
+
+// advance runs under the lock.
+func (c *cellSearch) advance() {
+	x := c.index
+	offerRows := func(rows []uint32) { c.measureRows(c.searcher, rows) }
+	c.hasFailed = x.cells.partition != c.partition || !c.consumeEdits(offerRows) ||
+		!c.consumeLog(&x.cells.moves, &c.movePosition, offerRows)
+	if c.hasFailed {
+		return
+	}
+	c.isDone = !c.cursor.Advance(c.getMaxDistance())
+	if c.isDone {
+		return
+	}
+	progress := c.cursor.GetProgress()
+	work := c.plan.ComputeCellWork(progress.CellCount, progress.RowCount, progress.MatchCount)
+	for c.rerankBatch(work) {
+		c.results.compactIfFillable()
+	}
+	c.results.compact()
+	slices.SortStableFunc(c.findings, func(a, b planner.Finding) int { return cmp.Compare(a.Distance, b.Distance) })
+	c.findings = c.findings[:min(len(c.findings), c.plan.CountFindings())]
+	c.sortedCount = len(c.findings)
+	c.isDone = c.results.getLast() != nil && !progress.IsUnresolved && c.plan.IsCellWorkSufficient(work, c.findings)
+}
+
+// rerankBatch measures the next proposed rows, and reports false if there were none.
+func (c *cellSearch) rerankBatch(work float64) bool {
+	*c.rows = slices.Grow((*c.rows)[:0], rerankBatchSize)
+	rows := c.cursor.PopCandidates((*c.rows)[:0:rerankBatchSize], c.getMaxDistance())
+	if len(rows) == 0 {
+		return false
+	}
+	c.index.links.slots.Prefetch(rows)
+	for _, distance := range c.measureRows(c.searcher, c.matcher.Filter(rows)) {
+		if count := c.plan.CountFindings(); c.sortedCount < count || distance < c.findings[count-1].Distance {
+			c.findings = append(c.findings, planner.Finding{Distance: distance, Work: work})
+		}
+	}
+	return true
+}

@@ -1,0 +1,223 @@
+package index
+
+import (
+	"errors"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/cells"
+)
+
+const (
+	// An index with fewer than minCellEmbeddings distinct embeddings is scanned faster than cells are ranked.
+	minCellEmbeddings = 2048
+	// cellSampleSize embeddings define the origin of new cells.
+	cellSampleSize = 64
+	// fillRowsPerSlice rows are assigned in some milliseconds.
+	fillRowsPerSlice = 4096
+)
+
+// cellIndex is the index's partition into cells. The record capacity leaves room for it. It can be computed again,
+// so an index that holds more records than that gives it up, and searches cost more until there is room.
+type cellIndex struct {
+	// Index.mutex guards the next three fields. partition may be nil.
+	partition *cells.Partition
+	// isComplete says that every row with an embedding is in a cell, apart from those of the running Apply.
+	isComplete bool
+	// moves holds the rows that went from one cell to another.
+	moves editLog
+
+	// Unless isComplete, FillCells continues at nextRow.
+	nextRow int
+	// changedRows have received an embedding in the running Apply.
+	changedRows []uint32
+}
+
+// cellHost implements cells.Host.
+type cellHost struct{ *Index }
+
+func (h cellHost) PrefetchEmbeddings(rows []uint32) {
+	var buffer [16]uint32
+	slots := buffer[:min(len(rows), len(buffer))]
+	for i := range slots {
+		slots[i] = h.links.getSlot(rows[i])
+	}
+	h.graph.PrefetchSlots(slots)
+}
+
+func (h cellHost) DecodeEmbedding(row uint32, values []float32) {
+	h.graph.GetCodes().DecodeSlot(h.links.getSlot(row), values)
+}
+
+// AppendNearRows appends a row of each of the slot's neighbors in the graph, and one that shares the slot.
+func (h cellHost) AppendNearRows(rows []uint32, row uint32) []uint32 {
+	start := len(rows)
+	rows = h.graph.AppendNeighbors(rows, h.links.getSlot(row))
+	rows = rows[:start+len(h.links.replaceByFirstRows(rows[start:]))]
+	if sibling := h.links.getNextRow(row); sibling != noRow {
+		rows = append(rows, sibling)
+	}
+	return rows
+}
+
+func (h cellHost) GatherTags(columnIndex int, rows []uint32, tags []uint16) {
+	h.table.GatherTags(columnIndex, rows, tags)
+}
+
+func (h cellHost) RunExclusive(change func() error) error { return h.runExclusive(change) }
+
+func (h cellHost) RecordAssignment(row uint32, hasMoved bool) {
+	if hasMoved {
+		h.cells.moves.add(row)
+	}
+}
+
+func (x *Index) getCellConfig() cells.Config {
+	return cells.Config{
+		Dimensions: x.config.Schema.Dimensions, Metric: x.config.Schema.Metric,
+		MaxRows: x.getMaxRows(), Budget: x.config.Budget, Host: cellHost{x},
+	}
+}
+
+func (x *Index) listCellColumns() (columns []cells.Column) {
+	for _, field := range x.table.GetFields() {
+		columns = append(columns, cells.Column{ID: uint32(field.ID), IsSummarized: field.Type != record.Int64})
+	}
+	return columns
+}
+
+func (x *Index) estimateCellBytes(rowCount int) int64 {
+	config := x.getCellConfig()
+	return config.EstimateBytes(rowCount, x.listCellColumns())
+}
+
+// hasRoomForCells reports whether rowCount records with cells leave reserveBytes of the budget.
+func (x *Index) hasRoomForCells(rowCount int, reserveBytes int64) bool {
+	keywordBytes, _ := x.table.GetKeywordBytes()
+	size := x.estimateBytes(rowCount, x.graph.GetStats()) + x.estimateCellBytes(rowCount) + keywordBytes
+	return size+reserveBytes <= x.config.Budget.Limit()
+}
+
+// closeCells runs under the lock.
+func (x *Index) closeCells() {
+	x.cells.partition.Close()
+	x.cells = cellIndex{moves: x.cells.moves}
+}
+
+// dropCellsIfExhausted turns a lack of memory for the cells into their loss.
+func (x *Index) dropCellsIfExhausted(err error) error {
+	if !errors.Is(err, memory.ErrExhausted) {
+		return err
+	}
+	return x.runExclusive(func() error {
+		x.closeCells()
+		return nil
+	})
+}
+
+// makeRoomForRows drops the cells if rowCount rows need their memory.
+func (x *Index) makeRoomForRows(rowCount int) error {
+	if x.cells.partition == nil || x.hasRoomForCells(rowCount, 0) {
+		return nil
+	}
+	return x.dropCellsIfExhausted(memory.ErrExhausted)
+}
+
+// updateRowInCells follows a change of a row's values or slot, under the lock. A row with a new embedding
+// stays in its cell until updateCells, so that searches still find it.
+func (x *Index) updateRowInCells(row uint32, hasNewSlot bool) {
+	switch c := &x.cells; {
+	case c.partition == nil:
+	case x.links.getSlot(row) == noSlot:
+		c.partition.Remove(row)
+	case hasNewSlot:
+		c.changedRows = append(c.changedRows, row)
+		fallthrough
+	default:
+		c.partition.UpdateTags(row)
+	}
+}
+
+// updateCells ends an Apply.
+func (x *Index) updateCells() error {
+	c := &x.cells
+	if c.partition == nil {
+		_, err := x.FillCells()
+		return err
+	}
+	rows := c.changedRows
+	c.changedRows = nil
+	err := c.partition.Assign(rows)
+	if err == nil {
+		err = c.partition.Maintain()
+	}
+	return x.dropCellsIfExhausted(err)
+}
+
+// FillCells assigns a slice of the rows that are in no cell, as after the load of a checkpoint without cells.
+// It reports whether it had work to do. It is a writer method.
+func (x *Index) FillCells() (hasWorked bool, err error) {
+	c := &x.cells
+	if c.partition == nil && x.needsCells() {
+		err = x.dropCellsIfExhausted(x.createCells())
+	}
+	if err != nil || c.partition == nil || c.isComplete {
+		return false, err
+	}
+	var rows []uint32
+	end := min(x.table.GetRowLimit(), c.nextRow+256*fillRowsPerSlice)
+	for ; c.nextRow < end && len(rows) < fillRowsPerSlice; c.nextRow++ {
+		if row := uint32(c.nextRow); x.links.getSlot(row) != noSlot && c.partition.GetCell(row) == cells.NoCell {
+			rows = append(rows, row)
+		}
+	}
+	if err := c.partition.Assign(rows); err != nil {
+		return true, x.dropCellsIfExhausted(err)
+	}
+	return true, x.runExclusive(func() error {
+		c.isComplete = c.nextRow >= x.table.GetRowLimit()
+		return nil
+	})
+}
+
+// needsCells demands more room than makeRoomForRows, so that an index at the limit does not alternate.
+func (x *Index) needsCells() bool {
+	rowCount, budget := x.table.GetRowCount(), x.config.Budget
+	return !x.isClosed.Load() && x.graph.GetStats().LiveCount >= minCellEmbeddings &&
+		x.hasRoomForCells(rowCount, x.getKeywordReserveBytes()/2) && budget.Used()+x.estimateCellBytes(rowCount) <= budget.Limit()
+}
+
+func (x *Index) createCells() error {
+	var sample []uint32
+	stats := x.graph.GetStats()
+	for slot, liveIndex := uint32(0), 0; int(slot) < stats.SlotCount; slot++ {
+		if row := x.links.getFirstRow(slot); row != noRow {
+			if liveIndex%(stats.LiveCount/cellSampleSize) == 0 {
+				sample = append(sample, row)
+			}
+			liveIndex++
+		}
+	}
+	partition, err := cells.New(x.getCellConfig(), sample)
+	if err != nil {
+		return err
+	}
+	return x.installCells(partition)
+}
+
+func (x *Index) installCells(partition *cells.Partition) error {
+	partition.SetWorkerCount(x.config.Workers)
+	return x.runExclusive(func() error {
+		x.cells.partition = partition
+		return partition.SetColumns(x.listCellColumns())
+	})
+}
+
+// isRowCellValid reports whether the cells hold row exactly if it has an embedding.
+func (x *Index) isRowCellValid(row uint32) bool {
+	c, hasSlot := &x.cells, x.links.getSlot(row) != noSlot
+	if c.partition == nil || c.partition.GetCell(row) == cells.NoCell {
+		return !hasSlot || !c.isComplete
+	}
+	return hasSlot && c.partition.IsRowValid(row)
+}

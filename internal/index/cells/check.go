@@ -1,0 +1,36 @@
+package cells
+
+import (
+	"bytes"
+	"slices"
+)
+
+// IsRowValid reports whether row is at a used position of an open cell, with the code of its embedding and with
+// its tags. Only the writer may call it.
+func (p *Partition) IsRowValid(row uint32) bool {
+	position, exists := p.findPosition(row)
+	if !exists || int(position) >= p.blockCount*blockRows || p.rows.Get(position) != row {
+		return false
+	}
+	id := p.owners.Items[position/blockRows]
+	if int(id) >= len(p.cells) || !p.cells[id].isOpen || !p.cells[id].hasPosition(position) {
+		return false
+	}
+	b, w := &p.batch, p.workers[0]
+	b.positions[0] = row
+	for i, c := range p.columns {
+		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
+		if c.tags.Items[position] != b.tags[0] || c.selectCells(id, 1<<(id%cellsPerWord), []TagRange{{First: b.tags[0]}}) == 0 {
+			return false
+		}
+	}
+	b.records = append(b.records[:0], p.getRecord(position)...)
+	w.loadPoint(row, w.point)
+	w.point.encode(b.records, p.cells[id].centroid, p.getCentroidComponents(id))
+	return bytes.Equal(b.records, p.getRecord(position))
+}
+
+func (c *cell) hasPosition(position uint32) bool {
+	index := slices.Index(c.blocks, position/blockRows)
+	return index >= 0 && index*blockRows+int(position%blockRows) < int(c.rowCount)
+}

@@ -1,0 +1,241 @@
+package cells
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+const (
+	// A step scans about stepMatches codes, and at most stepBlocks blocks of tags, so that
+	// their cache misses overlap.
+	stepMatches, stepBlocks = 1024, 512
+)
+
+// candidateErrors is how many standard errors a row's estimated distance may exceed the limit by.
+const candidateErrors = 2.3
+
+// Progress describes what a Cursor has read.
+type Progress struct {
+	// CellCount cells have been scanned. They had RowCount rows, and the tags of MatchCount of those matched.
+	CellCount, RowCount, MatchCount int
+	// IsUnresolved says that the last cell's centroid equals the query within their rounding errors,
+	// so that the order of the cells has been arbitrary so far.
+	IsUnresolved bool
+}
+
+// Cursor proposes rows for one query. The partition may change between its calls. It then misses only
+// rows that were assigned or whose tags changed meanwhile, and may repeat those.
+type Cursor struct {
+	partition  *Partition
+	conditions []Condition
+	query      *point
+	ranking    ranking
+	// A distance's score is scoreFactor times its excess over distanceOrigin, squared for L2.
+	scoreFactor, distanceOrigin float64
+
+	// preferred holds the cells that precede the ranking.
+	preferred entryHeap
+	visited   []uint64
+	progress  Progress
+
+	step                     []entry
+	blocks, masks, positions []uint32
+	// ends holds, for each cell of the step, the end of its positions.
+	ends    []int
+	bounds  []float32
+	indexes []uint32
+	// candidates holds positions by the lower bound of their score.
+	candidates entryHeap
+}
+
+var cursors = sync.Pool{New: func() any { return new(Cursor) }}
+
+// EstimateCursorBytes returns an upper estimate of the Go heap that a Cursor holds.
+func (c *Config) EstimateCursorBytes(rowCount int) int {
+	const bytesPerCell, bytesPerPosition = 48, 32
+	return bytesPerCell*computeMaxCells(rowCount) + bytesPerPosition*(stepBlocks*blockRows/4+computeSplitRows(rowCount))
+}
+
+// NewCursor starts a search among the rows that conditions admit. query has unit length for the cosine metric.
+// It returns nil if query is too far from the rows to be represented.
+func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
+	c := cursors.Get().(*Cursor)
+	c.partition, c.conditions, c.progress = p, conditions, Progress{}
+	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
+	c.setQuery(query)
+	if c.query.isOutOfRange {
+		c.Release()
+		return nil
+	}
+	c.ranking.begin(p, c.query, conditions, nil)
+	return c
+}
+
+// Release ends the use of the cursor. It may be called at any time.
+func (c *Cursor) Release() {
+	c.partition, c.conditions = nil, nil
+	cursors.Put(c)
+}
+
+func (c *Cursor) setQuery(query []float32) {
+	s := c.partition.space
+	if c.query == nil || len(c.query.values) != s.getLength() {
+		c.query = newPoint(s.getLength())
+	}
+	unit := float64(s.unit)
+	c.ranking.isProduct, c.distanceOrigin = s.metric == vector.Dot, 0
+	if !c.ranking.isProduct {
+		copy(c.query.values, query)
+		s.transform(c.query)
+		c.scoreFactor = 1 / (unit * unit)
+		return
+	}
+	// A product does not depend on the query's length, and the origin adds the same to all of them.
+	clear(c.query.values)
+	length := max(float64(vector.ComputeDistance(vector.L2, query, c.query.values)), math.SmallestNonzeroFloat32)
+	for i, value := range query {
+		c.query.values[i] = float32(float64(value) * unit / length)
+	}
+	s.rotate(c.query.values)
+	c.query.quantize()
+	c.scoreFactor, c.distanceOrigin = 1/(unit*length), float64(vector.ComputeDistance(vector.Dot, query, s.origin))
+}
+
+// getSquaredRoundingError returns the expected squared distance from the query to its int8 approximation.
+func (c *Cursor) getSquaredRoundingError() float32 {
+	return c.query.step * c.query.step * float32(len(c.query.values)) / 12
+}
+
+// computeMaxScore converts a distance of the partition's metric, and allows for the rounding of the query.
+func (c *Cursor) computeMaxScore(maxDistance float32) float32 {
+	excess := float64(maxDistance) - c.distanceOrigin
+	switch c.partition.space.metric {
+	case vector.Cosine:
+		excess *= 2
+	case vector.L2:
+		excess *= excess
+	case vector.Dot:
+	}
+	return float32(max(min(excess*c.scoreFactor, math.MaxFloat32), -math.MaxFloat32)) + 2*c.getSquaredRoundingError()
+}
+
+// Prefer makes the cells of rows the next to be scanned, wherever their centroids are. It overwrites rows.
+func (c *Cursor) Prefer(rows []uint32) {
+	p := c.partition
+	ids := p.findBlocks(rows)
+	for i, block := range ids {
+		ids[i] = p.owners.Items[block]
+	}
+	slices.Sort(ids)
+	c.ranking.measureCells(p, slices.Compact(ids), c.preferred.push)
+}
+
+// GetProgress returns what the cursor has read so far.
+func (c *Cursor) GetProgress() Progress { return c.progress }
+
+// Advance scans the next few cells for the rows that may be within maxDistance, and reports false if there are no
+// more cells. The partition must not change until PopCandidates has returned the last of those rows.
+func (c *Cursor) Advance(maxDistance float32) bool {
+	p := c.partition
+	c.selectStep()
+	if len(c.step) == 0 {
+		return false
+	}
+	for _, condition := range c.conditions {
+		matchTags(p.findColumn(condition.ColumnID).tags.Items, condition.Ranges, c.blocks, c.masks)
+	}
+	c.listPositions()
+	c.progress.MatchCount += len(c.positions)
+	c.bounds = slices.Grow(c.bounds[:0], len(c.positions)+8)[:len(c.positions)]
+	start := 0
+	for i, scored := range c.step {
+		estimator := c.ranking.newEstimator(scored.getScore(), candidateErrors)
+		estimateScores(c.query.components, p.records.Items, c.positions[start:], c.bounds[start:c.ends[i]], estimator)
+		start = c.ends[i]
+	}
+	c.indexes = listIndexesInRange(c.indexes, c.bounds, float32(math.NaN()), c.computeMaxScore(maxDistance))
+	c.candidates = c.candidates[:0]
+	for _, index := range c.indexes {
+		c.candidates.push(newEntry(c.bounds[index], c.positions[index]))
+	}
+	return true
+}
+
+// selectStep lists the next cells, with their blocks and the masks of their rows.
+func (c *Cursor) selectStep() {
+	c.step, c.blocks, c.masks = c.step[:0], c.blocks[:0], c.masks[:0]
+	// The share of the rows that have matched so far predicts that of the step.
+	rowLimit := min(stepBlocks*blockRows, c.progress.RowCount/2, stepMatches*c.progress.RowCount/(c.progress.MatchCount+1))
+	for len(c.blocks)*blockRows <= rowLimit {
+		scored, exists := c.popCell()
+		if !exists {
+			return
+		}
+		selected := &c.partition.cells[scored.getNumber()]
+		if penalty := c.ranking.computePenalty(selected); penalty > 0 {
+			scored = newEntry(max(0, scored.getScore()-penalty), scored.getNumber())
+		}
+		c.step, c.blocks = append(c.step, scored), append(c.blocks, selected.blocks...)
+		for remaining := selected.rowCount; remaining > 0; remaining -= blockRows {
+			c.masks = append(c.masks, math.MaxUint32>>max(0, blockRows-remaining))
+		}
+		c.progress.CellCount++
+		c.progress.RowCount += int(selected.rowCount)
+		c.progress.IsUnresolved = !c.ranking.isProduct && scored.getScore() < 4*c.getSquaredRoundingError()
+	}
+}
+
+// listPositions converts the step's masks.
+func (c *Cursor) listPositions() {
+	positions, start := c.positions[:0], 0
+	c.ends = c.ends[:0]
+	for _, scored := range c.step {
+		end := start + len(c.partition.cells[scored.getNumber()].blocks)
+		for i, mask := range c.masks[start:end] {
+			for first := c.blocks[start+i] * blockRows; mask != 0; mask &= mask - 1 {
+				positions = append(positions, first+uint32(bits.TrailingZeros32(mask)))
+			}
+		}
+		c.ends, start = append(c.ends, len(positions)), end
+	}
+	c.positions = positions
+}
+
+func (c *Cursor) popCell() (scored entry, exists bool) {
+	for {
+		if len(c.preferred) > 0 {
+			scored, exists = c.preferred.pop(), true
+		} else {
+			scored, exists = c.ranking.pop(c.partition)
+		}
+		if !exists || c.markVisited(scored.getNumber()) && c.partition.cells[scored.getNumber()].rowCount > 0 {
+			return scored, exists
+		}
+	}
+}
+
+// markVisited reports whether the cell had not been visited.
+func (c *Cursor) markVisited(id uint32) bool {
+	for int(id/cellsPerWord) >= len(c.visited) {
+		c.visited = append(c.visited, 0)
+	}
+	word, bit := &c.visited[id/cellsPerWord], uint64(1)<<(id%cellsPerWord)
+	isNew := *word&bit == 0
+	*word |= bit
+	return isNew
+}
+
+// PopCandidates fills rows, up to its capacity, with the most promising rows of the last Advance that may be
+// within maxDistance.
+func (c *Cursor) PopCandidates(rows []uint32, maxDistance float32) []uint32 {
+	maxScore := c.computeMaxScore(maxDistance)
+	for len(rows) < cap(rows) && len(c.candidates) > 0 && !(c.candidates[0].getScore() > maxScore) {
+		rows = append(rows, c.candidates.pop().getNumber())
+	}
+	c.partition.rows.Gather(rows, rows)
+	return rows
+}

@@ -1,0 +1,112 @@
+package cells
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// The portable kernels define the results of the assembly kernels, which replace them where the CPU allows.
+var (
+	estimateScores    = estimateScoresPortable
+	selectRange       = selectRangePortable
+	matchTags         = matchTagsPortable
+	transformHadamard = transformHadamardPortable
+	encodeResidual    = encodeResidualPortable
+	subtractOffsets   = subtractOffsetsPortable
+)
+
+// estimateScoresPortable applies e to the record at each of positions, with the sum of the int8 components of query
+// that its code selects. A code has one bit per component, and is followed by factorBytes. The positions beyond the
+// length of scores are only prefetched.
+func estimateScoresPortable(query, records []byte, positions []uint32, scores []float32, e estimator) {
+	codeBytes := len(query) / 8
+	for i, position := range positions[:len(scores)] {
+		var sum int32
+		record := records[int(position)*(codeBytes+factorBytes):]
+		for j, selected := range record[:codeBytes] {
+			for components := query[8*j:][:8]; selected != 0; selected &= selected - 1 {
+				sum += int32(int8(components[bits.TrailingZeros8(selected)%8]))
+			}
+		}
+		offset, scale := readFactors(record[codeBytes:])
+		scores[i] = e.base + e.offsetWeight*offset + scale*(e.sumWeight*float32(sum)+e.scaleWeight)
+	}
+}
+
+// estimator holds the coefficients of estimateScores.
+type estimator struct{ base, offsetWeight, sumWeight, scaleWeight float32 }
+
+// selectRangePortable stores the indexes of the scores that are neither at most low nor above high, and returns
+// their number. The length of scores is a multiple of 8.
+func selectRangePortable(scores []float32, low, high float32, indexes []uint32) (count int) {
+	for i, score := range scores {
+		if !(score <= low) && !(score > high) {
+			indexes[count] = uint32(i)
+			count++
+		}
+	}
+	return count
+}
+
+// listIndexesInRange overwrites indexes with the result of selectRange for any length of scores, which it pads.
+func listIndexesInRange(indexes []uint32, scores []float32, low, high float32) []uint32 {
+	length := len(scores)
+	scores = append(scores, make([]float32, -length&7)...)
+	indexes = slices.Grow(indexes[:0], len(scores))[:len(scores)]
+	count := selectRange(scores, low, high, indexes)
+	for count > 0 && int(indexes[count-1]) >= length {
+		count--
+	}
+	return indexes[:count]
+}
+
+// matchTagsPortable clears the bits of masks[i] whose tag in blocks[i] is in none of ranges.
+func matchTagsPortable(tags []uint16, ranges []TagRange, blocks, masks []uint32) {
+	for i, block := range blocks {
+		var matches uint32
+		for _, r := range ranges {
+			for bit, tag := range tags[int(block)*blockRows:][:blockRows] {
+				if tag-r.First <= r.Span {
+					matches |= 1 << bit
+				}
+			}
+		}
+		masks[i] &= matches
+	}
+}
+
+// transformHadamardPortable multiplies values by factors, and applies the Walsh-Hadamard transform.
+// The length is a power of two, and at least 64.
+func transformHadamardPortable(values, factors []float32) {
+	for i := range values {
+		values[i] *= factors[i]
+	}
+	for half := 1; half < len(values); half *= 2 {
+		for start := 0; start < len(values); start += 2 * half {
+			low, high := values[start:][:half], values[start+half:][:half]
+			for i, a := range low {
+				low[i], high[i] = a+high[i], a-high[i]
+			}
+		}
+	}
+}
+
+// encodeResidualPortable sets the bits of code where values is below step times the int8 centroid. It returns
+// the sums of the residual's magnitudes and squares.
+func encodeResidualPortable(values []float32, centroid []byte, step float32, code []byte) (absoluteSum, squareSum float32) {
+	clear(code[:len(values)/8])
+	for i, value := range values {
+		residual := value - step*float32(int8(centroid[i]))
+		code[i/8] |= byte(math.Float32bits(residual)>>31) << (i % 8)
+		absoluteSum, squareSum = absoluteSum+max(residual, -residual), squareSum+residual*residual
+	}
+	return absoluteSum, squareSum
+}
+
+// subtractOffsetsPortable subtracts offsets from values, whose length is a multiple of 8.
+func subtractOffsetsPortable(values, offsets []float32) {
+	for i := range values {
+		values[i] -= offsets[i]
+	}
+}

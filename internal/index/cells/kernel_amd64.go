@@ -1,0 +1,35 @@
+package cells
+
+import "golang.org/x/sys/cpu"
+
+// GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
+var (
+	hasVNNI = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VNNI
+	hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+)
+
+func init() {
+	if hasAVX2 {
+		estimateScores, matchTags, selectRange = estimateScoresAVX2, matchTagsAVX2, selectRangeAVX2
+		transformHadamard, encodeResidual, subtractOffsets = transformHadamardAVX2, encodeResidualAVX2, subtractOffsetsAVX2
+	}
+	if hasVNNI {
+		estimateScores, matchTags = estimateScoresVNNI, matchTagsAVX512
+	}
+}
+
+func estimateScoresVNNI(query, records []byte, positions []uint32, scores []float32, e estimator)
+
+func estimateScoresAVX2(query, records []byte, positions []uint32, scores []float32, e estimator)
+
+func selectRangeAVX2(scores []float32, low, high float32, indexes []uint32) (count int)
+
+func matchTagsAVX512(tags []uint16, ranges []TagRange, blocks, masks []uint32)
+
+func matchTagsAVX2(tags []uint16, ranges []TagRange, blocks, masks []uint32)
+
+func transformHadamardAVX2(values, factors []float32)
+
+func encodeResidualAVX2(values []float32, centroid []byte, step float32, code []byte) (absoluteSum, squareSum float32)
+
+func subtractOffsetsAVX2(values, offsets []float32)

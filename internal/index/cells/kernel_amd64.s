@@ -1,0 +1,297 @@
+#include "textflag.h"
+
+// The scans load the memory of the item that is LOOKAHEAD items ahead. Their index starts at -LOOKAHEAD.
+#define LOOKAHEAD 24
+
+// Registers of estimateScores: SI query, R8 code bytes, R9 record bytes, DI records, R10 positions,
+// R11 their count, R12 scores, R14 their count, CX index, X8 to X11 the estimator.
+#define LOAD_SUM_ARGUMENTS \
+	MOVQ query_base+0(FP), SI; \
+	MOVQ query_len+8(FP), R8; \
+	SHRQ $3, R8; \
+	LEAQ 4(R8), R9; \
+	MOVQ records_base+24(FP), DI; \
+	MOVQ positions_base+48(FP), R10; \
+	MOVQ positions_len+56(FP), R11; \
+	MOVQ scores_base+72(FP), R12; \
+	MOVQ scores_len+80(FP), R14; \
+	VMOVSS e_base+96(FP), X8; \
+	VMOVSS e_offsetWeight+100(FP), X9; \
+	VMOVSS e_sumWeight+104(FP), X10; \
+	VMOVSS e_scaleWeight+108(FP), X11; \
+	MOVQ $-LOOKAHEAD-1, CX
+
+// NEXT_RECORD advances CX, and sets BX to the record, R13 to the end of its code and DX to the query.
+#define NEXT_RECORD \
+next: \
+	INCQ CX; \
+	CMPQ CX, R14; \
+	JGE  done; \
+	LEAQ LOOKAHEAD(CX), AX; \
+	CMPQ AX, R11; \
+	JGE  prefetched; \
+	MOVL (R10)(AX*4), AX; \
+	IMULQ R9, AX; \
+	ADDQ DI, AX; \
+	LEAQ -1(AX)(R9*1), BX; \
+	PREFETCHT0 (BX); \
+prefetch: \
+	PREFETCHT0 (AX); \
+	ADDQ $64, AX; \
+	CMPQ AX, BX; \
+	JB   prefetch; \
+prefetched: \
+	TESTQ CX, CX; \
+	JS   next; \
+	MOVL (R10)(CX*4), BX; \
+	IMULQ R9, BX; \
+	ADDQ DI, BX; \
+	LEAQ (BX)(R8*1), R13; \
+	MOVQ SI, DX
+
+// STORE_SCORE takes the partial sums in Y0, and the factors at BX.
+#define STORE_SCORE \
+	VEXTRACTI128 $1, Y0, X1; \
+	VPADDD  X1, X0, X0; \
+	VPSHUFD $0x4e, X0, X1; \
+	VPADDD  X1, X0, X0; \
+	VPSHUFD $0xb1, X0, X1; \
+	VPADDD  X1, X0, X0; \
+	VCVTDQ2PS   X0, X0; \
+	VMOVD       (BX), X1; \
+	VPSLLD      $16, X1, X2; \
+	VPBLENDW    $1, X2, X1, X1; \
+	VFMADD213SS X11, X10, X0; \
+	VFMADD213SS X8, X9, X1; \
+	VFMADD213SS X1, X2, X0; \
+	VMOVSS      X0, (R12)(CX*4)
+
+TEXT ·estimateScoresVNNI(SB), NOSPLIT, $0-112
+	LOAD_SUM_ARGUMENTS
+	MOVL         $1, AX
+	VPBROADCASTB AX, Z15
+	NEXT_RECORD
+	VPXOR X0, X0, X0
+	LEAQ  -24(R13), AX
+	CMPQ  BX, AX
+	JAE   word
+	VPXOR X5, X5, X5
+
+fourWords:
+	KMOVQ      (BX), K1
+	KMOVQ      8(BX), K2
+	KMOVQ      16(BX), K3
+	KMOVQ      24(BX), K4
+	VMOVDQU8.Z (DX), K1, Z1
+	VMOVDQU8.Z 64(DX), K2, Z2
+	VMOVDQU8.Z 128(DX), K3, Z3
+	VMOVDQU8.Z 192(DX), K4, Z4
+	VPDPBUSD   Z1, Z15, Z0
+	VPDPBUSD   Z2, Z15, Z5
+	VPDPBUSD   Z3, Z15, Z0
+	VPDPBUSD   Z4, Z15, Z5
+	ADDQ       $256, DX
+	ADDQ       $32, BX
+	CMPQ       BX, AX
+	JB         fourWords
+	VPADDD     Z5, Z0, Z0
+	CMPQ       BX, R13
+	JE         reduce
+
+word:
+	KMOVQ      (BX), K1
+	VMOVDQU8.Z (DX), K1, Z1
+	VPDPBUSD   Z1, Z15, Z0
+	ADDQ       $64, DX
+	ADDQ       $8, BX
+	CMPQ       BX, R13
+	JB         word
+
+reduce:
+	VEXTRACTI64X4 $1, Z0, Y1
+	VPADDD     Y1, Y0, Y0
+	STORE_SCORE
+	JMP        next
+
+done:
+	VZEROUPPER
+	RET
+
+// byteIndexes repeats each byte of a 32-bit word eight times.
+DATA byteIndexes<>+0(SB)/8, $0x0000000000000000
+DATA byteIndexes<>+8(SB)/8, $0x0101010101010101
+DATA byteIndexes<>+16(SB)/8, $0x0202020202020202
+DATA byteIndexes<>+24(SB)/8, $0x0303030303030303
+GLOBL byteIndexes<>(SB), RODATA|NOPTR, $32
+
+// The 16-bit sums cannot overflow: 4,096 components give 128 terms of at most 254.
+TEXT ·estimateScoresAVX2(SB), NOSPLIT, $0-112
+	LOAD_SUM_ARGUMENTS
+	VPCMPEQB     Y12, Y12, Y12
+	VPABSB       Y12, Y15
+	VPABSW       Y12, Y12
+	VMOVDQU      byteIndexes<>(SB), Y14
+	MOVQ         $0x8040201008040201, AX
+	VMOVQ        AX, X13
+	VPBROADCASTQ X13, Y13
+	NEXT_RECORD
+	VPXOR X0, X0, X0
+
+word:
+	VPBROADCASTD (BX), Y1
+	VPSHUFB      Y14, Y1, Y1
+	VPAND        Y13, Y1, Y1
+	VPCMPEQB     Y13, Y1, Y1
+	VPAND        (DX), Y1, Y1
+	VPMADDUBSW   Y1, Y15, Y1
+	VPADDW       Y1, Y0, Y0
+	ADDQ         $32, DX
+	ADDQ         $4, BX
+	CMPQ         BX, R13
+	JB           word
+	VPMADDWD     Y12, Y0, Y0
+	STORE_SCORE
+	JMP          next
+
+done:
+	VZEROUPPER
+	RET
+
+TEXT ·selectRangeAVX2(SB), NOSPLIT, $0-64
+	MOVQ         scores_base+0(FP), SI
+	MOVQ         scores_len+8(FP), R8
+	VBROADCASTSS low+24(FP), Y2
+	VBROADCASTSS high+28(FP), Y3
+	MOVQ         indexes_base+32(FP), DI
+	XORQ         DX, DX
+	MOVQ         $-8, CX
+
+next:
+	ADDQ      $8, CX
+	CMPQ      CX, R8
+	JGE       done
+	VMOVUPS   (SI)(CX*4), Y0
+	VCMPPS    $0x16, Y2, Y0, Y1 // not less or equal
+	VCMPPS    $0x1a, Y3, Y0, Y0 // not greater
+	VANDPS    Y1, Y0, Y0
+	VMOVMSKPS Y0, AX
+
+bit:
+	TESTL AX, AX
+	JZ   next
+	TZCNTL AX, BX
+	ADDL CX, BX
+	MOVL BX, (DI)(DX*4)
+	INCQ DX
+	LEAL -1(AX), BX
+	ANDL BX, AX
+	JMP  bit
+
+done:
+	VZEROUPPER
+	MOVQ DX, count+56(FP)
+	RET
+
+// Registers of matchTags: DI tags, SI ranges, R8 their end, R10 blocks, R11 their count, R12 masks, CX index.
+#define PREPARE_MATCH \
+	LEAQ (SI)(R8*4), R8; \
+	MOVQ $-LOOKAHEAD-1, CX
+
+// NEXT_BLOCK advances CX, and sets BX to the offset of the block's tags and DX to the first range.
+// For an empty mask it takes block 0, which is in the cache.
+#define NEXT_BLOCK \
+next: \
+	INCQ CX; \
+	CMPQ CX, R11; \
+	JGE  done; \
+	LEAQ LOOKAHEAD(CX), AX; \
+	CMPQ AX, R11; \
+	JGE  prefetched; \
+	MOVL (R12)(AX*4), BX; \
+	TESTL BX, BX; \
+	CMOVLNE (R10)(AX*4), BX; \
+	SHLQ $6, BX; \
+	PREFETCHT0 (DI)(BX*1); \
+prefetched: \
+	TESTQ CX, CX; \
+	JS   next; \
+	MOVL (R12)(CX*4), BX; \
+	TESTL BX, BX; \
+	CMOVLNE (R10)(CX*4), BX; \
+	SHLQ $6, BX; \
+	MOVQ SI, DX
+
+TEXT ·matchTagsAVX512(SB), NOSPLIT, $0-96
+	MOVQ tags_base+0(FP), DI
+	MOVQ ranges_base+24(FP), SI
+	MOVQ ranges_len+32(FP), R8
+	MOVQ blocks_base+48(FP), R10
+	MOVQ blocks_len+56(FP), R11
+	MOVQ masks_base+72(FP), R12
+	PREPARE_MATCH
+	NEXT_BLOCK
+	VMOVDQU16 (DI)(BX*1), Z0
+	KXORD     K0, K0, K1
+	JMP       test
+
+compare:
+	VPBROADCASTW (DX), Z1
+	VPBROADCASTW 2(DX), Z2
+	VPSUBW       Z1, Z0, Z1
+	VPCMPUW      $2, Z2, Z1, K2
+	KORD         K2, K1, K1
+	ADDQ         $4, DX
+
+test:
+	CMPQ  DX, R8
+	JB    compare
+	KMOVD K1, AX
+	ANDL  AX, (R12)(CX*4)
+	JMP   next
+
+done:
+	VZEROUPPER
+	RET
+
+// A tag matches if its saturated excess over the span of some range is 0.
+TEXT ·matchTagsAVX2(SB), NOSPLIT, $0-96
+	MOVQ tags_base+0(FP), DI
+	MOVQ ranges_base+24(FP), SI
+	MOVQ ranges_len+32(FP), R8
+	MOVQ blocks_base+48(FP), R10
+	MOVQ blocks_len+56(FP), R11
+	MOVQ masks_base+72(FP), R12
+	PREPARE_MATCH
+	VPXOR Y14, Y14, Y14
+	NEXT_BLOCK
+	VMOVDQU  (DI)(BX*1), Y0
+	VMOVDQU  32(DI)(BX*1), Y1
+	VPCMPEQW Y2, Y2, Y2
+	VPCMPEQW Y3, Y3, Y3
+	JMP      test
+
+compare:
+	VPBROADCASTW (DX), Y4
+	VPBROADCASTW 2(DX), Y5
+	VPSUBW       Y4, Y0, Y6
+	VPSUBW       Y4, Y1, Y7
+	VPSUBUSW     Y5, Y6, Y6
+	VPSUBUSW     Y5, Y7, Y7
+	VPMINUW      Y6, Y2, Y2
+	VPMINUW      Y7, Y3, Y3
+	ADDQ         $4, DX
+
+test:
+	CMPQ      DX, R8
+	JB        compare
+	VPCMPEQW  Y14, Y2, Y2
+	VPCMPEQW  Y14, Y3, Y3
+	VPACKSSWB Y3, Y2, Y2
+	VPERMQ    $0xd8, Y2, Y2
+	VPMOVMSKB Y2, AX
+	ANDL      AX, (R12)(CX*4)
+	JMP       next
+
+done:
+	VZEROUPPER
+	RET

@@ -1,0 +1,104 @@
+package cells
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func generateSlice[T any](length int, generate func() T) []T {
+	items := make([]T, length)
+	for i := range items {
+		items[i] = generate()
+	}
+	return items
+}
+
+func requireAVX2(t *testing.T) *rand.Rand {
+	if !hasAVX2 {
+		t.Skip("the CPU lacks AVX2")
+	}
+	return rand.New(rand.NewPCG(1, 2))
+}
+
+func TestEstimateKernelsAgree(t *testing.T) {
+	random := requireAVX2(t)
+	kernels := []func(query, records []byte, positions []uint32, scores []float32, e estimator){estimateScoresAVX2}
+	if hasVNNI {
+		kernels = append(kernels, estimateScoresVNNI)
+	}
+	for _, length := range []int{64, 128, 192, 256, 320, 448, 768, 4096} {
+		const recordCount = 40
+		recordBytes := getRecordBytes(length)
+		query := generateSlice(length, func() byte { return byte(random.IntN(255) - 127) })
+		records := generateSlice(recordCount*recordBytes, func() byte { return byte(random.Uint32()) })
+		if length == 4096 {
+			// This gives the largest possible sum.
+			query = slices.Repeat([]byte{127}, length)
+			copy(records, slices.Repeat([]byte{0xff}, recordBytes))
+		}
+		for i := range recordCount {
+			writeFactors(records[(i+1)*recordBytes-factorBytes:], float32(i-20), float32(i%5+1))
+		}
+		positions := append(generateSlice(70, func() uint32 { return random.Uint32N(recordCount) }), 0)
+		for _, count := range []int{0, 1, 30, len(positions)} {
+			e, expected := estimator{base: 3, offsetWeight: 2, sumWeight: 0.5, scaleWeight: -7}, make([]float32, len(positions))
+			estimateScoresPortable(query, records, positions, expected[:count], e)
+			for _, kernel := range kernels {
+				scores := make([]float32, len(positions))
+				kernel(query, records, positions, scores[:count], e)
+				require.Equal(t, expected, scores, "length %d", length)
+			}
+		}
+	}
+}
+
+func TestTagKernelsAgree(t *testing.T) {
+	random := requireAVX2(t)
+	kernels := []func(tags []uint16, ranges []TagRange, blocks, masks []uint32){matchTagsAVX2}
+	if hasVNNI {
+		kernels = append(kernels, matchTagsAVX512)
+	}
+	generateTag := func() uint16 { return uint16(random.IntN(4)<<14 + random.IntN(6) - 3) }
+	tags := generateSlice(20*blockRows, generateTag)
+	for range 200 {
+		ranges := generateSlice(random.IntN(4), func() TagRange { return TagRange{generateTag(), generateTag()} })
+		blocks := generateSlice(random.IntN(50), func() uint32 { return random.Uint32N(20) })
+		initial := generateSlice(len(blocks), random.Uint32)
+		expected := slices.Clone(initial)
+		matchTagsPortable(tags, ranges, blocks, expected)
+		for _, kernel := range kernels {
+			masks := slices.Clone(initial)
+			kernel(tags, ranges, blocks, masks)
+			require.Equal(t, expected, masks)
+		}
+	}
+}
+
+func TestFloatKernelsAgree(t *testing.T) {
+	random := requireAVX2(t)
+	generateValue := func() float32 { return float32(random.IntN(21) - 10) }
+	for _, length := range []int{64, 128, 512} {
+		values, others := generateSlice(length, generateValue), generateSlice(length, generateValue)
+		centroid := generateSlice(length, func() byte { return byte(random.IntN(41) - 20) })
+		expectedCode, code := make([]byte, length/8), make([]byte, length/8)
+		expectedAbsolute, expectedSquares := encodeResidualPortable(values, centroid, 0.5, expectedCode)
+		absolute, squares := encodeResidualAVX2(values, centroid, 0.5, code)
+		require.Equal(t, []any{expectedCode, expectedAbsolute, expectedSquares}, []any{code, absolute, squares})
+
+		expected := slices.Clone(values)
+		subtractOffsetsPortable(expected, others)
+		transformHadamardPortable(expected, others)
+		subtractOffsetsAVX2(values, others)
+		transformHadamardAVX2(values, others)
+		require.Equal(t, expected, values)
+
+		others[3] = float32(math.NaN())
+		expectedIndexes, indexes := make([]uint32, length), make([]uint32, length)
+		require.Equal(t, selectRangePortable(others, -2, 5, expectedIndexes), selectRangeAVX2(others, -2, 5, indexes))
+		require.Equal(t, expectedIndexes, indexes)
+	}
+}

@@ -1,0 +1,343 @@
+// Package cells partitions the rows of an index by their embeddings, for searches that a graph serves badly:
+// those with a selective filter, and those whose results lie in many clusters.
+//
+// A cell has a fixed centroid. For each of its rows it holds one bit per dimension of the embedding's residual,
+// and a 16-bit tag per field. A search visits the cells nearest first, and proposes the rows whose tags may match
+// and whose estimated distance may be small enough. Cells split as they grow, so nothing is trained in advance.
+//
+// A Partition has no lock. Its owner has one writer, which calls SetColumns, UpdateTags and Remove while it
+// excludes the readers, and Assign, Restore and Maintain while it does not: they exclude them through the Host.
+package cells
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+const (
+	// blockRows makes a block's tags of one field a cache line.
+	blockRows = 32
+	// NoCell is a number that no cell has.
+	NoCell = ^uint32(0)
+	// A cell splits above splitFactor times the square root of the row count, which balances
+	// the ranking of the centroids against the scan of the cells.
+	splitFactor, minSplitRows = 0.46, 128
+)
+
+// Host is the index whose rows are partitioned. Several goroutines may call its first three methods at a time.
+type Host interface {
+	// PrefetchEmbeddings starts loading what DecodeEmbedding reads.
+	PrefetchEmbeddings(rows []uint32)
+	// DecodeEmbedding stores the embedding of row, at unit length for the cosine metric.
+	DecodeEmbedding(row uint32, values []float32)
+	// AppendNearRows appends some rows whose embeddings are near that of row.
+	AppendNearRows(rows []uint32, row uint32) []uint32
+	// GatherTags stores the tag of each of rows in the column at columnIndex.
+	GatherTags(columnIndex int, rows []uint32, tags []uint16)
+	// RunExclusive runs change while no Cursor is in a call.
+	RunExclusive(change func() error) error
+	// RecordAssignment is called within RunExclusive. If hasMoved, the row left another cell, so a Cursor may miss it.
+	RecordAssignment(row uint32, hasMoved bool)
+}
+
+// Config holds the parameters of a partition.
+type Config struct {
+	Dimensions int
+	Metric     vector.Metric
+	// MaxRows reserves address space only. Memory is charged as rows are added.
+	MaxRows int
+	Budget  *memory.Budget
+	Host    Host
+}
+
+type cell struct {
+	centroid
+	// label identifies the cell and its centroid in the stored form.
+	label uint32
+	// blocks holds the cell's rows without gaps.
+	blocks   []uint32
+	rowCount int32
+	// scaleSum adds the scales of the rows' codes.
+	scaleSum float64
+	// removedCount and staleTagCount are the rows and the tags that have left since the centroid
+	// and the tag summaries were computed.
+	removedCount, staleTagCount int32
+	// minSplitCount defers the next split of rows that the last one failed to divide.
+	minSplitCount int32
+	// isOpen is false for a cell that is unused, or whose rows are moving out.
+	isOpen, isQueued bool
+}
+
+// Partition assigns rows to cells. A position is a block's number times blockRows, plus an index in the block.
+type Partition struct {
+	config      Config
+	space       *space
+	recordBytes int
+
+	cells     []cell
+	freeCells []uint32
+	// centroidComponents holds each cell's centroid, and centroidRecords its code relative to the origin.
+	centroidComponents, centroidRecords *memory.Array[byte]
+
+	// positions holds each row's position plus one, or 0. Its accessible length is rowLimit.
+	positions memory.PackedArray
+	rowLimit  int
+	rowCount  int
+	// rows and records are indexed by position.
+	rows    memory.PackedArray
+	records *memory.Array[byte]
+	columns []*column
+	// owners holds the cell of each block. For a free block it holds the next free block.
+	owners     *memory.Array[uint32]
+	blockCount int
+	freeBlock  uint32
+
+	// queue holds the cells that Maintain must examine.
+	queue   []uint32
+	workers []*worker
+	batch   assignments
+}
+
+const noBlock = ^uint32(0)
+
+func computeSplitRows(rowCount int) int {
+	return max(minSplitRows, int(splitFactor*math.Sqrt(float64(rowCount))))
+}
+
+// computeMaxCells bounds the cells of rowCount rows. On average a cell is about half full.
+func computeMaxCells(rowCount int) int { return 3*rowCount/computeSplitRows(rowCount) + 8 }
+
+func (c *Config) getMaxPositions() int {
+	return (c.MaxRows/blockRows + computeMaxCells(c.MaxRows)) * blockRows
+}
+
+// EstimateBytes returns about what a partition with this config charges for rowCount rows.
+func (c *Config) EstimateBytes(rowCount int, columns []Column) int64 {
+	cellCount, recordBytes := computeMaxCells(rowCount), getRecordBytes(c.Dimensions)
+	positionCount := rowCount + cellCount*blockRows/3
+	size := memory.EstimateArrayBytes(int64(cellCount*vector.GetPaddedLength(c.Dimensions))) +
+		memory.EstimateArrayBytes(int64(cellCount*recordBytes)) +
+		memory.EstimatePackedBytes(rowCount, uint32(c.getMaxPositions())) +
+		memory.EstimatePackedBytes(positionCount, uint32(c.MaxRows)) +
+		memory.EstimateArrayBytes(int64(positionCount*recordBytes)) +
+		memory.EstimateArrayBytes(int64(4*positionCount/blockRows))
+	for _, column := range columns {
+		size += column.estimateBytes(positionCount, cellCount, c.getSummaryBuckets())
+	}
+	return size
+}
+
+// New returns an empty partition without columns. sampleRows, which is not empty, gives it an origin and a unit.
+func New(config Config, sampleRows []uint32) (*Partition, error) {
+	sample := make([][]float32, len(sampleRows))
+	for i, row := range sampleRows {
+		sample[i] = make([]float32, config.Dimensions)
+		config.Host.DecodeEmbedding(row, sample[i])
+	}
+	return newInSpace(config, fitSpace(config.Metric, sample))
+}
+
+func newInSpace(config Config, space *space) (*Partition, error) {
+	p := &Partition{config: config, space: space, recordBytes: getRecordBytes(config.Dimensions), freeBlock: noBlock}
+	budget, maxCells, maxPositions := config.Budget, computeMaxCells(config.MaxRows), config.getMaxPositions()
+	var errs [6]error
+	p.centroidComponents, errs[0] = memory.NewArray[byte](budget, maxCells*space.getLength())
+	p.centroidRecords, errs[1] = memory.NewArray[byte](budget, maxCells*p.recordBytes)
+	p.positions, errs[2] = memory.NewPackedArray(budget, config.MaxRows, uint32(maxPositions))
+	p.rows, errs[3] = memory.NewPackedArray(budget, maxPositions, uint32(config.MaxRows))
+	p.records, errs[4] = memory.NewArray[byte](budget, maxPositions*p.recordBytes)
+	p.owners, errs[5] = memory.NewArray[uint32](budget, maxPositions/blockRows)
+	if err := errors.Join(errs[:]...); err != nil {
+		p.Close()
+		return nil, err
+	}
+	p.SetWorkerCount(1)
+	return p, nil
+}
+
+// Close releases the partition's memory. Closing a nil partition does nothing.
+func (p *Partition) Close() {
+	if p == nil {
+		return
+	}
+	p.centroidComponents.Close()
+	p.centroidRecords.Close()
+	p.positions.Close()
+	p.rows.Close()
+	p.records.Close()
+	p.owners.Close()
+	for _, c := range p.columns {
+		c.close()
+	}
+}
+
+// GetRowCount returns the number of rows that are in a cell.
+func (p *Partition) GetRowCount() int { return p.rowCount }
+
+// GetCellCount returns the number of cells in use.
+func (p *Partition) GetCellCount() int { return len(p.cells) - len(p.freeCells) }
+
+// GetCell returns the cell of row, or NoCell.
+func (p *Partition) GetCell(row uint32) uint32 {
+	position, exists := p.findPosition(row)
+	if !exists {
+		return NoCell
+	}
+	return p.owners.Items[position/blockRows]
+}
+
+func (p *Partition) findPosition(row uint32) (position uint32, exists bool) {
+	if int(row) >= p.rowLimit {
+		return 0, false
+	}
+	link := p.positions.Get(row)
+	return link - 1, link != 0
+}
+
+func (p *Partition) getRecord(position uint32) []byte {
+	return p.records.Items[int(position)*p.recordBytes:][:p.recordBytes]
+}
+
+func (p *Partition) getCentroidComponents(id uint32) []byte {
+	length := p.space.getLength()
+	return p.centroidComponents.Items[int(id)*length:][:length]
+}
+
+func (c *cell) getPosition(index int32) uint32 {
+	return c.blocks[index/blockRows]*blockRows + uint32(index%blockRows)
+}
+
+func (p *Partition) listRows(id uint32) []uint32 {
+	c := &p.cells[id]
+	rows := make([]uint32, c.rowCount)
+	for i := range c.rowCount {
+		rows[i] = p.rows.Get(c.getPosition(i))
+	}
+	return rows
+}
+
+// growCells makes the first cellCount cells accessible. The new ones are unused.
+func (p *Partition) growCells(cellCount int) error {
+	err := errors.Join(p.centroidComponents.Grow(cellCount*p.space.getLength()), p.centroidRecords.Grow(cellCount*p.recordBytes))
+	for _, c := range p.columns {
+		err = errors.Join(err, c.grow(0, cellCount))
+	}
+	for err == nil && len(p.cells) < cellCount {
+		p.freeCells, p.cells = append(p.freeCells, uint32(len(p.cells))), append(p.cells, cell{})
+	}
+	return err
+}
+
+// addCell opens an empty cell around center.
+func (p *Partition) addCell(center *point) (uint32, error) {
+	if len(p.freeCells) == 0 {
+		if err := p.growCells(len(p.cells) + 1); err != nil {
+			return NoCell, err
+		}
+	}
+	id := p.freeCells[len(p.freeCells)-1]
+	p.freeCells = p.freeCells[:len(p.freeCells)-1]
+	p.openCell(id, center)
+	return id, nil
+}
+
+// openCell uses only the int8 approximation of center.
+func (p *Partition) openCell(id uint32, center *point) {
+	for i, component := range center.components {
+		center.values[i] = center.step * float32(int8(component))
+	}
+	center.isOutOfRange = false
+	p.cells[id] = cell{centroid: centroid{center.step, center.squaredNorm, sumComponents(center.components)}, isOpen: true}
+	p.cells[id].label = computeLabel(id, center.components)
+	copy(p.getCentroidComponents(id), center.components)
+	center.encode(p.centroidRecords.Items[int(id)*p.recordBytes:][:p.recordBytes], centroid{}, center.components)
+	p.summarizeTags(id)
+	p.enqueue(id)
+}
+
+// reserveBlock makes the next block need no memory.
+func (p *Partition) reserveBlock() error {
+	if p.freeBlock != noBlock {
+		return nil
+	}
+	positionCount := (p.blockCount + 1) * blockRows
+	err := errors.Join(p.owners.Grow(p.blockCount+1), p.rows.Grow(positionCount), p.records.Grow(positionCount*p.recordBytes))
+	for _, c := range p.columns {
+		err = errors.Join(err, c.grow(positionCount, 0))
+	}
+	if err == nil {
+		p.releaseBlock(uint32(p.blockCount))
+		p.blockCount++
+	}
+	return err
+}
+
+func (p *Partition) releaseBlock(block uint32) {
+	p.owners.Items[block], p.freeBlock = p.freeBlock, block
+}
+
+// moveRow stores row with its record at the end of a cell. The caller sets its tags.
+// On an error nothing changes.
+func (p *Partition) moveRow(row, id uint32, record []byte) error {
+	c := &p.cells[id]
+	if !c.isOpen {
+		panic(fmt.Sprintf("row %d is assigned to cell %d, which is not open", row, id))
+	}
+	if int(row) >= p.rowLimit {
+		if err := p.positions.Grow(int(row) + 1); err != nil {
+			return err
+		}
+		p.rowLimit = int(row) + 1
+	}
+	if err := p.reserveBlock(); err != nil {
+		return err
+	}
+	p.config.Host.RecordAssignment(row, p.Remove(row))
+	if c.rowCount%blockRows == 0 {
+		block := p.freeBlock
+		p.freeBlock, p.owners.Items[block] = p.owners.Items[block], id
+		c.blocks = append(c.blocks, block)
+		p.enqueue(id)
+	}
+	position := c.getPosition(c.rowCount)
+	_, scale := readFactors(record[len(record)-factorBytes:])
+	c.rowCount, c.scaleSum, p.rowCount = c.rowCount+1, c.scaleSum+float64(scale), p.rowCount+1
+	p.storeRow(position, row, record)
+	return nil
+}
+
+func (p *Partition) storeRow(position, row uint32, record []byte) {
+	copy(p.getRecord(position), record)
+	p.rows.Set(position, row)
+	p.positions.Set(row, position+1)
+}
+
+// Remove takes row out of its cell, and reports whether it had one. It needs no memory.
+func (p *Partition) Remove(row uint32) bool {
+	position, exists := p.findPosition(row)
+	if !exists {
+		return false
+	}
+	id := p.owners.Items[position/blockRows]
+	c := &p.cells[id]
+	_, scale := readFactors(p.getRecord(position)[p.recordBytes-factorBytes:])
+	c.rowCount, c.scaleSum, p.rowCount = c.rowCount-1, max(0, c.scaleSum-float64(scale)), p.rowCount-1
+	last := c.getPosition(c.rowCount)
+	p.storeRow(position, p.rows.Get(last), p.getRecord(last))
+	p.positions.Set(row, 0)
+	for _, column := range p.columns {
+		column.tags.Items[position] = column.tags.Items[last]
+	}
+	if c.rowCount%blockRows == 0 {
+		p.releaseBlock(last / blockRows)
+		c.blocks = c.blocks[:len(c.blocks)-1]
+	}
+	c.removedCount++
+	p.countStaleTag(id)
+	p.enqueue(id)
+	return true
+}

@@ -1,0 +1,135 @@
+package cells
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+// cutoffCount sampled bounds divide the cells into groups that are measured together.
+const cutoffCount = 96
+
+// rankingErrors is how many standard errors an estimate of a centroid's distance is lowered by.
+const rankingErrors = 0.5
+
+// ranking yields cells nearest first. It bounds the distances of all centroids from their 1-bit codes, and
+// reads the int8 components of a centroid only when its bound is reached.
+type ranking struct {
+	query *point
+	// isProduct ranks by the negated dot product instead of the squared distance.
+	isProduct    bool
+	componentSum int32
+
+	ids    []uint32
+	bounds []float32
+	// Every cell whose bound is at most cutoff has been measured.
+	cutoff      float32
+	cutoffs     []float32
+	cutoffIndex int
+	measured    entryHeap
+	measuring   []uint32
+	sums        []int32
+}
+
+// begin ranks the cells for which isEligible reports true and whose summaries admit conditions.
+func (r *ranking) begin(p *Partition, query *point, conditions []Condition, isEligible func(*cell) bool) {
+	r.query, r.componentSum, r.ids, r.measured = query, sumComponents(query.components), r.ids[:0], r.measured[:0]
+	for first := 0; first < len(p.cells); first += cellsPerWord {
+		selected := ^uint64(0) >> max(0, first+cellsPerWord-len(p.cells))
+		for _, condition := range conditions {
+			selected = p.findColumn(condition.ColumnID).selectCells(uint32(first), selected, condition.Ranges)
+		}
+		for ; selected != 0; selected &= selected - 1 {
+			if id := first + bits.TrailingZeros64(selected); isEligible == nil || isEligible(&p.cells[id]) {
+				r.ids = append(r.ids, uint32(id))
+			}
+		}
+	}
+	r.bounds = slices.Grow(r.bounds[:0], len(r.ids)+8)[:len(r.ids)]
+	// The centroids are encoded relative to the origin.
+	originScore := query.squaredNorm
+	if r.isProduct {
+		originScore = 0
+	}
+	estimateScores(query.components, p.centroidRecords.Items, r.ids, r.bounds, r.newEstimator(originScore, rankingErrors))
+	r.cutoffs = r.cutoffs[:0]
+	for i := 0; i < len(r.bounds); i += len(r.bounds)/cutoffCount + 4 {
+		r.cutoffs = append(r.cutoffs, r.bounds[i])
+	}
+	slices.Sort(r.cutoffs)
+	r.cutoff, r.cutoffIndex = float32(math.Inf(-1)), 0
+}
+
+// pop returns the next cell with its score.
+func (r *ranking) pop(p *Partition) (_ entry, exists bool) {
+	for len(r.measured) == 0 || r.measured[0].getScore() > r.cutoff {
+		if r.cutoff > math.MaxFloat32 {
+			return 0, false
+		}
+		r.measureNextGroup(p)
+	}
+	return r.measured.pop(), true
+}
+
+// measureNextGroup raises the cutoff so that the number of measured cells grows by half.
+func (r *ranking) measureNextGroup(p *Partition) {
+	previous := r.cutoff
+	r.cutoff = float32(math.Inf(1))
+	if r.cutoffIndex < len(r.cutoffs) {
+		r.cutoff = r.cutoffs[r.cutoffIndex]
+	}
+	r.cutoffIndex += 1 + r.cutoffIndex/2
+	r.measuring = listIndexesInRange(r.measuring, r.bounds, previous, r.cutoff)
+	for i, index := range r.measuring {
+		r.measuring[i] = r.ids[index]
+	}
+	r.measureCells(p, r.measuring, r.measured.push)
+}
+
+func (r *ranking) measureCells(p *Partition, ids []uint32, visit func(entry)) {
+	r.sums = slices.Grow(r.sums[:0], len(ids))[:len(ids)]
+	vector.PrefetchRows(p.cells, 1, ids)
+	vector.MultiplyComponents(r.query.components, p.centroidComponents.Items, ids, r.sums)
+	for i, id := range ids {
+		c := &p.cells[id]
+		if r.isProduct {
+			visit(newEntry(-r.query.step*c.step*float32(r.sums[i]), id))
+		} else {
+			visit(newEntry(c.computeSquaredDistance(r.query, r.sums[i])+r.computePenalty(c), id))
+		}
+	}
+}
+
+// computePenalty defers a diffuse cell: in many dimensions, its centroid is nearer to every query than its rows are.
+func (r *ranking) computePenalty(c *cell) float32 {
+	const squaredRadiusWeight = 0.35
+	if r.isProduct {
+		return 0
+	}
+	deviation := lengthPerScale * float32(c.scaleSum) / float32(c.rowCount+1)
+	return squaredRadiusWeight * deviation * deviation * float32(len(r.query.values))
+}
+
+// findNearestCell requires that some cell is open.
+func (r *ranking) findNearestCell(p *Partition, target *point) uint32 {
+	r.begin(p, target, nil, func(c *cell) bool { return c.isOpen })
+	nearest, _ := r.pop(p)
+	return nearest.getNumber()
+}
+
+// newEstimator bounds the scores of the codes that share a centroid. It lowers each estimate by errorCount standard errors.
+func (r *ranking) newEstimator(centroidScore, errorCount float32) estimator {
+	// The product of a code's signs and the query is step * (componentSum - 2*sum).
+	weight, errorLength, offsetWeight := r.query.step, computeRoot(r.query.squaredNorm), float32(0)
+	if !r.isProduct {
+		weight, errorLength, offsetWeight = 2*weight, 2*computeRoot(centroidScore), 1
+	}
+	return estimator{
+		base: centroidScore, offsetWeight: offsetWeight, sumWeight: 2 * weight,
+		scaleWeight: -weight*float32(r.componentSum) - errorCount*errorPerScale*errorLength,
+	}
+}
+
+func computeRoot(value float32) float32 { return float32(math.Sqrt(float64(value))) }

@@ -1,0 +1,194 @@
+// Package planner chooses how an index answers a search. Its functions are pure: the index describes the search and
+// what it has seen so far, and gets the next step. journal/cells.md has the measurements behind the constants.
+package planner
+
+import (
+	"math"
+)
+
+// DefaultEf is the effort of a search whose client has chosen none.
+const DefaultEf = 64
+
+// MaxBeamWidth bounds the duration and the memory of a traversal.
+const MaxBeamWidth = 2048
+
+// The error model of a traversal: it misses about 2% of its nearest slots if its beam exceeds their number by
+// beamMargin, in data of referenceDimension. The margin grows with the square of the local intrinsic dimension.
+const beamMargin, referenceDimension, maxLocalRatio = 42, 17, 0.75
+
+// The error model of a scan of cells: it misses about as many if at most toleratedShare of its nearest
+// minFindings rows came from the second half of its work. minCellWork, in nanoseconds, precedes both halves.
+const toleratedShare, minFindings, minCellWork = 0.085, 48, 30_000
+
+// Method is a way to find candidates.
+type Method uint8
+
+// The methods.
+const (
+	// Done means that the last traversal has found the results.
+	Done Method = iota
+	// Collect measures every match.
+	Collect
+	// Traverse searches the graph without regard to the filter, and keeps the matches in its beam.
+	Traverse
+	// ScanCells visits cells, nearest first, until IsCellWorkSufficient.
+	ScanCells
+)
+
+// Step is what a search does next.
+type Step struct {
+	Method    Method
+	BeamWidth int
+}
+
+// Search describes one search of one index.
+type Search struct {
+	Dimensions, RowCount int
+	// MatchCount is an estimate, and ListingNanoseconds the cost of enumerating the matches.
+	MatchCount, ListingNanoseconds int
+	// Limit is the number of results. Ef scales the effort, and 0 means DefaultEf.
+	Limit, Ef int
+	HasCells  bool
+}
+
+// Beam describes the outcome of a traversal.
+type Beam struct {
+	// Width is the requested length. A beam is shorter only if it holds the whole graph.
+	Width, Length int
+	// LastDistance and EighthDistance are the Euclidean distances of the last slot, and of that at Length/8.
+	// FarDistance is the largest in a sample of all slots.
+	LastDistance, EighthDistance, FarDistance float64
+	// MatchCount slots match. If those are at least Limit, the nearest Limit are among the first ResultEnd slots.
+	MatchCount, ResultEnd int
+}
+
+func (s *Search) getEffort() float64 {
+	if s.Ef == 0 {
+		return 1
+	}
+	return float64(s.Ef) / DefaultEf
+}
+
+// The costs are in nanoseconds, for an index that exceeds the CPU cache.
+
+func (s *Search) estimateCollection() float64 {
+	return float64(s.ListingNanoseconds) + float64(s.MatchCount)*(10+float64(s.Dimensions)/12)
+}
+
+func (s *Search) estimateTraversal(width float64) float64 {
+	if width > MaxBeamWidth {
+		return math.Inf(1)
+	}
+	return (400 + 14*width) * s.estimateVisit()
+}
+
+// ComputeCellWork returns the cost of scanning cellCount cells with rowCount rows, of which matchCount match.
+func (s *Search) ComputeCellWork(cellCount, rowCount, matchCount int) float64 {
+	dimensions := float64(s.Dimensions)
+	return float64(cellCount)*(100+dimensions/5) + float64(rowCount)/4 + float64(matchCount)*(3+dimensions/150)
+}
+
+// estimateCellScan assumes a typical search, which reads rows in proportion to the square root of their number,
+// and more until it has seen matchesPerResult matches for each result.
+func (s *Search) estimateCellScan() float64 {
+	const matchesPerResult, measurementsPerResult = 50, 16
+	if !s.HasCells {
+		return math.Inf(1)
+	}
+	usualRows := int(24 * math.Sqrt(float64(s.RowCount)))
+	rowCount := min(s.RowCount, max(usualRows, int(matchesPerResult*float64(s.Limit)/s.getSelectivity())))
+	work := s.ComputeCellWork(80*rowCount/max(1, usualRows), rowCount, min(usualRows, s.MatchCount))
+	return s.getEffort() * (work + measurementsPerResult*float64(s.Limit)*s.estimateVisit())
+}
+
+func (s *Search) estimateVisit() float64 { return 45 + float64(s.Dimensions)/10 }
+
+func (s *Search) getSelectivity() float64 {
+	return float64(max(1, s.MatchCount)) / float64(max(1, s.RowCount))
+}
+
+// chooseStep takes the beam width that a traversal would need.
+func (s *Search) chooseStep(width float64) Step {
+	collection, traversal, cellScan := s.estimateCollection(), s.estimateTraversal(width), s.estimateCellScan()
+	switch {
+	case collection <= min(traversal, cellScan):
+		return Step{Method: Collect}
+	case traversal <= cellScan:
+		return Step{Method: Traverse, BeamWidth: int(math.Ceil(width))}
+	default:
+		return Step{Method: ScanCells}
+	}
+}
+
+// computeWidth returns the beam that finds the nearest count slots in data of the given intrinsic dimension.
+func (s *Search) computeWidth(count, dimension float64) float64 {
+	return count + s.getEffort()*beamMargin*dimension*dimension/(referenceDimension*referenceDimension)
+}
+
+// PlanFirstStep starts with a traversal, unless the matches are few. A filter may correlate with the embeddings,
+// so only the query's neighborhood shows what share of it matches. It also shows the cells where to start.
+func (s *Search) PlanFirstStep() Step {
+	width := s.computeWidth(float64(s.Limit), 1.1*referenceDimension)
+	if width > MaxBeamWidth {
+		return s.PlanWithoutGraph()
+	}
+	cost := s.estimateTraversal(width)
+	if uncorrelatedCount := float64(s.Limit) / s.getSelectivity(); uncorrelatedCount > width {
+		cost += min(s.estimateCellScan(), s.estimateTraversal(s.computeWidth(uncorrelatedCount, referenceDimension)))
+	}
+	// A wasted traversal is worth its cost if a correlation may save far more.
+	if collection := s.estimateCollection(); collection <= min(cost, 8*s.estimateTraversal(width)) {
+		return Step{Method: Collect}
+	}
+	return Step{Method: Traverse, BeamWidth: int(width)}
+}
+
+// PlanWithoutGraph follows a traversal that failed.
+func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1)) }
+
+// PlanAfterTraversal accepts a beam that is as wide as the error model demands.
+func (s *Search) PlanAfterTraversal(beam Beam) Step {
+	if beam.Length < beam.Width {
+		return Step{Method: Done}
+	}
+	count := float64(beam.ResultEnd)
+	if beam.MatchCount < s.Limit {
+		count = float64(s.Limit*beam.Length) / (float64(beam.MatchCount) + 0.5)
+		count = max(count, float64(beam.Length))
+	}
+	// The number of slots within a distance grows as its power of the intrinsic dimension. A query that lies outside
+	// the data, or whose cluster the traversal missed, sees nearly equal distances, and so a high dimension.
+	// A beam that reaches most of the way to the far slots is no neighborhood, and says nothing about the dimension.
+	dimension := math.Inf(1)
+	if beam.LastDistance > beam.EighthDistance && beam.LastDistance < maxLocalRatio*beam.FarDistance {
+		dimension = math.Log(float64(beam.Length)/float64(beam.Length/8+1)) / math.Log(beam.LastDistance/beam.EighthDistance)
+	}
+	width := s.computeWidth(count, dimension)
+	if beam.MatchCount >= s.Limit && width <= float64(beam.Width) {
+		return Step{Method: Done}
+	}
+	// The surplus makes a third traversal rare.
+	return s.chooseStep(1.4 * width)
+}
+
+// Finding is a row that a scan of cells has measured, with the work that had been done when it was found.
+type Finding struct {
+	Distance float32
+	Work     float64
+}
+
+// CountFindings returns the number of findings that IsCellWorkSufficient needs.
+func (s *Search) CountFindings() int { return max(s.Limit, minFindings) }
+
+// IsCellWorkSufficient reports whether a scan of cells that has Limit results may end. findings are the
+// nearest CountFindings rows that it has measured.
+func (s *Search) IsCellWorkSufficient(work float64, findings []Finding) bool {
+	deadline := (work - s.getEffort()*minCellWork) / (1 + s.getEffort())
+	lateCount := 0
+	for _, finding := range findings {
+		if finding.Work > deadline {
+			lateCount++
+		}
+	}
+	return deadline > 0 && float64(lateCount) <= toleratedShare*float64(len(findings))
+}
