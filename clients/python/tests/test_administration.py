@@ -28,6 +28,24 @@ def test_change_feed_yields_each_change_once(client: Client) -> None:
     assert put.record.embedding.tolist() == [1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("with_embedding", [False, True])
+@pytest.mark.parametrize("with_payload", [False, True])
+def test_write_back_of_a_change_keeps_unread_parts(
+    client: Client, with_embedding: bool, with_payload: bool
+) -> None:
+    cursor = client.read_changes().cursor
+    client.put("a", fields={"price": 1}, embedding=[1, 2, 3, 4], payload="first")
+    client.patch("a", fields={"price": 2})
+    page = client.read_changes(cursor, with_embedding=with_embedding, with_payload=with_payload)
+    put, edit = page.changes
+    for record in put.record, edit.record:
+        client.put("a", fields={"price": 3}, embedding=record.embedding, payload=record.payload)
+        stored = client.get("a")
+        assert (stored.fields, stored.payload) == ({"price": 3}, "first")
+        assert stored.embedding is not None
+        assert stored.embedding.tolist() == [1, 2, 3, 4]
+
+
 def test_change_feed_waits_beyond_the_timeouts(cluster: Cluster) -> None:
     with Client(cluster.http_addresses, timeout=1, attempt_timeout=1) as client:
         cursor, start = client.read_changes().cursor, time.monotonic()

@@ -355,4 +355,5 @@ class Client(Administration):
             with_embedding=with_embedding,
             with_payload=with_payload,
         )
-        return decode_changes(self._transport.send("POST", "/v1/changes", body, wait=wait))
+        response = self._transport.send("POST", "/v1/changes", body, wait=wait)
+        return decode_changes(response, with_embedding, with_payload)

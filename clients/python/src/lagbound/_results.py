@@ -8,7 +8,7 @@ from typing import Any, Literal, Self, TypeAlias, TypedDict
 import numpy as np
 from numpy.typing import NDArray
 
-from lagbound._values import UNREAD_EMBEDDING
+from lagbound._values import UNCHANGED, UNREAD_EMBEDDING
 
 # JSON numbers are parsed as float64. The shortest text of one float32 magnitude lands on
 # the midpoint between two float32 values, from where a cast rounds to the wrong one.
@@ -97,6 +97,8 @@ class Change:
     """One entry of the change feed. `record` has the id, version and fields after the change.
 
     `superseded` means that the payload is unknown, because a later change to the id follows.
+    An embedding that the change omits is an empty array, and such a payload is UNCHANGED.
+    A write that is given either keeps the stored value.
     """
 
     record: Record
@@ -230,7 +232,9 @@ def decode_records(
     ]
 
 
-def decode_changes(response: Mapping[str, Any]) -> ChangePage:
+def decode_changes(
+    response: Mapping[str, Any], with_embedding: bool, with_payload: bool
+) -> ChangePage:
     """Convert a response of the change feed."""
     items = response["changes"]
     changes = [
@@ -239,6 +243,13 @@ def decode_changes(response: Mapping[str, Any]) -> ChangePage:
             items, decode_records([item["record"] for item in items]), strict=True
         )
     ]
+    for change in changes:
+        if change.deleted:
+            continue
+        if not (with_embedding and change.embedding_changed):
+            change.record.embedding = UNREAD_EMBEDDING
+        if not with_payload or change.superseded:
+            change.record.payload = UNCHANGED
     return ChangePage(changes, response["cursor"], response["missing_shards"])
 
 
