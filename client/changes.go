@@ -10,5 +10,9 @@ import (
 // the cursor for the next call. An empty cursor gives a cursor for the present.
 // It fails with CursorExpired once those changes are past retention.
 func (c *Client) ReadChanges(ctx context.Context, request *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
-	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.ReadChanges, request)
+	response, err := call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.ReadChanges, request)
+	for _, change := range response.GetChanges() {
+		markUnreadParts(request, change)
+	}
+	return response, err
 }

@@ -16,12 +16,18 @@ func (c *Client) Get(ctx context.Context, request *lagboundv1.GetRequest) (*lagb
 
 // Read reads up to 1,000 records, each linearizably.
 func (c *Client) Read(ctx context.Context, request *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
-	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Read, request)
+	response, err := call(ctx, c, readPolicy, lagboundv1.LagboundClient.Read, request)
+	for _, result := range response.GetRecords() {
+		markUnreadEmbeddings(request.GetWithEmbedding(), result.GetRecord())
+	}
+	return response, err
 }
 
 // Query returns one page of the records that match a filter.
 func (c *Client) Query(ctx context.Context, request *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
-	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Query, request)
+	response, err := call(ctx, c, readPolicy, lagboundv1.LagboundClient.Query, request)
+	markUnreadEmbeddings(request.GetWithEmbedding(), response.GetRecords()...)
+	return response, err
 }
 
 // Count counts the records that match a filter.
@@ -31,7 +37,9 @@ func (c *Client) Count(ctx context.Context, request *lagboundv1.CountRequest) (*
 
 // Search returns the records nearest to an embedding.
 func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Search, request)
+	response, err := call(ctx, c, readPolicy, lagboundv1.LagboundClient.Search, request)
+	markUnreadEmbeddings(request.GetWithEmbedding(), response.GetRecords()...)
+	return response, err
 }
 
 // CreatePurge starts a durable job that deletes the records matching a filter.

@@ -7,14 +7,14 @@ import (
 )
 
 // NewUpdateOperation returns the operation that writes back a record that was read
-// and then modified. It replaces the fields and the payload. Unlike a put, it keeps
-// the stored embedding if modified has none, as after a read without WithEmbedding.
+// and then modified. It replaces the fields and the payload. It keeps the stored
+// embedding if modified has none, and a payload that ReadChanges omitted.
 // It fails with VersionConflict or NotFound if the record has changed since the read.
 func NewUpdateOperation(modified *lagboundv1.Record) *lagboundv1.Operation {
 	return &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: modified.GetId(), IfVersion: new(modified.GetVersion()),
 		Fields: modified.GetFields(), ReplaceFields: true, Embedding: modified.GetEmbedding(),
-		Payload: modified.GetPayload(), ClearPayload: modified.GetPayload() == "",
+		Payload: modified.GetPayload(), ClearPayload: modified.GetPayload() == "" && !isUnreadPayload(modified.GetPayload()),
 	}
 }
 
