@@ -75,7 +75,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	var err error
 	data.Replicas, err = shard.Open(shard.Config{
 		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
-		Transport: n.transport,
+		Transport: n.transport, CheckWritable: func() error { return n.appliedState.Load().CheckWritable() },
 		Proposals: n.metrics.NewBudget("proposal", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
 	})
 	if err != nil {

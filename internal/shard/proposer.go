@@ -131,6 +131,12 @@ func (r *Replica) enqueue(proposal *Proposal, elastic bool) *apierror.Error {
 	weight, size := proposal.command.GetWeight(), int64(proposalCopies*proposal.command.GetSize())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// Under the mutex, a write is either refused or queued before the commands of a restore that this node has confirmed.
+	if _, isWrite := proposal.command.(*statemachine.Write); isWrite {
+		if err := config.CheckWritable(); err != nil {
+			return apierror.From(err, apierror.Unavailable)
+		}
+	}
 	if required := statemachine.GetRequiredVersion(proposal.command); required > max(p.gate.Policy.EntryVersion, 1) {
 		return apierror.New(apierror.Unavailable, "shard %d: the request needs log entry version %d, which not every replica "+
 			"is known to support: finish upgrading the nodes", r.id, required)

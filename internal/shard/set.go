@@ -31,6 +31,8 @@ type Config struct {
 	LagBound  time.Duration
 	// Proposals holds admitted writes until they are applied.
 	Proposals *memory.Budget
+	// CheckWritable returns an error while the cluster refuses clients' writes.
+	CheckWritable func() error
 	// OnRefusal is called with a short label for each write that is OVERLOADED.
 	OnRefusal func(reason string)
 	Logger    *slog.Logger

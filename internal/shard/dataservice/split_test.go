@@ -70,7 +70,8 @@ func startSplitFixture(t *testing.T) *splitFixture {
 		Index: index.Config{Schema: schema, Budget: memory.NewBudget("index", 32<<20), Workers: 1},
 	})}
 	data.Replicas, err = shard.Open(shard.Config{
-		NodeID: localNode, Store: base, Builder: data.Builder, Host: host, LagBound: 5 * time.Second,
+		CheckWritable: func() error { return nil },
+		NodeID:        localNode, Store: base, Builder: data.Builder, Host: host, LagBound: 5 * time.Second,
 		Proposals: memory.NewBudget("proposals", 1<<20), OnRefusal: func(string) {}, Logger: logger,
 	})
 	require.NoError(t, err)
