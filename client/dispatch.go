@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/record"
 )
 
 const (
@@ -144,7 +145,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 			continue
 		case failure == nil && state.operation.GetUpsert() && results[index].GetError().GetCode() == NotFound &&
 			!followsFailure(states, index):
-			failure = newError(Unavailable, "endpoint %s ignored upsert: upgrade that node", target.address)
+			failure = newError(InvalidArgument, "%s: endpoint %s ignored upsert", record.UpgradeRequiredMessage, target.address)
 		case failure == nil:
 			failure = decodeError(results[index].GetError())
 		}

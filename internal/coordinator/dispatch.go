@@ -139,6 +139,7 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 			batch.fail(routing.NewShardError(batch.shard.ID, routing.AddIsolationCause(ctx, cause)))
 			continue
 		}
+		batch.failUnsupported(d.router.GetTable().State)
 		remaining = append(remaining, batch.operations...)
 		hasRetry, mustWait = true, mustWait || !routeChanged
 	}

@@ -34,6 +34,9 @@ const (
 // that was applied to its id under the same idempotency key.
 const ReusedKeyMessage = "the idempotency key was already used for a different operation"
 
+// UpgradeRequiredMessage starts the error for an operation that a node's release does not support.
+const UpgradeRequiredMessage = "upsert and replace_fields require release 0.4.0 on every node"
+
 // Operation is one validated write. Equal operations have equal encodings. A
 // decoded Operation aliases its input.
 type Operation struct {

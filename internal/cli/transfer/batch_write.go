@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -78,6 +79,10 @@ func sendUpdates(ctx context.Context, cluster Cluster, updates []*update, idempo
 		// them, with a payload that was merged from an earlier version.
 		if failure == nil || strings.HasPrefix(failure.GetMessage(), record.ReusedKeyMessage) {
 			continue
+		}
+		if strings.HasPrefix(failure.GetMessage(), record.UpgradeRequiredMessage) {
+			return updates, fmt.Errorf("%w; finish the upgrade, or use --mode replace if the rows are whole records",
+				client.GetResultError(result))
 		}
 		switch failure.GetCode() {
 		case client.InvalidArgument, client.NotFound:

@@ -64,9 +64,12 @@ func (w *Write) GetWeight() uint64 { return w.weight }
 // GetSize implements Command.
 func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + 32 }
 
+// PatchOptionsVersion is the first entry version that can hold upsert and replace_fields.
+const PatchOptionsVersion = 3
+
 func (w *Write) getRequiredVersion() uint8 {
 	if w.hasPatchOptions {
-		return 3
+		return PatchOptionsVersion
 	}
 	return 1
 }

@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lagbound/lagbound/internal/apierror"
+	"github.com/lagbound/lagbound/internal/cluster"
+	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/statemachine"
+	"github.com/lagbound/lagbound/internal/wire"
+)
+
+// failUnsupported ends and removes the operations that a replica of the shard is too old
+// to apply. No retry of them can succeed, and the leader would refuse the others with them.
+func (b *shardBatch) failUnsupported(state *cluster.State) {
+	var outdatedNames []string
+	for _, id := range b.shard.ListNodes() {
+		if node := state.FindNode(id); node != nil && node.EntryVersion < statemachine.PatchOptionsVersion {
+			outdatedNames = append(outdatedNames, node.Name)
+		}
+	}
+	if len(outdatedNames) == 0 {
+		return
+	}
+	cause := apierror.New(apierror.InvalidArgument, "%s: the cluster has recorded no upgrade of %s",
+		record.UpgradeRequiredMessage, strings.Join(outdatedNames, ", "))
+	b.operations = slices.DeleteFunc(b.operations, func(pending *operation) bool {
+		decoder := wire.NewDecoder(pending.encoded)
+		if decoded := record.ReadOperation(&decoder); decoded.HasPatchOptions() {
+			pending.fail(cause)
+		}
+		return pending.err != nil
+	})
+}
