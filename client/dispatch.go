@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/record"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/cluster"
-	"github.com/lagbound/lagbound/internal/record"
-	"github.com/lagbound/lagbound/internal/statemachine"
-	"github.com/lagbound/lagbound/internal/wire"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // failUnsupported ends and removes the operations that a replica of the shard is too old

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/apierror"
-	"github.com/lagbound/lagbound/internal/statemachine"
-	"github.com/lagbound/lagbound/internal/transport"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestRefusedUpsertFailsAloneWhileAReplicaIsOutdated(t *testing.T) {

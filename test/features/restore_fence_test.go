@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 // Beside reads, a leader delays batches of deletes, so some are in flight when the restore begins.
@@ -33,7 +33,7 @@ func TestRestoreFencesWritesInFlight(t *testing.T) {
 	for i := range maxVersions {
 		writers.Go(func() {
 			for ctx.Err() == nil {
-				_, _ = c.client.Count(ctx, &lagboundv1.CountRequest{})
+				_, _ = c.client.Get(ctx, &lagboundv1.GetRequest{Id: "m1"})
 				response, _ := c.client.Write(ctx, deletes)
 				for _, result := range response.GetResults() {
 					maxVersions[i] = max(maxVersions[i], result.GetVersion())

@@ -7,7 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/localcluster"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 func TestGoClientKeepsUnreadPartsOnWriteBack(t *testing.T) {
