@@ -131,6 +131,11 @@ func TestSplitSurvivesCrash(t *testing.T) {
 				requireLong(t)
 			}
 			c, nodes := startScenario(t, clusterConfig{seed: uint64(5200 + i), shardCount: 1, lagBound: 2 * time.Second})
+			if failpoint == "digest/after-scan" {
+				// Verify completes the first digests, so the next scan is that of a split's half.
+				_, err := c.verify()
+				require.NoError(t, err)
+			}
 			c.startWorkload()
 			victim := c.findLeader()
 			hasFired := victim.arm(faultinject.Trigger{Failpoint: failpoint})
