@@ -21,6 +21,7 @@ current version. The *frontier* is the best rank that an unread candidate can ha
 
 The 10% and the factor of 8 are estimates, not tuned values. The observed errors make the rerank deeper
 among near-duplicates, where quantization scrambles the order, without a change to the protocol.
+[Extended codes](extended-codes.md) added two conditions under which a graph search reads further.
 
 The first batch of a graph search holds k candidates and a quarter more, at least four. If the client chose an ef below 64,
 it holds only those spare candidates whose approximate distance is within 1.5% of the kth's. At 1,000,000 x 64 and k = 10,

@@ -161,16 +161,21 @@ func (t *CodeTable) ReadCenters(reader io.Reader) error {
 func (t *CodeTable) CountCoarseCodes(slots []uint32) (count int) {
 	buffers := t.acquireBuffers()
 	defer t.buffers.Put(buffers)
+	scratch := make([]byte, t.stride)
 	for i, slot := range slots {
-		code := t.GetCode(slot)
 		t.DecodeSlot(slot, buffers.source)
 		isNear := func(other uint32) bool {
 			t.DecodeSlot(other, buffers.target)
-			return isUnresolved(buffers.source, buffers.target, t.getStep(&code))
+			return isUnresolved(buffers.source, buffers.target, t.GetStep(slot))
 		}
-		// A component that is zero in the code may be nonzero in the embedding.
-		if t.dimensions <= maxDenseDimensions || t.countOutliers(&code) <= t.dimensions/2 ||
-			slices.ContainsFunc(slots[max(0, i-sampleCount):i], isNear) {
+		code := t.GetCode(slot)
+		// Unlike in hasOutliers, zeros count: they may be nonzero in the embedding.
+		if t.dimensions <= maxDenseDimensions || 2*t.countOutliers(&code) <= t.dimensions {
+			copy(scratch, code.components)
+			code.components = scratch
+			t.extend(&code, buffers.source, originID)
+		}
+		if isExtended(code.components) || slices.ContainsFunc(slots[max(0, i-sampleCount):i], isNear) {
 			count++
 		}
 	}

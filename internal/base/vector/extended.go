@@ -24,9 +24,9 @@ const (
 
 	minWidth, maxWidth = 4, 16
 	maxOutlierCount    = 32
-	// minStepRatio is the factor by which an extended code, whose distances cost
-	// more, must reduce the quantization step.
-	minStepRatio = 3
+	// An extended code, whose distances cost more, must reduce the step by these factors.
+	// Near a center, plain codes are known to be too coarse.
+	minStepRatio, minCenteredStepRatio = 6, 3
 	// With up to maxDenseDimensions, neighbors are closer than an int8 step in any large dataset.
 	maxDenseDimensions = 4
 	// Within these magnitudes, float32 arithmetic on a code neither overflows nor underflows.
@@ -77,7 +77,7 @@ func hasNonzeroValues(values []float32, count int) bool {
 }
 
 // extend replaces the plain code of embedding with an extended one around the given
-// center, if that reduces the step by minStepRatio.
+// center, if that reduces the step enough.
 func (t *CodeTable) extend(code *Code, embedding []float32, centerID uint8) {
 	plainStep := t.getStep(code)
 	if largest := plainStep * maxComponent; largest < minExtendedMagnitude || largest > maxExtendedMagnitude {
@@ -96,6 +96,9 @@ func (t *CodeTable) extend(code *Code, embedding []float32, centerID uint8) {
 	var buffer [maxOutlierCount]uint32
 	outliers, mask := buffer[:0], t.getIndexMask()
 	bestWidth, bestStep := 0, plainStep/minStepRatio
+	if centerID != originID {
+		bestStep = plainStep / minCenteredStepRatio
+	}
 	for width := maxWidth; width >= minWidth; width-- {
 		capacity := t.getOutlierCapacity(width)
 		if capacity < 0 {
