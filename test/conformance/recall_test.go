@@ -109,12 +109,18 @@ var distributions = []distribution{
 			point[i] += 1000 * math.Sin(progress+float64(i*i))
 		}
 	}},
-	{"mixed_offsets", vector.L2, 64, func(random *rand.Rand, _ float64, point []float64) {
-		group := float64(random.IntN(40))
+	{"mixed_offsets", vector.L2, 64, newGroupOffsets(40)},
+	{"many_mixed_offsets", vector.L2, 64, newGroupOffsets(120)},
+}
+
+// newGroupOffsets returns a transform that adds one of groupCount offsets.
+func newGroupOffsets(groupCount int) func(*rand.Rand, float64, []float64) {
+	return func(random *rand.Rand, _ float64, point []float64) {
+		group := float64(random.IntN(groupCount))
 		for i := range point {
 			point[i] += 1000 * math.Sin(group*float64(i*i))
 		}
-	}},
+	}
 }
 
 func (d distribution) generateEmbedding(random *rand.Rand, progress float64) []float32 {

@@ -17,13 +17,19 @@ type Query struct {
 	hasErrorTerms bool
 	errorNorm     float64 // Euclidean norm of the quantization error, in steps
 	absoluteSum   float64 // sum of the embedding's magnitudes
+	// isNearCenter means that plain codes cannot resolve the query's neighbors.
+	isNearCenter bool
 }
 
 // EncodeQuery quantizes embedding into query, reusing the buffer of query.
 // embedding must not change while query is in use.
 func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 	query.embedding, query.hasErrorTerms = embedding, false
-	return t.encodePlain(&query.Code, embedding)
+	if err := t.encodePlain(&query.Code, embedding); err != nil {
+		return err
+	}
+	query.isNearCenter = t.findCenter(&query.Code, embedding) != originID
+	return nil
 }
 
 func (t *CodeTable) computeErrorTerms(query *Query) {
@@ -51,6 +57,14 @@ func (t *CodeTable) computeErrorTerms(query *Query) {
 // ComputeLowerBounds stores, for each of slots, a value that is at most the
 // exact distance from the query to any embedding with that slot's code.
 func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
+	t.computePlainBounds(query, slots, bounds)
+	t.measureExtendedSlots(slots, bounds, func(slot uint32, values []float32) float32 {
+		return t.computeDecodedBound(query, values, float64(t.GetStep(slot)))
+	})
+}
+
+// computePlainBounds is ComputeLowerBounds for those of slots that have plain codes.
+func (t *CodeTable) computePlainBounds(query *Query, slots []uint32, bounds []float32) {
 	if !query.hasErrorTerms {
 		t.computeErrorTerms(query)
 	}
@@ -81,9 +95,6 @@ func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []fl
 		}
 		bounds[i] = clampToFloat32(bound)
 	}
-	t.measureExtendedSlots(slots, bounds, func(slot uint32, values []float32) float32 {
-		return t.computeDecodedBound(query, values, float64(t.GetStep(slot)))
-	})
 }
 
 // computeDecodedBound returns the lower bound for an extended code that decodes to values.
