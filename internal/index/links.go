@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
 const (
@@ -27,6 +28,8 @@ func (a *linkArray) setTarget(index, target uint32) { a.Set(index, target+1) }
 type slotLinks struct {
 	slots, previousRows, nextRows linkArray // by row
 	firstRows                     linkArray // by slot
+	// changedRows holds the rows whose key, version, values, slot or cell the checkpoint lacks.
+	changedRows itemlog.ChangeSet
 	// slotLimit is the accessible length of firstRows.
 	slotLimit               int
 	maxRowLink, maxSlotLink uint32
@@ -35,17 +38,18 @@ type slotLinks struct {
 func (l *slotLinks) initialize(budget *memory.Budget, maxRows, maxSlots int) error {
 	// During a load, previousRows holds generations.
 	l.maxRowLink, l.maxSlotLink = uint32(max(maxRows, math.MaxUint8)), uint32(maxSlots)
-	var errs [4]error
+	var errs [5]error
 	l.slots.PackedArray, errs[0] = memory.NewPackedArray(budget, maxRows, l.maxSlotLink)
 	l.previousRows.PackedArray, errs[1] = memory.NewPackedArray(budget, maxRows, l.maxRowLink)
 	l.nextRows.PackedArray, errs[2] = memory.NewPackedArray(budget, maxRows, l.maxRowLink)
 	l.firstRows.PackedArray, errs[3] = memory.NewPackedArray(budget, maxSlots, l.maxRowLink)
+	errs[4] = l.changedRows.Initialize(budget, maxRows)
 	return errors.Join(errs[:]...)
 }
 
 func (l *slotLinks) estimateBytes(rowLimit, slotCount int) int64 {
 	return memory.EstimatePackedBytes(rowLimit, l.maxSlotLink) + 2*memory.EstimatePackedBytes(rowLimit, l.maxRowLink) +
-		memory.EstimatePackedBytes(slotCount, l.maxRowLink)
+		memory.EstimatePackedBytes(slotCount, l.maxRowLink) + itemlog.EstimateChangeSetBytes(rowLimit)
 }
 
 func (l *slotLinks) close() {
@@ -53,10 +57,12 @@ func (l *slotLinks) close() {
 	l.previousRows.Close()
 	l.nextRows.Close()
 	l.firstRows.Close()
+	l.changedRows.Close()
 }
 
 func (l *slotLinks) growRows(rowLimit int) error {
-	return errors.Join(l.slots.Grow(rowLimit), l.previousRows.Grow(rowLimit), l.nextRows.Grow(rowLimit))
+	return errors.Join(l.slots.Grow(rowLimit), l.previousRows.Grow(rowLimit), l.nextRows.Grow(rowLimit),
+		l.changedRows.Grow(rowLimit))
 }
 
 func (l *slotLinks) growSlots(slotLimit int) error {

@@ -73,6 +73,9 @@ func (x *Index) prefetchWrites(slice []netChange) {
 // writeRow applies one change entirely or not at all.
 func (x *Index) writeRow(net netChange) error {
 	change := &x.batch.changes[net.last]
+	if net.row != noRow {
+		x.links.changedRows.Add(net.row)
+	}
 	if change.Deleted {
 		x.moveRow(net.row, noSlot)
 		x.updateRowInCells(net.row, false)
@@ -104,6 +107,7 @@ func (x *Index) createRow(change *Change, slot uint32) error {
 	}
 	row, err := x.table.Insert(change.Key, change.Version, change.Fields)
 	if err == nil {
+		x.links.changedRows.Add(row)
 		x.updateRowInCells(row, x.moveRow(row, slot))
 	}
 	return err

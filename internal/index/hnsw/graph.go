@@ -19,6 +19,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
 const (
@@ -77,6 +78,7 @@ func (c *Config) EstimateBytes(slotCount int) int64 {
 	const bitsetCount = 5
 	size := vector.EstimateTableBytes(c.Metric, c.Dimensions, slotCount) +
 		memory.EstimateArrayBytes(int64(slotCount)) + // generations
+		itemlog.EstimateChangeSetBytes(slotCount) +
 		bitsetCount*memory.EstimateArrayBytes(8*int64(countWords(slotCount))) +
 		memory.EstimatePackedBytes(slotCount, uint32(c.MaxSlots)) +
 		memory.EstimatePackedBytes(countBuckets(slotCount), uint32(c.MaxSlots))

@@ -96,6 +96,7 @@ func (g *Graph) assignSlot(code *vector.Code) (uint32, error) {
 	}
 	g.slots.occupied.add(slot)
 	g.slots.generations.Items[slot]++
+	g.slots.allocated.Add(slot)
 	g.codes.SetCode(slot, code)
 	for layer := range g.edges.getLevel(slot) + 1 {
 		g.edges.getRow(slot, layer).setEdges(nil)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
 // slotTable holds the state and generation of each slot.
@@ -14,6 +15,8 @@ type slotTable struct {
 	live        bitset
 	retired     bitset
 	generations *memory.Array[uint8]
+	// allocated holds the slots whose codes the checkpoint lacks.
+	allocated itemlog.ChangeSet
 
 	count atomic.Int64
 	// stateCounts holds the tombstone count in its high half and the live count
@@ -30,15 +33,18 @@ const (
 
 func (t *slotTable) initialize(config Config) (err error) {
 	t.generations, err = memory.NewArray[uint8](config.Budget, config.MaxSlots)
-	return errors.Join(err, t.occupied.initialize(config), t.live.initialize(config), t.retired.initialize(config))
+	return errors.Join(err, t.occupied.initialize(config), t.live.initialize(config), t.retired.initialize(config),
+		t.allocated.Initialize(config.Budget, config.MaxSlots))
 }
 
 func (t *slotTable) grow(slotCount int) error {
-	return errors.Join(t.generations.Grow(slotCount), t.occupied.grow(slotCount), t.live.grow(slotCount), t.retired.grow(slotCount))
+	return errors.Join(t.generations.Grow(slotCount), t.allocated.Grow(slotCount),
+		t.occupied.grow(slotCount), t.live.grow(slotCount), t.retired.grow(slotCount))
 }
 
 func (t *slotTable) close() {
 	t.generations.Close()
+	t.allocated.Close()
 	t.occupied.array.Close()
 	t.live.array.Close()
 	t.retired.array.Close()

@@ -1,0 +1,70 @@
+package itemlog
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+)
+
+const itemsPerWord = 64
+
+type changeWord struct {
+	added  atomic.Uint64
+	sealed uint64
+}
+
+// ChangeSet is an off-heap set of the items that differ from their saved versions. A checkpoint seals the
+// members that it will write, so that an item that changes meanwhile is a member again afterwards.
+type ChangeSet struct {
+	words           *memory.Array[changeWord]
+	sealedWordCount int
+}
+
+func countWords(itemCount int) int { return (itemCount + itemsPerWord - 1) / itemsPerWord }
+
+// EstimateChangeSetBytes returns what a ChangeSet charges for itemCount items.
+func EstimateChangeSetBytes(itemCount int) int64 {
+	return memory.EstimateArrayBytes(int64(countWords(itemCount)) * int64(unsafe.Sizeof(changeWord{})))
+}
+
+// Initialize reserves address space for maxItems items.
+func (s *ChangeSet) Initialize(budget *memory.Budget, maxItems int) (err error) {
+	s.words, err = memory.NewArray[changeWord](budget, countWords(maxItems))
+	return err
+}
+
+// Grow makes the first itemCount items accessible, or returns memory.ErrExhausted.
+func (s *ChangeSet) Grow(itemCount int) error { return s.words.Grow(countWords(itemCount)) }
+
+// Close releases the set's memory.
+func (s *ChangeSet) Close() { s.words.Close() }
+
+// Add records a change of an item. Several goroutines may call it at a time.
+func (s *ChangeSet) Add(number uint32) {
+	s.words.Items[number/itemsPerWord].added.Or(1 << (number % itemsPerWord))
+}
+
+// Seal seals all members, which are below itemCount, and returns their count.
+func (s *ChangeSet) Seal(itemCount int) (sealedCount int) {
+	s.sealedWordCount = countWords(itemCount)
+	for i := range s.sealedWordCount {
+		word := &s.words.Items[i]
+		if word.added.Load() != 0 {
+			word.sealed |= word.added.Swap(0)
+		}
+		sealedCount += bits.OnesCount64(word.sealed)
+	}
+	return sealedCount
+}
+
+// GetSealedWord returns the bits of the sealed members from 64*wordIndex on.
+func (s *ChangeSet) GetSealedWord(wordIndex int) uint64 { return s.words.Items[wordIndex].sealed }
+
+// RemoveSealed follows a successful checkpoint.
+func (s *ChangeSet) RemoveSealed() {
+	for i := range s.sealedWordCount {
+		s.words.Items[i].sealed = 0
+	}
+}
