@@ -26,7 +26,9 @@ type benchCommand struct {
 
 	RecallQueries      int           `group:"Measurement" default:"200" help:"Searches per filter class. 0 skips recall."`
 	RecallAfterLoad    bool          `group:"Measurement" help:"Also measure recall before the run (implied by fashion-mnist)."`
-	SearchOnlyDuration time.Duration `group:"Measurement" default:"5s" help:"Length of the phase that measures CPU per search. 0 skips it."`
+	SearchOnlyDuration time.Duration `group:"Measurement" default:"5s" help:"Length of each phase that measures CPU per unfiltered search, search of the mix, and field query. 0 skips them."`
+	ReadBackFraction   float64       `group:"Measurement" default:"1" help:"Share of the ids to read back at the end."`
+	SkipVerify         bool          `group:"Measurement" help:"Do not run verify at the end."`
 	Matrix             bool          `group:"Measurement" help:"After the load, print the latency of each kind of request over gRPC and HTTP, instead of running traffic."`
 	MatrixCellDuration time.Duration `group:"Measurement" default:"500ms" help:"Time for each kind of request and filter of --matrix."`
 	WriteTimeout       time.Duration `group:"Measurement" default:"1m" help:"Limit on a write with its retries, and on a purge job without progress."`
@@ -38,7 +40,8 @@ type benchCommand struct {
 
 type benchDataFlags struct {
 	Records    *int   `placeholder:"N" help:"Listings to load, over all partitions (default 1000000; 60000 for fashion-mnist)."`
-	Dataset    string `default:"clustered" enum:"clustered,fashion-mnist" help:"Embeddings: clustered or fashion-mnist."`
+	Dataset    string `default:"clustered" enum:"clustered,hard,isotropic,fashion-mnist" help:"Embeddings: clustered, hard, isotropic or fashion-mnist."`
+	ModelFile  string `placeholder:"FILE" help:"Save the model of the listings to FILE. If FILE exists, reuse the listings that the cluster holds."`
 	DatasetDir string `placeholder:"DIR" help:"Directory of the Fashion-MNIST files (default: that of Debian's dataset-fashion-mnist)."`
 	Seed       uint64 `default:"1" help:"Seed of the listings and requests."`
 	Partition  string `default:"0/1" placeholder:"I/N" help:"Run as driver I, from 0, of N that share the cluster."`
@@ -54,7 +57,7 @@ type benchTrafficFlags struct {
 	ReadRate    *float64       `placeholder:"N" help:"Key reads a second (default 1000; 10000 for read-dominated)."`
 	ProbeRate   float64        `default:"2" help:"Lag probes a second."`
 	BatchSize   int            `default:"100" help:"Changes per write."`
-	Concurrency int            `default:"16" help:"Requests in flight in the load, client purges, the search-only phase and --closed-loop."`
+	Concurrency int            `default:"16" help:"Requests in flight in the load, client purges, the search-only phases, the read-back and --closed-loop."`
 	MaxInFlight int            `default:"1024" help:"Limit on scheduled requests of each type in flight. Further ones count as unsent."`
 	K           int            `default:"10" help:"Results per search, except in the recall phase."`
 	EF          uint32         `name:"ef" placeholder:"N" help:"Beam width of searches (default: the cluster's)."`
@@ -114,6 +117,7 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 	config := bench.Config{
 		Progress: streams.stderr, Seed: c.Data.Seed, RecallQueryCount: c.RecallQueries, RecallAfterLoad: c.RecallAfterLoad,
 		SearchOnlyDuration: c.SearchOnlyDuration, WriteTimeout: c.WriteTimeout, SettleTimeout: c.SettleTimeout,
+		Dataset: c.Data.Dataset, ModelFile: c.Data.ModelFile, ReadBackFraction: c.ReadBackFraction, SkipVerify: c.SkipVerify,
 	}
 	recordCount, duration, purgeFraction := 1_000_000, time.Minute, 0.0
 	if c.Data.Dataset == fashionDataset {
@@ -151,6 +155,8 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 	switch local := c.Local; {
 	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 || local.Secure || len(config.Faults) > 0):
 		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --secure, --kill, --pause, --isolate and the flags of a new cluster require --nodes")
+	case local.Nodes != 0 && config.ModelFile != "":
+		return config, errors.New("--model-file requires --endpoints instead of --nodes")
 	case local.Nodes != 0 && config.PartitionCount > 1:
 		return config, fmt.Errorf("--partition is %s; several drivers require --endpoints instead of --nodes", c.Data.Partition)
 	}

@@ -21,6 +21,8 @@ func TestInvalidBenchFlagsSendNothing(t *testing.T) {
 		"--rate NaN":                                "--rate is NaN",
 		"--rate 5 --closed-loop":                    "can't be used together",
 		"--batch-size 1001":                         "--batch-size is 1001; expected 1 to 1000",
+		"--read-back-fraction 2":                    "--read-back-fraction is 2; expected 0 to 1",
+		"--model-file model --nodes 1":              "requires --endpoints",
 		"--partition 2":                             "expected I/N",
 		"--partition 2/2":                           "0 <= i < n",
 		"--partition 0/2 --nodes 1":                 "require --endpoints",

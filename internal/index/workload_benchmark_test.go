@@ -74,7 +74,7 @@ func (f *workloadFixture) measureSearches(b *testing.B, template SearchRequest, 
 func BenchmarkWorkload(b *testing.B) {
 	f := newWorkloadFixture(b)
 	drawMix := func(random *rand.Rand) workload.Filter {
-		return workload.DrawSearchFilter(random, f.drawFields(random))
+		return f.generator.DrawMixedSearch(random).Filter
 	}
 	b.Run("mix", func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: rerankCount}, 10, drawMix) })
 	// One of many nodes supplies about one of the 10 results.

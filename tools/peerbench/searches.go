@@ -29,7 +29,7 @@ func (r *runner) measureSearches(ctx context.Context) error {
 	for i := range queries {
 		queries[i] = r.generator.ComputeQuery(uint64(1 + i))
 	}
-	truth, err := r.model.ComputeGroundTruth(ctx, r.generator.ListFilterClasses()[:1], queries[:recallQueryCount], resultCount)
+	truth, err := r.model.FindNearest(ctx, model.BuildSearches(workload.Filter{}, queries[:recallQueryCount]), resultCount)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (r *runner) measureSearches(ctx context.Context) error {
 	lowEf, highEf, recalls := resultCount-1, maxEf, map[int]float64{}
 	for highEf-lowEf > 1+lowEf/16 {
 		ef := min(2*lowEf, (lowEf+highEf)/2)
-		if recalls[ef], err = r.measureRecall(ctx, ef, queries, truth.Neighbors[0]); err != nil {
+		if recalls[ef], err = r.measureRecall(ctx, ef, queries, truth); err != nil {
 			return err
 		}
 		if recalls[ef] < minRecall {
@@ -46,7 +46,7 @@ func (r *runner) measureSearches(ctx context.Context) error {
 			highEf = ef
 		}
 	}
-	recall, err := r.measureRecall(ctx, highEf, queries, truth.Neighbors[0])
+	recall, err := r.measureRecall(ctx, highEf, queries, truth)
 	if err != nil {
 		return err
 	}

@@ -2629,6 +2629,8 @@ type NodeStatus struct {
 	// Writes that the node, as a shard leader, refused with OVERLOADED since the
 	// process started, by reason.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,15,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Bytes written to disk since the process started. 0 except on Linux.
+	WrittenBytes  uint64 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2766,6 +2768,13 @@ func (x *NodeStatus) GetRefusalCounts() map[string]uint64 {
 		return x.RefusalCounts
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -5061,7 +5070,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"staleCount\x12'\n" +
 	"\x0fduplicate_count\x18\x05 \x01(\x04R\x0eduplicateCount\x12+\n" +
 	"\x11unreachable_count\x18\x06 \x01(\x04R\x10unreachableCount\x124\n" +
-	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\x94\x05\n" +
+	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\xb9\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -5081,7 +5090,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x04zone\x18\f \x01(\tR\x04zone\x12!\n" +
 	"\fgrpc_address\x18\r \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x12Q\n" +
-	"\x0erefusal_counts\x18\x0f \x03(\v2*.lagbound.v1.NodeStatus.RefusalCountsEntryR\rrefusalCounts\x1a@\n" +
+	"\x0erefusal_counts\x18\x0f \x03(\v2*.lagbound.v1.NodeStatus.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
+	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +

@@ -9,3 +9,6 @@ func GetUsage() Usage {
 
 // GetResidentBytes returns 0, for unknown.
 func GetResidentBytes() int64 { return 0 }
+
+// GetWrittenBytes returns 0, for unknown.
+func GetWrittenBytes() uint64 { return 0 }

@@ -28,3 +28,9 @@ func GetResidentBytes() int64 {
 	}
 	return int64(statm.ResidentBytes())
 }
+
+// GetWrittenBytes returns the bytes that the process has written to block devices since it started.
+func GetWrittenBytes() uint64 {
+	const blockSize = 512
+	return blockSize * uint64(getResourceUsage().Oublock)
+}

@@ -3,15 +3,12 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
-
-const readBackConcurrency = 8
 
 // ReadBackResult counts the ids that were read after the run.
 type ReadBackResult struct {
@@ -27,26 +24,31 @@ type VerifyResult struct {
 	Seconds     float64 `json:"seconds"`
 }
 
-// readBack reads every id that this driver has written. Each must have its last
+// readBack reads the ids that this driver has written, in ReadBackFraction of the slots. Each must have its last
 // acknowledged version and contents, or be absent after a delete.
 func (r *runner) readBack(ctx context.Context) error {
-	start, batchSize := time.Now(), r.computePacedBatchSize()
-	var idCount atomic.Int64
-	err := processRanges(ctx, readBackConcurrency, int(r.model.GetSlotCount()), batchSize, func(first, end int) error {
-		var identities []workload.Identity
+	start := time.Now()
+	var idCount, liveIDCount atomic.Int64
+	listIdentities := func(first, end int) (identities []workload.Identity) {
+		random, liveCount := r.newRandom(), 0
 		for slot := first; slot < end; slot++ {
-			listing, _ := r.model.GetListing(uint32(slot))
+			if random.Float64() >= r.config.ReadBackFraction {
+				continue
+			}
+			listing, isLive := r.model.GetListing(uint32(slot))
 			for generation := range listing.Generation + 1 {
 				identities = append(identities, workload.Identity{Partition: listing.Partition, Slot: listing.Slot, Generation: generation})
 			}
-		}
-		idCount.Add(int64(len(identities)))
-		for batch := range slices.Chunk(identities, batchSize) {
-			if err := r.checkIdentities(ctx, batch); err != nil {
-				return err
+			if isLive {
+				liveCount++
 			}
 		}
-		return nil
+		idCount.Add(int64(len(identities)))
+		liveIDCount.Add(int64(liveCount))
+		return identities
+	}
+	err := r.processByShard(ctx, int(r.model.GetSlotCount()), listIdentities, func(identities []workload.Identity) error {
+		return r.checkIdentities(ctx, identities)
 	})
 	if err != nil {
 		return err
@@ -59,7 +61,9 @@ func (r *runner) readBack(ctx context.Context) error {
 	if difference := int64(actualCount) - liveCount; max(difference, -difference) > unresolvedCount {
 		r.reportViolation(fmt.Errorf("count is %d; expected %d, with %d unresolved writes", actualCount, liveCount, unresolvedCount))
 	}
-	r.report.ReadBack = &ReadBackResult{LiveCount: liveCount, DeletedCount: idCount.Load() - liveCount, Seconds: time.Since(start).Seconds()}
+	r.report.ReadBack = &ReadBackResult{
+		LiveCount: liveIDCount.Load(), DeletedCount: idCount.Load() - liveIDCount.Load(), Seconds: time.Since(start).Seconds(),
+	}
 	return nil
 }
 

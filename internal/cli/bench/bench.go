@@ -6,6 +6,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -22,6 +23,8 @@ import (
 // maxViolationMessages bounds the violations that are described. All are counted.
 const maxViolationMessages = 20
 
+const runPhase = "run"
+
 // runner is the state of one benchmark.
 type runner struct {
 	config    Config
@@ -30,13 +33,16 @@ type runner struct {
 	model     *model.Model
 	monitor   *monitor
 	lagBound  time.Duration
+	// runIndex is the number of earlier benchmarks that used the model file.
+	runIndex uint32
 	// recorder belongs to the current phase.
 	recorder     atomic.Pointer[recorder]
 	requestCount atomic.Uint64
 
-	// mutex guards Progress and, while a phase runs, report.
-	mutex  sync.Mutex
-	report Report
+	// mutex guards Progress and, while a phase runs, report and sampledSearches.
+	mutex           sync.Mutex
+	report          Report
+	sampledSearches []sampledSearch
 }
 
 // Run executes the benchmark. Wrong answers are in the report, not in the error.
@@ -60,9 +66,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := r.prepareModel(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.claimCluster(ctx); err != nil {
-		return nil, err
-	}
 
 	r.monitor = newMonitor(r)
 	r.beginPhase("start")
@@ -74,7 +77,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		r.report.Error = err.Error()
 	}
 	r.finishReport()
-	return &r.report, err
+	return &r.report, errors.Join(err, r.saveModel())
 }
 
 // prepareModel checks the cluster's schema, and creates a generator that fits it.
@@ -96,25 +99,27 @@ func (r *runner) prepareModel(ctx context.Context) error {
 		return err
 	}
 	dimensions := int(schema.GetDimensions())
-	var dataset workload.Dataset
-	if r.config.FashionDirectory == "" {
-		dataset = workload.NewClusteredDataset(r.config.Seed, dimensions)
-	} else if dataset, err = workload.LoadFashionMNIST(r.config.FashionDirectory); err != nil {
+	dataset, err := r.config.openDataset(dimensions, metric)
+	if err != nil {
 		return err
-	} else if dimensions != dataset.GetDimensions() || metric != vector.L2 {
-		return fmt.Errorf("the cluster has %d dimensions and metric %s; Fashion-MNIST requires %d and l2", dimensions, metric, dataset.GetDimensions())
 	}
-	r.generator = workload.NewGenerator(workload.Config{
-		Seed: r.config.Seed, Dataset: dataset, PartitionCount: r.config.PartitionCount,
-		PurgeFraction: r.config.Purge.Fraction, PurgeNearest: r.config.Purge.Nearest,
-	})
-	r.model = model.New(r.generator, metric, uint32(r.config.Partition))
 	r.lagBound = time.Duration(status.GetLagBoundMs()) * time.Millisecond
 	r.report.Environment = Environment{
 		NodeCount: len(status.GetNodes()), ShardCount: len(status.GetShards()), Dimensions: dimensions, Metric: metric.String(),
 		LagBoundMs: status.GetLagBoundMs(), Driver: fmt.Sprintf("%s/%s, %d CPUs", runtime.GOOS, runtime.GOARCH, runtime.NumCPU()),
 	}
-	return nil
+	return r.openModel(ctx, dataset, metric)
+}
+
+func (c *Config) openDataset(dimensions int, metric vector.Metric) (workload.Dataset, error) {
+	if c.FashionDirectory == "" {
+		return workload.NewSyntheticDataset(c.Dataset, c.Seed, dimensions)
+	}
+	if dimensions != workload.FashionMNISTDimensions || metric != vector.L2 {
+		return nil, fmt.Errorf("the cluster has %d dimensions and metric %s; Fashion-MNIST requires %d and l2",
+			dimensions, metric, workload.FashionMNISTDimensions)
+	}
+	return workload.LoadFashionMNIST(c.FashionDirectory)
 }
 
 func (r *runner) runPhases(ctx context.Context) error {
@@ -129,15 +134,16 @@ func (r *runner) runPhases(ctx context.Context) error {
 			r.report.RecallAfterLoad, err = r.measureRecall(ctx)
 			return err
 		}},
-		{"run", r.config.hasRunPhase(), r.runTraffic},
-		{"search-only", r.config.SearchOnlyDuration > 0 && !isMatrix, r.runSearchesOnly},
+		{runPhase, r.config.hasRunPhase(), r.runTraffic},
+		{"search-only", r.config.SearchOnlyDuration > 0 && !isMatrix, r.runReadsOnly},
+		{"recall-under-load", r.config.RecallQueryCount > 0 && r.config.Traffic.hasSearches(), r.measureRecallUnderLoad},
 		{"recall", r.config.RecallQueryCount > 0 && !isMatrix, func(ctx context.Context) (err error) {
 			r.report.Recall, err = r.measureRecall(ctx)
 			return err
 		}},
 		{"matrix", isMatrix, r.runMatrix},
 		{"read-back", true, r.readBack},
-		{"verify", r.config.Partition == 0 && !isMatrix, r.verifyCluster},
+		{"verify", r.config.Partition == 0 && !isMatrix && !r.config.SkipVerify, r.verifyCluster},
 	} {
 		if !phase.isEnabled {
 			continue
@@ -155,7 +161,7 @@ func (r *runner) beginPhase(name string) { r.recorder.Store(newRecorder(name)) }
 
 // newRandom returns the generator for one request.
 func (r *runner) newRandom() *rand.Rand {
-	return rand.New(rand.NewPCG(r.config.Seed, uint64(r.config.Partition)<<48|r.requestCount.Add(1)))
+	return rand.New(rand.NewPCG(r.config.Seed+uint64(r.runIndex)<<32, uint64(r.config.Partition)<<48|r.requestCount.Add(1)))
 }
 
 func (r *runner) printProgress(format string, arguments ...any) {

@@ -1,8 +1,11 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"io"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -21,6 +24,7 @@ func newTestConfig(t *testing.T, cluster *fakeCluster) Config {
 	require.NoError(t, err)
 	return Config{
 		Client: client.Config{Endpoints: []string{cluster.endpoint}}, Progress: io.Discard,
+		Dataset: "clustered", ReadBackFraction: 1,
 		Seed: 1, RecordCount: 300, PartitionCount: 1, RecallQueryCount: 3, WriteTimeout: time.Minute, SettleTimeout: time.Minute,
 		Traffic: Traffic{
 			Mix: mix, Duration: 500 * time.Millisecond, Rates: workload.Rates{Changes: 1000, Searches: 50, Queries: 50, Reads: 200},
@@ -48,8 +52,9 @@ func TestCorrectClusterHasNoViolation(t *testing.T) {
 		require.Len(t, report.Purges, 2)
 		require.Positive(t, report.Run.PurgedCount)
 		require.EqualValues(t, report.Verify.RecordCount, report.ReadBack.LiveCount)
-		require.Len(t, report.Recall, 11)
-		for _, result := range append(report.Recall, report.RecallAfterLoad...) {
+		require.Len(t, report.Recall, 32)
+		require.Len(t, report.RecallUnderLoad, len(workload.MixClasses))
+		for _, result := range slices.Concat(report.Recall, report.RecallAfterLoad, report.RecallUnderLoad) {
 			require.Equal(t, 1.0, result.Recall, result.Class)
 		}
 		_, err = json.Marshal(report)
@@ -108,6 +113,55 @@ func TestCPUPerChangeExcludesEarlierPhases(t *testing.T) {
 	require.NoError(t, err)
 	require.InDelta(t, 1, report.Load.CPUMicrosecondsPerChange, 1e-6)
 	require.InDelta(t, 1, report.Run.CPUMicrosecondsPerChange, 1e-6)
+	require.InDelta(t, 100, report.Run.WrittenBytesPerChange, 1e-6)
+}
+
+func TestRecallUnderLoadDetectsSkippedNeighbors(t *testing.T) {
+	config := newTestConfig(t, startFakeCluster(t, skipsNearest))
+	config.RecallQueryCount, config.Traffic.Rates = 20, workload.Rates{Changes: 100, Searches: 400}
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.InDelta(t, 0.8, report.RecallUnderLoad[0].Recall, 0.07)
+}
+
+func TestModelFileReusesTheListings(t *testing.T) {
+	cluster := startFakeCluster(t, noDefect)
+	config := newTestConfig(t, cluster)
+	config.ModelFile = filepath.Join(t.TempDir(), "model")
+	config.Purge = PurgeSchedule{Fraction: 0.2, Starts: []time.Duration{0}}
+	_, err := Run(t.Context(), config)
+	require.NoError(t, err)
+
+	// An interrupted run leaves writes unresolved.
+	config.RecordCount, config.Purge = 0, PurgeSchedule{}
+	interrupted := config
+	interrupted.Traffic.ClosedLoop, interrupted.Traffic.Duration = true, time.Hour
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	interrupted.Progress = cancelingWriter(cancel)
+	_, err = Run(ctx, interrupted)
+	require.ErrorIs(t, err, context.Canceled)
+
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Zero(t, report.Load.ChangeCount)
+	require.Greater(t, report.ReadBack.LiveCount, int64(100))
+
+	config.Client.Endpoints = []string{startFakeCluster(t, noDefect).endpoint}
+	_, err = Run(t.Context(), config)
+	require.ErrorContains(t, err, "the cluster holds 0 listings")
+	config.Seed++
+	_, err = Run(t.Context(), config)
+	require.ErrorContains(t, err, "Seed:1")
+}
+
+// cancelingWriter cancels a context at the first progress line.
+type cancelingWriter context.CancelFunc
+
+func (cancel cancelingWriter) Write(line []byte) (int, error) {
+	cancel()
+	return len(line), nil
 }
 
 func TestClusterWithOtherRecordsIsRefused(t *testing.T) {

@@ -25,6 +25,10 @@ type Config struct {
 	Local *LocalCluster `json:"-"`
 
 	Seed uint64 `json:"seed"`
+	// Dataset is an argument of workload.NewSyntheticDataset, unless FashionDirectory is set.
+	Dataset string `json:"dataset"`
+	// ModelFile, unless it is empty, keeps the model between benchmarks on one cluster.
+	ModelFile string `json:"model_file,omitempty"`
 	// FashionDirectory selects Fashion-MNIST. If it is empty, embeddings are synthetic.
 	FashionDirectory string `json:"fashion_directory,omitempty"`
 	// RecordCount is the number of listings that all partitions load together.
@@ -41,6 +45,9 @@ type Config struct {
 	RecallQueryCount   int           `json:"recall_query_count"`
 	RecallAfterLoad    bool          `json:"recall_after_load"`
 	SearchOnlyDuration time.Duration `json:"search_only_duration_ns"`
+	// ReadBackFraction is the share of the ids that the read-back covers.
+	ReadBackFraction float64 `json:"read_back_fraction"`
+	SkipVerify       bool    `json:"skip_verify"`
 	// MatrixCellDuration, if not 0, replaces the phases after the load by the latency matrix.
 	MatrixCellDuration time.Duration `json:"matrix_cell_duration_ns"`
 	// WriteTimeout limits a write with its retries, and a purge job that makes no progress.
@@ -82,6 +89,8 @@ type PurgeSchedule struct {
 	Nearest bool `json:"nearest"`
 }
 
+func (t *Traffic) hasSearches() bool { return t.Duration > 0 && t.Rates.Searches > 0 }
+
 func (c *Config) hasRunPhase() bool {
 	return c.Traffic.Duration > 0 || len(c.Purge.Starts) > 0 || len(c.Faults) > 0
 }
@@ -111,6 +120,7 @@ func (c *Config) Validate() error {
 	require(t.BatchSize > 0 && t.BatchSize <= record.MaxBatchSize, "batch-size", t.BatchSize, fmt.Sprintf("1 to %d", record.MaxBatchSize))
 	require(t.SearchK > 0 && t.SearchK <= record.MaxResultCount, "k", t.SearchK, fmt.Sprintf("1 to %d", record.MaxResultCount))
 	require(c.RecallQueryCount >= 0, "recall-queries", c.RecallQueryCount, "at least 0")
+	require(c.ReadBackFraction >= 0 && c.ReadBackFraction <= 1, "read-back-fraction", c.ReadBackFraction, "0 to 1")
 	require(c.SearchOnlyDuration >= 0, "search-only-duration", c.SearchOnlyDuration, "at least 0")
 	require(c.WriteTimeout > 0 && c.WriteTimeout <= client.MaxWriteTimeout, "write-timeout", c.WriteTimeout, "above 0 and at most "+client.MaxWriteTimeout.String())
 	require(c.SettleTimeout > 0, "settle-timeout", c.SettleTimeout, "above 0")

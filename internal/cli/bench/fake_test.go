@@ -212,6 +212,7 @@ func (f *fakeCluster) Verify(context.Context, *lagboundv1.VerifyRequest) (*lagbo
 // Status reports one microsecond of CPU time per applied operation.
 func (f *fakeCluster) Status(context.Context, *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
 	node := &lagboundv1.NodeStatus{Name: "n1", HttpAddress: f.httpAddress, CpuSeconds: 1 + float64(f.lastVersion)/1e6, PeakMemoryBytes: 100, MemoryLimitBytes: 100}
+	node.WrittenBytes = 100 * f.lastVersion
 	if f.defect == exceedsMemoryLimit {
 		node.PeakMemoryBytes++
 	}

@@ -50,13 +50,19 @@ func (m matrixRun) measureFilters(ctx context.Context) (rows []FilterRow, err er
 	// After the lag bound, a bounded read must cover every write.
 	coveredTime := time.Now().Add(m.lagBound)
 	classes := m.generator.BuildFilterClasses(0.00001, 0.0001, 0.001, 0.01, 0.1, 0.5)
-	truth, err := m.model.ComputeGroundTruth(ctx, classes, m.listRecallQueries(), largeK)
+	var searches []model.Search
+	queries := m.listRecallQueries()
+	for _, class := range classes {
+		searches = append(searches, model.BuildSearches(class.Filter, queries)...)
+	}
+	neighbors, err := m.model.FindNearest(ctx, searches, largeK)
 	if err != nil {
 		return nil, err
 	}
 	concurrent.Sleep(ctx, time.Until(coveredTime))
 	for i, class := range classes {
-		row, err := filterRun{m, class, truth.MatchCounts[i], truth.Neighbors[i], truth.LowestPrices[i]}.measureRow(ctx)
+		lowestPrices, matchCount := m.model.FindLowestPrices(class.Filter, largeK)
+		row, err := filterRun{m, class, matchCount, neighbors[i*len(queries):][:len(queries)], lowestPrices}.measureRow(ctx)
 		if err != nil {
 			return rows, err
 		}
@@ -141,7 +147,7 @@ func (f filterRun) measureSearches(ctx context.Context, k int) (SearchCell, erro
 		if err != nil {
 			return err
 		}
-		f.checkResultCount(f.class, records, resultCount)
+		f.checkResultCount(f.class.Name, records, resultCount)
 		if index < len(f.neighbors) {
 			hitCount += countHits(records, listDistances(f.neighbors[index][:resultCount]))
 			expectedCount += resultCount

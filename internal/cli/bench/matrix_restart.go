@@ -57,7 +57,7 @@ func (m matrixRun) measureRestart(ctx context.Context, signal string) (RestartRo
 	for i, service := range m.services {
 		target := target{service, protocolNames[i] + " restart"}
 		measureFirstSuccess(&row.FirstRead[i], func() error { return m.sendKeyRead(ctx, target, start) })
-		measureFirstSuccess(&row.FirstSearch[i], func() error { return m.sendSearch(ctx, target, start, false) })
+		measureFirstSuccess(&row.FirstSearch[i], func() error { return m.sendSearch(ctx, target, start) })
 	}
 	measureFirstSuccess(&row.ReadySeconds, func() error { return m.config.Local.WaitUntilReady(ctx) })
 	err := group.Wait()

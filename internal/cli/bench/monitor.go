@@ -29,19 +29,22 @@ type NodeUsage struct {
 	PeakMemoryBytes  uint64  `json:"peak_memory_bytes"`
 	MemoryLimitBytes uint64  `json:"memory_limit_bytes"`
 	DiskBytes        uint64  `json:"disk_bytes"`
+	WrittenBytes     uint64  `json:"written_bytes"`
 	RestartCount     int     `json:"restart_count"`
-	// processCPUSeconds is the last value that the current process reported.
-	processCPUSeconds float64
+	// The last values that the current process reported.
+	processCPUSeconds   float64
+	processWrittenBytes uint64
 }
 
 // addStatus accumulates a node's counters, which start again at 0 after a restart.
 func (u *NodeUsage) addStatus(node *lagboundv1.NodeStatus) {
 	if node.GetCpuSeconds() < u.processCPUSeconds {
 		u.RestartCount++
-		u.processCPUSeconds = 0
+		u.processCPUSeconds, u.processWrittenBytes = 0, 0
 	}
 	u.CPUSeconds += node.GetCpuSeconds() - u.processCPUSeconds
-	u.processCPUSeconds = node.GetCpuSeconds()
+	u.WrittenBytes += node.GetWrittenBytes() - min(u.processWrittenBytes, node.GetWrittenBytes())
+	u.processCPUSeconds, u.processWrittenBytes = node.GetCpuSeconds(), node.GetWrittenBytes()
 	u.PeakMemoryBytes = max(u.PeakMemoryBytes, node.GetPeakMemoryBytes())
 	u.MemoryLimitBytes, u.DiskBytes = node.GetMemoryLimitBytes(), node.GetDiskBytes()
 }
@@ -68,6 +71,7 @@ type ClusterSample struct {
 	MaxMemoryBytes uint64  `json:"max_memory_bytes"`
 	DiskBytes      uint64  `json:"disk_bytes"`
 	CPUSeconds     float64 `json:"cpu_seconds"`
+	WrittenBytes   uint64  `json:"written_bytes"`
 	DownNodeCount  int     `json:"down_node_count"`
 	// RecoveringReplicaCount counts replicas on live nodes that do not serve yet.
 	RecoveringReplicaCount int `json:"recovering_replica_count"`
@@ -171,6 +175,7 @@ func (m *monitor) sampleStatus(ctx context.Context) (*ClusterSample, error) {
 	}
 	for _, usage := range m.nodes {
 		sample.CPUSeconds += usage.CPUSeconds
+		sample.WrittenBytes += usage.WrittenBytes
 	}
 	for _, shard := range status.GetShards() {
 		for _, replica := range shard.GetReplicas() {

@@ -2,8 +2,8 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"strconv"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -20,19 +20,24 @@ const (
 	barrierTimeout = 30 * time.Minute
 )
 
-// claimCluster fails if the cluster holds records that no benchmark wrote. A sole
-// driver deletes those of an earlier benchmark.
-func (r *runner) claimCluster(ctx context.Context) error {
-	categories := append(workload.ListCategories(), barrierCategory)
-	foreignCount, err := r.countRecords(ctx, client.Filter{workload.CategoryField: client.NotIn(categories...)})
-	if err != nil {
-		return err
-	}
+func listOwnCategories() []string { return append(workload.ListCategories(), barrierCategory) }
+
+// checkForeignRecords fails if the cluster holds records that no benchmark wrote.
+func (r *runner) checkForeignRecords(ctx context.Context) error {
+	foreignCount, err := r.countRecords(ctx, client.Filter{workload.CategoryField: client.NotIn(listOwnCategories()...)})
 	if foreignCount > 0 {
 		return fmt.Errorf("the cluster holds %d records that the benchmark did not write; expected 0, because the benchmark purges and overloads the cluster", foreignCount)
 	}
+	return err
+}
+
+// claimCluster requires a cluster without records. A sole driver deletes those of an earlier benchmark.
+func (r *runner) claimCluster(ctx context.Context) error {
+	if err := r.checkForeignRecords(ctx); err != nil {
+		return err
+	}
 	if r.config.PartitionCount > 1 {
-		_, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: formatBarrierID("load-start", r.config.Partition)})
+		_, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: r.formatBarrierID("load-start", r.config.Partition)})
 		if err != nil && client.GetCode(err) != client.NotFound {
 			return fmt.Errorf("read the barrier record: %w", err)
 		}
@@ -43,7 +48,7 @@ func (r *runner) claimCluster(ctx context.Context) error {
 		}
 		return err
 	}
-	filter := client.Filter{workload.CategoryField: client.In(categories...)}
+	filter := client.Filter{workload.CategoryField: client.In(listOwnCategories()...)}
 	earlierCount, err := r.countRecords(ctx, filter)
 	if err != nil || earlierCount == 0 {
 		return err
@@ -65,38 +70,49 @@ func (r *runner) countPartition(ctx context.Context) (uint64, error) {
 	return r.countRecords(ctx, filter.ToProto())
 }
 
-func formatBarrierID(name string, partition int) string {
-	return fmt.Sprintf("%s-%s-%d", barrierCategory, name, partition)
+func (r *runner) formatBarrierID(name string, partition int) string {
+	return fmt.Sprintf("%s-%d-%s-%d", barrierCategory, r.runIndex, name, partition)
 }
 
-// sumOverPartitions is a barrier: it waits until every driver has called it with
-// name, and returns the sum of their values.
-func (r *runner) sumOverPartitions(ctx context.Context, name string, value int64) (int64, error) {
+// sumOverPartitions returns the sum of the values of exchangeValues.
+func (r *runner) sumOverPartitions(ctx context.Context, name string, value int64) (sum int64, err error) {
+	values, err := exchangeValues(ctx, r, name, value)
+	for _, value := range values {
+		sum += value
+	}
+	return sum, err
+}
+
+// exchangeValues is a barrier: it waits until every driver has called it with name, and returns their values.
+func exchangeValues[T any](ctx context.Context, r *runner, name string, value T) ([]T, error) {
 	if r.config.PartitionCount == 1 {
-		return value, nil
+		return []T{value}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if _, err := r.clients.retrying.Put(ctx, &lagboundv1.PutRequest{
-		Id: formatBarrierID(name, r.config.Partition), Payload: strconv.FormatInt(value, 10),
-		Fields: client.Fields{workload.CategoryField: client.Keyword(barrierCategory)},
-	}); err != nil {
-		return 0, fmt.Errorf("write barrier %s: %w", name, err)
+	payload, err := json.Marshal(value)
+	if err == nil {
+		_, err = r.clients.retrying.Put(ctx, &lagboundv1.PutRequest{
+			Id: r.formatBarrierID(name, r.config.Partition), Payload: string(payload),
+			Fields: client.Fields{workload.CategoryField: client.Keyword(barrierCategory)},
+		})
 	}
-	var sum int64
-	for partition := 0; partition < r.config.PartitionCount; {
-		response, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: formatBarrierID(name, partition)})
+	if err != nil {
+		return nil, fmt.Errorf("write barrier %s: %w", name, err)
+	}
+	values := make([]T, r.config.PartitionCount)
+	for partition := 0; partition < len(values); {
+		response, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: r.formatBarrierID(name, partition)})
 		if client.GetCode(err) == client.NotFound && concurrent.Sleep(ctx, pollInterval) {
 			continue
 		}
 		if err == nil {
-			value, err = strconv.ParseInt(response.GetRecord().GetPayload(), 10, 64)
+			err = json.Unmarshal([]byte(response.GetRecord().GetPayload()), &values[partition])
 		}
 		if err != nil {
-			return 0, fmt.Errorf("wait for partition %d at barrier %s: %w", partition, name, err)
+			return nil, fmt.Errorf("wait for partition %d at barrier %s: %w", partition, name, err)
 		}
-		sum += value
 		partition++
 	}
-	return sum, nil
+	return values, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
@@ -24,11 +26,35 @@ func (r *runner) computePacedBatchSize() int {
 	return min(500, 256<<10/(4*r.generator.GetDimensions()))
 }
 
+// processByShard divides [0, count) into ranges, lists the identities of each, and processes them in batches. The
+// identities of a batch have adjacent hashes, so that it involves about two shards, however many there are.
+func (r *runner) processByShard(
+	ctx context.Context, count int, list func(first, end int) []workload.Identity, process func([]workload.Identity) error,
+) error {
+	batchSize, concurrency := r.computePacedBatchSize(), r.config.Traffic.Concurrency
+	rangeSize := max(batchSize, min(batchSize*r.report.Environment.ShardCount, count/concurrency))
+	return processRanges(ctx, concurrency, count, rangeSize, func(first, end int) error {
+		const bucketBits = 10
+		buckets := make([][]workload.Identity, 1<<bucketBits)
+		for _, identity := range list(first, end) {
+			bucket := &buckets[record.NewKey(identity.FormatID()).Hash()>>(64-bucketBits)]
+			*bucket = append(*bucket, identity)
+		}
+		batches := slices.Collect(slices.Chunk(slices.Concat(buckets...), batchSize))
+		for _, index := range r.newRandom().Perm(len(batches)) {
+			if err := process(batches[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // measurement is the cluster's state at the start of a phase.
 type measurement struct {
-	recorder   *recorder
-	start      time.Time
-	cpuSeconds float64
+	recorder *recorder
+	start    time.Time
+	sample   *ClusterSample
 }
 
 // beginMeasurement waits for the other drivers, and starts the phase's clock.
@@ -42,7 +68,7 @@ func (r *runner) beginMeasurement(ctx context.Context) (measurement, error) {
 		return measurement{}, err
 	}
 	recorder.restartClock()
-	return measurement{recorder, time.Now(), sample.CPUSeconds}, nil
+	return measurement{recorder, time.Now(), sample}, nil
 }
 
 // summarizeWrites waits until the changes of every driver are searchable.
@@ -97,7 +123,9 @@ func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePh
 		hasBacklog := int64(sample.MaxIndexLagMs) > sampleStart.Sub(start).Milliseconds()
 		if !hasBacklog && sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0 || time.Since(start) > r.config.SettleTimeout {
 			phase.SettleSeconds, phase.RemainingTombstoneCount = time.Since(start).Seconds(), sample.TombstoneCount
-			phase.CPUSeconds = sample.CPUSeconds - m.cpuSeconds
+			phase.CPUSeconds = sample.CPUSeconds - m.sample.CPUSeconds
+			phase.WrittenBytes = sample.WrittenBytes - m.sample.WrittenBytes
+			phase.WrittenBytesPerChange = divide(float64(phase.WrittenBytes), float64(phase.ChangeCount+phase.PurgedCount))
 			phase.CPUMicrosecondsPerChange = divide(1e6*phase.CPUSeconds, float64(phase.ChangeCount+phase.PurgedCount))
 			return nil
 		}
@@ -110,12 +138,14 @@ func (r *runner) runLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	recordCount := (r.config.RecordCount + r.config.PartitionCount - 1 - r.config.Partition) / r.config.PartitionCount
+	missingCount := recordCount - int(r.model.GetLiveCount())
 	probeContext, stopProbes := context.WithCancel(ctx)
 	var probes sync.WaitGroup
 	probes.Go(func() { r.runProbes(probeContext, ctx, math.MaxInt64) })
-	recordCount := (r.config.RecordCount + r.config.PartitionCount - 1 - r.config.Partition) / r.config.PartitionCount
-	err = processRanges(ctx, r.config.Traffic.Concurrency, recordCount, r.computePacedBatchSize(), func(first, end int) error {
-		return r.sendPaced(ctx, r.clients.newTarget(writeRequest), r.model.PlanCreates(end-first))
+	allocate := func(first, end int) []workload.Identity { return r.model.AllocateIdentities(end - first) }
+	err = r.processByShard(ctx, missingCount, allocate, func(identities []workload.Identity) error {
+		return r.sendPaced(ctx, r.clients.newTarget(writeRequest), r.model.PlanCreatesOf(identities))
 	})
 	stopProbes()
 	if err == nil {
@@ -193,7 +223,7 @@ func (r *runner) runWrites(ctx context.Context, start time.Time) {
 // startReads runs searches, queries, key reads and probes in group.
 func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start time.Time) {
 	traffic := &r.config.Traffic
-	startLoop := func(requestType string, rate float64, send func(context.Context, target, time.Time) error) {
+	startLoop := func(requestType string, rate float64, send sendFunc) {
 		group.Go(func() error {
 			openLoop{
 				start: start, duration: traffic.Duration, rate: rate, maxInFlight: traffic.MaxInFlight,
@@ -203,9 +233,7 @@ func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start ti
 			return nil
 		})
 	}
-	startLoop(searchRequest, traffic.Rates.Searches, func(ctx context.Context, target target, scheduled time.Time) error {
-		return r.sendSearch(ctx, target, scheduled, true)
-	})
+	startLoop(searchRequest, traffic.Rates.Searches, r.sendMixedSearch)
 	startLoop(queryRequest, traffic.Rates.Queries, r.sendQuery)
 	startLoop(readRequest, traffic.Rates.Reads, r.sendKeyRead)
 	group.Go(func() error {
@@ -214,27 +242,41 @@ func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start ti
 	})
 }
 
-// runSearchesOnly measures the capacity and CPU cost of unfiltered searches.
-func (r *runner) runSearchesOnly(ctx context.Context) error {
-	m, err := r.beginMeasurement(ctx)
+// runReadsOnly measures the capacity and CPU cost of unfiltered searches, the search mix and field queries.
+func (r *runner) runReadsOnly(ctx context.Context) (err error) {
+	r.report.SearchOnly, err = r.measureReads(ctx, searchRequest, r.sendSearch)
 	if err != nil {
 		return err
 	}
-	runClosedLoop(ctx, r.config.Traffic.Concurrency, m.start.Add(r.config.SearchOnlyDuration), func() {
-		_ = r.sendSearch(ctx, r.clients.newTarget(searchRequest), time.Now(), false) // The error is recorded.
-	})
-	total, _, _ := m.recorder.computeSummary()
-	searchCount, err := r.sumOverPartitions(ctx, "search-only-end", total.Requests[searchRequest].Succeeded)
+	r.beginPhase("search-mix-only")
+	r.report.SearchMixOnly, err = r.measureReads(ctx, searchRequest, r.sendMixedSearch)
 	if err != nil {
 		return err
+	}
+	r.beginPhase("query-only")
+	r.report.QueryOnly, err = r.measureReads(ctx, queryRequest, r.sendQuery)
+	return err
+}
+
+func (r *runner) measureReads(ctx context.Context, requestType string, send sendFunc) (*SearchPhase, error) {
+	m, err := r.beginMeasurement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	runClosedLoop(ctx, r.config.Traffic.Concurrency, m.start.Add(r.config.SearchOnlyDuration), func() {
+		_ = send(ctx, r.clients.newTarget(requestType), time.Now()) // The error is recorded.
+	})
+	total, _, _ := m.recorder.computeSummary()
+	readCount, err := r.sumOverPartitions(ctx, m.recorder.phase+"-end", total.Requests[requestType].Succeeded)
+	if err != nil {
+		return nil, err
 	}
 	sample, err := r.monitor.sampleStatus(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	r.report.SearchOnly = &SearchPhase{
-		SearchCount: searchCount, SearchesPerSecond: divide(float64(searchCount), total.Seconds), Requests: total.Requests[searchRequest],
-		CPUMicrosecondsPerSearch: divide(1e6*(sample.CPUSeconds-m.cpuSeconds), float64(searchCount)),
-	}
-	return nil
+	return &SearchPhase{
+		SearchCount: readCount, SearchesPerSecond: divide(float64(readCount), total.Seconds), Requests: total.Requests[requestType],
+		CPUMicrosecondsPerSearch: divide(1e6*(sample.CPUSeconds-m.sample.CPUSeconds), float64(readCount)),
+	}, nil
 }

@@ -19,6 +19,9 @@ const (
 	queryLimit  = 20
 )
 
+// sendFunc sends, measures and checks one read.
+type sendFunc func(ctx context.Context, target target, scheduled time.Time) error
+
 // sendRead measures one read, retrying it while the cluster is unavailable.
 // attempt returns the function that checks its answer, which is not timed.
 // The error of a failed read is recorded as well as returned.
@@ -92,16 +95,29 @@ func (r *runner) sendQuery(ctx context.Context, target target, scheduled time.Ti
 	})
 }
 
-// sendSearch searches for a new embedding. If mayFilter is set, half of the searches have a filter.
-func (r *runner) sendSearch(ctx context.Context, target target, scheduled time.Time, mayFilter bool) error {
+// sendSearch searches for a new embedding, without a filter.
+func (r *runner) sendSearch(ctx context.Context, target target, scheduled time.Time) error {
 	random := r.newRandom()
 	request := &model.Request{
 		Limit: r.config.Traffic.SearchK, Embedding: r.generator.ComputeQuery(random.Uint64()), Witness: r.model.DrawWitness(random, r.lagBound),
 	}
-	if mayFilter {
-		request.Filter = workload.DrawSearchFilter(random, r.generator.ComputeFields(request.Witness.Listing))
-	}
 	_, err := r.sendSearchRequest(ctx, target, scheduled, request)
+	return err
+}
+
+// sendMixedSearch sends a search of the mix, under a filter that a known listing matches.
+func (r *runner) sendMixedSearch(ctx context.Context, target target, scheduled time.Time) error {
+	random := r.newRandom()
+	class, witness := workload.DrawMixClass(random), r.model.DrawWitness(random, r.lagBound)
+	search := r.generator.DrawMatchingSearch(random, class, r.generator.ComputeFields(witness.Listing))
+	request := &model.Request{Limit: r.config.Traffic.SearchK, Embedding: search.Embedding, Filter: search.Filter, Witness: witness}
+	records, err := r.sendSearchRequest(ctx, target, scheduled, request)
+	if err == nil && r.recorder.Load().phase == runPhase {
+		r.sampleSearch(random, class, sampledSearch{
+			Search:  model.Search{Search: search, UnchangedSince: scheduled.Add(-r.lagBound)},
+			records: records, latency: time.Since(scheduled),
+		})
+	}
 	return err
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,58 +16,122 @@ import (
 const (
 	recallK           = 10
 	recallConcurrency = 4
+	// searchesPerExchange keeps the distances that drivers exchange within the limit on a payload.
+	searchesPerExchange = 250
 )
 
-// RecallResult is recall@10 under one filter class.
+// RecallResult is the recall of one class of searches, over all drivers. The latencies are this driver's.
 type RecallResult struct {
-	Class string `json:"class"`
-	// MatchCount is the number of this partition's listings that match the filter.
-	MatchCount int64   `json:"match_count"`
-	Recall     float64 `json:"recall"`
-	P50Ms      float64 `json:"p50_ms"`
-	P99Ms      float64 `json:"p99_ms"`
+	Class       string  `json:"class"`
+	SearchCount int     `json:"search_count"`
+	Recall      float64 `json:"recall"`
+	P50Ms       float64 `json:"p50_ms"`
+	P99Ms       float64 `json:"p99_ms"`
 }
 
-// measureRecall compares searches with brute force. No driver may be writing listings.
-func (r *runner) measureRecall(ctx context.Context) ([]RecallResult, error) {
-	classes, queries := r.generator.ListFilterClasses(), r.listRecallQueries()
-	truth, err := r.model.ComputeGroundTruth(ctx, classes, queries, recallK)
+type recallCounts struct{ SearchCount, HitCount, ExpectedCount int }
+
+// recallTally accumulates this driver's searches of one class. It is safe for concurrent use.
+type recallTally struct {
+	class     string
+	mutex     sync.Mutex
+	counts    recallCounts
+	latencies *distribution
+}
+
+func newRecallTally(class string) *recallTally {
+	return &recallTally{class: class, latencies: newDistribution()}
+}
+
+func (t *recallTally) addSearch(hitCount, expectedCount int, latency time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.counts.addCounts(recallCounts{1, hitCount, expectedCount})
+	t.latencies.addRequest(Counts{Succeeded: 1}, latency)
+}
+
+func (c *recallCounts) addCounts(other recallCounts) {
+	c.SearchCount += other.SearchCount
+	c.HitCount += other.HitCount
+	c.ExpectedCount += other.ExpectedCount
+}
+
+func (r *runner) summarizeRecall(ctx context.Context, tallies []*recallTally) ([]RecallResult, error) {
+	var counts []recallCounts
+	for _, tally := range tallies {
+		counts = append(counts, tally.counts)
+	}
+	countsByPartition, err := exchangeValues(ctx, r, r.recorder.Load().phase+"-counts", counts)
 	if err != nil {
 		return nil, err
 	}
 	var results []RecallResult
-	for classIndex, class := range classes {
-		var mutex sync.Mutex
-		var hitCount, expectedCount int
-		latencies := newDistribution()
-		err := processRanges(ctx, recallConcurrency, len(queries), 1, func(queryIndex, _ int) error {
-			request := &model.Request{Filter: class.Filter, Embedding: queries[queryIndex], Limit: recallK}
-			expected, err := r.findExpectedDistances(ctx, request, truth.Neighbors[classIndex][queryIndex])
-			if err != nil {
-				return err
-			}
-			records, latency, err := r.searchStrongly(ctx, request, false)
-			if err != nil {
-				return err
-			}
-			r.checkResultCount(class, records, len(expected))
-			mutex.Lock()
-			defer mutex.Unlock()
-			hitCount += countHits(records, expected)
-			expectedCount += len(expected)
-			latencies.addRequest(Counts{Succeeded: 1}, latency)
-			return nil
-		})
-		if err != nil {
-			return nil, err
+	for i, tally := range tallies {
+		var total recallCounts
+		for _, counts := range countsByPartition {
+			total.addCounts(counts[i])
 		}
-		stats := latencies.computeStats()
+		stats := tally.latencies.computeStats()
 		results = append(results, RecallResult{
-			Class: class.Name, MatchCount: truth.MatchCounts[classIndex], P50Ms: stats.P50Ms, P99Ms: stats.P99Ms,
-			Recall: computeRecall(hitCount, expectedCount),
+			Class: tally.class, SearchCount: total.SearchCount, Recall: computeRecall(total.HitCount, total.ExpectedCount),
+			P50Ms: stats.P50Ms, P99Ms: stats.P99Ms,
 		})
 	}
 	return results, nil
+}
+
+// drawRecallSearches returns RecallQueryCount consecutive searches for each tally. All drivers draw the same ones.
+func (r *runner) drawRecallSearches() (tallies []*recallTally, searches []model.Search) {
+	classes := r.generator.ListSearchClasses()
+	for _, class := range r.generator.BuildFilterClasses(0.0001)[1:] {
+		classes = append(classes, workload.SearchClass{Name: class.Name, Draw: func(random *rand.Rand) workload.Search {
+			return workload.Search{Embedding: r.generator.ComputeQuery(random.Uint64()), Filter: class.Filter}
+		}})
+	}
+	random := rand.New(rand.NewPCG(r.config.Seed, 0))
+	for _, suffix := range []string{"", ", shifted"} {
+		for _, class := range classes {
+			tallies = append(tallies, newRecallTally(class.Name+suffix))
+			for range r.config.RecallQueryCount {
+				search := class.Draw(random)
+				if suffix != "" {
+					r.generator.ShiftQuery(random, search.Embedding)
+				}
+				searches = append(searches, model.Search{Search: search})
+			}
+		}
+	}
+	return tallies, searches
+}
+
+// measureRecall compares searches with brute force. No driver may be writing listings.
+func (r *runner) measureRecall(ctx context.Context) ([]RecallResult, error) {
+	tallies, searches := r.drawRecallSearches()
+	expected, err := r.findExpectedDistances(ctx, searches)
+	if err != nil {
+		return nil, err
+	}
+	err = processRanges(ctx, recallConcurrency, len(searches), 1, func(index, _ int) error {
+		if index%r.config.PartitionCount != r.config.Partition {
+			return nil
+		}
+		tally := tallies[index/r.config.RecallQueryCount]
+		request := &model.Request{Filter: searches[index].Filter, Embedding: searches[index].Embedding, Limit: recallK}
+		records, latency, err := r.searchStrongly(ctx, request, false)
+		if err != nil {
+			return err
+		}
+		r.checkResultCount(tally.class, records, len(expected[index]))
+		tally.addSearch(countHits(records, expected[index]), len(expected[index]), latency)
+		if index%r.config.RecallQueryCount == 0 {
+			return r.checkExactSearch(ctx, request, expected[index])
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r.summarizeRecall(ctx, tallies)
 }
 
 func (r *runner) listRecallQueries() [][]float32 {
@@ -82,9 +147,9 @@ func (r *runner) computeRecallQuery(index int) []float32 {
 	return r.generator.ComputeQuery(uint64(1 + r.config.Partition*r.config.RecallQueryCount + index))
 }
 
-func (r *runner) checkResultCount(class workload.FilterClass, records []*lagboundv1.Record, expectedCount int) {
+func (r *runner) checkResultCount(class string, records []*lagboundv1.Record, expectedCount int) {
 	if len(records) < expectedCount && r.model.GetUnresolvedCount() == 0 {
-		r.reportViolation(fmt.Errorf("incomplete result: a search of class %q returned %d records; expected %d", class.Name, len(records), expectedCount))
+		r.reportViolation(fmt.Errorf("incomplete result: a search of class %q returned %d records; expected %d", class, len(records), expectedCount))
 	}
 }
 
@@ -113,29 +178,37 @@ func countHits(records []*lagboundv1.Record, expected []float32) int {
 
 func isNearer(a, b float32) bool { return a < b && !model.AreDistancesEqual(a, b) }
 
-// findExpectedDistances returns the distances of the true nearest records. With
-// several partitions they come from an exact search, which is checked against the
-// nearest listings of this partition.
-func (r *runner) findExpectedDistances(ctx context.Context, request *model.Request, neighbors []model.Neighbor) ([]float32, error) {
-	if r.config.PartitionCount == 1 {
-		return listDistances(neighbors), nil
-	}
-	records, _, err := r.searchStrongly(ctx, request, true)
+// findExpectedDistances returns, for each search, the distances of the true nearest listings of all partitions.
+func (r *runner) findExpectedDistances(ctx context.Context, searches []model.Search) ([][]float32, error) {
+	neighbors, err := r.model.FindNearest(ctx, searches, recallK)
 	if err != nil {
 		return nil, err
 	}
-	var distances []float32
-	for _, record := range records {
-		distances = append(distances, record.GetDistance())
-	}
-	for _, neighbor := range neighbors {
-		id := neighbor.Listing.FormatID()
-		isRequired := r.model.GetUnresolvedCount() == 0 && (len(records) < recallK || isNearer(neighbor.Distance, distances[recallK-1]))
-		if isRequired && !slices.ContainsFunc(records, func(record *lagboundv1.Record) bool { return record.GetId() == id }) {
-			r.reportViolation(fmt.Errorf("incomplete result: an exact search omits %s at distance %g; its distances are %v", id, neighbor.Distance, distances))
+	expected, phase := make([][]float32, len(searches)), r.recorder.Load().phase
+	return expected, processRanges(ctx, r.config.Traffic.Concurrency, len(searches), searchesPerExchange, func(first, end int) error {
+		var ownDistances [][]float32
+		for _, nearest := range neighbors[first:end] {
+			ownDistances = append(ownDistances, listDistances(nearest))
 		}
+		distancesByPartition, err := exchangeValues(ctx, r, fmt.Sprintf("%s-distances-%d", phase, first), ownDistances)
+		for _, distances := range distancesByPartition {
+			for i := range distances {
+				merged := slices.Concat(expected[first+i], distances[i])
+				slices.Sort(merged)
+				expected[first+i] = merged[:min(len(merged), recallK)]
+			}
+		}
+		return err
+	})
+}
+
+func (r *runner) checkExactSearch(ctx context.Context, request *model.Request, expected []float32) error {
+	records, _, err := r.searchStrongly(ctx, request, true)
+	if hitCount := countHits(records, expected); err == nil && hitCount < len(expected) && r.model.GetUnresolvedCount() == 0 {
+		r.reportViolation(fmt.Errorf("incomplete result: an exact search returned %d of the %d nearest listings; the filter is %+v",
+			hitCount, len(expected), request.Filter))
 	}
-	return distances, nil
+	return err
 }
 
 // searchStrongly sends and checks a search with strong consistency.

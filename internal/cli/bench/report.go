@@ -23,6 +23,9 @@ type Report struct {
 	Purges          []PurgeResult   `json:"purges"`
 	Faults          []FaultResult   `json:"kills"`
 	SearchOnly      *SearchPhase    `json:"search_only"`
+	SearchMixOnly   *SearchPhase    `json:"search_mix_only"`
+	QueryOnly       *SearchPhase    `json:"query_only"`
+	RecallUnderLoad []RecallResult  `json:"recall_under_load"`
 	Recall          []RecallResult  `json:"recall"`
 	Matrix          *Matrix         `json:"matrix"`
 	ReadBack        *ReadBackResult `json:"read_back"`
@@ -62,15 +65,18 @@ type WritePhase struct {
 	// CPUSeconds is summed over nodes, until tombstones are reclaimed.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// CPUMicrosecondsPerChange divides CPUSeconds by ChangeCount + PurgedCount.
-	CPUMicrosecondsPerChange float64  `json:"cpu_us_per_change"`
-	SettleSeconds            float64  `json:"settle_seconds"`
-	RemainingTombstoneCount  uint64   `json:"remaining_tombstone_count"`
-	LongestWriteOutageMs     float64  `json:"longest_write_outage_ms"`
-	Total                    Period   `json:"total"`
-	Periods                  []Period `json:"periods"`
+	CPUMicrosecondsPerChange float64 `json:"cpu_us_per_change"`
+	// WrittenBytes is what all nodes wrote to disk in the same time.
+	WrittenBytes            uint64   `json:"written_bytes"`
+	WrittenBytesPerChange   float64  `json:"written_bytes_per_change"`
+	SettleSeconds           float64  `json:"settle_seconds"`
+	RemainingTombstoneCount uint64   `json:"remaining_tombstone_count"`
+	LongestWriteOutageMs    float64  `json:"longest_write_outage_ms"`
+	Total                   Period   `json:"total"`
+	Periods                 []Period `json:"periods"`
 }
 
-// SearchPhase describes closed-loop unfiltered searches on an otherwise idle cluster.
+// SearchPhase describes closed-loop searches or field queries on an otherwise idle cluster.
 type SearchPhase struct {
 	SearchCount              int64        `json:"search_count"`
 	SearchesPerSecond        float64      `json:"searches_per_second"`
@@ -116,7 +122,7 @@ func (r *Report) evaluateConditions(unresolvedCount int64) []Condition {
 	}
 
 	worst := RecallResult{Class: "every class", Recall: 1}
-	for _, result := range slices.Concat(r.RecallAfterLoad, r.Recall) {
+	for _, result := range slices.Concat(r.RecallAfterLoad, r.RecallUnderLoad, r.Recall) {
 		if result.Recall < worst.Recall {
 			worst = result
 		}

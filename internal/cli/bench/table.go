@@ -26,10 +26,10 @@ func (r *Report) WriteTable(output io.Writer) error {
 	writeRecall(w, "recall after load", r.RecallAfterLoad)
 	writePhase(w, "run ("+r.Config.Traffic.Mix.Name+")", r.Run)
 	r.writeEvents(w)
-	if s := r.SearchOnly; s != nil {
-		fmt.Fprintf(w, "\nsearches only: %.0f/s, %.0f us of CPU each, p50 %.1f ms, p99 %.1f ms, %.1f%% unserved\n",
-			s.SearchesPerSecond, s.CPUMicrosecondsPerSearch, s.Requests.P50Ms, s.Requests.P99Ms, 100*s.Requests.computeUnservedShare())
-	}
+	writeRecall(w, "recall under load", r.RecallUnderLoad)
+	writeReadPhase(w, "\nunfiltered searches only", r.SearchOnly)
+	writeReadPhase(w, "search mix only", r.SearchMixOnly)
+	writeReadPhase(w, "field queries only", r.QueryOnly)
 	writeRecall(w, "recall", r.Recall)
 	fmt.Fprintln(w, "\nnode\tpeak RSS\tlimit\tdisk\tCPU s\trestarts")
 	for _, node := range r.Nodes {
@@ -40,12 +40,20 @@ func (r *Report) WriteTable(output io.Writer) error {
 	return w.Flush()
 }
 
+func writeReadPhase(w io.Writer, title string, s *SearchPhase) {
+	if s != nil {
+		fmt.Fprintf(w, "%s: %.0f/s, %.0f us of CPU each, p50 %.1f ms, p99 %.1f ms, %.1f%% unserved\n", title,
+			s.SearchesPerSecond, s.CPUMicrosecondsPerSearch, s.Requests.P50Ms, s.Requests.P99Ms, 100*s.Requests.computeUnservedShare())
+	}
+}
+
 func writePhase(w io.Writer, title string, phase *WritePhase) {
 	if phase == nil {
 		return
 	}
 	fmt.Fprintf(w, "\n%s: %.0f searchable changes/s, %.1f us of CPU per change (%d changes in %.1f s, %d purged, %.1f CPU s)\n", title,
 		phase.ChangesPerSecond, phase.CPUMicrosecondsPerChange, phase.ChangeCount, phase.SecondsUntilSearchable, phase.PurgedCount, phase.CPUSeconds)
+	fmt.Fprintf(w, "disk writes of all nodes: %.0f bytes per change (%s)\n", phase.WrittenBytesPerChange, humanize.IBytes(phase.WrittenBytes))
 	fmt.Fprintln(w, "period\trequest\tsucceeded\tper s\trefused\tfailed\tunsent\tp50 ms\tp99 ms\tp99.9 ms\tmax ms")
 	for _, period := range slices.Concat([]Period{phase.Total}, phase.Periods) {
 		label := fmt.Sprintf("%s (%.1f s)", period.Name, period.Seconds)
@@ -82,10 +90,10 @@ func (r *Report) writeEvents(w io.Writer) {
 
 func writeRecall(w io.Writer, title string, results []RecallResult) {
 	if len(results) > 0 {
-		fmt.Fprintf(w, "\n%s\tmatches\trecall@10\tp50 ms\tp99 ms\n", title)
+		fmt.Fprintf(w, "\n%s\tsearches\trecall\tp50 ms\tp99 ms\n", title)
 	}
 	for _, result := range results {
-		fmt.Fprintf(w, "%s\t%d\t%.4f\t%.1f\t%.1f\n", result.Class, result.MatchCount, result.Recall, result.P50Ms, result.P99Ms)
+		fmt.Fprintf(w, "%s\t%d\t%.4f\t%.1f\t%.1f\n", result.Class, result.SearchCount, result.Recall, result.P50Ms, result.P99Ms)
 	}
 }
 

@@ -71,20 +71,6 @@ func (g *Generator) BuildPurgeFilter(partition uint32, epoch uint8) Filter {
 	return filter
 }
 
-// DrawSearchFilter returns a filter that matches fields: none half of the time,
-// otherwise the category, a price range, or both.
-func DrawSearchFilter(random *rand.Rand, fields Fields) Filter {
-	var filter Filter
-	choice := random.IntN(10)
-	if choice < 4 {
-		filter.Categories = []string{fields.Category}
-	}
-	if choice >= 2 && choice < 5 {
-		filter.Price = Range{fields.Price / 2, fields.Price * 2}
-	}
-	return filter
-}
-
 // DrawQueryFilter returns a filter that matches fields: the seller, or the
 // category with a minimum price.
 func DrawQueryFilter(random *rand.Rand, fields Fields) Filter {

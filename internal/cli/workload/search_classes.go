@@ -91,32 +91,55 @@ func drawPriceRange(random *rand.Rand, share float64) Range {
 	return Range{low, max(low+1, computePriceQuantile(start+share))}
 }
 
-// DrawMixedSearch returns a search of the buyers' mix: 20% unfiltered, 30% in the query's own category, 15% in that
-// with a price range, 15% in a price range, 10% at the seller of a random listing, and 10% in another category.
-// A price range spans a factor of four.
-func (g *Generator) DrawMixedSearch(random *rand.Rand) Search {
-	const priceShare = 0.2
-	index := random.Uint64()
-	own, filter := g.computeQueryCategory(index), Filter{}
-	drawFields := func() Fields { return g.ComputeFields(Listing{Identity: Identity{Slot: random.Uint32()}}) }
-	switch percentile := random.IntN(100); {
-	case percentile < 20:
-	case percentile < 50:
-		filter.Categories = []string{own}
-	case percentile < 65:
-		filter = Filter{Categories: []string{own}, Price: drawPriceRange(random, priceShare)}
-	case percentile < 80:
-		filter.Price = drawPriceRange(random, priceShare)
-	case percentile < 90:
-		filter.Seller = drawFields().Seller
-	default:
-		other := own
-		for other == own {
-			other = drawFields().Category
-		}
-		filter.Categories = []string{other}
+// MixClass is one part of the buyers' search mix.
+type MixClass struct {
+	Name                string
+	Share               float64
+	category            relation
+	hasPrice, hasSeller bool
+}
+
+// MixClasses is the buyers' search mix.
+var MixClasses = []MixClass{
+	{Name: "mix: unfiltered", Share: 0.2},
+	{Name: "mix: own category", Share: 0.3, category: sameCategory},
+	{Name: "mix: own category and price", Share: 0.15, category: sameCategory, hasPrice: true},
+	{Name: "mix: price", Share: 0.15, hasPrice: true},
+	{Name: "mix: seller", Share: 0.1, hasSeller: true},
+	{Name: "mix: other category", Share: 0.1, category: otherCategory},
+}
+
+// DrawMixClass selects one of MixClasses by its share.
+func DrawMixClass(random *rand.Rand) MixClass {
+	index := 0
+	for remainder := random.Float64(); index < len(MixClasses)-1 && remainder >= MixClasses[index].Share; index++ {
+		remainder -= MixClasses[index].Share
 	}
-	return Search{Embedding: g.ComputeQuery(index), Filter: filter}
+	return MixClasses[index]
+}
+
+// DrawMixedSearch returns a search of the mix.
+func (g *Generator) DrawMixedSearch(random *rand.Rand) Search {
+	fields := g.ComputeFields(Listing{Identity: Identity{Slot: random.Uint32()}})
+	return g.DrawMatchingSearch(random, DrawMixClass(random), fields)
+}
+
+// DrawMatchingSearch returns a search of class whose filter matches fields. A price range spans a factor of four.
+func (g *Generator) DrawMatchingSearch(random *rand.Rand, class MixClass, fields Fields) Search {
+	var filter Filter
+	if class.category != anyCategory {
+		filter.Categories = []string{fields.Category}
+	}
+	if class.hasSeller {
+		filter.Seller = fields.Seller
+	}
+	search := g.drawSearch(random, filter, class.category, 1)
+	if class.hasPrice {
+		const factor = 4
+		low := min(max(float64(fields.Price)/math.Pow(factor, random.Float64()), minPrice), maxPrice/factor)
+		search.Filter.Price = Range{int64(low), int64(factor*low) + 1}
+	}
+	return search
 }
 
 // ShiftQuery moves embedding away from the listings, as a text query lies apart from images. It adds a fixed

@@ -2057,6 +2057,7 @@ type NodeReport struct {
 	RecordCapacity   uint64                 `protobuf:"varint,7,opt,name=record_capacity,json=recordCapacity,proto3" json:"record_capacity,omitempty"`
 	TombstoneCount   uint64                 `protobuf:"varint,8,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
 	DiskBytes        uint64                 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	WrittenBytes     uint64                 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	// Too little disk is left for anything but deletes.
 	DiskFull bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Too little index memory is left for new keyword values.
@@ -2160,6 +2161,13 @@ func (x *NodeReport) GetTombstoneCount() uint64 {
 func (x *NodeReport) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
 	}
 	return 0
 }
@@ -2360,7 +2368,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rentry_version\x18\v \x01(\rR\fentryVersion\x12#\n" +
 	"\rkeyword_bytes\x18\f \x01(\x04R\fkeywordBytes\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
-	"\bdisputed\x18\x15 \x01(\bR\bdisputed\"\x96\x05\n" +
+	"\bdisputed\x18\x15 \x01(\bR\bdisputed\"\xbb\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2373,7 +2381,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0frecord_capacity\x18\a \x01(\x04R\x0erecordCapacity\x12'\n" +
 	"\x0ftombstone_count\x18\b \x01(\x04R\x0etombstoneCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12\x1b\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12#\n" +
+	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12#\n" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +

@@ -56,7 +56,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		Node:             uint64(s.config.Transport.NodeID()),
 		MemoryLimitBytes: uint64(s.config.MemoryLimit),
 		CpuSeconds:       process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
-		UnixSeconds: time.Now().Unix(),
+		UnixSeconds: time.Now().Unix(), WrittenBytes: process.GetWrittenBytes(),
 	}
 	data := s.data.Load()
 	if data == nil {

@@ -213,18 +213,36 @@ func TestPurgeJob(t *testing.T) {
 }
 
 func TestGroundTruthEqualsFullSort(t *testing.T) {
-	f := newFixture(t, 2000)
-	classes, queries := f.generator.ListFilterClasses(), [][]float32{f.generator.ComputeQuery(1), f.generator.ComputeQuery(2)}
-	truth, err := f.ComputeGroundTruth(t.Context(), classes, queries, 10)
+	f, random := newFixture(t, 2000), rand.New(rand.NewPCG(1, 1))
+	var searches []Search
+	for _, class := range f.generator.ListSearchClasses() {
+		shifted := class.Draw(random)
+		f.generator.ShiftQuery(random, shifted.Embedding)
+		searches = append(searches, Search{Search: class.Draw(random)}, Search{Search: shifted})
+	}
+	neighbors, err := f.FindNearest(t.Context(), searches, 10)
 	require.NoError(t, err)
-	for classIndex, class := range classes {
-		for queryIndex, query := range queries {
-			expected := f.answerRequest(&Request{Filter: class.Filter, Embedding: query})
-			require.EqualValues(t, len(expected), truth.MatchCounts[classIndex])
-			require.Len(t, truth.Neighbors[classIndex][queryIndex], min(10, len(expected)))
-			for rank, neighbor := range truth.Neighbors[classIndex][queryIndex] {
-				require.True(t, AreDistancesEqual(expected[rank].GetDistance(), neighbor.Distance))
-			}
+	for i, search := range searches {
+		expected := f.answerRequest(&Request{Filter: search.Filter, Embedding: search.Embedding})
+		_, matchCount := f.FindLowestPrices(search.Filter, 10)
+		require.EqualValues(t, len(expected), matchCount)
+		require.Len(t, neighbors[i], min(10, len(expected)))
+		for rank, neighbor := range neighbors[i] {
+			require.True(t, AreDistancesEqual(expected[rank].GetDistance(), neighbor.Distance))
 		}
+	}
+}
+
+func TestQuantizedDistanceIsATightLowerBound(t *testing.T) {
+	f := newFixture(t, 1)
+	stride := vector.GetPaddedLength(f.generator.GetDimensions())
+	for index := range uint64(1000) {
+		a, b := f.generator.ComputeQuery(index), f.generator.ComputeQuery(index+1)
+		componentsA, componentsB, product := make([]byte, stride), make([]byte, stride), make([]int32, 1)
+		quantizedA, quantizedB := quantizeVector(a, componentsA), quantizeVector(b, componentsB)
+		vector.MultiplyComponents(componentsA, componentsB, []uint32{0}, product)
+		bound, distance := computeMinSquaredDistance(&quantizedA, &quantizedB, product[0]), vector.ComputeDistance(vector.L2, a, b)
+		require.LessOrEqual(t, bound, distance*distance)
+		require.InDelta(t, distance*distance, bound, 0.05)
 	}
 }

@@ -7,8 +7,9 @@ import (
 	"runtime"
 	"slices"
 	"sort"
-	"sync"
+	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
@@ -19,92 +20,80 @@ type Neighbor struct {
 	Distance float32
 }
 
-// GroundTruth holds, for each filter class and query, the nearest listings in order.
-type GroundTruth struct {
-	Neighbors   [][][]Neighbor
-	MatchCounts []int64
-	// LowestPrices holds, for each class, the k lowest prices in order.
-	LowestPrices [][]int64
+// Search is an input of FindNearest.
+type Search struct {
+	workload.Search
+	// UnchangedSince, unless it is zero, excludes the listings that were written later.
+	UnchangedSince time.Time
 }
 
-func newGroundTruth(classCount, queryCount int) *GroundTruth {
-	truth := &GroundTruth{Neighbors: make([][][]Neighbor, classCount), MatchCounts: make([]int64, classCount), LowestPrices: make([][]int64, classCount)}
-	for class := range truth.Neighbors {
-		truth.Neighbors[class] = make([][]Neighbor, queryCount)
+// BuildSearches returns a search under filter for each embedding.
+func BuildSearches(filter workload.Filter, embeddings [][]float32) []Search {
+	searches := make([]Search, len(embeddings))
+	for i, embedding := range embeddings {
+		searches[i].Search = workload.Search{Embedding: embedding, Filter: filter}
 	}
-	return truth
+	return searches
 }
 
-// ComputeGroundTruth finds the k nearest listings by brute force, on all cores.
-// No write may be in flight. It ranks by Euclidean distance, so a metric other
-// than l2 requires unit embeddings.
-func (m *Model) ComputeGroundTruth(ctx context.Context, classes []workload.FilterClass, queries [][]float32, k int) (*GroundTruth, error) {
-	parts := make([]*GroundTruth, runtime.GOMAXPROCS(0))
-	var workers sync.WaitGroup
-	for i := range parts {
-		parts[i] = newGroundTruth(len(classes), len(queries))
-		first, end := int(m.GetSlotCount())*i/len(parts), int(m.GetSlotCount())*(i+1)/len(parts)
-		workers.Go(func() { m.scanSlots(ctx, parts[i], uint32(first), uint32(end), classes, queries, k) })
+// IsUnchangedSince reports whether id is a live listing of this partition that was last written before since.
+func (m *Model) IsUnchangedSince(id string, since time.Time) bool {
+	identity, isValid := workload.ParseID(id)
+	if !isValid || identity.Slot >= m.slotCount.Load() {
+		return false
 	}
-	workers.Wait()
-
-	truth := newGroundTruth(len(classes), len(queries))
-	for class := range classes {
-		for _, part := range parts {
-			truth.MatchCounts[class] += part.MatchCounts[class]
-			for _, price := range part.LowestPrices[class] {
-				truth.LowestPrices[class] = insertPrice(truth.LowestPrices[class], price, k)
-			}
-		}
-		for queryIndex, query := range queries {
-			var nearest []Neighbor
-			for _, part := range parts {
-				for _, neighbor := range part.Neighbors[class][queryIndex] {
-					nearest = insertNeighbor(nearest, neighbor, k)
-				}
-			}
-			for i := range nearest {
-				nearest[i].Distance = vector.ComputeDistance(m.metric, query, m.generator.ComputeEmbedding(nearest[i].Listing))
-			}
-			slices.SortFunc(nearest, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) })
-			truth.Neighbors[class][queryIndex] = nearest
-		}
-	}
-	return truth, context.Cause(ctx)
+	acknowledged, written := m.getAcknowledgedWithTime(identity.Slot)
+	return acknowledged.isLive && acknowledged.listing.Identity == identity && written.Before(since)
 }
 
-// scanSlots fills part with squared Euclidean distances.
-func (m *Model) scanSlots(ctx context.Context, part *GroundTruth, first, end uint32, classes []workload.FilterClass, queries [][]float32, k int) {
-	embedding := make([]float32, m.generator.GetDimensions())
-	var matchingClasses []int
-	for slot := first; slot < end && ctx.Err() == nil; slot++ {
+// getAcknowledgedWithTime rounds the time of the acknowledgement up.
+func (m *Model) getAcknowledgedWithTime(slot uint32) (state, time.Time) {
+	s := m.lockSlot(slot)
+	defer s.unlock()
+	return s.getAcknowledged(), m.origin.Add(time.Duration(s.acknowledgedMs+1) * time.Millisecond)
+}
+
+// FindLowestPrices returns the k lowest prices under filter, in order, and the number of matches.
+func (m *Model) FindLowestPrices(filter workload.Filter, k int) (prices []int64, matchCount int64) {
+	for slot := range m.slotCount.Load() {
 		listing, exists := m.GetListing(slot)
-		if !exists {
-			continue
-		}
-		fields := m.generator.ComputeFields(listing)
-		matchingClasses = matchingClasses[:0]
-		for class := range classes {
-			if classes[class].Filter.Matches(fields) {
-				matchingClasses = append(matchingClasses, class)
-				part.MatchCounts[class]++
-				part.LowestPrices[class] = insertPrice(part.LowestPrices[class], fields.Price, k)
-			}
-		}
-		m.generator.FillEmbedding(embedding, listing)
-		for queryIndex, query := range queries {
-			var limit float32
-			for _, class := range matchingClasses {
-				limit = max(limit, getDistanceLimit(part.Neighbors[class][queryIndex], k))
-			}
-			if distance := computeSquaredDistance(query, embedding, limit); distance < limit {
-				for _, class := range matchingClasses {
-					nearest := &part.Neighbors[class][queryIndex]
-					*nearest = insertNeighbor(*nearest, Neighbor{listing, distance}, k)
-				}
+		if fields := m.generator.ComputeFields(listing); exists && filter.Matches(fields) {
+			matchCount++
+			if index, _ := slices.BinarySearch(prices, fields.Price+1); index < k {
+				prices = slices.Insert(prices[:min(len(prices), k-1)], index, fields.Price)
 			}
 		}
 	}
+	return prices, matchCount
+}
+
+// FindNearest returns the k nearest listings of each search, in order. It is exact, and scans the listings once, on
+// all cores. No write may be in flight. It ranks by Euclidean distance, so another metric requires unit listings.
+func (m *Model) FindNearest(ctx context.Context, searches []Search, k int) ([][]Neighbor, error) {
+	table, slotCount := newSearchTable(searches, m.generator.GetDimensions()), int(m.GetSlotCount())
+	scans := make([]*scan, runtime.GOMAXPROCS(0))
+	concurrent.RunParallel(len(scans), func(i int) {
+		scans[i] = newScan(m, table, k)
+		for slot := slotCount * i / len(scans); slot < slotCount*(i+1)/len(scans) && ctx.Err() == nil; slot++ {
+			scans[i].visitSlot(uint32(slot))
+		}
+	})
+	results := make([][]Neighbor, len(searches))
+	for index, search := range searches {
+		var nearest []Neighbor
+		for _, scan := range scans {
+			for _, neighbor := range scan.nearest[index] {
+				nearest = insertNeighbor(nearest, neighbor, k)
+			}
+		}
+		for i := range nearest {
+			embedding := m.generator.ComputeEmbedding(nearest[i].Listing)
+			nearest[i].Distance = vector.ComputeDistance(m.metric, search.Embedding, embedding)
+		}
+		slices.SortFunc(nearest, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) })
+		results[index] = nearest
+	}
+	return results, context.Cause(ctx)
 }
 
 func getDistanceLimit(nearest []Neighbor, k int) float32 {
@@ -120,29 +109,4 @@ func insertNeighbor(nearest []Neighbor, neighbor Neighbor, k int) []Neighbor {
 	}
 	index := sort.Search(len(nearest), func(i int) bool { return nearest[i].Distance > neighbor.Distance })
 	return slices.Insert(nearest[:min(len(nearest), k-1)], index, neighbor)
-}
-
-func insertPrice(prices []int64, price int64, k int) []int64 {
-	index, _ := slices.BinarySearch(prices, price+1)
-	if index == k {
-		return prices
-	}
-	return slices.Insert(prices[:min(len(prices), k-1)], index, price)
-}
-
-// computeSquaredDistance may return early, with any value of at least limit.
-func computeSquaredDistance(a, b []float32, limit float32) float32 {
-	var sum float32
-	for len(a) >= 8 && len(b) >= 8 {
-		d0, d1, d2, d3 := a[0]-b[0], a[1]-b[1], a[2]-b[2], a[3]-b[3]
-		d4, d5, d6, d7 := a[4]-b[4], a[5]-b[5], a[6]-b[6], a[7]-b[7]
-		if sum += (d0*d0 + d1*d1 + d2*d2 + d3*d3) + (d4*d4 + d5*d5 + d6*d6 + d7*d7); sum >= limit {
-			return sum
-		}
-		a, b = a[8:], b[8:]
-	}
-	for i := range a {
-		sum += (a[i] - b[i]) * (a[i] - b[i])
-	}
-	return sum
 }

@@ -33,30 +33,49 @@ func (m *Model) PlanBatch(random *rand.Rand, mix workload.Mix, size int) *Batch 
 	batch := &Batch{Changes: make([]Change, 0, size)}
 	for range size {
 		if kind := mix.SelectKind(random.Float64()); kind == workload.Create || !m.planUpdate(random, batch, kind) {
-			m.planCreate(batch)
+			m.planCreate(batch, m.allocateSlot())
 		}
 	}
 	return batch
 }
 
 // PlanCreates returns a batch that creates count listings.
-func (m *Model) PlanCreates(count int) *Batch {
-	batch := &Batch{Changes: make([]Change, 0, count)}
-	for range count {
-		m.planCreate(batch)
+func (m *Model) PlanCreates(count int) *Batch { return m.PlanCreatesOf(m.AllocateIdentities(count)) }
+
+// AllocateIdentities reserves count slots for PlanCreatesOf, and returns the identities of their next listings.
+func (m *Model) AllocateIdentities(count int) []workload.Identity {
+	identities := make([]workload.Identity, count)
+	for i := range identities {
+		s := m.lockSlot(m.allocateSlot())
+		identities[i] = s.getNextIdentity()
+		s.unlock()
+	}
+	return identities
+}
+
+func (s lockedSlot) getNextIdentity() workload.Identity {
+	identity := s.getAcknowledged().listing.Identity
+	if s.flags&isUsed != 0 {
+		identity.Generation++
+	}
+	return identity
+}
+
+// PlanCreatesOf returns a batch that creates identities, which come from AllocateIdentities.
+func (m *Model) PlanCreatesOf(identities []workload.Identity) *Batch {
+	batch := &Batch{Changes: make([]Change, 0, len(identities))}
+	for _, identity := range identities {
+		m.planCreate(batch, identity.Slot)
 	}
 	return batch
 }
 
-func (m *Model) planCreate(batch *Batch) {
-	s := m.lockSlot(m.allocateSlot())
+func (m *Model) planCreate(batch *Batch, slot uint32) {
+	s := m.lockSlot(slot)
 	defer s.unlock()
 	// Reading the epoch under the lock means that BeginPurge either sees this
 	// pending create or has already started the epoch.
-	listing := workload.Listing{Identity: s.getAcknowledged().listing.Identity, Epoch: uint8(m.epoch.Load())}
-	if s.flags&isUsed != 0 {
-		listing.Generation++
-	}
+	listing := workload.Listing{Identity: s.getNextIdentity(), Epoch: uint8(m.epoch.Load())}
 	s.addPending(batch, workload.Create, state{listing: listing})
 }
 
