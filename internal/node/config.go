@@ -44,4 +44,6 @@ type Config struct {
 	// Listen and DialPeer replace the operating system's TCP, in tests that set FS.
 	Listen   func(address *net.TCPAddr) (net.Listener, error)
 	DialPeer func(ctx context.Context, address string) (net.Conn, error)
+	// SkipsCloseOnRestart is for a test that sets FS and, like a restart, stops the node's goroutines after ErrRestart.
+	SkipsCloseOnRestart bool
 }

@@ -43,7 +43,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ownsProcess := config.FS == nil
 	if ownsProcess {
-		config.FS, config.DialPeer = vfs.Default, dialPeer
+		config.FS, config.DialPeer, config.SkipsCloseOnRestart = vfs.Default, dialPeer, true
 	}
 	loaded, err := config.loadCredentials()
 	if err != nil {
@@ -67,8 +67,9 @@ func Run(ctx context.Context, config Config) error {
 		go plan.RunGovernor(governorContext, n.requests, process.GetResidentBytes)
 	}
 	hasStarted, err := n.serveUntilStopped(ctx, sockets)
+	err = n.handleFailure(err, hasStarted)
 	// A failed part may hang or panic while it closes, and a restart frees it anyway.
-	if err = n.handleFailure(err, hasStarted); !ownsProcess || !errors.Is(err, ErrRestart) {
+	if !config.SkipsCloseOnRestart || !errors.Is(err, ErrRestart) {
 		n.close()
 	}
 	return err

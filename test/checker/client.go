@@ -31,14 +31,14 @@ type Client struct {
 }
 
 // Connect returns a client of the node with the given name and gRPC address.
-func (r *Recorder) Connect(node, address string) (*Client, error) {
-	connection, err := grpc.NewClient("passthrough:///"+address,
+func (r *Recorder) Connect(node, address string, options ...grpc.DialOption) (*Client, error) {
+	connection, err := grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: reconnectInterval, Multiplier: 1, MaxDelay: reconnectInterval},
 			MinConnectTimeout: 10 * time.Second,
-		}))
+		}))...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to node %s at %s: %w", node, address, err)
 	}

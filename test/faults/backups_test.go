@@ -14,6 +14,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // restoredBackupCount is how many backups of a run are restored.
@@ -25,16 +26,6 @@ type backupRun struct {
 	start, end time.Duration
 }
 
-// readSnapshot pauses before each page, so that writes and faults fall inside the snapshot.
-func (f *featureWorkload) readSnapshot(_ context.Context, random generator, node *testNode) {
-	runWithTimeout(partialTimeout, func(ctx context.Context) {
-		node.client.ReadSnapshot(ctx, random.Uint64(), func() *checker.Client {
-			time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
-			return f.workload.chooseNode(random).client
-		})
-	})
-}
-
 func (c *testCluster) runCommand(arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 	defer cancel()
@@ -42,8 +33,8 @@ func (c *testCluster) runCommand(arguments ...string) ([]byte, error) {
 }
 
 // runBackup allows a failure, since a shard may have no majority.
-func (f *featureWorkload) runBackup(context.Context, generator, *testNode) {
-	run := backupRun{directory: filepath.Join(f.directory, "backup-"+generateToken()), start: f.recorder.ReadClock()}
+func (f *featureWorkload) runBackup(context.Context, driver.Generator, *testNode) {
+	run := backupRun{directory: filepath.Join(f.directory, "backup-"+driver.GenerateToken()), start: f.Recorder.ReadClock()}
 	var endpoints []string
 	for _, node := range f.getNodes() {
 		endpoints = append(endpoints, node.GRPCAddress)
@@ -52,7 +43,7 @@ func (f *featureWorkload) runBackup(context.Context, generator, *testNode) {
 		f.logEvent("a backup failed: %v: %.300s", err, output)
 		return
 	}
-	run.end = f.recorder.ReadClock()
+	run.end = f.Recorder.ReadClock()
 	f.backups = append(f.backups, run)
 }
 
@@ -71,7 +62,7 @@ func (f *featureWorkload) restoreSlowestBackups() {
 				snapshot.LastHash = hashes[i+1] - 1
 			}
 			snapshot.Records = slices.DeleteFunc(slices.Clone(records), func(record checker.Record) bool { return !snapshot.Contains(record.ID) })
-			f.recorder.RecordSnapshot(snapshot)
+			f.Recorder.RecordSnapshot(snapshot)
 		}
 	}
 }
@@ -87,19 +78,19 @@ func (c *testCluster) readRestoredRecords(directory string) (records []checker.R
 	reader, err := checker.NewRecorder(c.seed, c.lagBound, c.memoryLimit).Connect("restored", endpoint)
 	require.NoError(c.t, err)
 	defer reader.Close()
-	for chunk := range slices.Chunk(c.listWrittenIDs(), maxBatchSize) {
-		c.waitUntil("restored records are read", func(ctx context.Context) error {
+	for chunk := range slices.Chunk(c.ListWrittenIDs(), driver.MaxBatchSize) {
+		c.WaitUntil("restored records are read", func(ctx context.Context) error {
 			read := reader.Read(ctx, chunk)
 			records = append(records, slices.DeleteFunc(read.Records, func(record checker.Record) bool { return record.Version == 0 })...)
-			return convertCall(read.Call)
+			return driver.ConvertCall(read.Call)
 		})
 	}
-	c.waitUntil("restored records are counted", func(ctx context.Context) error {
+	c.WaitUntil("restored records are counted", func(ctx context.Context) error {
 		query := reader.Query(ctx, checker.QueryRequest{Kind: checker.Count, IsStrong: true})
 		if query.Pages[0].Code == "" {
 			require.Equal(c.t, len(records), query.Pages[0].Count, "count of the restored records")
 		}
-		return convertCall(query.Pages[0].Call)
+		return driver.ConvertCall(query.Pages[0].Call)
 	})
 	return records
 }

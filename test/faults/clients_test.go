@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // scanPageSize gives a scan of all records about 30 pages.
@@ -26,7 +27,7 @@ type clientWorkload struct {
 	featureWorkload
 	goClient *client.Client
 	// acknowledged belongs to one client until the workload stops.
-	acknowledged []batch
+	acknowledged []driver.Batch
 }
 
 // TestSeededClientSchedules runs the client workload through the faults of
@@ -45,7 +46,7 @@ func newClientWorkload(t *testing.T, config clusterConfig) *clientWorkload {
 
 func (w *clientWorkload) runClientSchedule(addedFaults ...fault) {
 	faults := shuffleFaults(w.random, append(drawFeatureFaults(w.random), addedFaults...))
-	w.startClients()
+	w.StartClients()
 	w.injectFaults(faults)
 	w.finishClients()
 	if w.shardCount == 1 {
@@ -58,7 +59,7 @@ func (c *testCluster) newGoClient() *client.Client {
 	return clustertest.NewClient(c.t, client.Config{Endpoints: c.processes.GetEndpoints(), Timeout: recoveryTimeout})
 }
 
-func (w *clientWorkload) startClients() {
+func (w *clientWorkload) StartClients() {
 	w.goClient = w.newGoClient()
 	transport := &http.Transport{MaxIdleConnsPerHost: 32}
 	w.t.Cleanup(transport.CloseIdleConnections)
@@ -71,14 +72,14 @@ func (w *clientWorkload) startClients() {
 	} else {
 		// A cursor from the start would expire while the initial records are written.
 		w.writeColdRecords()
-		w.startWorkload()
-		w.workload.startClient(nil, 50*time.Millisecond, w.readLateFeed)
+		w.StartWorkload()
+		w.Workload.StartClient(nil, 50*time.Millisecond, w.readLateFeed)
 	}
-	w.workload.startClient(nil, 40*time.Millisecond, w.sendRepeatedIDs)
-	w.workload.startClient(nil, 40*time.Millisecond, w.sendOrRepeatBatch)
-	w.workload.startClient(nil, time.Second, w.readSnapshot)
+	w.Workload.StartClient(nil, 40*time.Millisecond, w.Workload.SendRepeatedIDs)
+	w.Workload.StartClient(nil, 40*time.Millisecond, w.sendOrRepeatBatch)
+	w.Workload.StartClient(nil, time.Second, w.Workload.ReadSnapshot)
 	for range 2 {
-		w.workload.startClient(nil, time.Second, w.scanWithPauses)
+		w.Workload.StartClient(nil, time.Second, w.scanWithPauses)
 	}
 	for _, request := range []checker.QueryRequest{{}, {IsStrong: true}, {OrderByPrice: true}, {OrderByPrice: true, IsDescending: true, IsStrong: true}} {
 		w.holdCursor(request)
@@ -86,27 +87,27 @@ func (w *clientWorkload) startClients() {
 }
 
 func (w *clientWorkload) finishClients() {
-	w.stopWorkload()
+	w.StopWorkload()
 	require.NotEmpty(w.t, w.acknowledged)
 	w.logEvent("repeat %d acknowledged batches", len(w.acknowledged))
 	for _, writes := range w.acknowledged {
-		runWithTimeout(requestTimeout, func(ctx context.Context) { w.getNextNode().client.Write(ctx, writes.key, writes.writes) })
-		w.settle(w.getNodes(), writes)
+		driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) { w.getNextNode().client.Write(ctx, writes.Key, writes.Writes) })
+		w.Settle(w.getNodes(), writes)
 	}
-	w.converge()
+	w.Converge()
 	w.drainFeeds()
 }
 
 // sendOrRepeatBatch sends a new batch, or repeats one that was acknowledged at any earlier time.
-func (w *clientWorkload) sendOrRepeatBatch(ctx context.Context, random generator, node *testNode) {
-	if len(w.acknowledged) > 0 && random.isChosen(60) {
+func (w *clientWorkload) sendOrRepeatBatch(ctx context.Context, random driver.Generator, node *testNode) {
+	if len(w.acknowledged) > 0 && random.IsChosen(60) {
 		writes := w.acknowledged[random.IntN(len(w.acknowledged))]
-		node.client.Write(ctx, writes.key, writes.writes)
+		node.client.Write(ctx, writes.Key, writes.Writes)
 		return
 	}
-	writes := batch{generateToken(), w.workload.generateBatch(random).writes}
-	node.client.Write(ctx, writes.key, writes.writes)
-	if !slices.ContainsFunc(writes.writes, func(write *checker.Write) bool { return write.GetAcknowledgment() == nil }) {
+	writes := driver.Batch{Key: driver.GenerateToken(), Writes: w.Workload.GenerateBatch(random).Writes}
+	node.client.Write(ctx, writes.Key, writes.Writes)
+	if !slices.ContainsFunc(writes.Writes, func(write *checker.Write) bool { return write.GetAcknowledgment() == nil }) {
 		w.acknowledged = append(w.acknowledged, writes)
 	}
 }
@@ -130,15 +131,15 @@ func (w *clientWorkload) scanAllPages(request checker.QueryRequest, pause func()
 	scanner.Service = &rotatingService{clients: []dataClient{pausingClient{w.goClient, pause}}}
 	request.Kind, request.Limit, request.MaxPages = checker.FieldQuery, scanPageSize, 0
 	query := scanner.Query(context.Background(), request)
-	assert.NoError(w.t, convertCall(query.GetLastPage().Call), "page %d of %+v", len(query.Pages), request)
+	assert.NoError(w.t, driver.ConvertCall(query.GetLastPage().Call), "page %d of %+v", len(query.Pages), request)
 }
 
-func (w *clientWorkload) scanWithPauses(_ context.Context, random generator, _ *testNode) {
-	request := random.generateQuery(checker.FieldQuery, random.isChosen(50))
-	request.Filter = checker.Filter{ExcludedSeller: random.generateSeller()}
+func (w *clientWorkload) scanWithPauses(_ context.Context, random driver.Generator, _ *testNode) {
+	request := random.GenerateQuery(checker.FieldQuery, random.IsChosen(50))
+	request.Filter = checker.Filter{ExcludedSeller: random.GenerateSeller()}
 	w.scanAllPages(request, func() {
 		select {
-		case <-w.workload.stopped:
+		case <-w.Workload.Done():
 		case <-time.After(time.Duration(random.IntN(300)) * time.Millisecond):
 		}
 	})
@@ -148,11 +149,11 @@ func (w *clientWorkload) scanWithPauses(_ context.Context, random generator, _ *
 func (w *clientWorkload) holdCursor(request checker.QueryRequest) {
 	firstPageRead := make(chan struct{})
 	reportFirstPage := sync.OnceFunc(func() { close(firstPageRead) })
-	w.workload.clients.Go(func() {
+	w.Workload.Go(func() {
 		defer reportFirstPage()
 		w.scanAllPages(request, func() {
 			reportFirstPage()
-			<-w.workload.stopped
+			<-w.Workload.Done()
 		})
 	})
 	<-firstPageRead

@@ -1,27 +1,26 @@
 package faults
 
 import (
-	"os/exec"
+	"errors"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/overlay"
 )
 
 // listClockPatches adds an offset to the wall clock of time.Now, in one build. Go
 // reads the clock without libc, so a preloaded library cannot do it.
 func listClockPatches(t *testing.T) []patch {
-	output, err := exec.Command("go", "env", "GOROOT", "GOMODCACHE").Output()
-	require.NoError(t, err)
-	goRoot, moduleCache, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
-	if strings.HasPrefix(goRoot, moduleCache) {
-		t.Skipf("GOROOT %s is in the module cache, where an overlay cannot replace files", goRoot)
+	directory, err := overlay.FindStandardLibrary()
+	if errors.Is(err, overlay.ErrCachedToolchain) {
+		t.Skip(err)
 	}
-	timeSource := filepath.Join(goRoot, "src", "time", "time.go")
+	require.NoError(t, err)
+	timeSource := filepath.Join(directory, "time", "time.go")
 	return []patch{
 		{timeSource, "import (\n", "import (\n\t\"sync/atomic\"\n"},
 		{timeSource, "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n",

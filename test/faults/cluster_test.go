@@ -21,16 +21,12 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // recoveryTimeout limits every wait for something that must happen. It detects a
 // cluster that is stuck, not one that is slow.
 var recoveryTimeout = 45 * time.Second
-
-const (
-	requestTimeout = 1500 * time.Millisecond
-	pollInterval   = 25 * time.Millisecond
-)
 
 // clusterConfig describes a cluster. Zero values select the defaults.
 type clusterConfig struct {
@@ -55,15 +51,13 @@ type clusterConfig struct {
 // Only the test's goroutine may change its nodes.
 type testCluster struct {
 	clusterConfig
+	driver.Driver[*testNode]
 	t         *testing.T
 	directory string
 	// processes is nil for an external cluster.
 	processes *localcluster.Cluster
-	recorder  *checker.Recorder
 	// random makes the choices of the fault schedule.
-	random *rand.Rand
-	// workload is nil unless one was started.
-	workload      *workload
+	random        *rand.Rand
 	nextNodeIndex int
 	// onConnect, if set, is called with each new node before any client can use it.
 	onConnect func(*testNode)
@@ -77,10 +71,14 @@ func newTestCluster(t *testing.T, config clusterConfig) *testCluster {
 	// The name is short because it is part of a Unix socket's path.
 	directory, err := os.MkdirTemp("", "lagbound-faults-")
 	require.NoError(t, err)
-	return &testCluster{
-		clusterConfig: config, t: t, directory: directory, random: rand.New(rand.NewPCG(config.seed, 0)),
-		recorder: checker.NewRecorder(config.seed, config.lagBound, config.memoryLimit),
+	c := &testCluster{clusterConfig: config, t: t, directory: directory, random: rand.New(rand.NewPCG(config.seed, 0))}
+	c.Driver = driver.Driver[*testNode]{
+		Seed: config.seed, Recorder: checker.NewRecorder(config.seed, config.lagBound, config.memoryLimit),
+		ReplicaCount: config.replicaCount, RecoveryTimeout: recoveryTimeout,
+		HotSetLifetime: config.hotSetLifetime, PurgeInterval: config.purgeInterval,
+		ListNodes: c.getNodes, Fatalf: t.Fatalf, LogEvent: c.logEvent,
 	}
+	return c
 }
 
 func startCluster(t *testing.T, config clusterConfig) *testCluster {
@@ -112,7 +110,7 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 		Shards: uint32(config.shardCount), Replicas: uint32(config.replicaCount), LagBoundMs: uint64(config.lagBound.Milliseconds()),
 	})
 	require.NoError(t, err)
-	c.waitUntilRepaired()
+	c.WaitUntilRepaired()
 	return c
 }
 
@@ -127,57 +125,15 @@ func (c *testCluster) getNodes(excluded ...*testNode) []*testNode {
 
 func (c *testCluster) logEvent(format string, arguments ...any) {
 	description := fmt.Sprintf(format, arguments...)
-	c.recorder.RecordEvent(description)
-	c.t.Logf("%s %7.3fs %s", time.Now().Format("15:04:05.000"), c.recorder.ReadClock().Seconds(), description)
-}
-
-// pollUntil calls check until it returns nil or recoveryTimeout has passed, and
-// returns its last error. check must set a timeout on its requests.
-func (c *testCluster) pollUntil(check func() error) error {
-	for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(pollInterval) {
-		if err := check(); err == nil || time.Now().After(deadline) {
-			return err
-		}
-	}
-}
-
-// waitUntil is pollUntil with a timeout for each check, and fails the test.
-func (c *testCluster) waitUntil(description string, check func(context.Context) error) {
-	c.t.Helper()
-	attemptCount := 0
-	err := c.pollUntil(func() error {
-		// The timeout grows, so that a slow machine is not taken for a stuck cluster.
-		attemptCount++
-		ctx, cancel := context.WithTimeout(c.t.Context(), requestTimeout*time.Duration(min(attemptCount, 8)))
-		defer cancel()
-		return check(ctx)
-	})
-	if err != nil {
-		c.t.Fatalf("timeout of %s while waiting until %s: %v", recoveryTimeout, description, err)
-	}
-}
-
-func convertCall(call checker.Call) error {
-	if call.Code == "" {
-		return nil
-	}
-	return fmt.Errorf("node %s: %s: %s", call.Node, call.Code, call.Message)
-}
-
-func (c *testCluster) getStatus(node *testNode) (status *lagboundv1.StatusResponse) {
-	c.waitUntil("status succeeds", func(ctx context.Context) error {
-		var call checker.Call
-		status, call = node.client.GetStatus(ctx)
-		return convertCall(call)
-	})
-	return status
+	c.Recorder.RecordEvent(description)
+	c.t.Logf("%s %7.3fs %s", time.Now().Format("15:04:05.000"), c.Recorder.ReadClock().Seconds(), description)
 }
 
 // findLeader returns the leader of a shard that the seed selects.
 func (c *testCluster) findLeader() (leader *testNode) {
 	choice, nodes := c.random.IntN(1<<16), c.getNodes()
-	c.waitUntil("a shard has a leader", func(context.Context) error {
-		shards := c.getStatus(nodes[0]).Shards
+	c.WaitUntil("a shard has a leader", func(context.Context) error {
+		shards := c.GetStatus(nodes[0]).Shards
 		name := shards[choice%len(shards)].Leader
 		index := slices.IndexFunc(nodes, func(node *testNode) bool { return node.Name == name })
 		if index < 0 {
@@ -189,42 +145,9 @@ func (c *testCluster) findLeader() (leader *testNode) {
 	return leader
 }
 
-// waitUntilRepaired waits for what an operator would before the next failure:
-// every node is ready, and reports a full set of serving replicas for each shard.
-func (c *testCluster) waitUntilRepaired() {
-	c.t.Helper()
-	c.waitUntil("the cluster is repaired", func(ctx context.Context) error {
-		for _, node := range c.getNodes() {
-			if err := node.checkReady(ctx); err != nil {
-				return err
-			}
-			status, call := node.client.GetStatus(ctx)
-			if err := cmp.Or(convertCall(call), c.checkReplicas(status)); err != nil {
-				return fmt.Errorf("status at %s: %w", node.Name, err)
-			}
-		}
-		return nil
-	})
-}
-
-func (c *testCluster) checkReplicas(status *lagboundv1.StatusResponse) error {
-	for _, shard := range status.GetShards() {
-		servingNodes := map[string]bool{}
-		for _, replica := range shard.Replicas {
-			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
-				servingNodes[replica.Node] = true
-			}
-		}
-		if shard.Leader == "" || len(servingNodes) != c.replicaCount || len(shard.Replicas) != c.replicaCount {
-			return fmt.Errorf("expected a leader and %d serving replicas: %v", c.replicaCount, shard)
-		}
-	}
-	return nil
-}
-
 // finish ends the processes, checks the history, and keeps the evidence of a failure.
 func (c *testCluster) finish() {
-	c.stopWorkload()
+	c.StopWorkload()
 	for _, node := range c.nodes {
 		node.sampleMemory()
 		if c.t.Failed() {
@@ -235,7 +158,7 @@ func (c *testCluster) finish() {
 			c.t.Error(err)
 		}
 	}
-	history := c.recorder.GetHistory()
+	history := c.Recorder.GetHistory()
 	c.t.Log(summarizeHistory(history))
 	c.reportViolations(checker.Check(history))
 	if !c.t.Failed() && !*keepFiles {
@@ -294,4 +217,11 @@ func summarizeHistory(history *checker.History) string {
 	}
 	return fmt.Sprintf("write attempts %v, queries %v, %d reads, %d purges, peak RSS %d of %d MiB",
 		writes, queries, len(history.Reads), len(history.Purges), peak>>20, history.MemoryLimit>>20)
+}
+
+// getNextNode returns each node in turn, so that a retry goes around a failed one.
+func (c *testCluster) getNextNode() *testNode {
+	nodes := c.getNodes()
+	c.nextNodeIndex++
+	return nodes[c.nextNodeIndex%len(nodes)]
 }

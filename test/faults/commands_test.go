@@ -15,6 +15,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 const importedRowCount = 20_000
@@ -57,15 +58,15 @@ func isExistingFile(path string) bool {
 
 // writeInput writes rows whose price is their index. About one in a thousand repeats an earlier id.
 func (c *testCluster) writeInput(path string) []*lagboundv1.Record {
-	rows, random := make([]*lagboundv1.Record, importedRowCount), generator{Rand: c.random}
+	rows, random := make([]*lagboundv1.Record, importedRowCount), driver.Generator{Rand: c.random}
 	var content []byte
 	for i := range rows {
 		rows[i] = &lagboundv1.Record{
-			Id: fmt.Sprint("row-", i), Fields: client.Fields{"price": client.Int64(int64(i)), "seller": client.Keyword(random.generateSeller())},
-			Embedding: random.generateEmbedding().GenerateVector(), Payload: `"` + strings.Repeat("p", random.IntN(700)) + `"`,
+			Id: fmt.Sprint("row-", i), Fields: client.Fields{"price": client.Int64(int64(i)), "seller": client.Keyword(random.GenerateSeller())},
+			Embedding: random.GenerateEmbedding().GenerateVector(), Payload: `"` + strings.Repeat("p", random.IntN(700)) + `"`,
 		}
 		if i > 0 && random.IntN(1000) == 0 {
-			rows[i].Id = rows[i-1-random.IntN(min(i, 3*maxBatchSize))].Id
+			rows[i].Id = rows[i-1-random.IntN(min(i, 3*driver.MaxBatchSize))].Id
 		}
 		line, err := json.Marshal(encodeObject(rows[i].ProtoReflect()))
 		require.NoError(c.t, err)
@@ -114,7 +115,7 @@ func requireExportedRecords(t *testing.T, path string, expected map[string]*lagb
 }
 
 func (c *testCluster) requireConsistent(recordCount int) {
-	response, err := c.verify()
+	response, err := c.Verify()
 	require.NoError(c.t, err)
 	require.True(c.t, response.Consistent, "%v", response)
 	require.EqualValues(c.t, recordCount, response.RecordCount)

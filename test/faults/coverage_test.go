@@ -96,7 +96,7 @@ func findWriteOutages(history *checker.History, firstHashes []uint64, start, end
 
 // summarizeCoverage logs what the run exercised from start to end, and fails if a count is 0.
 func (e *externalWorkload) summarizeCoverage(start, end time.Duration) {
-	history, hashes := e.recorder.GetHistory(), e.listFirstHashes()
+	history, hashes := e.Recorder.GetHistory(), e.listFirstHashes()
 	writeOutages := findWriteOutages(history, hashes, start, end)
 	e.t.Logf("%d periods in which a shard acknowledged no write: %v", len(writeOutages), writeOutages)
 	readTimes, memberOutageCount := map[string][]time.Duration{}, 0

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 func (n *testNode) removeData() {
@@ -123,8 +124,8 @@ func (c *testCluster) corruptTable() {
 	require.NoError(c.t, victim.stop())
 	c.corruptBlocks(victim.getPath("store", "log", "*.segment"), fraction)
 	victim.start()
-	c.waitUntil("verify is consistent", func(context.Context) error {
-		response, err := c.verify()
+	c.WaitUntil("verify is consistent", func(context.Context) error {
+		response, err := c.Verify()
 		if err == nil && !response.Consistent {
 			err = errors.New(response.String())
 		}
@@ -166,10 +167,10 @@ func (c *testCluster) wipeDirectory() {
 }
 
 func (n *testNode) copyData() (copyDirectory string) {
-	copyDirectory = n.DataDirectory + ".copy-" + generateToken()
+	copyDirectory = n.DataDirectory + ".copy-" + driver.GenerateToken()
 	n.cluster.logEvent("copy the data directory of %s", n)
 	// A pause takes effect asynchronously, so a file can disappear during the first attempt.
-	require.NoError(n.cluster.t, n.cluster.pollUntil(func() error {
+	require.NoError(n.cluster.t, n.cluster.PollUntil(func() error {
 		return errors.Join(os.RemoveAll(copyDirectory), os.CopyFS(copyDirectory, os.DirFS(n.DataDirectory)))
 	}))
 	return copyDirectory
@@ -177,8 +178,8 @@ func (n *testNode) copyData() (copyDirectory string) {
 
 // restoreData lets the node acknowledge writes that copyDirectory lacks, and then restores that copy.
 func (n *testNode) restoreData(copyDirectory string) {
-	n.cluster.waitUntilRepaired()
-	n.cluster.requireProgress(n.cluster.getNodes())
+	n.cluster.WaitUntilRepaired()
+	n.cluster.RequireProgress(n.cluster.getNodes())
 	n.cluster.sleepBetween(50*time.Millisecond, time.Second)
 	n.kill()
 	n.removeData()
@@ -210,12 +211,12 @@ func (c *testCluster) createResultTables(node *testNode) {
 	const maxRoundCount, batchesPerRound = 20, 500
 	for range maxRoundCount {
 		for range batchesPerRound {
-			c.write(c.getNodes(), generateDeletes(generateToken(), generateToken(), generateToken(), generateToken(), generateToken())...)
+			c.Write(c.getNodes(), generateDeletes(driver.GenerateToken(), driver.GenerateToken(), driver.GenerateToken(), driver.GenerateToken(), driver.GenerateToken())...)
 		}
 		// Pebble turns its log into tables when it opens.
 		require.NoError(c.t, node.stop())
 		node.start()
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 		paths, err := filepath.Glob(node.getPath("store", "results", "*.sst"))
 		require.NoError(c.t, err)
 		if len(paths) > 0 {
@@ -236,19 +237,19 @@ func TestCorruptFilesChangeNoAnswer(t *testing.T) {
 	} {
 		t.Run(pattern, func(t *testing.T) {
 			c, nodes := startScenario(t, clusterConfig{seed: uint64(6000 + i)})
-			puts := batch{generateToken(), generatePuts(1, maxBatchSize)}
-			c.settle(nodes, puts)
-			c.write(nodes, generateDeletes(listWriteIDs(puts.writes[1:])...)...)
+			puts := driver.Batch{Key: driver.GenerateToken(), Writes: generatePuts(1, driver.MaxBatchSize)}
+			c.Settle(nodes, puts)
+			c.Write(nodes, generateDeletes(listWriteIDs(puts.Writes[1:])...)...)
 			victim := c.findLeader()
 			c.createResultTables(victim)
 			require.NoError(t, victim.stop())
 			c.corruptBlocks(victim.getPath(pattern), 0.01)
 			victim.start()
-			c.waitUntilRepaired()
-			runWithTimeout(recoveryTimeout, func(ctx context.Context) { victim.client.Write(ctx, puts.key, puts.writes) })
-			c.settle(nodes, puts)
-			require.Equal(t, []string{puts.writes[0].ID}, listIDs(c.query(victim, newSearch(1, 10, true))))
-			c.converge()
+			c.WaitUntilRepaired()
+			driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { victim.client.Write(ctx, puts.Key, puts.Writes) })
+			c.Settle(nodes, puts)
+			require.Equal(t, []string{puts.Writes[0].ID}, driver.ListIDs(c.Query(victim, newSearch(1, 10, true))))
+			c.Converge()
 		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 const (
@@ -86,7 +87,7 @@ func connectExternalCluster(t *testing.T, endpoints []string, initialNodeCount i
 	status := initializeExternalCluster(t, endpoints, initialNodeCount)
 	config := clusterConfig{
 		seed: *externalSeed, replicaCount: 3, lagBound: time.Duration(status.LagBoundMs) * time.Millisecond,
-		hotSetLifetime: 10 * time.Second, purgeInterval: *externalDuration / purgeGroupCount,
+		hotSetLifetime: 10 * time.Second, purgeInterval: *externalDuration / driver.PurgeGroupCount,
 	}
 	for _, node := range status.Nodes {
 		if limit := int64(node.MemoryLimitBytes); limit != 0 {
@@ -109,45 +110,45 @@ func connectExternalCluster(t *testing.T, endpoints []string, initialNodeCount i
 // answer is checked, whenever it was given.
 func (e *externalWorkload) run(duration time.Duration) {
 	e.startFeatures()
-	e.workload.startClient(nil, 50*time.Millisecond, func(ctx context.Context, _ generator, node *testNode) {
+	e.Workload.StartClient(nil, 50*time.Millisecond, func(ctx context.Context, _ driver.Generator, node *testNode) {
 		status, _ := node.client.GetStatus(ctx)
 		e.topology.observe(status)
 	})
-	start := e.recorder.ReadClock()
+	start := e.Recorder.ReadClock()
 	e.logEvent("the workload has started, and faults must end within %s", duration)
 	for round := range roundCount {
-		time.Sleep(start + duration*time.Duration(2*round+1)/(2*roundCount+1) - e.recorder.ReadClock())
+		time.Sleep(start + duration*time.Duration(2*round+1)/(2*roundCount+1) - e.Recorder.ReadClock())
 		e.splitShards()
 		e.decommissionMember()
 	}
-	time.Sleep(start + duration - e.recorder.ReadClock())
+	time.Sleep(start + duration - e.Recorder.ReadClock())
 
 	e.logEvent("the quiet period has started")
 	e.excludeNonMembers()
-	e.waitUntilRepaired()
+	e.WaitUntilRepaired()
 	e.logEvent("repaired")
-	boundedQuery := probeQuery
+	boundedQuery := driver.ProbeQuery
 	boundedQuery.IsStrong = false
 	for _, node := range e.getNodes() {
-		e.requireProgress([]*testNode{node})
+		e.RequireProgress([]*testNode{node})
 	}
 	time.Sleep(e.lagBound)
 	for _, node := range e.getNodes() {
-		e.query(node, boundedQuery)
+		e.Query(node, boundedQuery)
 	}
-	end := e.recorder.ReadClock()
+	end := e.Recorder.ReadClock()
 	e.finishFeatures()
 	e.summarizeCoverage(start, end)
 }
 
 // waitForStatus returns the first status of any node that passes check.
 func (e *externalWorkload) waitForStatus(description string, check func(*lagboundv1.StatusResponse) bool) (status *lagboundv1.StatusResponse) {
-	e.waitUntil(description, func(ctx context.Context) error {
+	e.WaitUntil(description, func(ctx context.Context) error {
 		var call checker.Call
 		if status, call = e.getNextNode().client.GetStatus(ctx); call.Code == "" && !check(status) {
 			return fmt.Errorf("status is %v", status)
 		}
-		return convertCall(call)
+		return driver.ConvertCall(call)
 	})
 	return status
 }
@@ -177,7 +178,7 @@ func (e *externalWorkload) splitShards() {
 		puts = append(puts, newPut(fmt.Sprint("filler-", e.fillerCount), checker.Content{Seller: "filler"}))
 	}
 	e.logEvent("write %d records to split %d shards", len(puts), shardCount)
-	e.write(e.getNodes(), puts...)
+	e.Write(e.getNodes(), puts...)
 	e.waitForStatus("a shard has split", func(next *lagboundv1.StatusResponse) bool { return len(next.Shards) > shardCount })
 	e.logEvent("a shard has split")
 }
@@ -205,12 +206,12 @@ func (e *externalWorkload) decommissionMember() {
 // members, and all shards are on those. It then stops using the other endpoints.
 func (e *externalWorkload) excludeNonMembers() {
 	var ready []*testNode
-	e.waitUntil("every live member is ready", func(ctx context.Context) error {
+	e.WaitUntil("every live member is ready", func(ctx context.Context) error {
 		var failures error
 		ready = slices.DeleteFunc(e.getNodes(), func(node *testNode) bool {
 			var err error
 			// An endpoint that drops packets must not use up the timeout of the others.
-			runWithTimeout(requestTimeout/2, func(ctx context.Context) { err = node.checkReady(ctx) })
+			driver.RunWithTimeout(driver.RequestTimeout/2, func(ctx context.Context) { err = node.CheckReady(ctx) })
 			failures = errors.Join(failures, err)
 			return err != nil
 		})
@@ -219,9 +220,9 @@ func (e *externalWorkload) excludeNonMembers() {
 		}
 		status, call := ready[0].client.GetStatus(ctx)
 		if liveCount := len(listLiveNodes(status)); liveCount != len(ready) {
-			return errors.Join(fmt.Errorf("%d members are live and %d endpoints are ready", liveCount, len(ready)), convertCall(call), failures)
+			return errors.Join(fmt.Errorf("%d members are live and %d endpoints are ready", liveCount, len(ready)), driver.ConvertCall(call), failures)
 		}
-		return e.checkReplicas(status)
+		return e.CheckReplicas(status)
 	})
 	for _, node := range e.getNodes(ready...) {
 		e.logEvent("%s is not a live member", node)

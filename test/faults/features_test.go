@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 const (
@@ -70,7 +71,7 @@ func (c *testCluster) killTwoNodes() {
 }
 
 func (c *testCluster) listFirstHashes() (hashes []uint64) {
-	c.waitUntil("routes are returned", func(ctx context.Context) error {
+	c.WaitUntil("routes are returned", func(ctx context.Context) error {
 		response, err := c.getNextNode().client.Service.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
 		for _, route := range response.GetRoutes() {
 			hashes = append(hashes, route.FirstHash)
@@ -83,55 +84,55 @@ func (c *testCluster) listFirstHashes() (hashes []uint64) {
 func (f *featureWorkload) writeColdRecords() {
 	cold := make([]*checker.Write, coldCount)
 	for i := range cold {
-		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: generator{Rand: f.random}.generateContent()}
+		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: driver.Generator{Rand: f.random}.GenerateContent()}
 	}
-	f.write(f.getNodes(), cold...)
+	f.Write(f.getNodes(), cold...)
 }
 
 // startFeeds writes the cold records, and starts the workload and the feeds' consumers.
 func (f *featureWorkload) startFeeds() {
 	f.currentFeed, f.delayedFeed = &checker.Feed{}, &checker.Feed{MayExpire: true}
-	f.drainFeed(f.currentFeed)
-	f.drainFeed(f.delayedFeed)
+	f.DrainFeed(f.currentFeed)
+	f.DrainFeed(f.delayedFeed)
 	f.writeColdRecords()
 	// Only a cluster without writers is certain to give an empty page.
-	f.drainFeed(f.currentFeed)
-	f.startWorkload()
+	f.DrainFeed(f.currentFeed)
+	f.StartWorkload()
 	f.requireFeedProgress(f.currentFeed)
 
-	w := f.workload
-	w.startClient(nil, 20*time.Millisecond, func(ctx context.Context, random generator, node *testNode) {
+	w := f.Workload
+	w.StartClient(nil, 20*time.Millisecond, func(ctx context.Context, random driver.Generator, node *testNode) {
 		node.client.ReadChanges(ctx, f.currentFeed, []uint32{3, 50, 1000, 1000}[random.IntN(4)])
 	})
-	w.startClient(nil, 100*time.Millisecond, f.readLateFeed)
+	w.StartClient(nil, 100*time.Millisecond, f.readLateFeed)
 }
 
 func (f *featureWorkload) startFeatures() {
-	history := f.recorder.GetHistory()
+	history := f.Recorder.GetHistory()
 	history.InitialHashes, history.RebuiltIndexes = f.listFirstHashes(), slices.Sorted(maps.Keys(rebuiltIndexes))
 	f.startFeeds()
-	w := f.workload
-	w.startClient(nil, 150*time.Millisecond, f.changeIndex)
-	w.startClient(nil, 400*time.Millisecond, f.readSnapshot)
-	w.startClient(nil, 300*time.Millisecond, f.runBackup)
+	w := f.Workload
+	w.StartClient(nil, 150*time.Millisecond, f.changeIndex)
+	w.StartClient(nil, 400*time.Millisecond, f.Workload.ReadSnapshot)
+	w.StartClient(nil, 300*time.Millisecond, f.runBackup)
 	for range 3 {
-		w.startClient(nil, 40*time.Millisecond, f.sendRepeatedIDs)
-		w.startClient(nil, 100*time.Millisecond, f.sendPartialQuery)
+		w.StartClient(nil, 40*time.Millisecond, f.Workload.SendRepeatedIDs)
+		w.StartClient(nil, 100*time.Millisecond, f.sendPartialQuery)
 	}
 }
 
 func (f *featureWorkload) finishFeatures() {
-	f.stopWorkload()
+	f.StopWorkload()
 	for field, fieldType := range rebuiltIndexes {
-		f.waitUntil("the index of "+field+" is added", func(ctx context.Context) error {
+		f.WaitUntil("the index of "+field+" is added", func(ctx context.Context) error {
 			_, err := f.getNodes()[0].client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: fieldType})
 			return err
 		})
 	}
 	for _, node := range f.getNodes() {
-		f.query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: checker.Filter{Categories: []string{"c1"}, MinPrice: 1}})
+		f.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: checker.Filter{Categories: []string{"c1"}, MinPrice: 1}})
 	}
-	f.converge()
+	f.Converge()
 	f.drainFeeds()
 	f.restoreSlowestBackups()
 	f.summarizeFeatures()
@@ -140,78 +141,54 @@ func (f *featureWorkload) finishFeatures() {
 func (f *featureWorkload) drainFeeds() {
 	for _, feed := range append(f.lateFeeds, f.currentFeed, f.delayedFeed) {
 		if feed != nil {
-			f.drainFeed(feed)
+			f.DrainFeed(feed)
 		}
 	}
-}
-
-// drainFeed reads up to an empty page, or up to the cursor's expiry, which the checker judges.
-func (f *featureWorkload) drainFeed(feed *checker.Feed) {
-	nodes := f.getNodes()
-	f.waitUntil("the change feed has an empty page", func(ctx context.Context) error {
-		page := nodes[len(feed.Pages)%len(nodes)].client.ReadChanges(ctx, feed, maxBatchSize)
-		if page.Code == checker.CursorExpired {
-			f.logEvent("a cursor has expired: %s", page.Message)
-			return nil
-		} else if len(page.Changes) > 0 {
-			return errors.New("the page has changes")
-		}
-		return convertCall(page.Call)
-	})
 }
 
 // requireFeedProgress writes a marker record, and reads feed up to it while the writers run.
 func (f *featureWorkload) requireFeedProgress(feed *checker.Feed) {
 	const markerID = "feed-marker"
 	nodes := f.getNodes()
-	f.write(nodes, &checker.Write{Kind: checker.Put, ID: markerID, Content: generator{Rand: rand.New(rand.NewPCG(f.seed, 0))}.generateContent()})
-	f.waitUntil("the change feed has delivered "+markerID, func(ctx context.Context) error {
-		page := nodes[len(feed.Pages)%len(nodes)].client.ReadChanges(ctx, feed, maxBatchSize)
+	f.Write(nodes, &checker.Write{Kind: checker.Put, ID: markerID, Content: driver.Generator{Rand: rand.New(rand.NewPCG(f.seed, 0))}.GenerateContent()})
+	f.WaitUntil("the change feed has delivered "+markerID, func(ctx context.Context) error {
+		page := nodes[len(feed.Pages)%len(nodes)].client.ReadChanges(ctx, feed, driver.MaxBatchSize)
 		for _, change := range page.Changes {
 			if change.ID == markerID {
 				return nil
 			}
 		}
-		return errors.Join(errors.New("the page lacks the marker"), convertCall(page.Call))
+		return errors.Join(errors.New("the page lacks the marker"), driver.ConvertCall(page.Call))
 	})
 }
 
 // readLateFeed opens feeds during the faults, and abandons each until the end.
-func (f *featureWorkload) readLateFeed(ctx context.Context, random generator, node *testNode) {
-	if len(f.lateFeeds) == 0 || random.isChosen(3) {
+func (f *featureWorkload) readLateFeed(ctx context.Context, random driver.Generator, node *testNode) {
+	if len(f.lateFeeds) == 0 || random.IsChosen(3) {
 		f.lateFeeds = append(f.lateFeeds, &checker.Feed{MayExpire: true})
 	}
 	node.client.ReadChanges(ctx, f.lateFeeds[len(f.lateFeeds)-1], 200)
 }
 
 // changeIndex ignores refusals: the queries show whether an index that answers is complete.
-func (f *featureWorkload) changeIndex(ctx context.Context, random generator, node *testNode) {
+func (f *featureWorkload) changeIndex(ctx context.Context, random driver.Generator, node *testNode) {
 	field := []string{"category", "price"}[random.IntN(2)]
-	if random.isChosen(80) {
+	if random.IsChosen(80) {
 		_, _ = node.client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: rebuiltIndexes[field]})
 	} else if _, err := node.client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err == nil {
 		f.rebuildCount++
 	}
 }
 
-func (f *featureWorkload) sendRepeatedIDs(ctx context.Context, random generator, node *testNode) {
-	writes, firstID := batch{key: generateToken()}, random.IntN(400)
-	for range 2 + random.IntN(5) {
-		// The condition 0 makes some puts fail, and an absent record some patches.
-		writes.writes = append(writes.writes, random.generateWrite(fmt.Sprint("repeated-", firstID+random.IntN(2)), 0))
-	}
-	f.workload.sendBatch(ctx, random, node, writes)
-}
-
-func (f *featureWorkload) sendPartialQuery(_ context.Context, random generator, node *testNode) {
-	request := random.generateQuery([]checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search}[random.IntN(3)], random.isChosen(50))
+func (f *featureWorkload) sendPartialQuery(_ context.Context, random driver.Generator, node *testNode) {
+	request := random.GenerateQuery([]checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search}[random.IntN(3)], random.IsChosen(50))
 	request.AllowsPartial = true
-	runWithTimeout(partialTimeout, func(ctx context.Context) { node.client.Query(ctx, request) })
+	driver.RunWithTimeout(partialTimeout, func(ctx context.Context) { node.client.Query(ctx, request) })
 }
 
 // summarizeFeatures fails if a feature was not exercised.
 func (f *featureWorkload) summarizeFeatures() {
-	history, partialCount, refusedCount, changeCount := f.recorder.GetHistory(), 0, 0, 0
+	history, partialCount, refusedCount, changeCount := f.Recorder.GetHistory(), 0, 0, 0
 	for _, query := range history.Queries {
 		if page := query.GetLastPage(); len(page.MissingShards) > 0 {
 			partialCount++

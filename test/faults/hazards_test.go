@@ -11,28 +11,29 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // TestWritesContinueWithOneServingReplica keeps a Raft majority, in which one
 // builder is past the lag bound.
 func TestWritesContinueWithOneServingReplica(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{lagBound: 2 * time.Second})
-	c.startWorkload()
+	c.StartWorkload()
 	c.pauseBuildersOf(nodes[:1])
 	time.Sleep(2 * c.lagBound)
 	nodes[1].kill()
-	c.requireProgress(c.getNodes(nodes[1]))
+	c.RequireProgress(c.getNodes(nodes[1]))
 	nodes[0].heal()
 	nodes[1].start()
-	c.converge()
+	c.Converge()
 }
 
 // fillCapacity creates records until every shard refuses, and returns the ids that were created.
 func (c *testCluster) fillCapacity(first checker.Embedding) (ids []string) {
-	for createdCount := -1; createdCount != len(ids); first += maxBatchSize {
+	for createdCount := -1; createdCount != len(ids); first += driver.MaxBatchSize {
 		createdCount = len(ids)
-		writes, key := generatePuts(first, maxBatchSize), generateToken()
-		c.waitUntil("each create succeeds or exceeds the capacity", func(ctx context.Context) error {
+		writes, key := generatePuts(first, driver.MaxBatchSize), driver.GenerateToken()
+		c.WaitUntil("each create succeeds or exceeds the capacity", func(ctx context.Context) error {
 			c.getNodes()[0].client.Write(ctx, key, writes)
 			writes = slices.DeleteFunc(writes, func(write *checker.Write) bool {
 				code := write.Attempts[len(write.Attempts)-1].Code
@@ -55,21 +56,21 @@ func TestFullNodesAcceptDeletesAndReuseMemory(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{memoryLimit: 128 << 20})
 	ids := c.fillCapacity(100)
 	c.logEvent("the cluster is full at %d records", len(ids))
-	require.Greater(t, len(ids), 10*maxBatchSize)
-	c.write(nodes, &checker.Write{Kind: checker.Patch, ID: ids[0], Parts: checker.PricePart, Content: checker.Content{Price: 1}})
+	require.Greater(t, len(ids), 10*driver.MaxBatchSize)
+	c.Write(nodes, &checker.Write{Kind: checker.Patch, ID: ids[0], Parts: checker.PricePart, Content: checker.Content{Price: 1}})
 
 	// The stopped node replays the deletes and the creates into a full index.
 	require.NoError(t, nodes[2].stop())
 	deletedCount := len(ids) / 4
-	c.write(nodes[:2], generateDeletes(ids[:deletedCount]...)...)
-	c.write(nodes[:2], generatePuts(1_000_000, deletedCount*3/4)...)
+	c.Write(nodes[:2], generateDeletes(ids[:deletedCount]...)...)
+	c.Write(nodes[:2], generatePuts(1_000_000, deletedCount*3/4)...)
 	nodes[2].start()
 	for range 3 {
 		c.sleepBetween(200*time.Millisecond, time.Second)
 		nodes[2].kill()
 		nodes[2].start()
 	}
-	c.converge()
+	c.Converge()
 }
 
 // crashInCatchUp keeps a node down until the log that it needs is truncated, and
@@ -120,31 +121,31 @@ func TestPagingAndPurgeWaitForALaggingIndex(t *testing.T) {
 	const expiry = 1
 	// The long bound keeps the stale indexes in service.
 	c, nodes := startScenario(t, clusterConfig{lagBound: time.Minute})
-	c.write(nodes, newPut("a", checker.Content{Price: 10}), newPut("b", checker.Content{Price: 20}),
+	c.Write(nodes, newPut("a", checker.Content{Price: 10}), newPut("b", checker.Content{Price: 20}),
 		newPut("repriced", checker.Content{Price: 30}), newPut("expired", checker.Content{Price: 900}))
 	c.waitUntilIndexed()
 	c.pauseBuildersOf(nodes)
-	c.write(nodes,
+	c.Write(nodes,
 		&checker.Write{Kind: checker.Patch, ID: "repriced", Parts: checker.PricePart, Content: checker.Content{Price: 1}},
 		&checker.Write{Kind: checker.Patch, ID: "expired", Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: expiry}})
 
 	var purge *checker.Purge
-	runWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
-	require.NoError(t, convertCall(purge.Call))
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	require.NoError(t, driver.ConvertCall(purge.Call))
 	request, queries := checker.QueryRequest{Kind: checker.FieldQuery, Filter: checker.Filter{PriceBelow: 50}, OrderByPrice: true, Limit: 1}, make(chan checker.Query, 1)
-	request.Filter.ExcludedSeller = probeQuery.Filter.Seller
-	go runWithTimeout(recoveryTimeout, func(ctx context.Context) { queries <- nodes[1].client.Query(ctx, request) })
+	request.Filter.ExcludedSeller = driver.ProbeQuery.Filter.Seller
+	go driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { queries <- nodes[1].client.Query(ctx, request) })
 	time.Sleep(500 * time.Millisecond)
 	forEach(nodes, (*testNode).heal)
 
 	query := <-queries
 	if query.GetLastPage().Code != "" {
-		query = c.query(nodes[1], request)
+		query = c.Query(nodes[1], request)
 	}
-	require.Equal(t, []string{"repriced", "a", "b"}, listIDs(query))
-	c.waitForPurge(purge)
+	require.Equal(t, []string{"repriced", "a", "b"}, driver.ListIDs(query))
+	c.WaitForPurge(purge)
 	require.EqualValues(t, 1, purge.DeletedCount)
-	c.converge()
+	c.Converge()
 }
 
 // TestPurgeFinishesWhileALeadersIndexIsRecovering pauses one node's builder for
@@ -157,12 +158,12 @@ func TestPurgeFinishesWhileALeadersIndexIsRecovering(t *testing.T) {
 	for _, record := range records {
 		record.Content.ExpiresAt = expiry
 	}
-	c.write(nodes, records...)
+	c.Write(nodes, records...)
 	var purge *checker.Purge
-	runWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[1].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
-	require.NoError(t, convertCall(purge.Call))
-	c.waitForPurge(purge)
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[1].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	require.NoError(t, driver.ConvertCall(purge.Call))
+	c.WaitForPurge(purge)
 	require.EqualValues(t, recordCount, purge.DeletedCount)
 	nodes[0].heal()
-	c.converge()
+	c.Converge()
 }

@@ -24,11 +24,11 @@ func (n *testNode) recoverWithout(ctx context.Context, lost []*testNode) error {
 
 // recoverAndConverge starts the lost nodes on their old directories after the recovery.
 func (c *testCluster) recoverAndConverge(coordinator *testNode, lost []*testNode) {
-	c.waitUntil("the recovery succeeds", func(ctx context.Context) error { return coordinator.recoverWithout(ctx, lost) })
-	c.write(c.getNodes(lost...), generatePuts(5000, 100)...)
+	c.WaitUntil("the recovery succeeds", func(ctx context.Context) error { return coordinator.recoverWithout(ctx, lost) })
+	c.Write(c.getNodes(lost...), generatePuts(5000, 100)...)
 	forEach(lost, (*testNode).start)
-	c.waitUntilRepaired()
-	c.converge()
+	c.WaitUntilRepaired()
+	c.Converge()
 }
 
 func TestRecoveryResumesAfterACrash(t *testing.T) {
@@ -37,7 +37,7 @@ func TestRecoveryResumesAfterACrash(t *testing.T) {
 		t.Run(failpoint, func(t *testing.T) {
 			c, nodes := startScenario(t, clusterConfig{seed: uint64(7100 + i)})
 			survivor, lost := nodes[0], nodes[1:]
-			c.write(nodes, generatePuts(100, 300)...)
+			c.Write(nodes, generatePuts(100, 300)...)
 			c.waitUntilIndexed()
 			forEach(lost, (*testNode).kill)
 			hasFired := survivor.arm(faultinject.Trigger{Failpoint: failpoint})
@@ -55,7 +55,7 @@ func TestRecoveryContinuesFromTheBestOfTwoSurvivors(t *testing.T) {
 	lagging.kill()
 	lost[0].kill()
 	// Each of these writes needs all three running nodes.
-	c.write(c.getNodes(lagging, lost[0]), generatePuts(100, 300)...)
+	c.Write(c.getNodes(lagging, lost[0]), generatePuts(100, 300)...)
 	forEach(lost[1:], (*testNode).kill)
 	lagging.start()
 	c.recoverAndConverge(lagging, lost)
@@ -63,7 +63,7 @@ func TestRecoveryContinuesFromTheBestOfTwoSurvivors(t *testing.T) {
 
 func TestRecoveryDuringASplit(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{seed: 7120, shardCount: 1})
-	c.write(nodes, generatePuts(100, 300)...)
+	c.Write(nodes, generatePuts(100, 300)...)
 	forEach(nodes, func(node *testNode) { node.inject(faultinject.Faults{PausedFailpoint: "split/before-flush"}) })
 	joined := c.startNewNode()
 	c.waitUntilFired(func() bool { return faultinject.HasPaused(nodes[0].controlDirectory) })

@@ -1,14 +1,11 @@
 package faults
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 
@@ -16,6 +13,8 @@ import (
 
 	// The import also invalidates cached test results when the server changes.
 	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/overlay"
 )
 
 const (
@@ -25,11 +24,11 @@ const (
 
 var (
 	isLong       = flag.Bool("long", false, "run 200 seeds, the planted bugs and the clock jumps")
-	seedRange    = flag.String("seeds", "", "seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -long)")
 	clusterLimit = flag.Int("clusters", max(2, runtime.GOMAXPROCS(0)/coresPerCluster), "clusters that run at once")
 	keepFiles    = flag.Bool("keep", false, "keep the history and logs of passing runs too")
 	historyPath  = flag.String("history", "", "absolute path of the history.json that TestSavedHistory checks")
 
+	seeds          driver.SeedRange
 	buildDirectory string
 	// clusterSlots has an element for each running cluster.
 	clusterSlots chan struct{}
@@ -39,6 +38,7 @@ var (
 func TestMain(m *testing.M) {
 	clustertest.RunSubcommand()
 	flag.DurationVar(&recoveryTimeout, "recovery-timeout", recoveryTimeout, "limit on each wait for the cluster")
+	flag.Var(&seeds, "seeds", "seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -long)")
 	flag.Parse()
 	clusterSlots = make(chan struct{}, max(1, *clusterLimit))
 	var err error
@@ -79,54 +79,13 @@ func buildPatched(t *testing.T, name string, patches []patch) string {
 // buildBinary builds lagbound with fault injection, and with patches as an overlay.
 func buildBinary(name string, patches []patch) (string, error) {
 	binary := filepath.Join(buildDirectory, name)
-	overlayPath, err := writeOverlay(binary, patches)
-	if err != nil {
-		return "", err
-	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "faults", "-overlay", overlayPath, "-o", binary, "./cmd/lagbound")
-	command.Dir = repositoryRoot
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
-	}
-	return binary, nil
+	return binary, newBuild(patches).Run(binary)
 }
 
-// writeOverlay writes the patched sources to paths that start with prefix, and
-// returns the file to pass to go build -overlay.
-func writeOverlay(prefix string, patches []patch) (string, error) {
-	replacements := map[string]string{}
-	for i, change := range patches {
-		path := change.path
-		if !filepath.IsAbs(path) {
-			path = filepath.Join(repositoryRoot, path)
-		}
-		path, err := filepath.Abs(path)
-		if err != nil {
-			return "", err
-		}
-		source := path
-		if patched, isPatched := replacements[path]; isPatched {
-			source = patched
-		}
-		replacements[path] = fmt.Sprintf("%s-%d.go", prefix, i)
-		if err := change.writePatched(source, replacements[path]); err != nil {
-			return "", err
-		}
+func newBuild(patches []patch) overlay.Build {
+	build := overlay.Build{Root: repositoryRoot, Package: "./cmd/lagbound", Tags: "faults"}
+	for _, change := range patches {
+		build.Patches = append(build.Patches, overlay.Patch{Path: change.path, Original: change.original, Replacement: change.replacement})
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	if err != nil {
-		return "", err
-	}
-	return prefix + ".json", os.WriteFile(prefix+".json", overlay, 0o600)
-}
-
-func (p patch) writePatched(source, target string) error {
-	content, err := os.ReadFile(source)
-	if err != nil {
-		return err
-	}
-	if count := strings.Count(string(content), p.original); count != 1 {
-		return fmt.Errorf("%s contains %q %d times, expected once", p.path, p.original, count)
-	}
-	return os.WriteFile(target, []byte(strings.Replace(string(content), p.original, p.replacement, 1)), 0o600)
+	return build
 }

@@ -37,8 +37,8 @@ func (c *testCluster) startNewNode() *testNode {
 	require.NoError(c.t, err)
 	node := c.addNode(process)
 	node.start()
-	if c.workload != nil {
-		c.workload.startClients(node)
+	if c.Workload != nil {
+		c.Workload.StartClients(node)
 	}
 	return node
 }
@@ -49,23 +49,23 @@ var joinFault = fault{"join-node", (*testCluster).joinNode}
 func (c *testCluster) joinNode() {
 	poll, finish := c.crashDuringChange(c.getNodes())
 	joined := c.startNewNode()
-	c.waitUntil(joined.Name+" has a replica and no move is in progress", func(ctx context.Context) error {
+	c.WaitUntil(joined.Name+" has a replica and no move is in progress", func(ctx context.Context) error {
 		poll()
 		status, call := joined.client.GetStatus(ctx)
 		for _, node := range status.GetNodes() {
 			if node.Name == joined.Name && node.ReplicaCount > 0 {
-				return c.checkReplicas(status)
+				return c.CheckReplicas(status)
 			}
 		}
 		return fmt.Errorf("status is %v, with call %+v", status, call)
 	})
 	finish()
-	c.logEvent("the cluster has %d shards", len(c.getStatus(joined).Shards))
+	c.logEvent("the cluster has %d shards", len(c.GetStatus(joined).Shards))
 }
 
 // decommission repeats the request, each time at the node that getNode returns.
 func (c *testCluster) decommission(name string, getNode func() *testNode) {
-	c.waitUntil(name+" is decommissioned", func(ctx context.Context) error {
+	c.WaitUntil(name+" is decommissioned", func(ctx context.Context) error {
 		_, err := getNode().client.Service.Decommission(ctx, &lagboundv1.DecommissionRequest{Name: name})
 		return err
 	})
@@ -74,7 +74,7 @@ func (c *testCluster) decommission(name string, getNode func() *testNode) {
 func (c *testCluster) decommissionNode() {
 	if len(c.getNodes()) == c.replicaCount {
 		c.joinNode()
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 	}
 	victim := c.chooseVictim()
 	remaining := c.getNodes(victim)

@@ -10,6 +10,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // move is the replacement of one follower of the only shard by the only node without a replica.
@@ -21,8 +22,8 @@ type move struct {
 
 func prepareMove(t *testing.T, seed uint64) move {
 	c, nodes := startScenario(t, clusterConfig{seed: seed, nodeCount: 4, shardCount: 1, lagBound: 2 * time.Second})
-	c.startWorkload()
-	m, shard := move{testCluster: c}, c.getStatus(nodes[0]).Shards[0]
+	c.StartWorkload()
+	m, shard := move{testCluster: c}, c.GetStatus(nodes[0]).Shards[0]
 	for _, node := range nodes {
 		switch {
 		case node.Name == shard.Leader:
@@ -42,7 +43,7 @@ func (m move) begin(coordinator *testNode, hasReachedStep func() bool) {
 	m.logEvent("decommission %s", m.source)
 	m.waitUntilFired(func() bool {
 		// The call blocks until the move has ended, and the move outlasts its timeout.
-		runWithTimeout(200*time.Millisecond, func(ctx context.Context) {
+		driver.RunWithTimeout(200*time.Millisecond, func(ctx context.Context) {
 			_, _ = coordinator.client.Service.Decommission(ctx, &lagboundv1.DecommissionRequest{Name: m.source.Name})
 		})
 		return hasReachedStep()
@@ -59,7 +60,7 @@ func (m move) complete() {
 	m.decommission(m.source.Name, func() *testNode { return m.sender })
 	m.source.isDecommissioned.Store(true)
 	m.source.kill()
-	m.converge()
+	m.Converge()
 }
 
 // crashDuring kills victim once hasReachedStep is true, and requires progress
@@ -103,19 +104,19 @@ func TestMoveSurvivesCrashOfSenderOrSource(t *testing.T) {
 // TestStalledMoveAndOpenBackupDoNotStopSlotReuse deletes records while two long readers are unfinished.
 func TestStalledMoveAndOpenBackupDoNotStopSlotReuse(t *testing.T) {
 	m := prepareMove(t, 5150)
-	m.stopWorkload()
+	m.StopWorkload()
 	records := generatePuts(100, 2000)
-	m.write(m.getNodes(), records...)
+	m.Write(m.getNodes(), records...)
 	m.waitUntilIndexed()
 	m.begin(m.sender, m.pauseDestination())
-	m.waitUntil("a backup's snapshot is open", func(ctx context.Context) error {
+	m.WaitUntil("a backup's snapshot is open", func(ctx context.Context) error {
 		_, err := m.sender.client.Service.ReadBackup(ctx, &lagboundv1.ReadBackupRequest{})
 		return err
 	})
-	m.write([]*testNode{m.sender}, generateDeletes(listWriteIDs(records)...)...)
+	m.Write([]*testNode{m.sender}, generateDeletes(listWriteIDs(records)...)...)
 	// A strong query at each replica, so that the tombstones exist before the wait.
 	for _, node := range m.getNodes(m.destination) {
-		m.query(node, newSearch(1, 10, true))
+		m.Query(node, newSearch(1, 10, true))
 	}
 	m.waitUntilTombstonesAreReclaimed(m.sender)
 	m.destination.heal()
@@ -133,18 +134,18 @@ func TestSplitSurvivesCrash(t *testing.T) {
 			c, nodes := startScenario(t, clusterConfig{seed: uint64(5200 + i), shardCount: 1, lagBound: 2 * time.Second})
 			if failpoint == "digest/after-scan" {
 				// Verify completes the first digests, so the next scan is that of a split's half.
-				_, err := c.verify()
+				_, err := c.Verify()
 				require.NoError(t, err)
 			}
-			c.startWorkload()
+			c.StartWorkload()
 			victim := c.findLeader()
 			hasFired := victim.arm(faultinject.Trigger{Failpoint: failpoint})
 			c.startNewNode()
 			c.waitUntilFired(hasFired)
 			c.holdFault(victim)
 			victim.restartAfterCrash(hasFired)
-			c.converge()
-			require.Greater(t, len(c.getStatus(nodes[0]).Shards), 1, "count of shards")
+			c.Converge()
+			require.Greater(t, len(c.GetStatus(nodes[0]).Shards), 1, "count of shards")
 		})
 	}
 }

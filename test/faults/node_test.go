@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // testNode is a node with a recording client and a control directory. A node of an
@@ -41,7 +42,7 @@ func (c *testCluster) addNode(process *localcluster.Node) *testNode {
 func (c *testCluster) connectNode(process *localcluster.Node) *testNode {
 	node := &testNode{Node: process, cluster: c}
 	var err error
-	node.client, err = c.recorder.Connect(process.Name, process.GRPCAddress)
+	node.client, err = c.Recorder.Connect(process.Name, process.GRPCAddress)
 	require.NoError(c.t, err)
 	if c.onConnect != nil {
 		c.onConnect(node)
@@ -54,8 +55,10 @@ func (c *testCluster) connectNode(process *localcluster.Node) *testNode {
 
 func (n *testNode) String() string { return n.Name }
 
-// checkReady fails the test if the node's local process has exited.
-func (n *testNode) checkReady(ctx context.Context) error {
+func (n *testNode) GetClient() *checker.Client { return n.client }
+
+// CheckReady fails the test if the node's local process has exited.
+func (n *testNode) CheckReady(ctx context.Context) error {
 	if n.cluster.processes == nil {
 		return n.client.CheckReady(ctx)
 	}
@@ -108,6 +111,11 @@ func (n *testNode) getPath(parts ...string) string {
 	return filepath.Join(append([]string{n.DataDirectory, "current"}, parts...)...)
 }
 
+func (n *testNode) SampleStatus(ctx context.Context) {
+	n.sampleMemory()
+	n.client.GetStatus(ctx)
+}
+
 var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
 
 // sampleMemory records the kernel's figure, if the node is running on Linux. The
@@ -116,7 +124,7 @@ func (n *testNode) sampleMemory() {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.GetPID()))
 	if match := peakMemoryPattern.FindSubmatch(content); err == nil && match != nil {
 		if kibibytes, err := strconv.ParseInt(string(match[1]), 10, 64); err == nil {
-			n.cluster.recorder.RecordMemory(n.Name, kibibytes<<10)
+			n.cluster.Recorder.RecordMemory(n.Name, kibibytes<<10)
 		}
 	}
 }
@@ -124,7 +132,7 @@ func (n *testNode) sampleMemory() {
 // dumpGoroutines ends the node with SIGQUIT, which writes its stacks to its log.
 func (n *testNode) dumpGoroutines() {
 	if n.IsRunning() {
-		runWithTimeout(time.Second, func(ctx context.Context) {
+		driver.RunWithTimeout(time.Second, func(ctx context.Context) {
 			if err := errors.Join(n.Signal(syscall.SIGCONT), n.Signal(syscall.SIGQUIT)); err != nil {
 				n.cluster.t.Logf("the goroutines of %s were not dumped: %v", n, err)
 			}

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -44,7 +43,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 		// A node that hears from no peer soon refuses searches, which would hide this bug.
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
 			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
-				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
+				"make([]shard.BarrierResult, len(owners)); if len(r.Query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
 		}},
 		{checker.P4, "builder-ignores-memory-budget", findFault(t, "kill-minority"), []patch{
 			{"internal/index/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
@@ -60,7 +59,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 // TestPlantedBugsApply runs without -long, so that an edit of patched source fails at once.
 func TestPlantedBugsApply(t *testing.T) {
 	for _, bug := range listPlantedBugs(t) {
-		_, err := writeOverlay(filepath.Join(t.TempDir(), bug.name), bug.patches)
+		_, err := newBuild(bug.patches).ApplyPatches()
 		require.NoError(t, err, bug.name)
 	}
 }

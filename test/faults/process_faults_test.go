@@ -10,6 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // chooseVictim prefers a leader.
@@ -33,7 +34,7 @@ func (c *testCluster) chooseMinority() []*testNode {
 // random time, which in one case of three exceeds the lag bound.
 func (c *testCluster) holdFault(victims ...*testNode) {
 	end := time.Now().Add(chooseOne(c, 300*time.Millisecond, 1200*time.Millisecond, c.lagBound+700*time.Millisecond))
-	c.requireProgress(c.getNodes(victims...))
+	c.RequireProgress(c.getNodes(victims...))
 	time.Sleep(time.Until(end))
 }
 
@@ -57,7 +58,7 @@ func (c *testCluster) killAll() {
 	forEach(c.getNodes(), (*testNode).sampleMemory)
 	c.processes.Kill()
 	forEach(c.getNodes(late...), (*testNode).start)
-	c.requireProgress(c.getNodes(late...))
+	c.RequireProgress(c.getNodes(late...))
 	forEach(late, (*testNode).start)
 }
 
@@ -77,16 +78,16 @@ func (c *testCluster) pauseLeader() {
 	leader.pause()
 	c.holdFault(leader)
 	var ids []string
-	for _, probe := range generateProbes() {
+	for _, probe := range driver.GenerateProbes() {
 		ids = append(ids, probe.ID)
 	}
-	boundedQuery := probeQuery
+	boundedQuery := driver.ProbeQuery
 	boundedQuery.IsStrong = false
 	var requests sync.WaitGroup
-	ctx, cancel := context.WithTimeout(c.t.Context(), 2*requestTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), 2*driver.RequestTimeout)
 	defer cancel()
 	requests.Go(func() { leader.client.Read(ctx, ids) })
-	for _, request := range []checker.QueryRequest{probeQuery, boundedQuery, {Kind: checker.Count}} {
+	for _, request := range []checker.QueryRequest{driver.ProbeQuery, boundedQuery, {Kind: checker.Count}} {
 		requests.Go(func() { leader.client.Query(ctx, request) })
 	}
 	time.Sleep(20 * time.Millisecond)
@@ -120,14 +121,14 @@ func (c *testCluster) pauseBuildersOf(nodes []*testNode) {
 
 // arm sets a trigger and returns a function that reports whether it has fired.
 func (n *testNode) arm(trigger faultinject.Trigger) (hasFired func() bool) {
-	trigger.ID = generateToken()
+	trigger.ID = driver.GenerateToken()
 	n.inject(faultinject.Faults{Trigger: trigger})
 	return func() bool { return faultinject.HasFired(n.controlDirectory, trigger) }
 }
 
 func (c *testCluster) waitUntilFired(hasFired func() bool) {
 	c.t.Helper()
-	c.waitUntil("the failpoint is reached", func(context.Context) error {
+	c.WaitUntil("the failpoint is reached", func(context.Context) error {
 		if !hasFired() {
 			return errors.New("the trigger has not fired")
 		}
@@ -150,7 +151,7 @@ func (c *testCluster) panicBuilder() {
 	c.waitUntilFired(victim.arm(faultinject.Trigger{
 		Failpoint: chooseOne(c, "builder/before-apply", "builder/after-apply", "builder/after-apply", "builder/after-repair"), IsPanic: true,
 	}))
-	c.requireProgress(c.getNodes(victim))
+	c.RequireProgress(c.getNodes(victim))
 	victim.heal()
 }
 
@@ -169,7 +170,7 @@ func (c *testCluster) crashInCheckpoint() {
 	victim := c.chooseVictim()
 	require.NoError(c.t, victim.stop())
 	victim.start()
-	c.waitUntilRepaired()
+	c.WaitUntilRepaired()
 	c.sleepBetween(200*time.Millisecond, 600*time.Millisecond)
 	hasFired := victim.arm(faultinject.Trigger{Failpoint: chooseOne(c,
 		"checkpoint/after-slice", "checkpoint/before-flush", "checkpoint/before-rename", "checkpoint/after-rename", "checkpoint/before-truncate")})

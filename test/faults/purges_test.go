@@ -54,14 +54,14 @@ func TestSeededPurgeSchedules(t *testing.T) {
 		}
 		for _, next := range shuffleFaults(c.random, faults) {
 			c.injectFaults([]fault{next})
-			c.logEvent("%d records remain", c.getStatus(c.getNodes()[0]).RecordCount)
+			c.logEvent("%d records remain", c.GetStatus(c.getNodes()[0]).RecordCount)
 		}
 		forEach(c.getNodes(), (*testNode).heal)
 
-		c.waitForPurge(finished)
+		c.WaitForPurge(finished)
 		require.EqualValues(t, purgeSetSize, finished.DeletedCount)
 		require.Zero(t, c.countBySeller(connection, "purged"))
-		c.waitUntil("the expired records are deleted", func(context.Context) error {
+		c.WaitUntil("the expired records are deleted", func(context.Context) error {
 			if count := c.countBySeller(connection, "expired"); count > 0 {
 				return fmt.Errorf("%d remain", count)
 			}
@@ -81,7 +81,7 @@ func (c *testCluster) writePurgeSets() {
 		for i, write := range writes {
 			write.ID, write.Content.Seller, write.Content.ExpiresAt = fmt.Sprint(seller, "-", i), seller, expiries[i%len(expiries)]
 		}
-		c.write(c.getNodes(), writes...)
+		c.Write(c.getNodes(), writes...)
 	}
 }
 

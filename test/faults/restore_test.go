@@ -11,6 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/cli/backup"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // TestResumedRestoreIsCompleteAfterWritesAtAStaleNode sends creates through a node that has
@@ -23,10 +24,10 @@ func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		c.logEvent("%s", output)
 	}
-	records := generatePuts(1, probeCount/2)
-	c.write(nodes, records...)
+	records := generatePuts(1, driver.ProbeCount/2)
+	c.Write(nodes, records...)
 	requireCommand("backup")
-	c.write(nodes, generateDeletes(listWriteIDs(records)...)...)
+	c.Write(nodes, generateDeletes(listWriteIDs(records)...)...)
 	storage, err := backup.OpenStorage(directory, backup.S3Config{})
 	require.NoError(t, err)
 	manifest, err := backup.ReadManifest(t.Context(), storage)
@@ -35,9 +36,9 @@ func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 	// The restart moves the metadata leadership away. The failpoint then acts as a slow disk.
 	require.NoError(t, stale.stop())
 	stale.start()
-	c.waitUntilRepaired()
+	c.WaitUntilRepaired()
 	stale.inject(faultinject.Faults{PausedFailpoint: "cluster-state/before-rename"})
-	c.waitUntil("the restore waits for the stale node", func(ctx context.Context) error {
+	c.WaitUntil("the restore waits for the stale node", func(ctx context.Context) error {
 		_, err := current.client.Service.BeginRestore(ctx, &lagboundv1.BeginRestoreRequest{
 			BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
 		})
@@ -47,12 +48,12 @@ func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 		}
 		return err
 	})
-	runWithTimeout(recoveryTimeout, func(ctx context.Context) { stale.client.Write(ctx, generateToken(), generateProbes()) })
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { stale.client.Write(ctx, driver.GenerateToken(), driver.GenerateProbes()) })
 	stale.heal()
 
 	requireCommand("restore")
 	var response *lagboundv1.ReadResponse
-	c.waitUntil("the restored records are read", func(ctx context.Context) (err error) {
+	c.WaitUntil("the restored records are read", func(ctx context.Context) (err error) {
 		response, err = current.client.Service.Read(ctx, &lagboundv1.ReadRequest{Ids: listWriteIDs(records)})
 		return err
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // Besides its own assertions, each scenario has its whole history checked.
@@ -63,14 +64,14 @@ func newSearch(embedding checker.Embedding, k int, isStrong bool) checker.QueryR
 
 // waitUntilIndexed returns once every replica has indexed the acknowledged writes.
 func (c *testCluster) waitUntilIndexed() {
-	response, err := c.verify()
+	response, err := c.Verify()
 	require.NoError(c.t, err)
 	require.True(c.t, response.Consistent, "verify: %v", response)
 }
 
 func (c *testCluster) waitUntilTombstonesAreReclaimed(node *testNode) {
-	c.waitUntil("tombstones are reclaimed", func(context.Context) error {
-		if count := c.getStatus(node).TombstoneCount; count > 0 {
+	c.WaitUntil("tombstones are reclaimed", func(context.Context) error {
+		if count := c.GetStatus(node).TombstoneCount; count > 0 {
 			return fmt.Errorf("tombstone_count is %d", count)
 		}
 		return nil
@@ -88,7 +89,7 @@ func (c *testCluster) requireRecall(records []*checker.Write) {
 			exact[j] = distances.Compute(query, record.Content.Embedding)
 		}
 		slices.Sort(exact)
-		for _, record := range c.query(nodes[i%len(nodes)], newSearch(query, k, true)).Pages[0].Records {
+		for _, record := range c.Query(nodes[i%len(nodes)], newSearch(query, k, true)).Pages[0].Records {
 			if distances.Compute(query, record.Content.Embedding) <= exact[k-1] {
 				hitCount++
 			}
@@ -100,14 +101,14 @@ func (c *testCluster) requireRecall(records []*checker.Write) {
 }
 
 // startQueries repeats requests at each of nodes until the returned function is called.
-func (c *testCluster) startQueries(nodes []*testNode, generate func(generator) checker.QueryRequest) (stop func()) {
+func (c *testCluster) startQueries(nodes []*testNode, generate func(driver.Generator) checker.QueryRequest) (stop func()) {
 	var clients sync.WaitGroup
 	running, cancel := context.WithCancel(context.Background())
 	for i, node := range nodes {
-		random := generator{Rand: rand.New(rand.NewPCG(c.seed, uint64(i)))}
+		random := driver.Generator{Rand: rand.New(rand.NewPCG(c.seed, uint64(i)))}
 		clients.Go(func() {
 			for running.Err() == nil {
-				runWithTimeout(requestTimeout, func(ctx context.Context) { node.client.Query(ctx, generate(random)) })
+				driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) { node.client.Query(ctx, generate(random)) })
 				time.Sleep(2 * time.Millisecond)
 			}
 		})
@@ -120,8 +121,8 @@ func (c *testCluster) startQueries(nodes []*testNode, generate func(generator) c
 	return stop
 }
 
-func generateSearch(random generator) checker.QueryRequest {
-	return newSearch(random.generateEmbedding(), 10, random.isChosen(50))
+func generateSearch(random driver.Generator) checker.QueryRequest {
+	return newSearch(random.GenerateEmbedding(), 10, random.IsChosen(50))
 }
 
 func TestSharedVectorKeepsRecall(t *testing.T) {
@@ -132,16 +133,16 @@ func TestSharedVectorKeepsRecall(t *testing.T) {
 		copies[i] = newPut(fmt.Sprintf("copy-%d", i), checker.Content{Embedding: shared})
 	}
 	records := slices.Concat(copies, generatePuts(100, 50_000))
-	c.write(nodes, records...)
+	c.Write(nodes, records...)
 	c.requireRecall(records)
 
 	ids := listWriteIDs(copies)
 	survivor := ids[2500]
-	c.write(nodes, generateDeletes(slices.Delete(ids, 2500, 2501)...)...)
+	c.Write(nodes, generateDeletes(slices.Delete(ids, 2500, 2501)...)...)
 	for _, node := range nodes {
-		require.Equal(t, []string{survivor}, listIDs(c.query(node, newSearch(shared, 1, true))))
+		require.Equal(t, []string{survivor}, driver.ListIDs(c.Query(node, newSearch(shared, 1, true))))
 	}
-	c.converge()
+	c.Converge()
 }
 
 func TestSearchAfterNearestAreDeleted(t *testing.T) {
@@ -150,7 +151,7 @@ func TestSearchAfterNearestAreDeleted(t *testing.T) {
 			c, nodes := startScenario(t, clusterConfig{lagBound: time.Minute})
 			const query = 1
 			records := generatePuts(100, 6000)
-			c.write(nodes, records...)
+			c.Write(nodes, records...)
 			c.waitUntilIndexed()
 			distances := checker.Distances{}
 			slices.SortFunc(records, func(a, b *checker.Write) int {
@@ -159,14 +160,14 @@ func TestSearchAfterNearestAreDeleted(t *testing.T) {
 			if isPaused {
 				c.pauseBuildersOf(nodes)
 			}
-			c.write(nodes, generateDeletes(listWriteIDs(records[:1000])...)...)
+			c.Write(nodes, generateDeletes(listWriteIDs(records[:1000])...)...)
 			for _, node := range nodes {
-				ids := listIDs(c.query(node, newSearch(query, 10, false)))
+				ids := driver.ListIDs(c.Query(node, newSearch(query, 10, false)))
 				require.Len(t, ids, 10)
 				require.Subset(t, listWriteIDs(records[1000:]), ids)
 			}
 			forEach(nodes, (*testNode).heal)
-			c.converge()
+			c.Converge()
 		})
 	}
 }
@@ -174,91 +175,91 @@ func TestSearchAfterNearestAreDeleted(t *testing.T) {
 func TestRepricedRecordIsOmittedWhileBuildersArePaused(t *testing.T) {
 	// The long bound keeps the stale indexes in service.
 	c, nodes := startScenario(t, clusterConfig{lagBound: time.Minute})
-	c.write(nodes, newPut("repriced", checker.Content{Price: 10, Embedding: 1}), newPut("cheap", checker.Content{Price: 20, Embedding: 2}))
+	c.Write(nodes, newPut("repriced", checker.Content{Price: 10, Embedding: 1}), newPut("cheap", checker.Content{Price: 20, Embedding: 2}))
 	c.waitUntilIndexed()
 	c.pauseBuildersOf(nodes)
-	c.write(nodes, &checker.Write{Kind: checker.Patch, ID: "repriced", Parts: checker.PricePart, Content: checker.Content{Price: 900}})
+	c.Write(nodes, &checker.Write{Kind: checker.Patch, ID: "repriced", Parts: checker.PricePart, Content: checker.Content{Price: 900}})
 	filter := checker.Filter{PriceBelow: 50}
 	for _, node := range nodes {
-		require.Equal(t, []string{"cheap"}, listIDs(c.query(node, checker.QueryRequest{Kind: checker.FieldQuery, Filter: filter, Limit: 10})))
-		require.Equal(t, []string{"cheap"}, listIDs(c.query(node, checker.QueryRequest{Kind: checker.Search, Filter: filter, Limit: 10, Embedding: 1})))
+		require.Equal(t, []string{"cheap"}, driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.FieldQuery, Filter: filter, Limit: 10})))
+		require.Equal(t, []string{"cheap"}, driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.Search, Filter: filter, Limit: 10, Embedding: 1})))
 		// A count may wait for the builders, but must not be 2.
-		runWithTimeout(200*time.Millisecond, func(ctx context.Context) {
+		driver.RunWithTimeout(200*time.Millisecond, func(ctx context.Context) {
 			node.client.Query(ctx, checker.QueryRequest{Kind: checker.Count, Filter: filter})
 		})
 	}
 	forEach(nodes, (*testNode).heal)
-	c.converge()
+	c.Converge()
 }
 
 func TestRestartedReplicaHidesMissedDelete(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{})
-	c.write(nodes, generatePuts(1, 200)...)
+	c.Write(nodes, generatePuts(1, 200)...)
 	for i, stopped := range nodes {
 		deleted := checker.Embedding(1 + i)
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 		c.waitUntilIndexed()
 		require.NoError(t, stopped.stop())
-		c.write(c.getNodes(stopped), generateDeletes(formatID(deleted))...)
+		c.Write(c.getNodes(stopped), generateDeletes(formatID(deleted))...)
 
 		requests := []checker.QueryRequest{newSearch(deleted, 10, false), {Kind: checker.FieldQuery, Limit: 500}, {Kind: checker.Count}}
-		stop := c.startQueries(slices.Repeat([]*testNode{stopped}, 4), func(random generator) checker.QueryRequest {
+		stop := c.startQueries(slices.Repeat([]*testNode{stopped}, 4), func(random driver.Generator) checker.QueryRequest {
 			return requests[random.IntN(len(requests))]
 		})
 		stopped.start()
-		c.waitUntil("a key read succeeds", func(ctx context.Context) error {
-			return convertCall(stopped.client.Read(ctx, []string{formatID(deleted)}).Call)
+		c.WaitUntil("a key read succeeds", func(ctx context.Context) error {
+			return driver.ConvertCall(stopped.client.Read(ctx, []string{formatID(deleted)}).Call)
 		})
-		require.NotContains(t, listIDs(c.query(stopped, requests[0])), formatID(deleted))
+		require.NotContains(t, driver.ListIDs(c.Query(stopped, requests[0])), formatID(deleted))
 		stop()
 	}
-	c.converge()
+	c.Converge()
 }
 
 func TestRecreatedIDHasOneEntryAfterBuilderCrash(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{lagBound: time.Minute})
-	c.write(nodes, generatePuts(100, 2000)...)
+	c.Write(nodes, generatePuts(100, 2000)...)
 	const oldEmbedding, newEmbedding = 1, 2
 	for i, trigger := range []faultinject.Trigger{
 		{Failpoint: "builder/before-apply", IsPanic: true}, {Failpoint: "builder/after-apply", IsPanic: true},
 		{Failpoint: "builder/before-apply"}, {Failpoint: "builder/after-apply"},
 	} {
 		id, victim := fmt.Sprintf("recreated-%d", i), nodes[i%len(nodes)]
-		c.write(nodes, newPut(id, checker.Content{Seller: id, Embedding: oldEmbedding}))
+		c.Write(nodes, newPut(id, checker.Content{Seller: id, Embedding: oldEmbedding}))
 		c.waitUntilIndexed()
 		// The restart leaves a checkpoint that holds the old entry.
 		require.NoError(t, victim.stop())
 		victim.start()
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 		hasFired := victim.arm(trigger)
-		c.write(c.getNodes(victim), generateDeletes(id)...)
+		c.Write(c.getNodes(victim), generateDeletes(id)...)
 		c.waitUntilFired(hasFired)
-		c.write(c.getNodes(victim), newPut(id, checker.Content{Seller: id, Embedding: newEmbedding}))
+		c.Write(c.getNodes(victim), newPut(id, checker.Content{Seller: id, Embedding: newEmbedding}))
 		if !trigger.IsPanic {
 			victim.restartAfterCrash(hasFired)
 		}
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 
-		require.Equal(t, 1, c.query(victim, checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{Seller: id}}).Pages[0].Count)
-		require.Contains(t, listIDs(c.query(victim, newSearch(newEmbedding, 10, true))), id)
-		require.NotContains(t, listIDs(c.query(victim, newSearch(oldEmbedding, 10, true))), id)
+		require.Equal(t, 1, c.Query(victim, checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{Seller: id}}).Pages[0].Count)
+		require.Contains(t, driver.ListIDs(c.Query(victim, newSearch(newEmbedding, 10, true))), id)
+		require.NotContains(t, driver.ListIDs(c.Query(victim, newSearch(oldEmbedding, 10, true))), id)
 		c.waitUntilIndexed()
 	}
-	c.converge()
+	c.Converge()
 }
 
 func TestLastWriteIsIndexedAcrossLeaderChange(t *testing.T) {
 	c, _ := startScenario(t, clusterConfig{shardCount: 1})
 	leader := c.findLeader()
-	c.write([]*testNode{leader}, newPut("last", checker.Content{Price: 1, Embedding: 1}))
+	c.Write([]*testNode{leader}, newPut("last", checker.Content{Price: 1, Embedding: 1}))
 	leader.kill()
 	time.Sleep(c.lagBound)
 	for _, node := range c.getNodes(leader) {
-		require.Equal(t, []string{"last"}, listIDs(c.query(node, newSearch(1, 10, false))))
-		require.Equal(t, []string{"last"}, listIDs(c.query(node, checker.QueryRequest{Kind: checker.FieldQuery, Limit: 10})))
+		require.Equal(t, []string{"last"}, driver.ListIDs(c.Query(node, newSearch(1, 10, false))))
+		require.Equal(t, []string{"last"}, driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.FieldQuery, Limit: 10})))
 	}
 	leader.start()
-	c.converge()
+	c.Converge()
 }
 
 // TestGraphIsEmptiedAndRefilled deletes every record in small steps. The API does
@@ -267,19 +268,19 @@ func TestGraphIsEmptiedAndRefilled(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{})
 	stop := c.startQueries(nodes, generateSearch)
 	remaining := generatePuts(100, 1500)
-	c.write(nodes, remaining...)
+	c.Write(nodes, remaining...)
 	for len(remaining) > 0 {
 		count := max(1, len(remaining)/12)
-		c.write(nodes, generateDeletes(listWriteIDs(remaining[:count])...)...)
+		c.Write(nodes, generateDeletes(listWriteIDs(remaining[:count])...)...)
 		remaining = remaining[count:]
-		require.Len(t, listIDs(c.query(nodes[len(remaining)%len(nodes)], newSearch(1, 10, true))), min(10, len(remaining)))
+		require.Len(t, driver.ListIDs(c.Query(nodes[len(remaining)%len(nodes)], newSearch(1, 10, true))), min(10, len(remaining)))
 	}
 	c.waitUntilTombstonesAreReclaimed(nodes[0])
 	records := generatePuts(10_000, 3000)
-	c.write(nodes, records...)
+	c.Write(nodes, records...)
 	c.requireRecall(records)
 	stop()
-	c.converge()
+	c.Converge()
 }
 
 // TestSlotsAreReusedUnderQueries replaces a small graph 20 times over, so that
@@ -288,16 +289,16 @@ func TestSlotsAreReusedUnderQueries(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{})
 	const liveCount, stepCount, turnoverCount = 1000, 100, 20
 	live := generatePuts(100, liveCount)
-	c.write(nodes, live...)
+	c.Write(nodes, live...)
 	stop := c.startQueries(nodes, generateSearch)
 	for step := range turnoverCount * liveCount / stepCount {
 		created := generatePuts(checker.Embedding(100+liveCount+step*stepCount), stepCount)
-		c.write(nodes, slices.Concat(generateDeletes(listWriteIDs(live[:stepCount])...), created)...)
+		c.Write(nodes, slices.Concat(generateDeletes(listWriteIDs(live[:stepCount])...), created)...)
 		live = append(live[stepCount:], created...)
 	}
 	c.requireRecall(live)
 	stop()
-	c.converge()
+	c.Converge()
 }
 
 func TestPurgeResumesAndKeepsRenewedRecords(t *testing.T) {
@@ -307,44 +308,44 @@ func TestPurgeResumesAndKeepsRenewedRecords(t *testing.T) {
 	for _, record := range records {
 		record.Content.ExpiresAt = expiry
 	}
-	c.write(nodes, records...)
+	c.Write(nodes, records...)
 	var purge *checker.Purge
-	runWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
-	require.NoError(t, convertCall(purge.Call))
-	renewals := batch{key: generateToken()}
-	for _, record := range records[:maxBatchSize] {
-		renewals.writes = append(renewals.writes, &checker.Write{
-			Kind: checker.Patch, ID: record.ID, Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: renewedExpiry},
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	require.NoError(t, driver.ConvertCall(purge.Call))
+	renewals := driver.Batch{Key: driver.GenerateToken()}
+	for _, record := range records[:driver.MaxBatchSize] {
+		renewals.Writes = append(renewals.Writes, &checker.Write{
+			Kind: checker.Patch, ID: record.ID, Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: driver.RenewedExpiry},
 		})
 	}
-	c.settle(nodes, renewals)
+	c.Settle(nodes, renewals)
 	c.killAll()
-	c.waitForPurge(purge)
+	c.WaitForPurge(purge)
 
-	renewedCount := len(slices.DeleteFunc(renewals.writes, func(write *checker.Write) bool { return write.GetAcknowledgment() == nil }))
-	countRecords := checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{ExcludedSeller: probeQuery.Filter.Seller}}
-	require.Equal(t, renewedCount, c.query(nodes[1], countRecords).Pages[0].Count)
+	renewedCount := len(slices.DeleteFunc(renewals.Writes, func(write *checker.Write) bool { return write.GetAcknowledgment() == nil }))
+	countRecords := checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{ExcludedSeller: driver.ProbeQuery.Filter.Seller}}
+	require.Equal(t, renewedCount, c.Query(nodes[1], countRecords).Pages[0].Count)
 	require.EqualValues(t, recordCount-renewedCount, purge.DeletedCount)
-	c.converge()
+	c.Converge()
 }
 
 // TestRetryDoesNotRecreateDeletedRecord repeats a put after a delete, a restart of
 // all nodes, and the replacement of every disk.
 func TestRetryDoesNotRecreateDeletedRecord(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{})
-	puts := batch{generateToken(), generatePuts(1, probeCount)}
-	c.settle(nodes, puts)
-	c.write(nodes, generateDeletes(listWriteIDs(puts.writes)...)...)
+	puts := driver.Batch{Key: driver.GenerateToken(), Writes: generatePuts(1, driver.ProbeCount)}
+	c.Settle(nodes, puts)
+	c.Write(nodes, generateDeletes(listWriteIDs(puts.Writes)...)...)
 	c.killAll()
 	for _, node := range nodes {
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 		node.kill()
 		node.removeData()
 		node.start()
 	}
-	c.waitUntilRepaired()
-	runWithTimeout(recoveryTimeout, func(ctx context.Context) { nodes[0].client.Write(ctx, puts.key, puts.writes) })
-	c.settle(nodes, puts)
-	require.Empty(t, listIDs(c.query(nodes[0], newSearch(1, 10, true))))
-	c.converge()
+	c.WaitUntilRepaired()
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { nodes[0].client.Write(ctx, puts.Key, puts.Writes) })
+	c.Settle(nodes, puts)
+	require.Empty(t, driver.ListIDs(c.Query(nodes[0], newSearch(1, 10, true))))
+	c.Converge()
 }

@@ -1,10 +1,9 @@
 package faults
 
 import (
-	"fmt"
+	"cmp"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 const faultsPerSchedule = 3
@@ -60,9 +60,9 @@ var faultCatalog = []fault{
 // runSchedule injects faults one after another under load, and checks convergence.
 func (c *testCluster) runSchedule(faults []fault) {
 	c.logEvent("seed %d: %d nodes, %d replicas, lag bound %s", c.seed, c.nodeCount, c.replicaCount, c.lagBound)
-	c.startWorkload()
+	c.StartWorkload()
 	c.injectFaults(faults)
-	c.converge()
+	c.Converge()
 }
 
 func (c *testCluster) injectFaults(faults []fault) {
@@ -70,7 +70,7 @@ func (c *testCluster) injectFaults(faults []fault) {
 		c.sleepBetween(200*time.Millisecond, time.Second)
 		c.logEvent("FAULT %s", next.name)
 		next.inject(c)
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 		c.logEvent("repaired")
 	}
 	c.sleepBetween(300*time.Millisecond, 600*time.Millisecond)
@@ -121,32 +121,12 @@ func TestSeededSchedules(t *testing.T) {
 // shortCount, or to longCount with -long.
 func runSeeds(t *testing.T, shortCount, longCount uint64, run func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	first, last := parseSeedRange(t, shortCount, longCount)
-	for seed := first; seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			run(t, seed)
-		})
+	defaults := driver.SeedRange{First: 1, Last: shortCount}
+	if *isLong {
+		defaults.Last = longCount
 	}
-}
-
-func parseSeedRange(t *testing.T, shortCount, longCount uint64) (first, last uint64) {
-	if *seedRange == "" {
-		if *isLong {
-			return 1, longCount
-		}
-		return 1, shortCount
-	}
-	firstText, lastText, isRange := strings.Cut(*seedRange, "-")
-	if !isRange {
-		lastText = firstText
-	}
-	first, err := strconv.ParseUint(firstText, 10, 63)
-	require.NoError(t, err, "-seeds")
-	last, err = strconv.ParseUint(lastText, 10, 63)
-	require.NoError(t, err, "-seeds")
-	require.LessOrEqual(t, first, last, "-seeds")
-	return first, last
+	selected := cmp.Or(seeds, defaults)
+	selected.RunSubtests(t, run)
 }
 
 // TestSavedHistory checks the history of an earlier run again.

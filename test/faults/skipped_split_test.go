@@ -27,7 +27,7 @@ func (n *testNode) countLogMessages(message string) int {
 func (n *testNode) waitForNewLogMessage(message string, action func()) {
 	previousCount := n.countLogMessages(message)
 	action()
-	n.cluster.waitUntil(fmt.Sprintf("%s logs %q", n, message), func(context.Context) error {
+	n.cluster.WaitUntil(fmt.Sprintf("%s logs %q", n, message), func(context.Context) error {
 		if n.countLogMessages(message) == previousCount {
 			return fmt.Errorf("the log still has %d such messages", previousCount)
 		}
@@ -39,7 +39,7 @@ func (n *testNode) waitForNewLogMessage(message string, action func()) {
 // One follower skips it through a snapshot of the parent, and crashed, the other, is still down.
 func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode) {
 	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1})
-	c.write(nodes, generatePuts(100, 200)...)
+	c.Write(nodes, generatePuts(100, 200)...)
 	for _, node := range nodes {
 		node.inject(faultinject.Faults{PausedFailpoint: "cluster/split-reserved"})
 	}
@@ -79,7 +79,7 @@ func TestSplitChildRecoversFromOneReplicaWhileAFollowerIsDown(t *testing.T) {
 	c, leader, crashed := startSkippedSplit(t)
 	c.decommission(crashed.Name, func() *testNode { return leader })
 	crashed.isDecommissioned.Store(true)
-	c.converge()
+	c.Converge()
 }
 
 func TestSplitChildRecoversAfterBothFollowersSkipTheSplit(t *testing.T) {
@@ -87,9 +87,9 @@ func TestSplitChildRecoversAfterBothFollowersSkipTheSplit(t *testing.T) {
 	replacementTimeout := time.Minute + recoveryTimeout
 	c, leader, crashed := startSkippedSplit(t)
 	isCrashed := func(replica *lagboundv1.ReplicaStatus) bool { return replica.Node == crashed.Name }
-	for start := time.Now(); slices.ContainsFunc(c.getStatus(leader).Shards[0].Replicas, isCrashed); time.Sleep(time.Second) {
+	for start := time.Now(); slices.ContainsFunc(c.GetStatus(leader).Shards[0].Replicas, isCrashed); time.Sleep(time.Second) {
 		require.Less(t, time.Since(start), replacementTimeout, "time until the parent replaces %s", crashed)
 	}
 	crashed.start()
-	c.converge()
+	c.Converge()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/cli/bench"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // These tests log times, which depend on the machine, and assert only the promises.
@@ -42,13 +43,13 @@ func (c *testCluster) measureWriteOutage(healthy []*testNode) time.Duration {
 	start, outages := time.Now(), make(chan time.Duration, 1)
 	for i := 0; ; i++ {
 		probes.Go(func() {
-			runWithTimeout(2*requestTimeout, func(ctx context.Context) {
-				writes := generateProbes()
+			driver.RunWithTimeout(2*driver.RequestTimeout, func(ctx context.Context) {
+				writes := driver.GenerateProbes()
 				// Unused ids keep the number of concurrent writes on one id low.
 				for _, write := range writes {
 					write.ID, write.Content.Seller = write.ID+"-"+write.Content.Payload, "timing"
 				}
-				if (batch{generateToken(), writes}).sendUnsettled(ctx, healthy[i%len(healthy)]) == nil {
+				if (driver.Batch{Key: driver.GenerateToken(), Writes: writes}).SendUnsettled(ctx, healthy[i%len(healthy)]) == nil {
 					select {
 					case outages <- time.Since(start):
 					default:
@@ -86,7 +87,7 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 	} {
 		t.Run(failure.name, func(t *testing.T) {
 			c, _ := startScenario(t, clusterConfig{})
-			c.startWorkload()
+			c.StartWorkload()
 			var outages []time.Duration
 			for range getRepeatCount() {
 				c.sleepBetween(500*time.Millisecond, time.Second)
@@ -94,10 +95,10 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 				failure.start(leader)
 				outages = append(outages, c.measureWriteOutage(c.getNodes(leader)))
 				failure.end(leader)
-				c.waitUntilRepaired()
+				c.WaitUntilRepaired()
 			}
 			logTimes(t, "time until writes resume after the leader is "+failure.name, outages)
-			c.converge()
+			c.Converge()
 		})
 	}
 }
@@ -106,11 +107,11 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 // have no replica of their own.
 func TestQueriesAvoidPausedReplica(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{nodeCount: 5, shardCount: 1})
-	c.startWorkload()
+	c.StartWorkload()
 	var worstLatencies []time.Duration
 	for i := range getRepeatCount() {
 		c.sleepBetween(500*time.Millisecond, time.Second)
-		shard := c.getStatus(nodes[0]).Shards[0]
+		shard := c.GetStatus(nodes[0]).Shards[0]
 		var followers []*testNode
 		for _, replica := range shard.Replicas {
 			if replica.Node != shard.Leader {
@@ -123,16 +124,16 @@ func TestQueriesAvoidPausedReplica(t *testing.T) {
 		for range 20 {
 			for _, node := range c.getNodes(paused) {
 				start := time.Now()
-				c.query(node, checker.QueryRequest{Kind: checker.Search, Embedding: 1, Limit: 10})
+				c.Query(node, checker.QueryRequest{Kind: checker.Search, Embedding: 1, Limit: 10})
 				worst = max(worst, time.Since(start))
 			}
 		}
 		worstLatencies = append(worstLatencies, worst)
 		paused.resume()
-		c.waitUntilRepaired()
+		c.WaitUntilRepaired()
 	}
 	logTimes(t, "slowest search while a follower is paused", worstLatencies)
-	c.converge()
+	c.Converge()
 }
 
 func TestBenchmarkInjectsEachFault(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // The restarted nodes have no report from the third, so only the cluster's
@@ -15,10 +16,10 @@ func TestUpsertsSucceedAfterRestartWithOneNodeDown(t *testing.T) {
 	}
 	nodes[0].start()
 	nodes[1].start()
-	writes := generateProbes()
+	writes := driver.GenerateProbes()
 	for _, write := range writes {
 		write.Kind, write.IsUpsert, write.Parts = checker.Patch, true, checker.SellerPart|checker.PayloadPart
 	}
-	c.write(nodes[:2], writes...)
+	c.Write(nodes[:2], writes...)
 	nodes[2].start()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -62,7 +63,7 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.TickInterval = cmp.Or(c.TickInterval, defaultTickInterval)
-	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, defaultRetainedLogBytes)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, failpoint.Vary[int64](defaultRetainedLogBytes, 32<<10))
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}

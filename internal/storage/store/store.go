@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
@@ -91,7 +92,7 @@ type Store struct {
 
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
-	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, datalog.MaxSegmentBytes), datalog.MaxSegmentBytes)
+	config.SegmentBytes = cmp.Or(min(config.SegmentBytes, datalog.MaxSegmentBytes), failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
 	s := &Store{config: config, current: version{undo: &undoNode{}}}
 	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]uint64{}, map[*pin]struct{}{}

@@ -1,0 +1,56 @@
+package disk
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// CopyFiles returns a new disk with a durable copy of each file, as cp -r makes it. It visits
+// each directory's entries in random order and calls pause before each, while d may change.
+func (d *Disk) CopyFiles(pause func()) *Disk {
+	copied := New()
+	copied.root = d.root.copyTree(pause, false)
+	return copied
+}
+
+// TakeSnapshot returns a new disk with the present files and their identities, as a snapshot of a frozen volume has them.
+func (d *Disk) TakeSnapshot() *Disk {
+	copied := New()
+	copied.root = d.root.copyTree(func() {}, true)
+	return copied
+}
+
+func (n *inode) copyTree(pause func(), keepsIdentity bool) *inode {
+	copied := newFile()
+	if n.isDirectory() {
+		copied = newDirectory()
+	}
+	if keepsIdentity {
+		copied.identity = n.identity
+	}
+	copied.data, copied.durableData = slices.Clone(n.data), slices.Clone(n.data)
+	names := slices.Collect(maps.Keys(n.entries))
+	for _, index := range rand.Perm(len(names)) {
+		pause()
+		if child := n.entries[names[index]]; child != nil {
+			copied.entries[names[index]] = child.copyTree(pause, keepsIdentity)
+		}
+	}
+	copied.durableEntries = maps.Clone(copied.entries)
+	return copied
+}
+
+// FlipBit damages a random file, and returns its path and the byte's offset. The path is empty if no file has durable data.
+func (d *Disk) FlipBit() (name string, offset int) {
+	names := d.listTree("/")
+	for _, index := range rand.Perm(len(names)) {
+		if node, _ := d.findInode(names[index]); len(node.durableData) > 0 {
+			offset, mask := rand.IntN(len(node.durableData)), byte(1)<<rand.IntN(8)
+			node.data[offset] ^= mask
+			node.durableData[offset] ^= mask
+			return names[index], offset
+		}
+	}
+	return "", 0
+}

@@ -1,0 +1,200 @@
+package scenario
+
+import (
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/lagbound/lagbound/test/simulation/disk"
+)
+
+// fault loses no synced data, so any number may overlap, on any nodes.
+type fault struct {
+	name string
+	// start must not block. end removes the cause of the failure.
+	start func(*machine) (end func())
+}
+
+var faultCatalog = []fault{
+	{"kill", killNode},
+	{"power-loss", cutPower},
+	{"power-loss-of-several", applyToSeveral(cutPower)},
+	{"kill-several", applyToSeveral(killNode)},
+	{"shutdown", shutDownNode},
+	{"pause", pauseNode},
+	{"clock-jump", jumpClock},
+	{"isolation", isolateNode},
+	{"partial-partition", blockRandomLinks},
+	{"delayed-connections", func(m *machine) func() { return m.host.DelayConnections(rand.Float64()) }},
+	{"reset-connections", resetConnections},
+	{"hung-disk", hangDisk},
+	{"hung-disk-then-power-loss", hangDiskThenCutPower},
+	{"failing-disk", failDisk},
+	{"full-disk", fillDisk},
+}
+
+func combineEnds(ends []func()) (end func()) {
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+func applyToSeveral(start func(*machine) func()) func(*machine) func() {
+	return func(m *machine) func() {
+		ends, share := []func(){start(m)}, chooseOne(0.5, 1)
+		for _, other := range m.cluster.listMembers(m) {
+			if isChosen(share) {
+				m.cluster.logEvent("also at %s", other)
+				ends = append(ends, start(other))
+			}
+		}
+		return combineEnds(ends)
+	}
+}
+
+// keepDown keeps the node from starting until end is called.
+func (m *machine) keepDown() (end func()) {
+	m.downCount++
+	return func() {
+		m.downCount--
+		m.start()
+	}
+}
+
+func killNode(m *machine) (end func()) {
+	m.kill()
+	return m.keepDown()
+}
+
+func cutPower(m *machine) (end func()) {
+	m.cutPower()
+	return m.keepDown()
+}
+
+// shutDownNode is like SIGTERM.
+func shutDownNode(m *machine) (end func()) {
+	p, release := m.process, m.keepDown()
+	if p == nil {
+		return release
+	}
+	go p.requestShutdown()
+	return func() {
+		select {
+		case <-p.exited:
+			release()
+		case <-time.After(recoveryTimeout):
+			m.cluster.failf("%s did not shut down within %s", m, recoveryTimeout)
+		}
+	}
+}
+
+func pauseNode(m *machine) (end func()) {
+	if m.process == nil {
+		return func() {}
+	}
+	m.process.Suspend()
+	return m.process.Resume
+}
+
+func jumpClock(m *machine) (end func()) {
+	shiftClock := func(offset time.Duration) {
+		m.wallClockOffset += offset
+		if m.process != nil {
+			m.process.WallClockOffset = m.wallClockOffset
+		}
+	}
+	offset := drawLogUniform(time.Second, 400*24*time.Hour) * chooseOne[time.Duration](-1, 1)
+	m.cluster.logEvent("by %s", offset)
+	m.hasClockJumped = true
+	shiftClock(offset)
+	return func() { shiftClock(-offset) }
+}
+
+func isolateNode(m *machine) (end func()) {
+	var ends []func()
+	for _, other := range m.cluster.listMembers(m) {
+		ends = append(ends, m.host.Block(other.host), other.host.Block(m.host))
+	}
+	return func() {
+		// TCP gives up on some connections, and delivers the old data of the others.
+		m.host.ResetConnections(chooseOne(0, 0.5, 1))
+		combineEnds(ends)()
+	}
+}
+
+// blockRandomLinks blocks each direction of each of the node's links independently.
+func blockRandomLinks(m *machine) (end func()) {
+	var ends []func()
+	for _, other := range m.cluster.listMembers(m) {
+		for _, link := range [][2]*machine{{m, other}, {other, m}} {
+			if isChosen(0.4) {
+				m.cluster.logEvent("block %s to %s", link[0], link[1])
+				ends = append(ends, link[0].host.Block(link[1].host))
+			}
+		}
+	}
+	return combineEnds(ends)
+}
+
+func resetConnections(m *machine) (end func()) {
+	m.host.ResetConnections(rand.Float64())
+	return func() {}
+}
+
+// diskFault affects one kind of operation, in one part of the data directory or in all if part is empty.
+type diskFault struct {
+	operation disk.Operation
+	part      string
+	// An operation fails with errorProbability. If that is 0, it waits until ended is closed.
+	errorProbability float64
+	ended            chan struct{}
+}
+
+func (f *diskFault) apply(operation disk.Operation, part string) error {
+	switch {
+	case operation != f.operation || f.part != "" && part != f.part:
+	case f.errorProbability == 0:
+		<-f.ended
+	case isChosen(f.errorProbability):
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (m *machine) addDiskFault(operation disk.Operation, errorProbability float64) (end func()) {
+	added := &diskFault{operation, chooseOne("", "raft", "raft", "store"), errorProbability, make(chan struct{})}
+	m.cluster.logEvent("each %s in %q", operation, added.part)
+	m.diskFaults = append(m.diskFaults, added)
+	return func() {
+		m.diskFaults = slices.DeleteFunc(slices.Clone(m.diskFaults), func(f *diskFault) bool { return f == added })
+		close(added.ended)
+	}
+}
+
+func hangDisk(m *machine) (end func()) { return m.addDiskFault(chooseOne(disk.Sync, disk.Write), 0) }
+
+// hangDiskThenCutPower loses whatever the node has done without waiting for its disk.
+func hangDiskThenCutPower(m *machine) (end func()) {
+	resume := hangDisk(m)
+	return func() {
+		m.cluster.logEvent("cut the power of %s", m)
+		restart := cutPower(m)
+		resume()
+		restart()
+	}
+}
+
+func failDisk(m *machine) (end func()) {
+	operation := chooseOne(disk.Sync, disk.Sync, disk.Sync, disk.Sync, disk.Write, disk.Create, disk.Rename, disk.Remove)
+	return m.addDiskFault(operation, chooseOne(0.1, 1))
+}
+
+func fillDisk(m *machine) (end func()) {
+	filled := m.disk
+	takenBytes := max(filled.FreeBytes-drawLogUniform[int64](1, 1<<20), 0)
+	filled.FreeBytes -= takenBytes
+	return func() { filled.FreeBytes += takenBytes }
+}

@@ -1,0 +1,59 @@
+package scenario
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/lagbound/lagbound/internal/base/invariant"
+)
+
+// forbiddenTexts mark faults that a node survives, and that no injected fault may cause.
+var forbiddenTexts = []string{"panic", invariant.Prefix, "fenced", "found a divergence"}
+
+func (m *machine) newLogger() *slog.Logger {
+	return slog.New(eventHandler{slog.NewTextHandler(logChecker{m}, nil), m})
+}
+
+// eventHandler reports each log message as an event.
+type eventHandler struct {
+	slog.Handler
+	machine *machine
+}
+
+func (h eventHandler) Handle(ctx context.Context, record slog.Record) error {
+	defer h.machine.reportEvent(record.Message)
+	return h.Handler.Handle(ctx, record)
+}
+
+func (h eventHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return eventHandler{h.Handler.WithAttrs(attributes), h.machine}
+}
+
+// logChecker receives a node's log. A node repairs many faults by itself, so its answers alone would hide them.
+type logChecker struct{ *machine }
+
+func (l logChecker) Write(record []byte) (int, error) {
+	_, line, _ := strings.Cut(strings.TrimSpace(string(record)), " level=")
+	l.cluster.logEvent("%s %s", l.machine, line)
+	if !l.isExpected(line) {
+		l.cluster.failf("%s logged %s", l.machine, line)
+	}
+	return len(record), nil
+}
+
+func (l logChecker) isExpected(line string) bool {
+	isInLine := func(text string) bool { return strings.Contains(line, text) }
+	switch {
+	case slices.ContainsFunc(forbiddenTexts, isInLine):
+		return false
+	case isInLine("damaged or out of date"):
+		return l.mayBeDamaged
+	case isInLine("is a copy, so"):
+		// A clock that steps back leaves the same file times as a restore.
+		return l.mayBeDamaged || l.hasClockJumped
+	default:
+		return !strings.HasPrefix(line, "ERROR") || l.mayBeDamaged || l.isLeaving || l.hasSeenDiskError()
+	}
+}

@@ -1,0 +1,138 @@
+// Package scenario runs a cluster of real nodes on a simulated clock, network and disk,
+// under faults. A seed determines the whole run. docs/testing.md describes it.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/simulation/network"
+	"github.com/lagbound/lagbound/test/simulation/scheduler"
+)
+
+const (
+	memoryLimit     = 256 << 20
+	recoveryTimeout = time.Minute
+)
+
+// cluster is the state of a run. Goroutines run one at a time, so it needs no locks.
+type cluster struct {
+	driver.Driver[*machine]
+	settings
+	output     io.Writer
+	network    *network.Network
+	clientHost *network.Host
+	machines   []*machine
+	faults     faultState
+	// result receives the first failure, or nil at the end of the run.
+	result chan error
+}
+
+// Run simulates one seed, writes its log to output, and returns why it failed.
+// It has the requirements of scheduler.Run.
+func Run(seed uint64, output io.Writer) (err error) {
+	c := &cluster{output: output}
+	concurrent.YieldHook = c.preemptGoroutine
+	failpoint.VaryHook = c.drawThreshold
+	failpoint.SetHook(func(name string) { c.findCurrentMachine().reportEvent(name) })
+	scheduler.Run(seed, c.preemptGoroutine, func() {
+		c.settings, c.result = drawSettings(), make(chan error)
+		go c.runScenario(seed)
+		err = <-c.result
+		// The last random number depends on every scheduling decision before it.
+		c.logEvent("fingerprint %016x", rand.Uint64())
+		for _, m := range c.machines {
+			m.kill()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	history := c.Recorder.GetHistory()
+	fmt.Fprintf(output, "%d writes, %d reads, %d queries\n", len(history.Writes), len(history.Reads), len(history.Queries))
+	for _, violation := range checker.Check(history) {
+		err = errors.Join(err, errors.New(violation.String()))
+	}
+	return err
+}
+
+func (c *cluster) runScenario(seed uint64) {
+	c.Driver = driver.Driver[*machine]{
+		Seed: seed, Recorder: checker.NewRecorder(seed, c.lagBound, math.MaxInt64), ReplicaCount: c.replicaCount,
+		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 4 * time.Second, RateDivisor: c.rateDivisor, RecordDivisor: 20,
+		ListNodes: c.listMembers, Fatalf: c.failf, LogEvent: c.logEvent,
+	}
+	c.logEvent("seed %d: %+v", seed, c.settings)
+	c.network = &network.Network{Latency: c.networkLatency}
+	c.clientHost = c.network.AddHost()
+	for range c.nodeCount {
+		c.addMachine()
+	}
+	for _, m := range c.machines {
+		m.start()
+	}
+	c.WaitUntil("the cluster is initialized", func(ctx context.Context) error {
+		_, err := chooseOne(c.machines...).client.Service.Init(ctx, &lagboundv1.InitRequest{
+			Shards: uint32(c.shardCount), Replicas: uint32(c.replicaCount), ExpectNodes: uint32(c.nodeCount),
+			LagBoundMs: uint64(c.lagBound.Milliseconds()),
+		})
+		return err
+	})
+	feed := c.startClients()
+	c.injectFaults()
+
+	c.logEvent("the faults have ended")
+	c.WaitUntilRepaired()
+	c.RequireProgress(c.listMembers())
+	c.Converge()
+	c.DrainFeed(feed)
+	c.result <- nil
+}
+
+func (c *cluster) startClients() *checker.Feed {
+	feed := &checker.Feed{MayExpire: true}
+	c.DrainFeed(feed)
+	c.StartWorkload()
+	w := c.Workload
+	w.StartClient(nil, 40*time.Millisecond, w.SendRepeatedIDs)
+	w.StartClient(nil, 200*time.Millisecond, w.ReadSnapshot)
+	w.StartClient(nil, 20*time.Millisecond, func(ctx context.Context, _ driver.Generator, m *machine) {
+		m.client.ReadChanges(ctx, feed, chooseOne[uint32](3, 1000))
+	})
+	return feed
+}
+
+// listMembers returns the machines that have not been decommissioned, except those in excluded.
+func (c *cluster) listMembers(excluded ...*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool {
+		return m.isRemoved || slices.Contains(excluded, m)
+	})
+}
+
+func (c *cluster) findCurrentMachine() *machine {
+	current := scheduler.GetCurrentProcess()
+	return c.machines[slices.IndexFunc(c.machines, func(m *machine) bool {
+		return m.process != nil && &m.process.Process == current
+	})]
+}
+
+func (c *cluster) logEvent(format string, arguments ...any) {
+	fmt.Fprintf(c.output, "%10.6f %s\n", c.Recorder.ReadClock().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// failf ends the run, and does not return.
+func (c *cluster) failf(format string, arguments ...any) {
+	c.result <- fmt.Errorf(format, arguments...)
+	select {}
+}

@@ -1,0 +1,117 @@
+package scenario
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/test/simulation/scheduler"
+)
+
+const (
+	// faultPhaseDuration is the time in which faults start.
+	faultPhaseDuration = 15 * time.Second
+	maxActiveFaults    = 6
+	faultPollInterval  = 50 * time.Millisecond
+)
+
+// faultState is the schedule of a run's faults.
+type faultState struct {
+	// enabled is the subset of faultCatalog that this run uses.
+	enabled     []fault
+	end         time.Time
+	activeCount int
+	// isSuspended keeps faults from starting.
+	isSuspended bool
+	triggers    map[string]*trigger
+}
+
+// trigger starts faults when a node reaches the events of one name.
+type trigger struct {
+	isArmed bool
+	count   int
+}
+
+func drawSubset[T any](options []T) []T {
+	share := chooseOne(0.2, 0.5, 1)
+	return append(slices.DeleteFunc(slices.Clone(options), func(T) bool { return !isChosen(share) }), chooseOne(options...))
+}
+
+// injectFaults starts faults at random times and at events, while it runs one
+// operation after another. It returns once all of them have ended.
+func (c *cluster) injectFaults() {
+	c.faults = faultState{
+		enabled: drawSubset(faultCatalog), end: time.Now().Add(faultPhaseDuration), triggers: map[string]*trigger{},
+	}
+	go func() {
+		for time.Now().Before(c.faults.end) {
+			time.Sleep(drawExponential(c.faultInterval))
+			c.startFault(chooseOne(c.listMembers()...))
+		}
+	}()
+	operations := drawSubset(operationCatalog)
+	for time.Now().Before(c.faults.end) {
+		chooseOne(operations...)(c)
+		time.Sleep(drawExponential(time.Second))
+	}
+	c.waitForActiveFaults()
+}
+
+func (c *cluster) waitForActiveFaults() {
+	for c.faults.activeCount > 0 {
+		time.Sleep(faultPollInterval)
+	}
+}
+
+func (f *faultState) canStartFault() bool {
+	return !f.isSuspended && f.activeCount < maxActiveFaults && time.Now().Before(f.end)
+}
+
+func (c *cluster) drawFaultDuration() time.Duration {
+	return drawLogUniform(c.maxFaultDuration/30, c.maxFaultDuration)
+}
+
+// startFault does not block, and ends the fault after a random time.
+func (c *cluster) startFault(m *machine) {
+	if !c.faults.canStartFault() {
+		return
+	}
+	next, duration := chooseOne(c.faults.enabled...), c.drawFaultDuration()
+	c.logEvent("FAULT %s at %s for %s", next.name, m, duration)
+	c.faults.activeCount++
+	end := next.start(m)
+	time.AfterFunc(duration, func() {
+		end()
+		c.faults.activeCount--
+	})
+}
+
+// reportEvent is called by a node's goroutine at a failpoint, a log message or a sync. The n-th event of
+// an armed name triggers a fault with a probability that falls with n. Rare events, such as the steps
+// of a split, a snapshot or a membership change, therefore get about as many faults as frequent ones.
+func (m *machine) reportEvent(name string) {
+	c := m.cluster
+	if !c.faults.canStartFault() {
+		return
+	}
+	if c.faults.triggers[name] == nil {
+		c.faults.triggers[name] = &trigger{isArmed: isChosen(c.triggerShare)}
+	}
+	t := c.faults.triggers[name]
+	t.count++
+	if !t.isArmed || !isChosen(1/float64(1+t.count)) {
+		return
+	}
+	c.logEvent("%s reached %q", m, name)
+	scheduler.RunOutsideProcess(func() {
+		for isChosen(0.6) {
+			c.startFault(chooseOne(m, m, chooseOne(c.listMembers()...)))
+		}
+		if isChosen(0.5) {
+			duration := c.drawFaultDuration()
+			c.logEvent("FAULT stall-goroutine at %s for %s", m, duration)
+			c.faults.activeCount++
+			time.Sleep(duration)
+			c.faults.activeCount--
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package scenario
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"time"
+)
+
+// settings are drawn once for a run. Runs that differ in kind find more than runs that each have some of everything.
+type settings struct {
+	nodeCount, replicaCount, shardCount, rateDivisor int
+	lagBound, replaceAfter, changeRetention          time.Duration
+	networkLatency, syncLatency                      time.Duration
+	// faultInterval is the mean time between the faults that no event triggers.
+	faultInterval time.Duration
+	// maxFaultDuration limits how long one fault lasts.
+	maxFaultDuration time.Duration
+	// triggerShare is the share of event names at which faults start.
+	triggerShare float64
+	// preemptionProbability applies to each acquisition of a mutex.
+	preemptionProbability float64
+	hasSmallThresholds    bool
+}
+
+func drawSettings() settings {
+	s := settings{
+		nodeCount: chooseOne(3, 3, 3, 3, 4, 5), replicaCount: 3, shardCount: chooseOne(1, 1, 2, 3),
+		rateDivisor:           chooseOne(20, 40, 80),
+		lagBound:              chooseOne(2*time.Second, 5*time.Second),
+		replaceAfter:          chooseOne(2*time.Second, time.Minute),
+		changeRetention:       chooseOne(time.Second, 10*time.Minute),
+		networkLatency:        drawLogUniform(50*time.Microsecond, 5*time.Millisecond),
+		syncLatency:           drawLogUniform(100*time.Microsecond, 10*time.Millisecond),
+		faultInterval:         drawLogUniform(200*time.Millisecond, 4*time.Second),
+		maxFaultDuration:      chooseOne(time.Second, 3*time.Second, 8*time.Second),
+		triggerShare:          chooseOne(0.03, 0.1, 0.3),
+		preemptionProbability: chooseOne(0, 0.01, 0.1),
+		hasSmallThresholds:    isChosen(0.8),
+	}
+	if s.nodeCount == 5 {
+		s.replicaCount = chooseOne(3, 5)
+	}
+	return s
+}
+
+// drawThreshold implements failpoint.Vary.
+func (s *settings) drawThreshold(normal, minimum int64) int64 {
+	if !s.hasSmallThresholds || minimum >= normal {
+		return normal
+	}
+	minimum = max(minimum, 1)
+	return drawLogUniform(minimum, chooseOne(minimum, min(4*minimum, normal), min(16*minimum, normal), normal))
+}
+
+// preemptGoroutine sometimes lets other goroutines run, as an operating system does.
+func (s *settings) preemptGoroutine() {
+	switch draw := rand.Float64(); {
+	case draw < s.preemptionProbability/50:
+		time.Sleep(drawLogUniform(10*time.Microsecond, 20*time.Millisecond))
+	case draw < s.preemptionProbability:
+		runtime.Gosched()
+	}
+}
+
+func isChosen(probability float64) bool { return rand.Float64() < probability }
+
+func chooseOne[T any](options ...T) T { return options[rand.IntN(len(options))] }
+
+// drawLogUniform makes each order of magnitude from minimum to maximum equally likely.
+func drawLogUniform[T ~int64](minimum, maximum T) T {
+	return T(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), rand.Float64()))
+}
+
+func drawExponential(mean time.Duration) time.Duration {
+	return time.Duration(rand.ExpFloat64() * float64(mean))
+}

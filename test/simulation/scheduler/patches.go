@@ -1,0 +1,90 @@
+package scheduler
+
+import (
+	_ "embed"
+	"path/filepath"
+
+	"github.com/lagbound/lagbound/test/overlay"
+)
+
+//go:embed runtime.go.txt
+var runtimeSource string
+
+// ListPatches returns the changes to the installed standard library that Run needs.
+func ListPatches() ([]overlay.Patch, error) {
+	directory, err := overlay.FindStandardLibrary()
+	p := patchList{directory: directory}
+	p.replace("runtime/simulation.go", "", runtimeSource)
+	p.patchRandomness()
+	p.patchScheduling()
+	p.patchMutexes()
+	p.patchClock()
+	p.patchContexts()
+	return p.patches, err
+}
+
+type patchList struct {
+	directory string
+	patches   []overlay.Patch
+}
+
+func (p *patchList) replace(path, original, replacement string) {
+	p.patches = append(p.patches, overlay.Patch{Path: filepath.Join(p.directory, path), Original: original, Replacement: replacement})
+}
+
+func (p *patchList) insertAfter(path, line, text string) {
+	p.replace(path, line+"\n", line+"\n"+text+"\n")
+}
+
+func (p *patchList) patchRandomness() {
+	p.replace("runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{1})")
+	p.insertAfter("runtime/rand.go", "func rand() uint64 {",
+		"if gp := getg(); gp.bubble != nil || gp.goid == 1 { return drawSimulatedRandom() }")
+	p.replace("runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))")
+	p.replace("runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(drawSimulatedRandom())")
+}
+
+func (p *patchList) patchScheduling() {
+	const path = "runtime/proc.go"
+	p.insertAfter("runtime/runtime2.go", "\tbubble  *synctestBubble", "process *simulatedProcess\nlockCount int32")
+	p.insertAfter(path, "newg.bubble = callergp.bubble", "newg.process = callergp.process")
+	p.insertAfter(path, "\tgp.bubble = nil", "gp.process, gp.lockCount = nil, 0")
+	p.insertAfter(path, "func retake(now int64) uint32 {", "if simulation.isRunning { return 0 }")
+	p.insertAfter(path, "func runqput(pp *p, gp *g, next bool) {", "if gp.bubble != nil { enqueueSimulated(gp); return }")
+	p.replace(path, "if preempted && sched.gcwaiting.Load() {", "if gp.bubble != nil || preempted && sched.gcwaiting.Load() {")
+	p.replace(path, "\t// Poll network.\n", "if gp := dequeueSimulated(); gp != nil { return gp, false, false }\n")
+}
+
+func (p *patchList) patchMutexes() {
+	// The clock must advance while a goroutine waits for a mutex whose holder sleeps.
+	p.insertAfter("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
+		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,")
+	// The threshold is compared with real time.
+	p.replace("internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = -1")
+	p.replace("sync/mutex.go", "func (m *Mutex) Lock() {",
+		"func countSimulatedLocks(delta int32)\nfunc (m *Mutex) Lock() { countSimulatedLocks(1)")
+	p.insertAfter("sync/mutex.go", "func (m *Mutex) Unlock() {", "countSimulatedLocks(-1)")
+	p.insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RLock() {", "countSimulatedLocks(1)")
+	p.insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RUnlock() {", "countSimulatedLocks(-1)")
+}
+
+func (p *patchList) patchClock() {
+	p.replace("runtime/time.go", "return sec, nsec, 0", "return readSimulatedClock(getg())")
+	p.replace("runtime/synctest.go", `throw("time went backwards")`, "next = bubble.now")
+	p.replace("time/time.go", "var startNano int64 = runtimeNano() - 1", "var startNano int64")
+	p.replace("time/sleep.go", "func AfterFunc(d Duration, f func()) *Timer {", `
+		func bindToSimulatedProcess(func()) interface{ Run() }
+		func AfterFunc(d Duration, f func()) *Timer { f = bindToSimulatedProcess(f).Run`)
+}
+
+// patchContexts cancels children in the order of their creation, not of their addresses.
+func (p *patchList) patchContexts() {
+	const path = "context/context.go"
+	p.insertAfter(path, "import (", `"maps"; "slices"`)
+	p.replace(path, "children map[canceler]struct{}", "childCount int\nchildren map[canceler]int")
+	p.replace(path, "make(map[canceler]struct{})", "make(map[canceler]int)")
+	p.replace(path, "p.children[child] = struct{}{}", "p.childCount++\np.children[child] = p.childCount")
+	p.replace(path, "for child := range c.children {", `
+		compare := func(a, b canceler) int { return c.children[a] - c.children[b] }
+		for _, child := range slices.SortedFunc(maps.Keys(c.children), compare) {`)
+}

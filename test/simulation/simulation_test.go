@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/overlay"
+	"github.com/lagbound/lagbound/test/simulation/scheduler"
+)
+
+// seedTimeout is in real time. It ends a run in which a goroutine never blocks.
+const seedTimeout = 5 * time.Minute
+
+var (
+	seeds           = driver.SeedRange{First: 1, Last: 24}
+	outputDirectory = flag.String("output", "", "absolute path of a directory that keeps the program and every log")
+	buildDirectory  string
+	buildDefault    = sync.OnceValues(func() (string, error) { return buildProgram("simulate", nil) })
+	failurePattern  = regexp.MustCompile(`(?m)^(FAILED:|panic:|fatal error:|SIGQUIT:)(.*\n){1,12}`)
+)
+
+func TestMain(m *testing.M) {
+	flag.Var(&seeds, "seeds", "the seeds, as N or FIRST-LAST")
+	flag.Parse()
+	var err error
+	buildDirectory = *outputDirectory
+	if buildDirectory != "" {
+		err = os.MkdirAll(buildDirectory, 0o700)
+	} else {
+		buildDirectory, err = os.MkdirTemp("", "lagbound-simulation-")
+		defer os.RemoveAll(buildDirectory)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+func buildProgram(name string, patches []overlay.Patch) (string, error) {
+	runtimePatches, err := scheduler.ListPatches()
+	if err != nil {
+		return "", err
+	}
+	// Listing the sources makes go test discard its cached result when they change.
+	for _, directory := range []string{"../../internal", ".."} {
+		if err := filepath.WalkDir(directory, func(_ string, _ os.DirEntry, err error) error { return err }); err != nil {
+			return "", err
+		}
+	}
+	program := filepath.Join(buildDirectory, name)
+	return program, overlay.Build{
+		Root: "../..", Package: "./test/simulation/simulate", Tags: "simulation,invariants",
+		Environment: []string{"CGO_ENABLED=0"}, Patches: append(runtimePatches, patches...),
+	}.Run(program)
+}
+
+func requireProgram(t *testing.T, build func() (string, error)) string {
+	program, err := build()
+	if errors.Is(err, overlay.ErrCachedToolchain) && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	return program
+}
+
+// runSeed returns the log of a run, and why it failed.
+func runSeed(ctx context.Context, program string, seed uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, "-seed", fmt.Sprint(seed))
+	command.Env = scheduler.Environment
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
+	log, err := command.CombinedOutput()
+	if err != nil {
+		return log, fmt.Errorf("%w: %.2000s", err, failurePattern.Find(log))
+	}
+	return log, nil
+}
+
+func saveLog(t *testing.T, name string, log []byte) {
+	path := filepath.Join(cmp.Or(*outputDirectory, os.TempDir()), "lagbound-seed-"+name+".log")
+	require.NoError(t, os.WriteFile(path, log, 0o600))
+	t.Log("the log is in", path)
+}
+
+func TestSeeds(t *testing.T) {
+	program := requireProgram(t, buildDefault)
+	seeds.RunSubtests(t, func(t *testing.T, seed uint64) {
+		log, err := runSeed(t.Context(), program, seed)
+		if err != nil {
+			t.Error(err)
+		}
+		if err != nil || *outputDirectory != "" {
+			saveLog(t, fmt.Sprint(seed), log)
+		}
+	})
+}
+
+// TestReplay runs an eighth of the seeds twice. A log has the time of every line, and ends in a fingerprint of the schedule.
+func TestReplay(t *testing.T) {
+	program := requireProgram(t, buildDefault)
+	replayed := driver.SeedRange{First: seeds.First, Last: seeds.First + (seeds.Last-seeds.First)/8}
+	replayed.RunSubtests(t, func(t *testing.T, seed uint64) {
+		first, _ := runSeed(t.Context(), program, seed)
+		second, _ := runSeed(t.Context(), program, seed)
+		require.Contains(t, string(first), "fingerprint")
+		if !bytes.Equal(first, second) {
+			saveLog(t, fmt.Sprint(seed, "-first"), first)
+			saveLog(t, fmt.Sprint(seed, "-second"), second)
+			t.Error("the logs of two runs differ")
+		}
+	})
+}
