@@ -5,246 +5,161 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
-const (
-	truncationTicks = 5
-	// A replica is behind while a committed entry waits this long for Apply.
-	applyBehindTicks = 4
-)
+const truncationTicks = 5
 
-const (
-	followerBatchBytes    = 64 << 10
-	followerBatchInterval = 20 * time.Millisecond
-)
-
-// applierState is the work of a group's apply goroutine, which makes all calls
-// to the state machine except those for outgoing snapshots.
-type applierState struct {
-	// machine changes only on the apply goroutine.
+// applier is a group's goroutine. It makes all calls to the state machine except those for outgoing snapshots.
+type applier struct {
+	group  *Group
+	wakeup chan struct{}
+	// Group.mutex guards applierWork, and changes of machine.
+	applierWork
 	machine StateMachine
-	wakeup  chan struct{}
-	// queue holds MsgStorageApply messages.
-	queue           []*raftpb.Message
-	install         *installRequest
-	isTruncationDue bool
-	// queuedBytes is the size of queue, and startedAt is when the last batch began.
-	queuedBytes int64
-	startedAt   time.Time
-	progress    applyProgress
-
-	// Buffers of the apply goroutine.
-	entries  []*raftpb.Entry
+	// state is what machine has applied.
+	state    membership.AppliedState
 	commands []Entry
 }
 
-// applyProgress tells whether Apply keeps up with the commit index.
-type applyProgress struct {
-	// index was the commit index at tick, and is not applied yet.
-	index    uint64
-	tick     int64
-	isBehind bool
+type applierWork struct {
+	entries         []*raftpb.Entry
+	install         *installRequest
+	isTruncationDue bool
 }
 
-func (p *applyProgress) update(tick int64, appliedIndex, commitIndex uint64) {
-	p.isBehind = tick-p.tick > applyBehindTicks && appliedIndex < commitIndex
-	if appliedIndex >= p.index {
-		p.index, p.tick = commitIndex, tick
-	}
+func (a *applier) wake() { concurrent.Signal(a.wakeup) }
+
+func (a *applier) takeWork() (work applierWork) {
+	a.group.mutex.Lock()
+	defer a.group.mutex.Unlock()
+	work, a.applierWork = a.applierWork, applierWork{}
+	return work
 }
 
-// queueApply handles a MsgStorageApply. A batch has a fixed cost, so a follower
-// that no call waits for lets small ones accumulate, at most until the next tick.
-func (g *Group) queueApply(m *raftpb.Message) {
-	a := &g.applier
-	a.queue, a.queuedBytes = append(a.queue, m), a.queuedBytes+sumEntryBytes(m.GetEntries())
-	isAwaited := g.isLeader() || len(g.proposals) > 0 || len(g.barriers.confirmed) > 0
-	if isAwaited || a.queuedBytes >= followerBatchBytes || time.Since(a.startedAt) >= followerBatchInterval {
-		a.wake()
-	}
-}
-
-func (a *applierState) wakeIfQueued() {
-	if len(a.queue) > 0 {
-		a.wake()
-	}
-}
-
-func (a *applierState) wake() { concurrent.Signal(a.wakeup) }
-
-func (g *Group) runApplier(gate <-chan struct{}) {
-	defer g.stopApplier()
+// run does nothing until gate, if not nil, is closed.
+func (a *applier) run(ctx context.Context, gate <-chan struct{}) {
+	defer a.stop()
 	if gate != nil {
 		select {
 		case <-gate:
-		case <-g.host.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 	// Waiting on one channel is cheaper than a select per batch.
-	defer context.AfterFunc(g.host.ctx, g.applier.wake)()
-	for g.host.ctx.Err() == nil {
-		if g.isRemoved.Load() {
-			g.reportFailure(g.destroy())
+	defer context.AfterFunc(ctx, a.wake)()
+	for ctx.Err() == nil {
+		if a.group.isRemoved.Load() {
+			a.group.reportFailure(a.destroyReplica())
 			return
 		}
-		g.reportFailure(g.runApplierWork())
-		<-g.applier.wakeup
+		a.group.reportFailure(a.performWork(a.takeWork()))
+		<-a.wakeup
 	}
 }
 
-func (g *Group) reportFailure(err error) {
-	if err != nil {
-		g.host.fail(fmt.Errorf("group %d: %w", g.id, err))
-	}
-}
-
-func (g *Group) stopApplier() {
-	g.mutex.Lock()
-	g.stopLocked(replica.ErrStopped)
-	install := g.applier.install
-	g.applier.install = nil
-	g.mutex.Unlock()
-	if install != nil {
+func (a *applier) stop() {
+	a.group.step(replica.Stop{})
+	if install := a.takeWork().install; install != nil {
 		install.staged.Discard()
 		install.result <- replica.ErrStopped
 	}
 }
 
-func (g *Group) runApplierWork() error {
-	g.mutex.Lock()
-	queue, install, isTruncationDue := g.applier.queue, g.applier.install, g.applier.isTruncationDue
-	g.applier.queue, g.applier.install, g.applier.isTruncationDue = nil, nil, false
-	g.applier.queuedBytes, g.applier.startedAt = 0, time.Now()
-	g.mutex.Unlock()
-	if install != nil {
-		// The restarted Raft state machine delivers the queued entries again.
-		err := g.installSnapshot(install)
-		install.result <- err
-		if errors.Is(err, errFenced) {
+func (a *applier) performWork(work applierWork) error {
+	if work.install != nil {
+		// The resumed replica delivers work.entries again.
+		err := a.installSnapshot(work.install)
+		work.install.result <- err
+		if errors.Is(err, replica.ErrFenced) {
 			return nil // The node's other groups keep running.
 		}
 		return err
 	}
-	if err := g.applyQueue(queue); err != nil {
+	if err := a.applyEntries(work.entries); err != nil {
 		return err
 	}
-	if isTruncationDue {
-		g.truncateLog()
+	if work.isTruncationDue {
+		a.truncateLog()
 	}
 	return nil
 }
 
-func isMembershipEntry(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
-
-// applyQueue applies the queued entries in as few batches as possible. A
-// membership entry is a batch of its own.
-func (g *Group) applyQueue(queue []*raftpb.Message) error {
-	entries := g.applier.entries[:0]
-	for _, m := range queue {
-		entries = append(entries, m.GetEntries()...)
-	}
-	g.applier.entries = entries
-	defer clear(entries)
+// applyEntries uses as few batches as possible. A membership entry is a batch of its own.
+func (a *applier) applyEntries(entries []*raftpb.Entry) error {
+	g := a.group
 	if err := g.log.LoadEntries(entries); err != nil {
 		return err
 	}
-	for len(entries) > 0 && !g.isRemoved.Load() {
+	for len(entries) > 0 && !g.isRemoved.Load() && g.host.ctx.Err() == nil {
 		count := len(entries)
-		if position := slices.IndexFunc(entries, isMembershipEntry); position >= 0 {
+		if position := slices.IndexFunc(entries, replica.IsMembershipEntry); position >= 0 {
 			count = max(position, 1)
 		}
-		var completed []*raftpb.Message
-		if count == len(entries) {
-			completed = queue
+		applied, err := a.applyBatch(entries[:count])
+		if err != nil {
+			return fmt.Errorf("apply through index %d: %w", applied.State.Index, err)
 		}
-		if err := g.applyBatch(entries[:count], completed); err != nil {
-			return err
-		}
-		if g.applied.Index < entries[count-1].GetIndex() {
-			return nil // The replica has stopped, and the next batch would store a stale membership.
-		}
-		entries = entries[count:]
+		a.state, entries = applied.State, entries[count:]
+		failpoint.Reach("host/after-apply")
+		var outcomes []replica.Outcome
+		g.stepAndInspect(applied, func(effects *replica.Effects) { outcomes, effects.Outcomes = effects.Outcomes, nil })
+		reportOutcomes(outcomes)
+		g.log.EvictEntries(a.state.Index)
 	}
 	return nil
 }
 
-// applyBatch applies entries, and then acknowledges the completed messages.
-func (g *Group) applyBatch(entries []*raftpb.Entry, completed []*raftpb.Message) error {
-	state, last := g.applied, entries[len(entries)-1] // Only this goroutine writes g.applied.
-	state.Index, state.Term = last.GetIndex(), last.GetTerm()
-	var change *raftpb.ConfChange
-	if isMembershipEntry(last) {
-		state, change = state.ApplyChange(last.GetData())
+func (a *applier) applyBatch(entries []*raftpb.Entry) (applied replica.Applied, err error) {
+	last := entries[len(entries)-1]
+	applied.Entries, applied.State = entries, a.state
+	applied.State.Index, applied.State.Term = last.GetIndex(), last.GetTerm()
+	if replica.IsMembershipEntry(last) {
+		applied.State, applied.Change = applied.State.ApplyChange(last.GetData())
 	}
-	commands := g.applier.commands[:0]
+	a.commands = a.commands[:0]
 	for _, entry := range entries {
-		if !isMembershipEntry(entry) && len(entry.GetData()) > 0 {
-			commands = append(commands, Entry{entry.GetIndex(), entry.GetData()})
+		if replica.IsCommand(entry) {
+			a.commands = append(a.commands, Entry{entry.GetIndex(), entry.GetData()})
 		}
 	}
-	g.applier.commands = commands
-	defer clear(commands)
-	results, err := g.applier.machine.Apply(commands, state)
-	if err != nil {
-		return fmt.Errorf("apply through index %d: %w", state.Index, err)
+	defer clear(a.commands)
+	applied.Results, err = a.machine.Apply(a.commands, applied.State)
+	if err == nil && len(applied.Results) != len(a.commands) {
+		err = fmt.Errorf("the state machine returned %d results, expected %d", len(applied.Results), len(a.commands))
 	}
-	if len(results) != len(commands) {
-		return fmt.Errorf("apply through index %d returned %d results, expected %d", state.Index, len(results), len(commands))
-	}
-	failpoint.Reach("host/after-apply")
-	g.log.EvictEntries(state.Index)
-	var proposals []proposal
-	g.run(func() {
-		g.applied, proposals = state, g.takeProposals(state.Index)
-		if change != nil {
-			g.node.ApplyConfChange(change)
-			g.logger.Info("the membership changed", "index", state.Index, "members", state.Members)
-		}
-		for _, m := range completed {
-			g.deliverResponses(m.GetResponses())
-		}
-		g.publishStatus()
-		g.releaseBarriers()
-		if state.FindReplica(g.replicaID).ReplicaID == 0 {
-			g.removeLocked()
-		}
-	})
-	completeProposals(proposals, entries, commands, results)
-	return nil
+	return applied, err
 }
 
-// truncateLog discards the expired entries that neither the state machine nor
-// a follower that received a snapshot still needs.
-func (g *Group) truncateLog() {
-	expiredIndex, durableIndex := g.log.GetExpiredIndex(), g.applier.machine.GetDurableIndex()
+// truncateLog offers the expired entries that the state machine no longer needs.
+func (a *applier) truncateLog() {
+	expiredIndex, durableIndex := a.group.log.GetExpiredIndex(), a.machine.GetDurableIndex()
 	if durableIndex < expiredIndex {
-		g.applier.machine.RequestFlush()
+		a.machine.RequestFlush()
 	}
 	failpoint.Reach("host/before-truncate")
-	g.run(func() {
-		g.log.Truncate(g.limitTruncation(min(expiredIndex, durableIndex, g.applied.Index)))
-	})
+	a.group.step(replica.Truncate{Index: min(expiredIndex, durableIndex)})
 }
 
-// destroy writes the tombstone before it deletes the data, so that StartGroup
+// destroyReplica writes the tombstone before it deletes the data, so that StartGroup
 // finishes the job after a crash.
-func (g *Group) destroy() error {
-	g.transfers.Wait()
+func (a *applier) destroyReplica() error {
+	g := a.group
+	g.transfers.running.Wait()
 	failpoint.Reach("host/before-tombstone")
 	tombstone := wal.State{ReplicaID: max(g.replicaID, g.log.GetState().ReplicaID), IsRemoved: true}
 	if err := g.log.Reset(tombstone, wal.EntryID{}); err != nil {
 		return err
 	}
 	failpoint.Reach("host/before-destroy")
-	if err := g.applier.machine.Destroy(); err != nil {
+	if err := a.machine.Destroy(); err != nil {
 		return fmt.Errorf("destroy replica %d: %w", g.replicaID, err)
 	}
 	failpoint.Reach("host/after-destroy")

@@ -2,13 +2,10 @@ package host
 
 import (
 	"context"
-	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
 const barrierRetryTicks = 3
@@ -36,10 +33,6 @@ type barrierState struct {
 	sentTick  int64
 	lastID    uint64
 }
-
-// newBarrierID is random, so that a response to a request of an earlier process
-// matches no request of this one.
-func newBarrierID() uint64 { return rand.Uint64() }
 
 // Barrier is one caller's share of a read barrier.
 type Barrier struct {
@@ -135,6 +128,8 @@ func (b Barrier) Leave() {
 }
 
 func (g *Group) sendNextBarrier() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if g.barriers.inFlight == nil {
 		g.resendBarrier()
 	}
@@ -149,60 +144,33 @@ func (g *Group) resendBarrier() {
 	}
 	if state.inFlight != nil {
 		state.sentTick = g.host.tick.Load()
-		g.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, state.inFlight.id))
+		g.stepLocked(replica.RequestReadIndex{ID: state.inFlight.id})
 	}
 }
 
-func (g *Group) confirmBarrier(read raft.ReadState) {
+func (g *Group) confirmBarrier(read replica.ReadIndex) {
 	state := &g.barriers
-	if state.inFlight == nil || state.inFlight.id != binary.LittleEndian.Uint64(read.RequestCtx) {
+	if state.inFlight == nil || state.inFlight.id != read.ID {
 		return
 	}
-	state.inFlight.index = g.raiseReadIndex(read.Index)
+	state.inFlight.index = read.Index
 	state.confirmed, state.inFlight = append(state.confirmed, state.inFlight), nil
-	g.releaseBarriers()
-	g.applier.wakeIfQueued()
 	if state.next != nil {
 		g.host.rounds.addGroup(g)
 	}
 }
 
-// raiseReadIndex covers a sole voter, which Raft lets answer before it has
-// committed in its term, when its commit index may be lower than before a restart.
-func (g *Group) raiseReadIndex(index uint64) uint64 {
-	if g.isLeader() {
-		return max(index, g.leadership.firstIndex)
-	}
-	return index
-}
-
-// answerReadIndex answers a follower without a round of heartbeats if the two
-// replicas are a majority: the request shows that the follower was still in the
-// leader's term after its read began, which is all that a heartbeat would show.
-func (g *Group) answerReadIndex(request *raftpb.Message) bool {
-	if request.GetLogTerm() != g.hardState.Term || g.hardState.Commit < g.leadership.firstIndex ||
-		g.applied.CountVoters() > 3 || !g.applied.FindReplica(request.GetFrom()).IsVoter() {
-		return false
-	}
-	g.sendMessage(&raftpb.Message{
-		Type: raftpb.MsgReadIndexResp.Enum(), To: request.From, From: request.To,
-		Term: request.LogTerm, Index: new(g.hardState.Commit), Entries: request.GetEntries(),
-	})
-	return true
-}
-
-// releaseBarriers completes the barriers that are applied, and drops the abandoned
+// releaseThrough completes the barriers that are applied, and drops the abandoned
 // ones except the latest, which a call may still join.
-func (g *Group) releaseBarriers() {
-	state := &g.barriers
-	if len(state.confirmed) == 0 {
+func (s *barrierState) releaseThrough(appliedIndex uint64) {
+	if len(s.confirmed) == 0 {
 		return
 	}
-	latest := state.confirmed[len(state.confirmed)-1]
-	state.confirmed = slices.DeleteFunc(state.confirmed, func(b *barrier) bool {
-		if b.index <= g.applied.Index {
+	latest := s.confirmed[len(s.confirmed)-1]
+	s.confirmed = slices.DeleteFunc(s.confirmed, func(b *barrier) bool {
+		if b.index <= appliedIndex {
 			close(b.done)
-			state.completed = b
+			s.completed = b
 			return true
 		}
 		return b.waiterCount == 0 && b != latest
@@ -211,7 +179,6 @@ func (g *Group) releaseBarriers() {
 
 func (g *Group) tickBarriers(tick int64) {
 	state := &g.barriers
-	g.releaseBarriers()
 	if tick-state.sentTick < barrierRetryTicks {
 		return
 	}
@@ -221,12 +188,12 @@ func (g *Group) tickBarriers(tick int64) {
 	g.resendBarrier()
 }
 
-func (g *Group) failBarriers(err error) {
-	for _, b := range append(g.barriers.confirmed, g.barriers.inFlight, g.barriers.next) {
+func (s *barrierState) failAll(err error) {
+	for _, b := range append(s.confirmed, s.inFlight, s.next) {
 		if b != nil {
 			b.index, b.err = 0, err
 			close(b.done)
 		}
 	}
-	g.barriers = barrierState{}
+	*s = barrierState{}
 }

@@ -14,27 +14,10 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// MaxCommandBytes is the largest command that Propose accepts.
-const MaxCommandBytes = 4 << 20
-
 const (
 	defaultTickInterval     = 50 * time.Millisecond
 	defaultRetainedLogBytes = 320 << 20
 	defaultBudgetBytes      = 16 << 20
-
-	heartbeatTicks = 2
-	// A follower gives up on a leader that is silent for electionTicks.
-	electionTicks = 10
-
-	maxAppendBytes      = 256 << 10
-	maxInflightBytes    = 2 << 20
-	maxInflightMessages = 512
-	// maxApplyingBytes bounds a group's committed entries in memory. The rest
-	// of a backlog stays on disk.
-	maxApplyingBytes = 512 << 10
-	// A follower drops appends beyond these limits, and the leader resends them.
-	maxUnappliedEntries = 128 << 10
-	maxPendingWrites    = 4096
 )
 
 // Config describes a Host.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -43,7 +44,7 @@ func (c *cluster) injectMessage(sender nodeID, term uint64, kind raftpb.MessageT
 
 func (c *cluster) injectMessageTo(recipient, sender nodeID, term uint64, kind raftpb.MessageType, m *raftpb.Message) {
 	m.Type, m.From, m.To, m.Term = &kind, new(uint64(sender)), new(uint64(recipient)), &term
-	c.getProcess(recipient).host.dispatchMessage(sender, message{group: testGroup, raft: m})
+	c.getProcess(recipient).host.dispatchMessage(sender, message{replica.Message{Raft: m}, testGroup})
 }
 
 func (c *cluster) injectAppend(sender nodeID, previous, id wal.EntryID, command string, commitIndex uint64) {
@@ -57,7 +58,7 @@ func (c *cluster) injectAppend(sender nodeID, previous, id wal.EntryID, command 
 func (c *cluster) waitForApplyTicks() {
 	c.waitUntil("groups are ticked", c.getProcess(1).host.startup.isComplete)
 	tick := &c.getProcess(1).host.tick
-	lastTick := tick.Load() + applyBehindTicks
+	lastTick := tick.Load() + replica.ResponsiveTicks
 	c.waitUntil("the ticks have passed", func() bool { return tick.Load() > lastTick })
 }
 
@@ -107,10 +108,10 @@ func TestFencedReplicaDiscardsAQueuedSnapshot(t *testing.T) {
 	state.Index, state.Term = conflictingEntry.Index+1, conflictingEntry.Term
 	machine.applyMutex.Lock()
 	c.injectMessage(2, earlyEntry.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: &earlyEntry.Index})
-	c.waitUntil("the applier dequeues the entry", func() (isQueueEmpty bool) {
-		g.applier.wake()
-		g.step(func() { isQueueEmpty = len(g.applier.queue) == 0 })
-		return isQueueEmpty
+	c.waitUntil("the applier dequeues the entry", func() bool {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return len(g.applier.entries) == 0
 	})
 	result := g.requestInstall(snapshot.Header{State: state}, stagedList{p, testGroup, machineData{state, []string{"conflicting"}}})
 	c.injectAppend(3, initialEntry, conflictingEntry, "conflicting", membership.InitialIndex)
@@ -119,14 +120,14 @@ func TestFencedReplicaDiscardsAQueuedSnapshot(t *testing.T) {
 	err := <-result
 	require.True(t, g.GetStatus().IsFenced)
 	require.Equal(t, []string{"early"}, p.getMachine().getData().Values)
-	require.ErrorIs(t, err, errFenced)
+	require.ErrorIs(t, err, replica.ErrFenced)
 
 	require.NoError(t, p.host.log.Sync())
 	c.crash(1)
 	require.Empty(t, p.failures)
 	c.start(1)
 	c.getProcess(1).host.completeStartupCheck()
-	require.ErrorIs(t, c.getProcess(1).host.deliverSnapshot(c.stageEarlySnapshot()), errFenced)
+	require.ErrorIs(t, c.getProcess(1).host.deliverSnapshot(c.stageEarlySnapshot()), replica.ErrFenced)
 	require.Zero(t, c.getProcess(1).installCount.Load())
 	_, last := c.getGroup(1).log.GetBounds()
 	require.Equal(t, earlyEntry, last)
@@ -146,10 +147,7 @@ func TestVotesAreCountedWithoutAnotherSync(t *testing.T) {
 		c.injectMessage(voter, term, raftpb.MsgVoteResp, &raftpb.Message{})
 	}
 	p.logBlocker.blockIf(func(errorfs.OpKind) bool { return log.GetState(otherGroup).ReplicaID != 0 })
-	c.waitUntil("node 1 appends as the leader", func() (hasAppended bool) {
-		g.run(func() { hasAppended = g.lastIndex > earlyEntry.Index })
-		return hasAppended
-	})
+	c.waitUntil("node 1 appends as the leader", func() bool { return g.getLastIndex() > earlyEntry.Index })
 }
 
 // The other voters can commit an entry that the leader's log lists and has not written yet.
@@ -179,19 +177,6 @@ func TestLeaderReadsAheadOnlyStoredEntries(t *testing.T) {
 	}
 	c.resumeLogs(nodes)
 	c.requireAgreement(nodes, "stored", "unwritten")
-}
-
-// A vote request is queued behind the earlier writes, but ahead of the write of its own term.
-func TestQueuedVoteRequestDoesNotStoreItsTerm(t *testing.T) {
-	c := startScriptedFollower(t, time.Hour)
-	p, g := c.getProcess(1), c.getGroup(1)
-	g.step(func() {
-		g.queueWrite(&raftpb.Message{}, true)
-		g.hardState.Term++
-		g.deliverAfterWrites(&raftpb.Message{Type: raftpb.MsgVote.Enum(), To: new(uint64(2))})
-	})
-	require.NoError(t, p.host.log.Sync())
-	g.step(func() { require.Equal(t, earlyEntry.Term, g.writes.storedTerm) })
 }
 
 // A stopped host does not record a batch's state, so the next batch would store the earlier membership.

@@ -3,20 +3,13 @@ package host
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
-
-// forcedTermGap separates a forced term from every term that an election has reached.
-const forcedTermGap = 1 << 32
 
 // ErrNotRecoverable reports a replica that is stopped or diverged, or whose log removes it from its group.
 var ErrNotRecoverable = errors.New("the replica cannot continue its group")
@@ -30,21 +23,21 @@ type LogTail struct {
 
 // ScanLogTail calls visit for each stored command that is not applied yet, committed or not.
 func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err error) {
-	var lastIndex uint64
-	g.step(func() {
-		tail.State, lastIndex = g.applied, g.lastIndex
-		if tick := max(g.election.leaderTick, g.leadership.lastTick); tick != 0 {
-			tail.LeaderlessDuration = new(time.Duration(g.host.tick.Load()-tick) * g.host.config.TickInterval)
-		}
-	})
+	g.mutex.Lock()
+	position := g.replica.GetPosition()
+	g.mutex.Unlock()
+	tail.State = position.Applied
+	if position.LeaderTick != 0 {
+		tail.LeaderlessDuration = new(time.Duration(g.host.tick.Load()-position.LeaderTick) * g.host.config.TickInterval)
+	}
 	if err := g.host.log.Sync(); err != nil {
 		return tail, err
 	}
-	for tail.State.Index < lastIndex {
-		entries, err := g.log.Entries(tail.State.Index+1, lastIndex+1, maxApplyingBytes)
+	for tail.State.Index < position.LastIndex {
+		entries, err := g.log.Entries(tail.State.Index+1, position.LastIndex+1, replica.MaxApplyingBytes)
 		for _, entry := range entries {
 			tail.State.Index, tail.State.Term = entry.GetIndex(), entry.GetTerm()
-			if isMembershipEntry(entry) {
+			if replica.IsMembershipEntry(entry) {
 				tail.State, _ = tail.State.ApplyChange(entry.GetData())
 			} else if len(entry.GetData()) > 0 {
 				err = errors.Join(err, visit(entry.GetData()))
@@ -71,48 +64,15 @@ func (g *Group) ForceMembership(last wal.EntryID, survivors []transport.NodeID, 
 	if err != nil {
 		return 0, err
 	}
-	term := g.GetStatus().Term + forcedTermGap + rand.Uint64N(forcedTermGap)
-	var entries []*raftpb.Entry
-	index := last.Index + 1
-	for _, change := range listForcedChanges(tail.State, g.replicaID, survivors) {
-		data, err := proto.Marshal(change)
-		if err != nil {
-			return 0, err
-		}
-		entries = append(entries, wal.NewEntry(wal.EntryID{Index: index, Term: term}, raftpb.EntryConfChange, data))
-		index++
+	var index uint64
+	if last == (wal.EntryID{Index: tail.State.Index, Term: tail.State.Term}) {
+		force := replica.Force{Tail: tail.State, Survivors: survivors, Command: command}
+		g.stepAndInspect(force, func(effects *replica.Effects) { index = effects.ForcedIndex })
 	}
-	entries = append(entries, wal.NewEntry(wal.EntryID{Index: index, Term: term}, raftpb.EntryNormal, command))
-	isAppended := false
-	g.run(func() {
-		scanned := wal.EntryID{Index: tail.State.Index, Term: tail.State.Term}
-		if scanned != last || g.lastIndex != last.Index {
-			return
-		}
-		// Raft takes the entries from a leader that does not exist.
-		g.stepRaft(&raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: new(uint64(membership.MaxRaftValue)), To: &g.replicaID, Term: &term,
-			Index: &last.Index, LogTerm: &last.Term, Entries: entries, Commit: &index,
-		})
-		isAppended = g.node.BasicStatus().GetCommit() == index
-		g.handleReady()
-		g.suspectLeader()
-	})
-	if !isAppended {
+	if index == 0 {
 		return 0, fmt.Errorf("the log of group %d no longer ends at index %d of term %d", g.id, last.Index, last.Term)
 	}
 	return index, g.host.log.Sync()
-}
-
-// listForcedChanges makes replicaID a voter first, because a group always needs one.
-func listForcedChanges(s membership.AppliedState, replicaID uint64, survivors []transport.NodeID) []*raftpb.ConfChange {
-	changes := []*raftpb.ConfChange{membership.NewChange(raftpb.ConfChangeAddNode, s.FindReplica(replicaID))}
-	for _, member := range s.Members {
-		if member.ReplicaID != replicaID && !slices.Contains(survivors, member.Node) {
-			changes = append(changes, membership.NewChange(raftpb.ConfChangeRemoveNode, member))
-		}
-	}
-	return changes
 }
 
 // BanNodes durably refuses all further messages and snapshots from nodes. Each of
@@ -120,6 +80,9 @@ func listForcedChanges(s membership.AppliedState, replicaID uint64, survivors []
 func (h *Host) BanNodes(nodes []transport.NodeID) error {
 	for _, node := range nodes {
 		h.log.WitnessStamp(uint64(node), bannedStamp)
+	}
+	for _, g := range h.listGroups() {
+		g.publishTarget()
 	}
 	return h.log.Sync()
 }

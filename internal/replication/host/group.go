@@ -1,217 +1,213 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
-	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
-// Group is the local replica of one Raft group. It is safe for concurrent use.
+// Group runs the local replica of one Raft group. It is safe for concurrent use.
 type Group struct {
 	host      *Host
 	id        membership.GroupID
 	replicaID uint64
 	log       *wal.GroupLog
 	logger    *slog.Logger
-	isRemoved atomic.Bool
-	// isDiverged is set by SetDiverged.
-	isDiverged atomic.Bool
-	// transfers counts the outgoing snapshots.
-	transfers sync.WaitGroup
+
+	isRemoved, isDiverged atomic.Bool
 
 	statusMutex sync.Mutex
-	status      replica.Status
+	// status is written under both mutexes.
+	status replica.Status
 
-	mutex sync.Mutex
-	// node is nil while a snapshot is installed, and once stopErr is set.
-	node    *raft.RawNode
-	stopErr error
-	applied membership.AppliedState
-	raftView
-	// routes holds the nodes of senders that are not applied members yet.
-	routes map[uint64]transport.NodeID
-
-	writes     writeState
-	reads      readState
-	applier    applierState
-	proposals  []proposal
-	barriers   barrierState
-	election   electionState
-	leadership leadershipState
-	target     target
-	// replacedIDs is set by ReplaceReplicas.
-	replacedIDs []uint64
-}
-
-// raftView mirrors the parts of Raft's state that Ready reports.
-type raftView struct {
-	hardState wal.State
-	softState raft.SoftState
-	// lastIndex includes unsynced entries.
-	lastIndex uint64
+	// mutex is held from a Step until its effects are queued, which keeps them in order.
+	mutex     sync.Mutex
+	replica   *replica.Replica
+	stopErr   error
+	target    membership.Target
+	applier   applier
+	barriers  barrierState
+	transfers transferSet
 }
 
 func newGroup(h *Host, id membership.GroupID, machine StateMachine, state membership.AppliedState) (*Group, error) {
-	if err := state.Validate(); err != nil {
+	g := &Group{host: h, id: id, log: h.log.GetGroup(uint64(id)), logger: h.config.Logger.With("group", uint64(id))}
+	g.applier = applier{group: g, machine: machine, state: state, wakeup: make(chan struct{}, 1)}
+	g.transfers.cancels = map[uint64]context.CancelFunc{}
+	// A response to a request of an earlier process must match no request of this one.
+	g.barriers.lastID = rand.Uint64()
+	if err := g.prepareLog(state); err != nil {
 		return nil, err
 	}
-	g := &Group{
-		host:      h,
-		id:        id,
-		replicaID: state.FindNode(h.config.Transport.NodeID()).ReplicaID,
-		log:       h.log.GetGroup(uint64(id)),
-		logger:    h.config.Logger.With("group", uint64(id)),
-		applied:   state,
-		applier:   applierState{machine: machine, wakeup: make(chan struct{}, 1)},
-	}
-	g.barriers.lastID = newBarrierID()
-	stored := g.log.GetState()
-	if g.replicaID == 0 || isTombstoned(stored, g.replicaID) {
-		g.remove()
-		return g, nil
-	}
-	if stored.IsFenced {
-		g.logger.Error("the replica is fenced: a leader contradicted its committed log")
-		g.stopLocked(errFenced)
-		return g, nil
-	}
-	if stored.ReplicaID != g.replicaID && state.Index > membership.InitialIndex {
-		return nil, fmt.Errorf("%w: replica %d has applied index %d, and the log has no record of it", replica.ErrCorrupt, g.replicaID, state.Index)
-	}
-	if err := g.reconcileLog(state); err != nil {
+	created, effects, err := replica.New(replica.Config{
+		Node: h.config.Transport.NodeID(), Log: g.log, Logger: g.logger,
+		MaxUncommittedBytes: uint64(h.config.Budget.Limit() / 2), Seed: rand.Uint64(),
+	}, state)
+	if err != nil {
 		return nil, err
 	}
-	return g, g.startNode()
+	g.replica, g.replicaID = created, created.GetID()
+	g.performEffects(effects, 0)
+	return g, nil
 }
 
-func isTombstoned(stored wal.State, replicaID uint64) bool {
-	return stored.ReplicaID > replicaID || (stored.ReplicaID == replicaID && stored.IsRemoved)
-}
-
-// reconcileLog makes the log continue from state. A log that lacks the applied
-// entry belongs to a new replica or predates a snapshot, and none of its
-// entries past that one can be committed.
-func (g *Group) reconcileLog(state membership.AppliedState) error {
-	stored := g.log.GetState()
-	if stored.ReplicaID != g.replicaID {
-		stored = wal.State{ReplicaID: g.replicaID}
-	} else if base, _ := g.log.GetBounds(); state.Index < base.Index {
-		return fmt.Errorf("%w: the applied index is %d, and the log starts after %d", replica.ErrCorrupt, state.Index, base.Index)
-	} else if g.containsEntry(state) {
-		return nil
+// prepareLog makes the log continue from state.
+func (g *Group) prepareLog(state membership.AppliedState) error {
+	reset, err := replica.PrepareLog(g.log, g.host.config.Transport.NodeID(), state)
+	if reset == nil {
+		return err
 	}
-	if stored.Term < state.Term {
-		stored.Term, stored.Vote = state.Term, 0
-	}
-	stored.Commit = state.Index
-	return g.log.Reset(stored, wal.EntryID{Index: state.Index, Term: state.Term})
+	return g.log.Reset(reset.State, reset.Base)
 }
 
-func (g *Group) containsEntry(state membership.AppliedState) bool {
-	term, err := g.log.Term(state.Index)
-	return err == nil && term == state.Term
-}
-
-// startNode creates the Raft state machine from the log and g.applied. The
-// group must have no pending write.
-func (g *Group) startNode() (err error) {
-	_, last := g.log.GetBounds()
-	g.raftView = raftView{hardState: g.log.GetState(), lastIndex: last.Index}
-	g.writes.storedTerm = g.hardState.Term
-	// The commit index is stored only along with other changes.
-	g.hardState.Commit = max(g.hardState.Commit, g.applied.Index)
-	if g.hardState.Commit > last.Index {
-		return fmt.Errorf("%w: commit index %d exceeds last index %d", replica.ErrCorrupt, g.hardState.Commit, last.Index)
-	}
-	g.node, err = raft.NewRawNode(&raft.Config{
-		ID:                        g.replicaID,
-		ElectionTick:              electionTicks,
-		HeartbeatTick:             heartbeatTicks,
-		Storage:                   storage{g.log, g},
-		Applied:                   g.applied.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxAppendBytes,
-		MaxCommittedSizePerReady:  maxApplyingBytes,
-		MaxUncommittedEntriesSize: uint64(g.host.config.Budget.Limit() / 2),
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{g.logger},
-	})
-	g.publishStatus()
-	return err
-}
-
-// run is step followed by Host.flushPeers.
-func (g *Group) run(function func()) {
-	g.step(function)
+// stepAndFlush is step for a goroutine's last event.
+func (g *Group) stepAndFlush(event replica.Event) {
+	g.step(event)
 	g.host.flushPeers()
 }
 
-// step calls function under the group's mutex and queues Raft's output. It does
-// nothing if the replica is suspended or stopped.
-func (g *Group) step(function func()) {
+// step passes event to the replica and queues its effects. It never waits for I/O.
+func (g *Group) step(event replica.Event) { g.stepReserved(event, 0) }
+
+// stepReserved is step for an event whose entries hold reservedBytes of Host.unsyncedQuota.
+func (g *Group) stepReserved(event replica.Event, reservedBytes int64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.runLocked(function)
+	g.performEffects(g.computeEffects(event), reservedBytes)
 }
 
-func (g *Group) runLocked(function func()) {
-	if g.node == nil || g.host.ctx.Err() != nil {
-		return
-	}
-	// The library panics on a broken invariant or a failed read.
-	if err := concurrent.CatchPanic(func() error {
-		function()
-		g.handleReady()
-		return nil
-	}); err != nil {
-		g.reportFailure(err)
-		g.stopLocked(replica.ErrStopped)
-	}
-}
-
-// suspendLocked discards the Raft state machine and the work that depends on it.
-func (g *Group) suspendLocked() {
-	g.node, g.softState, g.applier.queue, g.writes.heldMessages = nil, raft.SoftState{}, nil, nil
-	g.failProposals()
-	g.publishStatus()
-}
-
-func (g *Group) stopLocked(err error) {
-	if g.stopErr == nil {
-		g.stopErr = err
-		g.suspendLocked()
-		g.failBarriers(err)
-		g.cancelTransfers()
-	}
-}
-
-// remove stops a replica that has left its group, and has it destroyed.
-func (g *Group) remove() {
+// stepAndInspect calls inspect under the mutex, before the effects are performed.
+func (g *Group) stepAndInspect(event replica.Event, inspect func(*replica.Effects)) {
+	defer g.host.flushPeers()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.removeLocked()
+	effects := g.computeEffects(event)
+	inspect(effects)
+	g.performEffects(effects, 0)
 }
 
-func (g *Group) removeLocked() {
-	if !errors.Is(g.stopErr, errFenced) {
-		g.stopLocked(fmt.Errorf("%w: it was removed from group %d", replica.ErrStopped, g.id))
+func (g *Group) stepLocked(event replica.Event) { g.performEffects(g.computeEffects(event), 0) }
+
+func (g *Group) computeEffects(event replica.Event) *replica.Effects {
+	environment := g.getEnvironment()
+	if g.stopErr == nil && g.host.ctx.Err() != nil {
+		g.performEffects(g.replica.Step(environment, replica.Stop{}), 0)
+	}
+	return g.replica.Step(environment, event)
+}
+
+func (g *Group) getEnvironment() replica.Environment {
+	h := g.host
+	return replica.Environment{
+		Now:           time.Now(),
+		Tick:          h.tick.Load(),
+		IsIdle:        h.isIdle.Load(),
+		IsDraining:    h.isDraining.Load(),
+		IsDiverged:    g.isDiverged.Load(),
+		IsRecovering:  h.isRecovering.Load(),
+		IsUnreachable: h.isUnreachable(),
+		IsLogNew:      h.startup.isLogNew,
+		IsLogCopy:     h.startup.isUnconfirmedCopy.Load(),
+		ConfirmedBy:   *h.startup.confirmedBy.Load(),
+	}
+}
+
+// performEffects starts all that a Step asked for. The results that are known at once are stepped too.
+func (g *Group) performEffects(effects *replica.Effects, reservedBytes int64) {
+	g.reportFailure(effects.Failure)
+	if effects.HasNewStatus {
+		g.publishStatus()
+	}
+	if effects.Stopped != nil {
+		g.stopErr, g.applier.entries = effects.Stopped, nil
+		g.barriers.failAll(g.stopErr)
+		g.transfers.cancelExcept(nil)
+	}
+	if effects.IsRemoved {
 		g.isRemoved.Store(true)
 		g.applier.wake()
+	}
+	results := g.sendMessages(effects.Messages)
+	g.appendWrites(effects.Writes, reservedBytes)
+	if effects.Apply != nil {
+		g.applier.entries = effects.Apply
+		g.applier.wake()
+	}
+	if effects.Outcomes != nil {
+		go reportOutcomes(effects.Outcomes)
+	}
+	for _, read := range effects.ReadIndexes {
+		g.confirmBarrier(read)
+	}
+	g.barriers.releaseThrough(g.status.AppliedIndex)
+	if read := effects.Read; read != nil {
+		g.host.tasks.Start(func(context.Context) { g.readLog(*read) })
+	}
+	if effects.TruncateIndex != 0 {
+		g.log.Truncate(effects.TruncateIndex)
+	}
+	for _, member := range effects.Transfers {
+		if g.startTransfer(member) {
+			results = append(results, replica.TransferStarted{ReplicaID: member.ReplicaID})
+		}
+	}
+	// Each of these steps overwrites effects.
+	if effects.HasNewLeader {
+		g.resendBarrier()
+	}
+	for _, result := range results {
+		g.stepLocked(result)
+	}
+}
+
+// appendWrites releases reservedBytes once the entries are durable, or at once if there are none.
+func (g *Group) appendWrites(writes []replica.Write, reservedBytes int64) {
+	unsynced := &g.host.unsyncedQuota
+	for _, write := range writes {
+		var heldBytes int64
+		if len(write.Entries) > 0 {
+			heldBytes, reservedBytes = reservedBytes, 0
+		}
+		g.host.isIdle.Store(false)
+		g.host.log.Append(wal.Write{Group: g.log, State: write.State, Entries: write.Entries, Done: func() {
+			unsynced.release(heldBytes)
+			g.step(replica.Written{})
+		}})
+	}
+	unsynced.release(reservedBytes)
+}
+
+func (g *Group) sendMessages(messages []replica.Outgoing) (drops []replica.Event) {
+	for _, m := range messages {
+		if !g.host.send(m.Node, message{m.Message, g.id}, m.IsDeferrable) && m.GetAppendBytes() > 0 {
+			drops = append(drops, replica.AppendDropped{ReplicaID: m.Raft.GetTo()})
+		}
+	}
+	return drops
+}
+
+func (g *Group) readLog(read replica.Read) {
+	entries, err := g.log.Entries(read.Low, read.High, read.MaxBytes)
+	if !errors.Is(err, raft.ErrCompacted) && g.GetStatus().Term == read.Term {
+		g.reportFailure(err)
+	}
+	g.stepAndFlush(replica.ReadFinished{Entries: entries})
+}
+
+func (g *Group) reportFailure(err error) {
+	if err != nil {
+		g.host.fail(fmt.Errorf("group %d: %w", g.id, err))
 	}
 }
 
@@ -223,50 +219,8 @@ func (g *Group) GetStatus() replica.Status {
 }
 
 func (g *Group) publishStatus() {
-	status := replica.Status{
-		Leader:        g.findRoute(g.softState.Lead),
-		IsLeader:      g.isLeader(),
-		Term:          g.hardState.Term,
-		CommitIndex:   g.hardState.Commit,
-		AppliedIndex:  g.applied.Index,
-		Members:       g.applied.Members,
-		NextReplicaID: g.applied.NextReplicaID,
-		IsFenced:      g.stopErr != nil && errors.Is(g.stopErr, errFenced),
-	}
+	status := g.replica.GetStatus()
 	g.statusMutex.Lock()
 	defer g.statusMutex.Unlock()
 	g.status = status
-}
-
-func (g *Group) isLeader() bool { return g.softState.RaftState == raft.StateLeader }
-
-// findRoute returns the node of a replica, or zero.
-func (g *Group) findRoute(replicaID uint64) transport.NodeID {
-	if node := g.applied.FindReplica(replicaID).Node; node != 0 {
-		return node
-	}
-	return g.routes[replicaID]
-}
-
-func (g *Group) handleTick(tick int64) {
-	g.applier.progress.update(tick, g.applied.Index, g.hardState.Commit)
-	g.applier.progress.isBehind = g.applier.progress.isBehind || g.host.isRecovering.Load()
-	if g.isLeader() {
-		g.tickLeader(tick)
-	} else {
-		g.tickFollower(tick)
-	}
-	if g.softState.Lead == raft.None {
-		g.createMissingVoters(tick)
-	}
-	g.tickBarriers(tick)
-	g.storeIdleCommit(tick)
-	g.applier.wakeIfQueued()
-	if tick-g.reads.tick > responsiveTicks {
-		g.reads.entries = nil
-	}
-	if tick%truncationTicks == 0 && g.log.GetExpiredIndex() > 0 {
-		g.applier.isTruncationDue = true
-		g.applier.wake()
-	}
 }

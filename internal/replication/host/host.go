@@ -1,11 +1,11 @@
 // Package host runs the Raft groups of one node over one shared log and
 // one message stream per peer.
 //
-// A group has no event loop. Whichever goroutine has an input for it (a
-// proposer, a stream reader, the log writer, the ticker) takes the group's
-// mutex, steps Raft and queues the output. After its last input it sends one frame
-// to each peer, for all groups. Syncs and Apply run outside that
-// mutex, so neither delays a heartbeat.
+// Package replica makes each group's decisions, and Group.performEffects carries them out.
+// Whichever goroutine has an event for a group (a proposer, a stream reader, the log
+// writer, the ticker) takes the group's mutex, steps the replica and queues the effects.
+// After its last event it sends one frame to each peer, for all groups. Syncs, reads and
+// Apply run outside that mutex, so none delays a heartbeat.
 //
 // A node holds either a complete replica or none. It answers messages for an
 // absent replica with "no replica", and a snapshot then creates it: the leader's,
@@ -29,9 +29,6 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
-
-// firstTick makes the zero value of a tick field mean "long ago".
-const firstTick = 1 << 20
 
 // ErrGroupExists reports that StartGroup found the group running.
 var ErrGroupExists = errors.New("the group is already running")
@@ -98,8 +95,9 @@ func Open(config Config) (*Host, error) {
 		h.releaseQuotas()
 		return nil, err
 	}
-	h.startup.isLogNew, h.startup.confirmed = h.log.GetStamp().Counter == 1, map[transport.NodeID]bool{}
-	h.tick.Store(firstTick)
+	h.startup.isLogNew = h.log.GetStamp().Counter == 1
+	h.startup.confirmedBy.Store(&map[transport.NodeID]bool{})
+	h.tick.Store(replica.FirstTick)
 	h.tasks = concurrent.NewGroup()
 	h.ctx = h.tasks.Context()
 	h.closeOnce = sync.OnceValue(h.close)
@@ -138,11 +136,11 @@ func (h *Host) startGroupLocked(id membership.GroupID, machine StateMachine, sta
 	h.mutex.Lock()
 	h.groups[id] = g
 	h.mutex.Unlock()
-	if !h.tasks.Start(func(context.Context) { g.runApplier(applyGate) }) {
+	if !h.tasks.Start(func(ctx context.Context) { g.applier.run(ctx, applyGate) }) {
 		return nil, fmt.Errorf("start group %d: %w", id, replica.ErrStopped)
 	}
 	if h.startup.isComplete() {
-		g.run(g.scheduleFirstCampaign)
+		g.stepAndFlush(replica.Activate{})
 	}
 	return g, nil
 }
@@ -176,7 +174,7 @@ func (h *Host) RemoveGroup(id membership.GroupID, belowReplicaID uint64) error {
 		return replica.ErrStopped
 	}
 	if g := h.findGroup(id); g != nil && g.replicaID < belowReplicaID {
-		g.remove()
+		g.step(replica.Remove{})
 	}
 	return nil
 }
@@ -188,7 +186,7 @@ func (h *Host) HandOverLeadership(ctx context.Context) {
 	for {
 		isPending := false
 		for _, g := range h.listGroups() {
-			g.run(func() { isPending = g.handOverLeadership() || isPending })
+			g.stepAndInspect(replica.HandOver{}, func(effects *replica.Effects) { isPending = isPending || effects.IsHandingOver })
 		}
 		if !isPending || !concurrent.Sleep(ctx, h.config.TickInterval/4) {
 			return

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -85,7 +86,7 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 	defer inbound.mutex.Unlock()
 	if inbound.generation == generation {
 		for _, g := range h.listGroups() {
-			g.run(func() { g.handleStreamLoss(sender) })
+			g.stepAndFlush(replica.StreamClosed{Node: sender})
 		}
 	}
 	return err

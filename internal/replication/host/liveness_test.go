@@ -10,23 +10,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
-func TestResignationStartsAnElectionWithoutATimeout(t *testing.T) {
+func TestLeaderThatReceivesNothingIsReplaced(t *testing.T) {
 	c := startCluster(t, threeNodes...)
 	c.moveLeader(1)
 	c.requireAgreement(threeNodes)
-	leader, follower := c.getGroup(1), c.getGroup(2)
-	follower.run(func() {
-		if follower.softState.Lead == leader.replicaID {
-			notice := message{kind: kindResignation, raft: &raftpb.Message{From: &leader.replicaID, To: &follower.replicaID, Term: new(follower.hardState.Term)}}
-			follower.handleMessage(1, notice)
-			require.Zero(t, follower.node.BasicStatus().Lead)
-		}
-	})
+	leader := c.getGroup(1)
 	c.block(2, 1)
 	c.block(3, 1)
 	c.waitUntil("the leader that receives nothing is replaced", func() bool { return c.findLeader() > 1 && !leader.GetStatus().IsLeader })

@@ -33,6 +33,7 @@ type listMachine struct {
 	// applyMutex lets a test pause Apply.
 	applyMutex     sync.Mutex
 	isApplyDurable *atomic.Bool
+	maxBatchBytes  atomic.Int64
 
 	mutex        sync.Mutex
 	data         machineData
@@ -59,12 +60,15 @@ func (m *listMachine) appendValues(commands []Entry, state membership.AppliedSta
 		return nil, fmt.Errorf("a batch through index %d overlaps applied index %d", state.Index, m.data.State.Index)
 	}
 	var results []any
+	var batchBytes int64
 	for _, command := range commands {
+		batchBytes += int64(len(command.Data))
 		value, _, _ := bytes.Cut(command.Data, []byte(" "))
 		m.data.Values = append(m.data.Values, string(value))
 		results = append(results, len(m.data.Values))
 	}
 	m.data.State = state
+	m.maxBatchBytes.Store(max(m.maxBatchBytes.Load(), batchBytes))
 	return results, nil
 }
 

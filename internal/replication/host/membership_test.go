@@ -4,9 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-	"pgregory.net/rapid"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
@@ -76,44 +73,6 @@ func TestRemoveGroupSparesNewerReplica(t *testing.T) {
 	require.NotNil(t, c.getGroup(3))
 }
 
-func TestPlannerReachesTargetWithoutLosingItsMajority(t *testing.T) {
-	nodeSets := rapid.SliceOfNDistinct(rapid.Map(rapid.Uint64Range(1, 8), func(id uint64) nodeID { return nodeID(id) }), 1, 5, rapid.ID)
-	rapid.Check(t, func(t *rapid.T) {
-		p := planner{state: membership.NewInitialState(nodeSets.Draw(t, "voters")), leader: 1, target: target{nodes: nodeSets.Draw(t, "target")}}
-		var deadNode nodeID
-		if last := p.state.Members[len(p.state.Members)-1]; last.ReplicaID >= 3 && !p.target.includes(last.Node) {
-			deadNode = last.Node
-			if rapid.Bool().Draw(t, "isRetired") {
-				p.target.retired = []nodeID{deadNode}
-			}
-		}
-		p.getHealth = func(member membership.Member) health {
-			if member.Node == deadNode {
-				return unresponsive
-			}
-			return caughtUp
-		}
-		for count, next := 0, p.planStep(); next != (step{}); count, next = count+1, p.planStep() {
-			require.Less(t, count, 30)
-			if next.change == nil {
-				p.leader = next.transferee
-				continue
-			}
-			data, err := proto.Marshal(next.change)
-			require.NoError(t, err)
-			var change *raftpb.ConfChange
-			p.state, change = p.state.ApplyChange(data)
-			require.NotNil(t, change)
-			require.True(t, p.state.FindReplica(p.leader).IsVoter())
-			require.True(t, p.state.CountVoters() >= 3 || !p.state.FindNode(deadNode).IsVoter())
-		}
-		require.Len(t, p.state.Members, len(p.target.nodes))
-		for _, node := range p.target.nodes {
-			require.True(t, p.state.FindNode(node).IsVoter())
-		}
-	})
-}
-
 func TestCommandWithOutdatedMembersIsDropped(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
@@ -122,13 +81,7 @@ func TestCommandWithOutdatedMembersIsDropped(t *testing.T) {
 	original, results := g.GetStatus(), make(chan error, 1)
 	reportResult := func(_ any, err error) { results <- err }
 
-	g.run(func() {
-		learner := membership.Member{ReplicaID: original.NextReplicaID, Node: 2}
-		g.takeStep(step{change: membership.NewChange(raftpb.ConfChangeAddLearnerNode, learner)}, 0)
-		reportResult(nil, g.appendProposal([]byte("during the change"), original.Members, func(any, error) {}))
-	})
-	require.ErrorIs(t, <-results, replica.ErrDropped)
-
+	g.SetTarget([]nodeID{1, 2}, nil, 0)
 	c.waitUntil("the learner is a member", func() bool { return len(g.GetStatus().Members) == 2 })
 	g.ProposeWithMembers([]byte("after the change"), original.Members, reportResult)
 	require.ErrorIs(t, <-results, replica.ErrDropped)

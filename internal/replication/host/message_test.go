@@ -32,7 +32,7 @@ func newMessage(kind raftpb.MessageType, term uint64, edit func(*raftpb.Message)
 	if edit != nil {
 		edit(m)
 	}
-	return message{group: testGroup, raft: m}
+	return message{replica.Message{Raft: m}, testGroup}
 }
 
 func FuzzDecodeFrame(f *testing.F) {
@@ -89,7 +89,7 @@ func TestLeaderIgnoresImpossibleResponses(t *testing.T) {
 			newMessage(raftpb.MsgAppResp, term, func(m *raftpb.Message) { m.Index = new(uint64(1 << 40)) }),
 			newMessage(raftpb.MsgHeartbeatResp, term, func(m *raftpb.Message) { m.Context = binary.LittleEndian.AppendUint64(nil, 1<<40) }),
 		} {
-			m.raft.From = new(uint64(from))
+			m.Raft.From = new(uint64(from))
 			c.getProcess(1).host.dispatchMessage(from, m)
 		}
 	}

@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
 // waitForProbeTimeout waits until node would have sent several snapshots to a missing voter.
 func (c *cluster) waitForProbeTimeout(node nodeID) {
 	tick := &c.getProcess(node).host.tick
-	endTick := tick.Load() + startupCheckTicks + 3*missingVoterTicks
+	endTick := tick.Load() + startupCheckTicks + 3*replica.MissingVoterTicks
 	c.waitUntil("the ticks have passed", func() bool { return tick.Load() >= endTick })
 }
 

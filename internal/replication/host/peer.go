@@ -6,9 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -24,7 +23,7 @@ const (
 	controlQueueBytes = 64 << 10
 	maxQueueBytes     = 8 << 20
 	// A frame buffer above smallFrameBytes is reused, up to maxReusedFrameBytes,
-	// only within electionTicks of a frame that needed it.
+	// only within replica.ElectionTicks of a frame that needed it.
 	smallFrameBytes     = 32 << 10
 	maxReusedFrameBytes = 1 << 20
 )
@@ -63,10 +62,10 @@ func (p *peer) enqueue(outgoing message) bool {
 	p.usedTick = p.host.tick.Load()
 	sendQuota := &p.host.sendQuota
 	limit := min(sendQuota.limit*2/3, maxQueueBytes)
-	if p.isDown || int64(len(p.frame)) > limit+MaxCommandBytes+controlQueueBytes {
+	if p.isDown || int64(len(p.frame)) > limit+replica.MaxCommandBytes+controlQueueBytes {
 		return false
 	}
-	if size := sumEntryBytes(outgoing.raft.GetEntries()); size > 0 && outgoing.raft.GetType() == raftpb.MsgApp {
+	if size := outgoing.GetAppendBytes(); size > 0 {
 		if p.reservedBytes+size <= limit && sendQuota.tryReserve(size, sendQuota.limit) {
 			p.reservedBytes += size
 		} else if len(p.frame) > controlQueueBytes {
@@ -180,7 +179,7 @@ func (p *peer) writeQueue() {
 	if len(frame) > smallFrameBytes {
 		p.largeFrameTick = tick
 	}
-	if cap(frame) > maxReusedFrameBytes || (cap(frame) > smallFrameBytes && tick-p.largeFrameTick > electionTicks) {
+	if cap(frame) > maxReusedFrameBytes || (cap(frame) > smallFrameBytes && tick-p.largeFrameTick > replica.ElectionTicks) {
 		frame = nil
 	}
 	p.spareFrame = frame

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -53,8 +54,12 @@ func (h *Host) send(node transport.NodeID, outgoing message, isDeferred bool) bo
 		return false
 	}
 	p := h.getPeer(node)
-	outgoing.isDraining, outgoing.isUnreachable = outgoing.isDraining || h.isDraining.Load(), h.isUnreachable()
-	outgoing.isRecipientUnreachable = p.silentCount.Load() >= maxSilentCount
+	if h.isUnreachable() {
+		outgoing.Flags |= replica.FlagUnreachable
+	}
+	if p.silentCount.Load() >= maxSilentCount {
+		outgoing.Flags |= replica.FlagRecipientUnreachable
+	}
 	isQueued := p.enqueue(outgoing)
 	if isQueued && !isDeferred {
 		h.peers.markDue(p)
@@ -97,7 +102,7 @@ func (h *Host) collectMemberNodes() map[transport.NodeID]bool {
 // tickPeers makes deferred messages due, and closes unused streams.
 func (h *Host) tickPeers(tick int64) {
 	var members map[transport.NodeID]bool
-	if tick%electionTicks == 0 {
+	if tick%replica.ElectionTicks == 0 {
 		members = h.collectMemberNodes()
 		for node := range members {
 			h.getPeer(node)
@@ -106,7 +111,7 @@ func (h *Host) tickPeers(tick int64) {
 	h.peers.mutex.Lock()
 	defer h.peers.mutex.Unlock()
 	for node, p := range h.peers.outbound {
-		if tick%heartbeatTicks == 0 {
+		if tick%replica.HeartbeatTicks == 0 {
 			p.checkCalls(h.peers.inbound[node])
 		}
 		if idleTicks := p.handleTick(tick); members != nil && !members[node] && idleTicks > idlePeerTicks {

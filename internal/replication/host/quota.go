@@ -3,10 +3,7 @@ package host
 import (
 	"sync/atomic"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 // quota is the share of a budget that one kind of buffer may take.
@@ -31,11 +28,4 @@ func (q *quota) release(size int64) {
 		q.budget.Release(size)
 		q.used.Add(-size)
 	}
-}
-
-func sumEntryBytes(entries []*raftpb.Entry) (size int64) {
-	for _, entry := range entries {
-		size += int64(len(entry.GetData())) + wal.EntryOverheadBytes
-	}
-	return size
 }

@@ -1,6 +1,6 @@
 package host
 
-import "github.com/lagbound/lagbound/internal/replication/membership"
+import "github.com/lagbound/lagbound/internal/replication/replica"
 
 // Raft's streams can outlive a fault that loses the responses to a node's calls.
 // That node would keep leading without being able to take writes. So its peers
@@ -17,7 +17,7 @@ func (p *peer) checkCalls(inbound *inboundStream) {
 		return
 	}
 	config := &p.host.config
-	if config.Transport.ProbeIfSilent(p.node, heartbeatTicks*config.TickInterval) {
+	if config.Transport.ProbeIfSilent(p.node, replica.HeartbeatTicks*config.TickInterval) {
 		p.silentCount.Add(1)
 	} else {
 		p.silentCount.Store(0)
@@ -26,21 +26,5 @@ func (p *peer) checkCalls(inbound *inboundStream) {
 
 // isUnreachable reports whether a peer has lately flagged its calls as unanswered.
 func (h *Host) isUnreachable() bool {
-	return h.tick.Load()-h.unreachableTick.Load() <= responsiveTicks
-}
-
-// handOverIfUnreachable is handOverLeadership among the voters that are reachable.
-func (g *Group) handOverIfUnreachable() bool {
-	if !g.host.isUnreachable() {
-		return false
-	}
-	p := g.newPlanner()
-	getHealth := p.getHealth
-	p.getHealth = func(member membership.Member) health {
-		if g.getFollower(member.ReplicaID).isUnreachable {
-			return unresponsive
-		}
-		return getHealth(member)
-	}
-	return g.transferToSuccessor(p)
+	return h.tick.Load()-h.unreachableTick.Load() <= replica.ResponsiveTicks
 }

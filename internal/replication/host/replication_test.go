@@ -35,11 +35,11 @@ func TestProposalErrors(t *testing.T) {
 	c.moveLeader(1)
 	_, err := proposeAndWait(c.getGroup(2), "value")
 	require.ErrorIs(t, err, replica.ErrNotLeader)
-	for _, size := range []int{0, MaxCommandBytes + 1} {
+	for _, size := range []int{0, replica.MaxCommandBytes + 1} {
 		_, err = proposeAndWait(c.getGroup(1), strings.Repeat("x", size))
 		require.ErrorIs(t, err, replica.ErrDropped)
 	}
-	c.write("largest " + strings.Repeat("x", MaxCommandBytes-8))
+	c.write("largest " + strings.Repeat("x", replica.MaxCommandBytes-8))
 	c.requireAgreement(threeNodes, "largest")
 	_, err = c.getProcess(1).host.StartGroup(testGroup, nil, membership.NewInitialState(threeNodes))
 	require.ErrorIs(t, err, ErrGroupExists)
@@ -174,15 +174,9 @@ func TestBlockedApplyBoundsMemoryAndKeepsReplicating(t *testing.T) {
 	}
 	commitIndex := c.getGroup(c.waitForLeader()).GetStatus().CommitIndex
 	c.waitUntil("the follower has the entries", func() bool { return follower.GetStatus().CommitIndex >= commitIndex })
-	var queuedBytes int64
-	follower.run(func() {
-		for _, m := range follower.applier.queue {
-			queuedBytes += sumEntryBytes(m.GetEntries())
-		}
-	})
 	machine.applyMutex.Unlock()
-	require.Less(t, queuedBytes, int64(2*maxApplyingBytes))
 	c.requireAgreement(threeNodes, "large")
+	require.Less(t, machine.maxBatchBytes.Load(), int64(2*replica.MaxApplyingBytes))
 }
 
 // startWithLogFault starts three nodes and passes node 1's log operations to inject.

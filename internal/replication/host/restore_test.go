@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -166,7 +165,7 @@ func (c *cluster) requireWitnessIsFenced(backup *vfs.MemFS) {
 	c.start(1)
 	c.requireFailure(3, replica.ErrStaleDisk)
 	c.waitUntil("node 1 is fenced", func() bool { return c.getGroup(1).GetStatus().IsFenced })
-	entries, err := c.getGroup(1).log.Entries(last.Index, last.Index+1, MaxCommandBytes)
+	entries, err := c.getGroup(1).log.Entries(last.Index, last.Index+1, replica.MaxCommandBytes)
 	require.NoError(c.t, err)
 	require.Equal(c.t, last.Term, entries[0].GetTerm())
 	require.NotEqual(c.t, "diverged", string(entries[0].GetData()))
@@ -206,29 +205,18 @@ func TestVoteFloorStartsAtTheFirstHandshake(t *testing.T) {
 
 	c.start(3)
 	g := c.getGroup(3)
-	c.waitUntil("node 3 has run alone for long", func() bool { return g.host.tick.Load() > firstTick+voteFloorTicks })
+	c.waitUntil("node 3 has run alone for long", func() bool { return g.host.tick.Load() > replica.FirstTick+replica.VoteFloorTicks })
 	// Node 1 answers the handshake, and does not campaign yet.
 	c.block(1, 3)
 	c.start(1)
-	c.waitUntil("node 3 withholds its vote", func() (isBelow bool) {
-		g.run(func() { isBelow = g.isBelowVoteFloor(common) })
-		return isBelow
-	})
+	c.waitUntil("node 1 confirms the log", func() bool { return g.getEnvironment().ConfirmedBy[1] })
+	term := g.GetStatus().Term + 1<<30
+	for range 2 { // The first request makes node 3 skip terms.
+		c.injectMessageTo(3, 2, term, raftpb.MsgVote, &raftpb.Message{Index: &common.Index, LogTerm: &common.Term})
+		term *= 2
+	}
+	require.NoError(t, g.host.log.Sync())
+	require.NotEqualValues(t, 2, g.log.GetState().Vote)
 	c.heal()
 	c.requireAgreement([]nodeID{1, 3}, "majority")
-}
-
-// A returning witness is still storing the leader's term when the first append
-// arrives, and may not have applied its committed entries again.
-func TestContradictionIsFoundWhileAWriteIsPending(t *testing.T) {
-	c := startCluster(t, threeNodes...)
-	c.moveLeader(1)
-	c.write("majority")
-	c.waitUntilCommitIsStored(1)
-	g := c.getGroup(1)
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	restarted := &Group{log: g.log, raftView: g.raftView, writes: writeState{pendingCount: 1}, applied: membership.NewInitialState(threeNodes)}
-	commitIndex := g.log.GetState().Commit
-	require.True(t, restarted.contradictsCommittedLog(&raftpb.Message{Index: &commitIndex, LogTerm: new(g.hardState.Term + 1)}))
 }

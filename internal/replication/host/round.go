@@ -52,7 +52,7 @@ func (h *Host) SendBarriers(since time.Time, isDeferrable bool) {
 // startRound sends or schedules a round, if any group is ready for one.
 func (h *Host) startRound() {
 	for _, g := range h.takeRound() {
-		g.step(g.sendNextBarrier)
+		g.sendNextBarrier()
 	}
 	h.flushPeers()
 }

@@ -72,11 +72,7 @@ func TestVoteQueuedBeforeInstallIsKept(t *testing.T) {
 			c.waitUntil("the log writer takes the earlier vote", func() bool { return g.log.GetState().Term == racingSenderTerm-1 })
 			c.injectVoteRequest(racingCandidate, term)
 			result := g.requestInstall(c.stageEarlySnapshot())
-			c.waitUntil("Raft is suspended", func() bool {
-				isSuspended := true
-				g.step(func() { isSuspended = false })
-				return isSuspended
-			})
+			c.waitUntil("Raft is suspended", func() bool { return g.getLastIndex() == 0 })
 			p.logBlocker.resume()
 			require.NoError(t, <-result)
 			c.requireDurableVote(term)

@@ -7,23 +7,11 @@ import (
 	"io"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
-
-// installRequest asks a group's apply goroutine to install a snapshot.
-type installRequest struct {
-	snapshot.Header
-	staged StagedSnapshot
-	result chan error
-}
-
-// installedSnapshot is a snapshot that has replaced the replica's data already.
-type installedSnapshot struct{ machine StateMachine }
-
-func (s installedSnapshot) Install() (StateMachine, error) { return s.machine, nil }
-func (s installedSnapshot) Discard()                       {}
 
 // snapshotRecipient implements snapshot.Recipient. A snapshot holds only committed
 // state, so it is accepted from a deposed leader too.
@@ -57,7 +45,7 @@ func (h *Host) checkSnapshot(header snapshot.Header) error {
 		return errors.New("the node is starting or has stopped")
 	case header.ReplicaID == 0 || header.State.FindNode(h.config.Transport.NodeID()).ReplicaID != header.ReplicaID:
 		return fmt.Errorf("the snapshot does not list this node as replica %d", header.ReplicaID)
-	case isTombstoned(stored, header.ReplicaID):
+	case replica.IsTombstoned(stored, header.ReplicaID):
 		return fmt.Errorf("replica %d was removed from group %d", header.ReplicaID, header.Group)
 	case g != nil && g.replicaID != header.ReplicaID:
 		return fmt.Errorf("replica %d of group %d is not destroyed yet", g.replicaID, header.Group)
@@ -128,83 +116,4 @@ func (h *Host) finishReplica(header snapshot.Header, machine StateMachine, err e
 	result := make(chan error, 1)
 	result <- err
 	return result
-}
-
-func (g *Group) requestInstall(header snapshot.Header, staged StagedSnapshot) <-chan error {
-	request := &installRequest{header, staged, make(chan error, 1)}
-	g.mutex.Lock()
-	err := g.stopErr
-	if err == nil {
-		g.applier.install = request
-		g.applier.wake()
-	}
-	g.mutex.Unlock()
-	if err != nil {
-		staged.Discard()
-		request.result <- err
-	}
-	return request.result
-}
-
-// installSnapshot suspends Raft, moves the state machine ahead, and then
-// restarts Raft in the same way as after a crash. It returns errFenced, and keeps
-// the data, if the replica was fenced while request was queued.
-func (g *Group) installSnapshot(request *installRequest) error {
-	g.mutex.Lock()
-	g.suspendLocked()
-	g.mutex.Unlock()
-	if g.GetStatus().IsFenced {
-		request.staged.Discard()
-		return errFenced
-	}
-	machine, state := g.applier.machine, g.applied
-	err := g.host.log.Sync()
-	if err == nil {
-		err = storeSenderTerm(g.log, request.SenderTerm)
-	}
-	_, isInstalled := request.staged.(installedSnapshot)
-	if err != nil || (!isInstalled && (request.State.Index <= state.Index || g.containsEntry(request.State))) {
-		request.staged.Discard()
-		err = cmp.Or(err, g.storeCommit(request.State.Index))
-	} else {
-		failpoint.Reach("host/before-install")
-		if machine, err = request.staged.Install(); err != nil {
-			return fmt.Errorf("install the snapshot at index %d: %w", request.State.Index, err)
-		}
-		failpoint.Reach("host/after-install")
-		state = request.State
-		err = g.reconcileLog(state)
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.applier.machine, g.applied = machine, state
-	if err != nil || g.stopErr != nil {
-		return err
-	}
-	if err := g.startNode(); err != nil {
-		return err
-	}
-	g.runLocked(g.releaseBarriers)
-	return nil
-}
-
-// storeCommit keeps an earlier term's leader from replacing the entries through index,
-// which the snapshot's sender counts as acknowledged. A sender of release 0.2.0 gives
-// no term that would do so. The group must have no pending write.
-func (g *Group) storeCommit(index uint64) error {
-	stored := g.log.GetState()
-	stored.Commit = max(stored.Commit, index)
-	return g.log.SetState(stored)
-}
-
-// storeSenderTerm durably raises the stored term to senderTerm. It must precede every other
-// effect of a snapshot: a later term may have committed the snapshot's last entry, and the
-// leader of a term in between would fence the replica. Raft must not be running on log.
-func storeSenderTerm(log *wal.GroupLog, senderTerm uint64) error {
-	stored := log.GetState()
-	if stored.Term >= senderTerm {
-		return nil
-	}
-	stored.Term, stored.Vote = senderTerm, 0
-	return log.SetState(stored)
 }

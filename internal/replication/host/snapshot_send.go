@@ -4,104 +4,67 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"go.etcd.io/raft/v3/raftpb"
+	"slices"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 )
 
-const (
-	// missingVoterTicks lets a voter create its replica by bootstrap or split
-	// before it is sent a snapshot.
-	missingVoterTicks       = 20
-	minSnapshotBackoffTicks = 4
-	maxSnapshotBackoffTicks = 60
-	// minCatchUpTicks, plus twice the transfer's duration, is how long the log is
-	// kept for a follower after its snapshot.
-	minCatchUpTicks = 600
-)
+// transferSet holds a group's outgoing snapshots. Group.mutex guards cancels.
+type transferSet struct {
+	running sync.WaitGroup
+	// cancels is keyed by the recipient's replica ID.
+	cancels map[uint64]context.CancelFunc
+}
 
-// startTransfers sends a snapshot to each responsive follower that has no
-// replica or needs truncated entries.
-func (g *Group) startTransfers(tick int64) {
-	base, _ := g.log.GetBounds()
-	for replicaID, f := range g.leadership.followers {
-		member := g.applied.FindReplica(replicaID)
-		isMissing := tick-f.lastMissingTick <= responsiveTicks && (member.Learner || tick-f.firstMissingTick >= missingVoterTicks)
-		isTruncated := g.isLeader() && g.isResponsive(f) && f.next <= base.Index
-		if (isMissing || isTruncated) && f.cancelTransfer == nil && tick >= f.nextSnapshotTick {
-			g.startTransfer(member, f, tick)
+func (s *transferSet) cancelExcept(members []membership.Member) {
+	for replicaID, cancel := range s.cancels {
+		if !slices.ContainsFunc(members, func(member membership.Member) bool { return member.ReplicaID == replicaID }) {
+			cancel()
 		}
 	}
 }
 
-func (g *Group) startTransfer(member membership.Member, f *follower, startTick int64) {
+// startTransfer reports whether a replica.TransferFinished will follow.
+func (g *Group) startTransfer(member membership.Member) bool {
 	releaseSlot, hasSlot := g.host.snapshots.TryReserveSend()
 	if !hasSlot {
-		return
+		return false
 	}
-	g.transfers.Add(1)
 	ctx, cancel := context.WithCancel(g.host.ctx)
-	f.cancelTransfer = cancel
+	g.transfers.cancels[member.ReplicaID] = cancel
+	g.transfers.running.Add(1)
 	release := func() {
 		cancel()
 		releaseSlot()
-		g.transfers.Done()
+		g.transfers.running.Done()
 	}
 	machine := g.applier.machine
-	if !g.host.tasks.Start(func(context.Context) {
+	isStarted := g.host.tasks.Start(func(context.Context) {
 		defer release()
 		index, err := g.sendSnapshot(ctx, machine, member)
-		g.finishTransfer(member, f, startTick, index, err)
-	}) {
+		g.finishTransfer(member, index, err)
+	})
+	if !isStarted {
 		release()
 	}
+	return isStarted
 }
 
-func (g *Group) finishTransfer(member membership.Member, f *follower, startTick int64, index uint64, err error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	tick := g.host.tick.Load()
-	f.cancelTransfer = nil
+func (g *Group) finishTransfer(member membership.Member, index uint64, err error) {
+	finished := replica.TransferFinished{ReplicaID: member.ReplicaID}
 	if err != nil {
 		g.logger.Info("a snapshot transfer failed and will be retried", "peer", member.Node, "error", err)
-		f.snapshotBackoffTicks = min(max(2*f.snapshotBackoffTicks, minSnapshotBackoffTicks), maxSnapshotBackoffTicks)
-		f.nextSnapshotTick = tick + f.snapshotBackoffTicks
-		return
+	} else {
+		g.logger.Info("sent a snapshot", "peer", member.Node, "index", index)
+		finished.Index = index
 	}
-	g.logger.Info("sent a snapshot", "peer", member.Node, "index", index)
-	f.snapshotBackoffTicks, f.nextSnapshotTick, f.lastMissingTick = 0, tick+responsiveTicks, 0
-	f.match, f.responseTick, f.catchUpTick = index, tick, tick+minCatchUpTicks+2*(tick-startTick)
-	g.runLocked(func() {
-		// The follower has stored a committed index, which holds in any term.
-		if g.isLeader() {
-			g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &member.ReplicaID, To: &g.replicaID, Term: new(g.hardState.Term), Index: &index})
-		}
-	})
-}
-
-func (g *Group) cancelTransfers() {
-	for _, f := range g.leadership.followers {
-		if f.cancelTransfer != nil {
-			f.cancelTransfer()
-		}
-	}
-}
-
-// limitTruncation lowers index to keep the entries that follow a snapshot which
-// is in transfer, or whose recipient is still catching up.
-func (g *Group) limitTruncation(index uint64) uint64 {
-	limit, tick := index, g.host.tick.Load()
-	for _, f := range g.leadership.followers {
-		switch {
-		case f.cancelTransfer != nil:
-			return 0
-		case tick < f.catchUpTick && tick-f.responseTick <= 4*electionTicks:
-			limit = min(limit, f.match)
-		}
-	}
-	return limit
+	g.mutex.Lock()
+	delete(g.transfers.cancels, member.ReplicaID)
+	g.mutex.Unlock()
+	g.stepAndFlush(finished)
 }
 
 // sendSnapshot returns once the recipient has durably stored the returned index.

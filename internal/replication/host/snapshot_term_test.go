@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -38,11 +39,11 @@ func (c *cluster) injectEarlyEntry(recipient nodeID) {
 	require.NoError(c.t, c.getProcess(recipient).host.log.Sync())
 }
 
-// waitUntilApplied wakes the applier, as a tick would, until node has applied index.
+// waitUntilApplied steps ticks until node has applied index.
 func (c *cluster) waitUntilApplied(node nodeID, index uint64) {
 	g := c.getGroup(node)
 	c.waitUntil("the entry is applied", func() bool {
-		g.applier.wake()
+		g.step(replica.Tick{})
 		return g.GetStatus().AppliedIndex >= index
 	})
 }

@@ -80,8 +80,9 @@ func TestLogIsKeptForSnapshotInTransfer(t *testing.T) {
 	c.setTarget(threeNodes, nil, 1)
 	c.waitUntil("the transfer begins", isStaging.Load)
 	sender, other := c.getGroup(1), c.getGroup(2)
-	isSending := false
-	sender.run(func() { isSending = sender.limitTruncation(1) == 0 })
+	sender.mutex.Lock()
+	isSending := len(sender.transfers.cancels) > 0
+	sender.mutex.Unlock()
 	if !isSending {
 		sender, other = other, sender
 	}

@@ -5,7 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
 // logBlocker stalls file operations of a process's Raft log.
@@ -57,10 +61,19 @@ func (c *cluster) delayMessages(from, to nodeID, duration time.Duration) {
 // transferLeadership asks the leader, if there is one, to hand over to node whatever its health.
 func (c *cluster) transferLeadership(node nodeID) {
 	if g := c.getGroup(c.findLeader()); g != nil {
-		g.run(func() {
-			if member := g.applied.FindNode(node); g.isLeader() && member.IsVoter() {
-				g.node.TransferLeader(member.ReplicaID)
-			}
-		})
+		g.mutex.Lock()
+		if member := g.replica.GetPosition().Applied.FindNode(node); g.status.IsLeader && member.IsVoter() && member.ReplicaID != g.replicaID {
+			request := &raftpb.Message{Type: raftpb.MsgTransferLeader.Enum(), From: &member.ReplicaID}
+			g.stepLocked(replica.Received{Sender: node, Message: replica.Message{Raft: request}})
+		}
+		g.mutex.Unlock()
+		g.host.flushPeers()
 	}
+}
+
+// getLastIndex includes the entries that are not written yet.
+func (g *Group) getLastIndex() uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.replica.GetPosition().LastIndex
 }

@@ -3,28 +3,17 @@ package host
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 const (
 	// startupCheckTicks is how long a starting node waits for absent peers.
 	startupCheckTicks = 20
-	// voteFloorTicks is how long after the first handshake with a voter a node
-	// withholds its vote from candidates whose log is behind that voter's.
-	voteFloorTicks = 60
-	// skipTerms raises the term by a random number from 1 to 2 times skippedTermCount.
-	skippedTermCount = 1 << 20
 )
 
 // startupCheck keeps a starting node out of Raft until every member of its
@@ -40,14 +29,21 @@ type startupCheck struct {
 	onCopyConfirmed   func() error
 
 	mutex sync.Mutex
-	// pending are the awaited nodes, and confirmed those whose handshake has passed.
-	pending, confirmed map[transport.NodeID]bool
+	// pending are the awaited nodes.
+	pending map[transport.NodeID]bool
+	// confirmedBy are the nodes whose handshake has passed. The map is replaced, never modified.
+	confirmedBy atomic.Pointer[map[transport.NodeID]bool]
 }
 
-func (c *startupCheck) isConfirmedBy(node transport.NodeID) bool {
+// addConfirmation reports whether no node is awaited any more.
+func (c *startupCheck) addConfirmation(node transport.NodeID) (isLast bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.confirmed[node]
+	confirmedBy := maps.Clone(*c.confirmedBy.Load())
+	confirmedBy[node] = true
+	c.confirmedBy.Store(&confirmedBy)
+	delete(c.pending, node)
+	return len(c.pending) == 0
 }
 
 func (c *startupCheck) isComplete() bool { return c.hasCompleted.Load() }
@@ -74,7 +70,7 @@ func (h *Host) beginStartupCheck() {
 func (h *Host) completeStartupCheck() {
 	if h.startup.hasCompleted.CompareAndSwap(false, true) {
 		for _, g := range h.listGroups() {
-			g.run(g.scheduleFirstCampaign)
+			g.stepAndFlush(replica.Activate{})
 		}
 	}
 }
@@ -91,56 +87,16 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 		h.fail(err)
 		return err
 	}
-	if h.startup.isConfirmedBy(node) {
+	if (*h.startup.confirmedBy.Load())[node] {
 		return nil
 	}
 	for id, last := range reply.lastEntries {
 		if g := h.findGroup(membership.GroupID(id)); g != nil {
-			g.run(func() { g.raiseVoteFloor(node, last) })
+			g.step(replica.Handshake{Node: node, LastEntry: last})
 		}
 	}
-	h.startup.mutex.Lock()
-	h.startup.confirmed[node] = true
-	delete(h.startup.pending, node)
-	isLast := len(h.startup.pending) == 0
-	h.startup.mutex.Unlock()
-	if isLast {
+	if h.startup.addConfirmation(node) {
 		h.completeStartupCheck()
 	}
 	return nil
-}
-
-func (g *Group) raiseVoteFloor(node transport.NodeID, last wal.EntryID) {
-	if g.applied.FindNode(node).IsVoter() && !g.isBelowVoteFloor(last) {
-		g.election.voteFloor, g.election.voteFloorEndTick = last, g.host.tick.Load()+voteFloorTicks
-	}
-}
-
-// isBelowVoteFloor reports whether a candidate with the given last entry gets no
-// vote yet. Peers store a stamp shortly after they count its append, so after a
-// crash of all nodes this node may lack an entry that no stamp proves it had.
-func (g *Group) isBelowVoteFloor(last wal.EntryID) bool {
-	isActive := g.isUnconfirmedCopy() || g.host.tick.Load() < g.election.voteFloorEndTick
-	return isActive && isBehind(last, g.election.voteFloor)
-}
-
-// skipTerms precedes a replica's first election while a voter has not confirmed its
-// disk. A restored disk may have voted in the next terms already, and a second leader
-// in one of them would write entries that Raft cannot tell from the first one's.
-func (g *Group) skipTerms(m *raftpb.Message) {
-	isUnconfirmed := func(member membership.Member) bool {
-		return member.IsVoter() && member.ReplicaID != g.replicaID && !g.host.startup.isConfirmedBy(member.Node)
-	}
-	if g.election.hasSkippedTerms || g.host.startup.isLogNew || g.softState.Lead != raft.None || !slices.ContainsFunc(g.applied.Members, isUnconfirmed) {
-		return
-	}
-	g.election.hasSkippedTerms = true
-	term := max(g.hardState.Term, m.GetTerm()) + skippedTermCount + rand.Uint64N(skippedTermCount)
-	// Raft adopts the term of any response.
-	g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &g.replicaID, To: &g.replicaID, Term: &term})
-	g.election.startTick, g.election.term = g.host.tick.Load()+1, term
-}
-
-func isBehind(a, b wal.EntryID) bool {
-	return a.Term < b.Term || (a.Term == b.Term && a.Index < b.Index)
 }

@@ -3,30 +3,18 @@ package host
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
-
-// copyCheck keeps a replica whose log is a copy out of Raft until every other voter
-// has passed its handshake. Any one of them may be the only witness of a vote or an
-// append that the copy lacks. Until then the replica neither sends nor receives.
-type copyCheck struct {
-	hasPassed atomic.Bool
-	// observedVoters are the group's voters at observedIndex. Group.mutex guards both.
-	observedVoters []transport.NodeID
-	observedIndex  uint64
-}
 
 // SetObservedVoters gives the replica its group's committed voters at index, so
 // that a copy does not wait for a node that the group has removed since.
 func (g *Group) SetObservedVoters(index uint64, voters []transport.NodeID) {
-	if g.isUnconfirmedCopy() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.election.copyCheck.observedIndex, g.election.copyCheck.observedVoters = index, voters
+	if g.host.startup.isUnconfirmedCopy.Load() {
+		g.step(replica.ObserveVoters{Index: index, Voters: voters})
 	}
 }
 
@@ -38,59 +26,34 @@ func (h *Host) GetCopyStatus() (awaited []transport.NodeID, isConfirmed bool) {
 	}
 	for _, g := range h.listGroups() {
 		g.mutex.Lock()
-		awaited = append(awaited, g.listAwaitedVoters()...)
+		awaited = append(awaited, g.replica.ListAwaitedVoters(g.getEnvironment())...)
 		g.mutex.Unlock()
 	}
 	slices.Sort(awaited)
 	return slices.Compact(awaited), false
 }
 
-func (g *Group) isUnconfirmedCopy() bool {
-	return g.host.startup.isUnconfirmedCopy.Load() && !g.election.copyCheck.hasPassed.Load()
+func (g *Group) hasPassedCopyCheck() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.replica.HasPassedCopyCheck()
 }
 
 // acceptsMessages reports whether the startup checks let a group receive messages.
 func (h *Host) acceptsMessages(id membership.GroupID) bool {
 	if h.startup.isUnconfirmedCopy.Load() {
 		// A reply for an absent replica would give its recipient a stamp that the original log lacks.
-		if g := h.findGroup(id); g == nil || g.isUnconfirmedCopy() {
+		if g := h.findGroup(id); g == nil || !g.hasPassedCopyCheck() {
 			return false
 		}
 	}
 	return h.startup.isComplete()
 }
 
-func (g *Group) listAwaitedVoters() (voters []transport.NodeID) {
-	check := &g.election.copyCheck
-	switch {
-	case !g.isUnconfirmedCopy() || g.isRemoved.Load():
-	case check.observedIndex > g.applied.Index:
-		voters = slices.Clone(check.observedVoters)
-	default:
-		for _, member := range g.applied.Members {
-			if member.IsVoter() {
-				voters = append(voters, member.Node)
-			}
-		}
-	}
-	return slices.DeleteFunc(voters, func(node transport.NodeID) bool {
-		return node == g.host.config.Transport.NodeID() || g.host.startup.isConfirmedBy(node)
-	})
-}
-
 // advanceCopyCheck reports whether the replica's check has passed.
 func (g *Group) advanceCopyCheck() bool {
-	if !g.isUnconfirmedCopy() {
-		return true
-	}
-	g.mutex.Lock()
-	awaited := g.listAwaitedVoters()
-	if len(awaited) == 0 {
-		g.election.voteFloorEndTick = g.host.tick.Load() + voteFloorTicks
-		g.election.copyCheck.hasPassed.Store(true)
-		g.runLocked(g.scheduleFirstCampaign)
-	}
-	g.mutex.Unlock()
+	var awaited []transport.NodeID
+	g.stepAndInspect(replica.CheckCopy{}, func(effects *replica.Effects) { awaited = effects.AwaitedVoters })
 	for _, node := range awaited {
 		g.host.getPeer(node)
 	}

@@ -17,7 +17,7 @@ func (c *cluster) requireAwaitedVoters(node nodeID, expected ...nodeID) {
 		awaited, _ := g.host.GetCopyStatus()
 		return slices.Equal(awaited, expected)
 	})
-	endTick := g.host.tick.Load() + voteFloorTicks + 5*electionTicks
+	endTick := g.host.tick.Load() + replica.VoteFloorTicks + 5*replica.ElectionTicks
 	c.waitUntil("several election timeouts have passed", func() bool { return g.host.tick.Load() > endTick })
 	require.Zero(c.t, g.GetStatus().Leader)
 	require.Equal(c.t, term, g.GetStatus().Term)

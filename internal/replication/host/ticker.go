@@ -4,17 +4,16 @@ import (
 	"context"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
 // runTicker wakes an idle host once per heartbeat, for all ticks of that interval.
 func (h *Host) runTicker(ctx context.Context) {
 	for {
 		tickCount := int64(1)
-		if h.isIdle.Load() && h.tick.Load()%heartbeatTicks == 0 {
-			tickCount = heartbeatTicks
+		if h.isIdle.Load() && h.tick.Load()%replica.HeartbeatTicks == 0 {
+			tickCount = replica.HeartbeatTicks
 		}
 		if !concurrent.WaitForTick(ctx, time.Duration(tickCount)*h.config.TickInterval) {
 			return
@@ -29,22 +28,28 @@ func (h *Host) runTicker(ctx context.Context) {
 
 func (h *Host) advanceTick() {
 	tick := h.tick.Add(1)
-	if tick == firstTick+startupCheckTicks {
+	if tick == replica.FirstTick+startupCheckTicks {
 		h.completeStartupCheck()
 	}
 	isIdle := h.startup.isComplete()
 	if isIdle {
 		for _, g := range h.listGroups() {
-			g.step(func() {
-				g.handleTick(tick)
-				isIdle = isIdle && g.isIdle(tick)
-			})
+			isIdle = g.handleTick(tick) && isIdle
 		}
 	}
 	h.isIdle.Store(isIdle)
 	h.tickPeers(tick)
 }
 
-func (g *Group) isIdle(tick int64) bool {
-	return g.softState.Lead != raft.None && g.writes.pendingCount == 0 && tick-g.writes.progressTick > responsiveTicks
+func (g *Group) handleTick(tick int64) (isIdle bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.stepLocked(replica.Tick{})
+	g.tickBarriers(tick)
+	g.transfers.cancelExcept(g.status.Members)
+	if g.stopErr == nil && tick%truncationTicks == 0 && g.log.GetExpiredIndex() > 0 {
+		g.applier.isTruncationDue = true
+		g.applier.wake()
+	}
+	return g.replica.IsIdle()
 }

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// A new group starts after the entry at InitialIndex, of InitialTerm.
+	// InitialIndex is the index that a new group's log starts after.
 	InitialIndex = 10
-	InitialTerm  = 1
+	// InitialTerm is the term at InitialIndex.
+	InitialTerm = 1
 
 	appliedStateVersion = 1
 	// MaxRaftValue bounds IDs, terms and indexes from peers, so that none

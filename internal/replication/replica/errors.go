@@ -19,9 +19,18 @@ var (
 	ErrOutcomeUnknown = errors.New("the outcome of the proposal is unknown")
 	// ErrStopped reports a closed or failed host, or a removed replica.
 	ErrStopped = errors.New("the replica has stopped")
+	// ErrFenced is the ErrStopped of a replica with Status.IsFenced.
+	ErrFenced = fmt.Errorf("%w: it is fenced, because a leader contradicted its committed log", ErrStopped)
 	// ErrStaleDisk reports that a peer saw writes that this disk does not have.
 	// The node must not take part in Raft under its node ID again.
 	ErrStaleDisk = errors.New("the data directory is older than the state that peers have seen")
 	// ErrCorrupt reports a damaged Raft log.
 	ErrCorrupt = wal.ErrCorrupt
+)
+
+var (
+	errRemoved           = fmt.Errorf("%w: it was removed from its group", ErrStopped)
+	errTransferring      = fmt.Errorf("%w: the leadership is being transferred", ErrDropped)
+	errMembershipChanged = fmt.Errorf("%w: the membership is changing", ErrDropped)
+	errOverwritten       = fmt.Errorf("%w: another leader replaced its entry", ErrDropped)
 )

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -30,4 +32,24 @@ func (s Status) ToShardInfo(id uint64, keyRange *peerpb.Range) *peerpb.ShardInfo
 		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
 	}
 	return info
+}
+
+// GetStatus changes only in a Step with Effects.HasNewStatus.
+func (r *Replica) GetStatus() Status {
+	return Status{
+		Leader:        r.findRoute(r.softState.Lead),
+		IsLeader:      r.isLeader(),
+		Term:          r.hardState.Term,
+		CommitIndex:   r.hardState.Commit,
+		AppliedIndex:  r.applied.Index,
+		Members:       r.applied.Members,
+		NextReplicaID: r.applied.NextReplicaID,
+		IsFenced:      errors.Is(r.stopErr, ErrFenced),
+	}
+}
+
+// IsIdle reports whether the replica has a leader and no recent write, or does not run.
+func (r *Replica) IsIdle() bool {
+	return r.node == nil ||
+		(r.softState.Lead != 0 && !r.outbox.isWriting() && r.countTicksSince(r.outbox.progressTick) > ResponsiveTicks)
 }

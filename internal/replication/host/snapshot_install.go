@@ -1,0 +1,105 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/snapshot"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+// installRequest asks a group's apply goroutine to install a snapshot.
+type installRequest struct {
+	snapshot.Header
+	staged StagedSnapshot
+	result chan error
+}
+
+// installedSnapshot is a snapshot that has replaced the replica's data already.
+type installedSnapshot struct{ machine StateMachine }
+
+func (s installedSnapshot) Install() (StateMachine, error) { return s.machine, nil }
+func (s installedSnapshot) Discard()                       {}
+
+func (g *Group) requestInstall(header snapshot.Header, staged StagedSnapshot) <-chan error {
+	request := &installRequest{header, staged, make(chan error, 1)}
+	g.mutex.Lock()
+	err := g.stopErr
+	if err == nil {
+		g.applier.install = request
+		g.applier.wake()
+	}
+	g.mutex.Unlock()
+	if err != nil {
+		staged.Discard()
+		request.result <- err
+	}
+	return request.result
+}
+
+// installSnapshot suspends the replica, moves the state machine ahead, and then
+// resumes in the same way as after a crash. It returns replica.ErrFenced, and keeps
+// the data, if the replica was fenced while request was queued.
+func (a *applier) installSnapshot(request *installRequest) error {
+	g := a.group
+	g.stepAndInspect(replica.Suspend{}, func(*replica.Effects) { a.entries = nil })
+	if g.GetStatus().IsFenced {
+		request.staged.Discard()
+		return replica.ErrFenced
+	}
+	err := g.host.log.Sync()
+	if err == nil {
+		err = storeSenderTerm(g.log, request.SenderTerm)
+	}
+	if err == nil && a.needsSnapshot(request) {
+		err = a.replaceMachine(request)
+	} else {
+		request.staged.Discard()
+		err = cmp.Or(err, g.storeCommit(request.State.Index))
+	}
+	if err == nil {
+		g.stepAndFlush(replica.Resume{State: a.state})
+	}
+	return err
+}
+
+func (a *applier) needsSnapshot(request *installRequest) bool {
+	_, isInstalled := request.staged.(installedSnapshot)
+	return isInstalled || (request.State.Index > a.state.Index && !replica.ContainsEntry(a.group.log, request.State))
+}
+
+func (a *applier) replaceMachine(request *installRequest) error {
+	failpoint.Reach("host/before-install")
+	machine, err := request.staged.Install()
+	if err != nil {
+		return fmt.Errorf("install the snapshot at index %d: %w", request.State.Index, err)
+	}
+	failpoint.Reach("host/after-install")
+	a.group.mutex.Lock()
+	a.machine, a.state = machine, request.State
+	a.group.mutex.Unlock()
+	return a.group.prepareLog(a.state)
+}
+
+// storeCommit keeps an earlier term's leader from replacing the entries through index,
+// which the snapshot's sender counts as acknowledged. A sender of release 0.2.0 gives
+// no term that would do so. The group must have no pending write.
+func (g *Group) storeCommit(index uint64) error {
+	stored := g.log.GetState()
+	stored.Commit = max(stored.Commit, index)
+	return g.log.SetState(stored)
+}
+
+// storeSenderTerm durably raises the stored term to senderTerm. It must precede every other
+// effect of a snapshot: a later term may have committed the snapshot's last entry, and the
+// leader of a term in between would fence the replica. Raft must not be running on log.
+func storeSenderTerm(log *wal.GroupLog, senderTerm uint64) error {
+	stored := log.GetState()
+	if stored.Term >= senderTerm {
+		return nil
+	}
+	stored.Term, stored.Vote = senderTerm, 0
+	return log.SetState(stored)
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// campaignStaggerTicks separates the early campaigns of a group's voters, so
+// that they do not split the vote.
+const campaignStaggerTicks = 3
+
+// electionState schedules campaigns in order of replica ID when a replica has
+// reason to believe that there is no leader. PreVote makes a wrong guess
+// harmless. Raft's randomized timeout takes over if these campaigns fail.
+type electionState struct {
+	// Early campaigns run from startTick for ElectionTicks, while the term stays.
+	startTick int64
+	term      uint64
+	// leaderTick is when a leader of the current term was last heard.
+	leaderTick int64
+	// transferRequest is the last MsgTimeoutNow.
+	transferRequest *raftpb.Message
+}
+
+// getVoterRank returns how many voters other than excluded precede this replica.
+func (r *Replica) getVoterRank(excluded uint64) (rank int64) {
+	for _, member := range r.applied.Members {
+		if member.IsVoter() && member.ReplicaID < r.id && member.ReplicaID != excluded {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (r *Replica) scheduleCampaign(delayTicks int64) {
+	r.election.startTick, r.election.term = r.environment.Tick+delayTicks, r.hardState.Term
+}
+
+func (r *Replica) scheduleFirstCampaign() {
+	if r.softState.Lead != raft.None {
+		return
+	}
+	if rank := r.getVoterRank(raft.None); rank == 0 {
+		r.scheduleCampaign(0)
+		r.campaignEarly()
+	} else if r.hardState.Term > membership.InitialTerm {
+		r.scheduleCampaign(rank * campaignStaggerTicks)
+	}
+}
+
+func (r *Replica) handleStreamClosed(node transport.NodeID) {
+	if !r.isLeader() && r.findRoute(r.softState.Lead) == node {
+		r.suspectLeader()
+	}
+}
+
+// suspectLeader lets this replica vote at once, and schedules its own campaign.
+func (r *Replica) suspectLeader() {
+	if err := r.node.ForgetLeader(); err != nil {
+		r.config.Logger.Debug("could not forget the leader", "error", err)
+	}
+	r.scheduleCampaign(1 + r.getVoterRank(r.softState.Lead)*campaignStaggerTicks)
+}
+
+func (r *Replica) campaignEarly() {
+	if !r.applied.FindReplica(r.id).IsVoter() || r.isUnconfirmedCopy() {
+		return
+	}
+	if err := r.node.Campaign(); err != nil {
+		r.config.Logger.Debug("could not campaign", "error", err)
+	}
+}
+
+// repeatCampaign follows the reads that kept Raft from starting a campaign in the current term.
+func (r *Replica) repeatCampaign() {
+	request := r.election.transferRequest
+	r.election.transferRequest = nil
+	switch {
+	case r.softState.RaftState != raft.StateFollower:
+	case r.softState.Lead == raft.None:
+		r.campaignEarly()
+	case request.GetTerm() == r.hardState.Term && !r.avoidsLeadership():
+		r.stepRaft(request)
+	}
+}
+
+func (r *Replica) tickFollower() {
+	hasLeader, elapsed := r.softState.Lead != raft.None, r.countTicksSince(r.election.startTick)
+	switch {
+	case r.isUnconfirmedCopy():
+	case hasLeader && r.countTicksSince(r.election.leaderTick) >= ElectionTicks:
+		r.suspectLeader()
+	case hasLeader || elapsed >= ElectionTicks || r.hardState.Term != r.election.term:
+		r.node.Tick()
+	case elapsed >= 0 && elapsed%2 == 0:
+		r.campaignEarly()
+	}
+	if r.countTicksSince(r.leadership.lastTick) > proposalGraceTicks {
+		r.failProposals()
+	}
+}

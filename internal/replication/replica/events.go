@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+// Environment is the state of a replica's node at the time of an Event.
+type Environment struct {
+	Now time.Time
+	// Tick counts from FirstTick.
+	Tick int64
+	// IsIdle means that every replica of the node is idle.
+	IsIdle bool
+	// IsDraining means that the node is shutting down, and IsDiverged that this replica's
+	// data differs from the majority's. It then votes and appends, but does not lead.
+	IsDraining, IsDiverged bool
+	// IsRecovering means that the node is catching up after a restart.
+	IsRecovering bool
+	// IsUnreachable means that a peer's calls to the node go unanswered.
+	IsUnreachable bool
+	// IsLogNew means that this process created the log. IsLogCopy means that the
+	// log is known to be a copy, which some replica's voters have yet to confirm.
+	IsLogNew, IsLogCopy bool
+	// ConfirmedBy holds the peers that have found the log current.
+	ConfirmedBy map[transport.NodeID]bool
+}
+
+// Event is an input of Step.
+type Event interface{ isEvent() }
+
+type event struct{}
+
+func (event) isEvent() {}
+
+// Events from the clock and from peers.
+type (
+	// Tick says that Environment.Tick has risen by one.
+	Tick struct{ event }
+	// Received delivers a valid Message.
+	Received struct {
+		event
+		Sender  transport.NodeID
+		Message Message
+		// IsOverBudget means that the node has no memory for the message's entries.
+		IsOverBudget bool
+	}
+	// StreamClosed is the first sign that the process of Node has died.
+	StreamClosed struct {
+		event
+		Node transport.NodeID
+	}
+	// Handshake gives the last entry of Node's replica, before Node joins Environment.ConfirmedBy.
+	Handshake struct {
+		event
+		Node      transport.NodeID
+		LastEntry wal.EntryID
+	}
+)
+
+// Requests.
+type (
+	// Propose appends a command. It leads to exactly one Outcome, which holds Done.
+	Propose struct {
+		event
+		Data []byte
+		// Members, unless nil, must be the membership at the command's index.
+		Members []membership.Member
+		Done    func(result any, err error)
+		// IsOverBudget means that the node has no memory for the entry.
+		IsOverBudget bool
+	}
+	// RequestReadIndex asks for a ReadIndex. It may be lost, and may be repeated with the same ID.
+	RequestReadIndex struct {
+		event
+		ID uint64
+	}
+	// SetTarget makes a leader move toward Target, one safe step at a time.
+	SetTarget struct {
+		event
+		Target membership.Target
+	}
+	// ReplaceReplicas makes a leader remove ReplicaIDs, although their nodes are in its target.
+	ReplaceReplicas struct {
+		event
+		ReplicaIDs []uint64
+	}
+	// HandOver makes a leader transfer its leadership to the best other voter.
+	HandOver struct{ event }
+	// Force commits, without a majority, the whole log, the removal of every member that is not on
+	// one of Survivors, and Command. It is refused unless the log ends at Tail.Index.
+	Force struct {
+		event
+		// Tail is the state with the whole log applied.
+		Tail      membership.AppliedState
+		Survivors []transport.NodeID
+		Command   []byte
+	}
+	// Truncate offers to discard the log through Index, which the state machine holds durably.
+	Truncate struct {
+		event
+		Index uint64
+	}
+)
+
+// Results of Effects.
+type (
+	// Written says that the oldest pending Write is durable.
+	Written struct{ event }
+	// AppendDropped says that an append with entries could not be queued for ReplicaID.
+	AppendDropped struct {
+		event
+		ReplicaID uint64
+	}
+	// Applied says that the state machine has applied Entries, the next part of Effects.Apply.
+	// A membership entry is a part of its own.
+	Applied struct {
+		event
+		Entries []*raftpb.Entry
+		// Results has one element for each entry that IsCommand.
+		Results []any
+		State   membership.AppliedState
+		// Change is that of a valid membership entry.
+		Change *raftpb.ConfChange
+	}
+	// ReadFinished gives the first Entries of Effects.Read, or none if they have left the log.
+	ReadFinished struct {
+		event
+		Entries []*raftpb.Entry
+	}
+	// TransferStarted precedes the opening of a snapshot for one of Effects.Transfers.
+	TransferStarted struct {
+		event
+		ReplicaID uint64
+	}
+	// TransferFinished says that ReplicaID durably holds Index, which is zero after a failure.
+	TransferFinished struct {
+		event
+		ReplicaID, Index uint64
+	}
+)
+
+// Events of the life cycle.
+type (
+	// Activate says that the node now exchanges messages.
+	Activate struct{ event }
+	// ObserveVoters gives the group's committed Voters at Index, so that a copied
+	// log does not wait for a node that the group has removed since.
+	ObserveVoters struct {
+		event
+		Index  uint64
+		Voters []transport.NodeID
+	}
+	// CheckCopy lets a copied log take part, unless Effects.AwaitedVoters remain.
+	CheckCopy struct{ event }
+	// Suspend discards Raft's volatile state and cancels Effects.Apply. Once the
+	// pending writes are durable, the caller may change the log and the state machine.
+	Suspend struct{ event }
+	// Resume continues from State and from the log, which PrepareLog must accept unchanged.
+	Resume struct {
+		event
+		State membership.AppliedState
+	}
+	// Remove says that the group has removed the replica.
+	Remove struct{ event }
+	// Stop ends the replica. It then refuses requests, and ignores other events.
+	Stop struct{ event }
+)

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"maps"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+)
+
+// follower is what a replica knows about another member. It outlives a term, because a snapshot transfer does.
+type follower struct {
+	// match and next mirror Raft's progress as of the last refreshProgress.
+	match, next  uint64
+	responseTick int64
+	flags        Flags
+	// behindTick is when the follower last sent FlagApplyBehind.
+	behindTick int64
+	// The node answered KindNoReplica from firstMissingTick to lastMissingTick.
+	firstMissingTick, lastMissingTick int64
+	transfer                          transferState
+}
+
+func (r *Replica) getFollower(replicaID uint64) *follower {
+	f := r.followers[replicaID]
+	if f == nil {
+		f = &follower{}
+		r.followers[replicaID] = f
+	}
+	return f
+}
+
+func (r *Replica) noteFollowerMessage(incoming Message) {
+	f, tick := r.getFollower(incoming.Raft.GetFrom()), r.environment.Tick
+	f.flags = incoming.Flags
+	if f.flags.Has(FlagApplyBehind) {
+		f.behindTick = tick
+	}
+	switch {
+	case incoming.Kind == KindNoReplica:
+		if tick-f.lastMissingTick > ResponsiveTicks {
+			f.firstMissingTick = tick
+		}
+		f.lastMissingTick = tick
+	case incoming.Raft.GetType() == raftpb.MsgHeartbeatResp || incoming.Raft.GetType() == raftpb.MsgAppResp:
+		f.responseTick, f.lastMissingTick = tick, 0
+	}
+}
+
+func (r *Replica) isResponsive(f *follower) bool {
+	return r.countTicksSince(f.responseTick) <= ResponsiveTicks
+}
+
+func (r *Replica) refreshProgress() {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != r.id {
+			f := r.getFollower(id)
+			f.match, f.next = progress.Match, progress.Next
+		}
+	})
+	maps.DeleteFunc(r.followers, func(id uint64, _ *follower) bool { return r.applied.FindReplica(id).ReplicaID == 0 })
+}
+
+func (r *Replica) getHealth(member membership.Member) membership.Health {
+	f := r.followers[member.ReplicaID]
+	switch {
+	case member.ReplicaID == r.id:
+		return membership.CaughtUp
+	case f == nil || f.flags.Has(FlagDraining) || !r.isResponsive(f):
+		return membership.Unresponsive
+	case f.flags.Has(FlagUnreachable), r.countTicksSince(f.behindTick) <= 2*applyBehindTicks,
+		f.match < max(r.leadership.earlierCommits[0], r.leadership.firstIndex):
+		return membership.Lagging
+	}
+	return membership.CaughtUp
+}

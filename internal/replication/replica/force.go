@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+// forcedTermGap separates a forced term from every term that an election has reached.
+const forcedTermGap = 1 << 32
+
+// Position is what a Force is planned from.
+type Position struct {
+	Applied membership.AppliedState
+	// LastIndex includes pending writes.
+	LastIndex uint64
+	// LeaderTick is when the replica last had a leader, or zero.
+	LeaderTick int64
+}
+
+// GetPosition returns the zero Position if the replica is suspended or stopped.
+func (r *Replica) GetPosition() Position {
+	if r.node == nil {
+		return Position{}
+	}
+	return Position{r.applied, r.lastIndex, max(r.election.leaderTick, r.leadership.lastTick)}
+}
+
+// handleForce causes one Write, so a crash leaves all of its entries or none.
+func (r *Replica) handleForce(e Force) {
+	if r.lastIndex != e.Tail.Index {
+		return
+	}
+	next := wal.EntryID{Index: r.lastIndex + 1, Term: r.hardState.Term + forcedTermGap + r.random.Uint64N(forcedTermGap)}
+	var entries []*raftpb.Entry
+	for _, change := range r.listForcedChanges(e.Tail, e.Survivors) {
+		data, err := proto.Marshal(change)
+		if err != nil {
+			r.fail(err)
+			return
+		}
+		entries = append(entries, wal.NewEntry(next, raftpb.EntryConfChange, data))
+		next.Index++
+	}
+	// Raft takes the entries from a leader that does not exist.
+	r.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(membership.MaxRaftValue)), To: &r.id, Term: &next.Term,
+		Index: new(e.Tail.Index), LogTerm: new(e.Tail.Term), Commit: &next.Index,
+		Entries: append(entries, wal.NewEntry(next, raftpb.EntryNormal, e.Command)),
+	})
+	r.collectReady()
+	if r.hardState.Commit == next.Index {
+		r.effects.ForcedIndex = next.Index
+	}
+	r.suspectLeader()
+}
+
+// listForcedChanges makes this replica a voter first, because a group always needs one.
+func (r *Replica) listForcedChanges(tail membership.AppliedState, survivors []transport.NodeID) []*raftpb.ConfChange {
+	changes := []*raftpb.ConfChange{membership.NewChange(raftpb.ConfChangeAddNode, tail.FindReplica(r.id))}
+	for _, member := range tail.Members {
+		if member.ReplicaID != r.id && !slices.Contains(survivors, member.Node) {
+			changes = append(changes, membership.NewChange(raftpb.ConfChangeRemoveNode, member))
+		}
+	}
+	return changes
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+)
+
+// leadershipState is what a replica needs while it leads.
+type leadershipState struct {
+	target      membership.Target
+	replacedIDs []uint64
+	// firstIndex is the first entry of the term.
+	firstIndex uint64
+	// membershipIndex must be applied before the next membership change.
+	membershipIndex uint64
+	// earlierCommits holds the commit index at the last two heartbeats, oldest first.
+	earlierCommits [2]uint64
+	// lastReadSequence is the last value that Raft sent in a heartbeat's context.
+	lastReadSequence uint64
+	// This replica was the leader from firstTick to lastTick.
+	firstTick, lastTick int64
+	slowScore           int
+
+	nextTransferTick, transferIntervalTicks int64
+}
+
+func (r *Replica) isLeader() bool { return r.softState.RaftState == raft.StateLeader }
+
+func (r *Replica) beginLeadership() {
+	r.failProposals()
+	state := &r.leadership
+	state.firstIndex, state.membershipIndex, state.lastReadSequence = r.lastIndex, r.lastIndex, 0
+	state.earlierCommits = [2]uint64{r.lastIndex, r.lastIndex}
+	state.firstTick, state.lastTick = r.environment.Tick, r.environment.Tick
+}
+
+// tickLeader works on every second tick and then ticks Raft twice, so that the
+// heartbeats of all groups share a frame.
+func (r *Replica) tickLeader() {
+	state := &r.leadership
+	state.lastTick = r.environment.Tick
+	if r.environment.Tick%HeartbeatTicks != 0 {
+		return
+	}
+	if !r.hasRecentMajority() {
+		r.resignLeadership()
+		return
+	}
+	r.refreshProgress()
+	r.requestTransfers()
+	if r.avoidsLeadership() || (r.outbox.isWriting() && r.countTicksSince(r.outbox.progressTick) > stalledWriteTicks) {
+		r.handOverLeadership()
+	} else if !r.handOverIfUnreachable() {
+		r.takeStep(r.chooseStep())
+	}
+	state.earlierCommits = [2]uint64{state.earlierCommits[1], r.hardState.Commit}
+	for range HeartbeatTicks {
+		r.node.Tick()
+	}
+}
+
+// hasRecentMajority reports whether a majority answered within ElectionTicks.
+func (r *Replica) hasRecentMajority() bool {
+	count := 0
+	for _, member := range r.applied.Members {
+		if member.IsVoter() && (member.ReplicaID == r.id ||
+			r.countTicksSince(max(r.getFollower(member.ReplicaID).responseTick, r.leadership.firstTick)) <= ElectionTicks) {
+			count++
+		}
+	}
+	return 2*count > r.applied.CountVoters()
+}
+
+// resignLeadership steps down and tells the followers. If they still hear this
+// replica, Raft alone would take up to three election timeouts to replace it.
+func (r *Replica) resignLeadership() {
+	// The first check clears Raft's record of active followers, so the second fails.
+	for range 2 {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	for _, member := range r.applied.Members {
+		if member.ReplicaID != r.id {
+			r.sendNotice(KindResignation, member, r.hardState.Term, false)
+		}
+	}
+}
+
+func (r *Replica) chooseStep() membership.Step {
+	if successor := r.findFasterSuccessor(); successor != raft.None {
+		return membership.Step{Transferee: successor}
+	}
+	if r.applied.Index < r.leadership.membershipIndex {
+		return membership.Step{}
+	}
+	return r.newPlanner().PlanStep()
+}
+
+// newPlanner counts a node as retired while its replica is one of replacedIDs.
+func (r *Replica) newPlanner() membership.Planner {
+	target := r.leadership.target
+	for _, member := range r.applied.Members {
+		if slices.Contains(r.leadership.replacedIDs, member.ReplicaID) {
+			target.Retired = append(slices.Clip(target.Retired), member.Node)
+		}
+	}
+	return membership.Planner{State: r.applied, Target: target, Leader: r.id, GetHealth: r.getHealth}
+}
+
+func (r *Replica) takeStep(next membership.Step) {
+	switch {
+	case next.Change != nil:
+		if r.node.ProposeConfChange(next.Change) == nil { // Otherwise a later tick retries.
+			r.leadership.membershipIndex = r.lastIndex + 1
+		}
+	case next.Transferee != raft.None:
+		r.transferWithBackoff(next.Transferee)
+	}
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+const (
+	// VoteFloorTicks is how long after the first Handshake with a voter a replica
+	// withholds its vote from candidates whose log is behind that voter's.
+	VoteFloorTicks = 60
+	// skipTerms raises the term by a random number from 1 to 2 times skippedTermCount.
+	skippedTermCount = 1 << 20
+)
+
+// restoredState protects a group from a log that was restored from a copy, and so
+// may have forgotten a vote or an append.
+type restoredState struct {
+	// voteFloor applies until voteFloorEndTick.
+	voteFloor        wal.EntryID
+	voteFloorEndTick int64
+	hasSkippedTerms  bool
+
+	hasPassedCopyCheck bool
+	// observedVoters are the group's voters at observedIndex.
+	observedVoters []transport.NodeID
+	observedIndex  uint64
+}
+
+func (r *Replica) raiseVoteFloor(node transport.NodeID, last wal.EntryID) {
+	if r.applied.FindNode(node).IsVoter() && !r.isBelowVoteFloor(last) {
+		r.restored.voteFloor, r.restored.voteFloorEndTick = last, r.environment.Tick+VoteFloorTicks
+	}
+}
+
+// isBelowVoteFloor reports whether a candidate with the given last entry gets no
+// vote yet. Peers store a stamp shortly after they count its append, so after a
+// crash of all nodes this node may lack an entry that no stamp proves it had.
+func (r *Replica) isBelowVoteFloor(last wal.EntryID) bool {
+	isActive := r.isUnconfirmedCopy() || r.environment.Tick < r.restored.voteFloorEndTick
+	return isActive && isBehind(last, r.restored.voteFloor)
+}
+
+// skipTerms precedes a replica's first election while a voter has not confirmed its
+// disk. A restored disk may have voted in the next terms already, and a second leader
+// in one of them would write entries that Raft cannot tell from the first one's.
+func (r *Replica) skipTerms(m *raftpb.Message) {
+	if r.restored.hasSkippedTerms || r.environment.IsLogNew || r.softState.Lead != raft.None ||
+		len(r.excludeConfirmed(r.listVoterNodes(), r.environment)) == 0 {
+		return
+	}
+	r.restored.hasSkippedTerms = true
+	term := max(r.hardState.Term, m.GetTerm()) + skippedTermCount + r.random.Uint64N(skippedTermCount)
+	r.stepResponse(raftpb.MsgAppResp, r.id, term, 0) // Raft adopts the term of any response.
+	r.election.startTick, r.election.term = r.environment.Tick+1, term
+}
+
+// isUnconfirmedCopy means that the replica neither sends nor receives. Any voter that has not
+// confirmed the log may be the only witness of a vote or an append that the copy lacks.
+func (r *Replica) isUnconfirmedCopy() bool { return r.environment.IsLogCopy && !r.HasPassedCopyCheck() }
+
+// HasPassedCopyCheck reports whether a CheckCopy has found no awaited voter.
+func (r *Replica) HasPassedCopyCheck() bool { return r.restored.hasPassedCopyCheck }
+
+// ListAwaitedVoters returns the voters that have yet to confirm a copied log.
+func (r *Replica) ListAwaitedVoters(environment Environment) []transport.NodeID {
+	switch {
+	case !environment.IsLogCopy || r.HasPassedCopyCheck() || errors.Is(r.stopErr, errRemoved):
+		return nil
+	case r.restored.observedIndex > r.applied.Index:
+		return r.excludeConfirmed(slices.Clone(r.restored.observedVoters), environment)
+	}
+	return r.excludeConfirmed(r.listVoterNodes(), environment)
+}
+
+func (r *Replica) checkCopy() {
+	r.effects.AwaitedVoters = r.ListAwaitedVoters(r.environment)
+	if !r.isUnconfirmedCopy() || len(r.effects.AwaitedVoters) > 0 {
+		return
+	}
+	r.restored.hasPassedCopyCheck, r.restored.voteFloorEndTick = true, r.environment.Tick+VoteFloorTicks
+	if r.node != nil {
+		r.scheduleFirstCampaign()
+	}
+}
+
+func (r *Replica) listVoterNodes() (nodes []transport.NodeID) {
+	for _, member := range r.applied.Members {
+		if member.IsVoter() {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
+func (r *Replica) excludeConfirmed(nodes []transport.NodeID, environment Environment) []transport.NodeID {
+	return slices.DeleteFunc(nodes, func(node transport.NodeID) bool {
+		return node == r.config.Node || environment.ConfirmedBy[node]
+	})
+}
