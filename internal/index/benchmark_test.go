@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -155,27 +153,6 @@ func BenchmarkSearch(b *testing.B) {
 			b.ReportMetric(float64(config.Budget.Used()>>20), "MiB")
 		})
 	}
-	var data []byte
-	b.Run("write-checkpoint", func(b *testing.B) {
-		data = make([]byte, 0, 320<<20)
-		for b.Loop() {
-			data = data[:0]
-			for w, done := x.NewCheckpointWriter(), false; !done; {
-				data, done = w.AppendSlice(data, 1<<20)
-			}
-		}
-	})
-	b.Run("load-checkpoint", func(b *testing.B) {
-		if data == nil {
-			data = writeCheckpoint(x, 1<<20, func() {})
-		}
-		for b.Loop() {
-			config.Budget = memory.NewBudget("loaded index", config.Budget.Limit())
-			loaded, err := Load(config, bytes.NewReader(data), bytes.NewReader(data))
-			require.NoError(b, err)
-			loaded.Close()
-		}
-	})
 }
 
 func BenchmarkFields(b *testing.B) {

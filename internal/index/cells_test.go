@@ -173,7 +173,7 @@ func TestEqualEmbeddingsFillSeveralCells(t *testing.T) {
 	}
 	require.NoError(t, x.Apply(copies))
 	requireValidStructure(t, x)
-	sizes := make([]int, x.cells.partition.GetCellLimit())
+	sizes := make([]int, len(x.cells.partition.ListCellLabels()))
 	for row := range uint32(x.table.GetRowLimit()) {
 		sizes[x.cells.partition.GetCell(row)]++
 	}
@@ -203,7 +203,7 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 	require.GreaterOrEqual(t, c.measureRecall(t, x, c.getSearchCases()[3], 10), 0.97)
 
 	config.Budget = newConfig(t, 16, 2*config.Budget.Limit()).Budget
-	loaded := loadCheckpoint(t, config, writeCheckpoint(x, 1<<20, func() {}))
+	loaded := loadCheckpoint(t, config, writeCheckpoint(t, x, func() {}))
 	fillCells(t, loaded)
 	require.False(t, loaded.GetStats().LacksCells)
 	require.Equal(t, overfullCount, loaded.cells.partition.GetRowCount())

@@ -7,101 +7,117 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
-// A checkpoint is a sequence of blocks and then the graph's checkpoint. A block
-// is a little-endian uint32 length and that many bytes. Integers in blocks are uvarints.
+// A checkpoint is a manifest and four logs: the rows, the cells' centroids, and the graph's two. Integers are uvarints.
 //
-//	header block:  version, field list
-//	row blocks:    whole rows; an empty block ends them
-//	trailer block: field list of the fields that stayed indexed throughout
-//	field list:    count, then for each field: ID, type, length-prefixed name
-//	row:           key, version byte, length-prefixed record.Fields, slot+1 or 0,
-//	               and with a slot its generation byte
+//	manifest:   sequence; field list, and each field's first sequence; the rows' log; the centroids' log;
+//	            length-prefixed space of the cells, which may be empty; the graph's manifest
+//	field list: count, then for each field: ID, type, length-prefixed name
+//	row:        nothing if it is free; key, version byte, length-prefixed record.Fields, slot+1 or 0,
+//	            and with a slot its generation byte and the little-endian uint32 label of its cell
 //
-// It has no checksum: the enclosing file provides one.
-const (
-	checkpointVersion = 1
-	// A block ends with the row that reaches targetBlockBytes.
-	targetBlockBytes = 64 << 10
-	maxBlockBytes    = 2 * targetBlockBytes
-)
+// The enclosing file gives the manifest a version and a checksum.
+const rowRefreshFactor = 1
 
-// CheckpointWriter serializes an index in slices, between which the index may
-// change. After Load, applying every change since NewCheckpointWriter gives the
-// exact state.
-type CheckpointWriter struct {
-	index *Index
-	// fields and fieldEpoch are those of the index when the writer was created.
-	fields     []record.Field
-	fieldEpoch int
-
-	wroteHeader bool
-	nextRow     uint32
-	rowFields   record.Fields
-	// graph is nil until the rows are written.
-	graph *hnsw.CheckpointWriter
+// savedIndex describes the last committed checkpoint.
+type savedIndex struct {
+	rows, centroids itemlog.Log
+	// cellLabels identifies the saved centroid of each cell.
+	cellLabels []uint32
 }
 
-// NewCheckpointWriter starts a checkpoint. It covers the fields that are indexed
-// from now until its rows are written.
-func (x *Index) NewCheckpointWriter() *CheckpointWriter {
-	return &CheckpointWriter{index: x, fields: x.table.GetFields(), fieldEpoch: x.fieldEpoch}
+// Checkpoint saves what has changed since the previous one, while the index keeps changing. After Load, applying
+// every change since BeginCheckpoint gives the exact state. An index has at most one in progress, and must stay open.
+// If one is abandoned, the next includes its changes.
+type Checkpoint struct {
+	index    *Index
+	sequence uint32
+	rows     itemlog.Source
+	graph    *hnsw.Checkpoint
+	// cellLabels replaces that of savedIndex.
+	cellLabels []uint32
+	rowFields  record.Fields
 }
 
-// AppendSlice appends the next part of the checkpoint to buffer and reports
-// whether it was the last. The part exceeds maxBytes by at most one row or slot
-// and a field list or the graph's centers. It is a writer method of the index, which must be open.
-func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, done bool) {
-	if w.graph != nil {
-		return w.graph.AppendSlice(buffer, maxBytes)
+// BeginCheckpoint starts a checkpoint. It covers the fields that are indexed from now until its logs are
+// written. It is a writer method.
+func (x *Index) BeginCheckpoint() *Checkpoint {
+	x.checkpointSequence++
+	c := &Checkpoint{index: x, sequence: x.checkpointSequence, graph: x.graph.BeginCheckpoint()}
+	rowLimit := x.table.GetRowLimit()
+	changedCount := x.links.changedRows.Seal(rowLimit)
+	c.rows = itemlog.Source{
+		ItemCount: rowLimit, Changes: &x.links.changedRows, ChangedCount: changedCount, AppendItem: c.appendRow,
+		GarbageCount: changedCount - (rowLimit - x.saved.rows.GetItemCount()), RefreshFactor: rowRefreshFactor,
 	}
-	x, end := w.index, len(buffer)+min(max(1, maxBytes), 1<<30)
-	if !w.wroteHeader {
-		buffer = wire.AppendBlock(buffer, func(block []byte) []byte {
-			return appendFieldList(binary.AppendUvarint(block, checkpointVersion), w.fields)
-		})
-		w.wroteHeader = true
-	}
-	for w.skipFreeRows() && len(buffer) < end {
-		buffer = wire.AppendBlock(buffer, func(block []byte) []byte {
-			for blockEnd := min(end, len(block)+targetBlockBytes); ; {
-				block = w.appendRow(block, w.nextRow)
-				if w.nextRow++; !w.skipFreeRows() || len(block) >= blockEnd {
-					return block
-				}
-			}
-		})
-	}
-	if !w.skipFreeRows() {
-		retained := slices.DeleteFunc(w.fields, func(field record.Field) bool {
-			epoch, isIndexed := x.fieldEpochs[field.ID]
-			return !isIndexed || epoch > w.fieldEpoch
-		})
-		buffer = wire.AppendEmptyBlock(buffer)
-		buffer = wire.AppendBlock(buffer, func(block []byte) []byte { return appendFieldList(block, retained) })
-		w.graph = x.graph.NewCheckpointWriter()
-	}
-	return buffer, false
+	return c
 }
 
-// skipFreeRows advances to the next live row and reports whether there is one.
-func (w *CheckpointWriter) skipFreeRows() bool {
-	table := w.index.table
-	for int(w.nextRow) < table.GetRowLimit() && !table.IsLive(w.nextRow) {
-		w.nextRow++
+// WriteLogs writes and syncs the logs, and returns the manifest for Load. It reads the index in short slices,
+// each within a call of takeTurn, which must run its argument as a writer method.
+func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func() error) error) (manifest []byte, err error) {
+	x, writer := c.index, &itemlog.Writer{Directory: directory, Sequence: c.sequence, TakeTurn: takeTurn}
+	space, err := c.writeCentroids(writer)
+	if err != nil {
+		return nil, err
 	}
-	return int(w.nextRow) < table.GetRowLimit()
+	if err := writer.Write(&x.saved.rows, c.rows); err != nil {
+		return nil, err
+	}
+	graphManifest, err := c.graph.WriteLogs(writer)
+	if err != nil {
+		return nil, err
+	}
+	err = takeTurn(func() error {
+		manifest = c.appendFields(wire.AppendUvarints(nil, uint64(c.sequence)))
+		return nil
+	})
+	manifest = x.saved.centroids.AppendPending(x.saved.rows.AppendPending(manifest))
+	return append(wire.AppendBytes(manifest, space), graphManifest...), err
 }
 
-func (w *CheckpointWriter) appendRow(buffer []byte, row uint32) []byte {
-	x := w.index
+// Commit reports that the manifest is durable.
+func (c *Checkpoint) Commit() {
+	saved := &c.index.saved
+	saved.rows.Commit()
+	saved.centroids.Commit()
+	saved.cellLabels = c.cellLabels
+	c.rows.Changes.RemoveSealed()
+	c.graph.Commit()
+}
+
+// ListLogs returns the logs of the index's checkpoints. Their use must not overlap a method of a Checkpoint.
+func (x *Index) ListLogs() []*itemlog.Log {
+	return append(x.graph.ListLogs(), &x.saved.rows, &x.saved.centroids)
+}
+
+func (c *Checkpoint) appendRow(buffer []byte, row uint32) []byte {
+	x := c.index
+	if !x.table.IsLive(row) {
+		return buffer
+	}
 	key, slot := x.table.GetKey(row), x.links.getSlot(row)
-	w.rowFields = x.table.AppendFields(w.rowFields[:0], row)
+	c.rowFields = x.table.AppendFields(c.rowFields[:0], row)
 	buffer = append(append(buffer, key[:]...), x.table.GetVersionByte(row))
-	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, w.rowFields), uint64(slot+1))
-	if slot != noSlot {
-		buffer = append(buffer, x.graph.GetGeneration(slot))
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, c.rowFields), uint64(slot+1))
+	if slot == noSlot {
+		return buffer
+	}
+	var label uint32
+	if partition := x.cells.partition; partition != nil {
+		label = partition.GetCellLabel(partition.GetCell(row))
+	}
+	return binary.LittleEndian.AppendUint32(append(buffer, x.graph.GetGeneration(slot)), label)
+}
+
+func (c *Checkpoint) appendFields(buffer []byte) []byte {
+	sequences := c.index.fieldSequences
+	fields := slices.DeleteFunc(c.index.table.GetFields(), func(field record.Field) bool { return sequences[field.ID] > c.sequence })
+	buffer = appendFieldList(buffer, fields)
+	for _, field := range fields {
+		buffer = wire.AppendUvarints(buffer, uint64(sequences[field.ID]))
 	}
 	return buffer
 }
@@ -109,8 +125,7 @@ func (w *CheckpointWriter) appendRow(buffer []byte, row uint32) []byte {
 func appendFieldList(buffer []byte, fields []record.Field) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(fields)))
 	for _, field := range fields {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(field.ID)), uint64(field.Type))
-		buffer = wire.AppendBytes(buffer, field.Name)
+		buffer = wire.AppendBytes(wire.AppendUvarints(buffer, uint64(field.ID), uint64(field.Type)), field.Name)
 	}
 	return buffer
 }

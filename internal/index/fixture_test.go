@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -17,6 +16,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
 )
 
 // The IDs of the default fields, which are assigned in name order.
@@ -76,17 +77,30 @@ func requireValidStructure(t testing.TB, x *Index) {
 	require.Equal(t, [3]int{}, [3]int{duplicateCount, unreachableCount, corruptCount})
 }
 
-func writeCheckpoint(x *Index, maxBytes int, betweenSlices func()) []byte {
-	var data []byte
-	for w, done := x.NewCheckpointWriter(), false; !done; betweenSlices() {
-		data, done = w.AppendSlice(data, maxBytes)
-	}
-	return data
+// savedCheckpoint is the input of Load.
+type savedCheckpoint struct {
+	directory itemlog.Directory
+	manifest  []byte
 }
 
-func loadCheckpoint(t testing.TB, config Config, data []byte) *Index {
+// writeCheckpoint saves the first checkpoint of x.
+func writeCheckpoint(t testing.TB, x *Index, beforeSlice func()) savedCheckpoint {
+	return saveCheckpoint(t, x, itemlogtest.NewDirectory(), beforeSlice)
+}
+
+// saveCheckpoint calls beforeSlice while the checkpoint is in progress.
+func saveCheckpoint(t testing.TB, x *Index, directory itemlog.Directory, beforeSlice func()) savedCheckpoint {
+	checkpoint := x.BeginCheckpoint()
+	manifest, err := checkpoint.WriteLogs(directory, itemlogtest.RunBeforeTurns(beforeSlice))
+	require.NoError(t, err)
+	checkpoint.Commit()
+	require.NoError(t, directory.RemoveUnlisted(x.ListLogs()...))
+	return savedCheckpoint{directory, manifest}
+}
+
+func loadCheckpoint(t testing.TB, config Config, saved savedCheckpoint) *Index {
 	config.Budget = memory.NewBudget("loaded index", config.Budget.Limit())
-	x, err := Load(config, bytes.NewReader(data), bytes.NewReader(data))
+	x, err := Load(config, saved.directory, saved.manifest)
 	require.NoError(t, err)
 	t.Cleanup(x.Close)
 	return x

@@ -2,7 +2,7 @@
 // vector graph and cells. It answers searches, queries and counts.
 //
 // Apply, ApplyAndReclaim, FillFields, FillCells, VisitHints, Reclaim, ReclaimUntil, SetFields,
-// SetWorkerCount, CheckStructure and the checkpoint methods are writer methods: one goroutine
+// SetWorkerCount, CheckStructure and BeginCheckpoint are writer methods: one goroutine
 // calls them at a time. All other methods may run on any goroutine, concurrently with the writer.
 //
 // The writer and the readers share one lock, which each holds for a short slice
@@ -65,12 +65,13 @@ type Index struct {
 	// scanHelperCount counts the goroutines that searches have added for their scans.
 	scanHelperCount atomic.Int64
 
-	// fieldEpochs holds, for each indexed field, the value of fieldEpoch at which
-	// it was added. fieldEpoch counts the calls of SetFields.
-	fieldEpochs map[record.FieldID]int
-	fieldEpoch  int
-	batch       batch
-	yielder     concurrent.Yielder
+	// fieldSequences holds, for each indexed field, the sequence of the first checkpoint that began after it was added.
+	fieldSequences     map[record.FieldID]uint32
+	checkpointSequence uint32
+	saved              savedIndex
+
+	batch   batch
+	yielder concurrent.Yielder
 }
 
 // New returns an empty index.
@@ -195,14 +196,11 @@ func (x *Index) SetFields(fields []record.Field) error {
 		if err := x.table.SetFields(fields); err != nil {
 			return fmt.Errorf("set indexed fields: %w", err)
 		}
-		x.fieldEpoch++
-		epochs := make(map[record.FieldID]int, len(fields))
+		sequences := make(map[record.FieldID]uint32, len(fields))
 		for _, field := range fields {
-			if epochs[field.ID] = x.fieldEpochs[field.ID]; epochs[field.ID] == 0 {
-				epochs[field.ID] = x.fieldEpoch
-			}
+			sequences[field.ID] = cmp.Or(x.fieldSequences[field.ID], x.checkpointSequence+1)
 		}
-		x.fieldEpochs = epochs
+		x.fieldSequences = sequences
 		if x.cells.partition != nil && x.cells.partition.SetColumns(x.listCellColumns()) != nil {
 			x.closeCells()
 		}

@@ -1,11 +1,8 @@
 package index
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
@@ -118,7 +114,7 @@ func TestSetFieldsDropsAndBackfills(t *testing.T) {
 	m.requireSameAnswers(t, x, 20)
 
 	// A field that is dropped and added again during a checkpoint is incomplete in it.
-	data := writeCheckpoint(x, 4096, func() {
+	data := writeCheckpoint(t, x, func() {
 		require.NoError(t, x.SetFields(fields[1:]))
 		require.NoError(t, x.SetFields(fields))
 	})
@@ -274,52 +270,6 @@ func TestCheckStructureAllowsWritesDuringYield(t *testing.T) {
 		require.NoError(t, x.SetFields(config.Schema.Fields[:3+m.IntN(2)]))
 	})
 	require.Zero(t, duplicateCount+unreachableCount+corruptCount)
-}
-
-// panickingReader stands for a bug that a checkpoint triggers in the middle of its load.
-type panickingReader struct{}
-
-func (panickingReader) Read([]byte) (int, error) { panic("planted failure") }
-
-// The rebuild that follows a failed load needs the whole budget.
-func TestPanicDuringLoadReleasesAllMemory(t *testing.T) {
-	config := newConfig(t, 4, 16<<20)
-	x := newIndex(t, config)
-	require.NoError(t, x.Apply(newModel(4, config.Schema, 100).generateChanges(100, 0)))
-	data := writeCheckpoint(x, 200, func() {})
-	for _, length := range []int{len(data) / 10, len(data) - 1} {
-		config := newConfig(t, 4, 16<<20)
-		newReader := func() io.Reader { return io.MultiReader(bytes.NewReader(data[:length]), panickingReader{}) }
-		_, err := Load(config, newReader(), newReader())
-		require.ErrorContains(t, err, "planted failure")
-		require.Zero(t, config.Budget.Used())
-	}
-}
-
-func FuzzLoad(f *testing.F) {
-	config := newConfig(f, 4, 16<<20)
-	x := newIndex(f, config)
-	require.NoError(f, x.Apply(newModel(4, config.Schema, 12).generateChanges(20, 10)))
-	valid := writeCheckpoint(x, 200, func() {})
-	f.Add(valid)
-	for i := 0; i < len(valid); i += 23 {
-		damaged := slices.Clone(valid)
-		damaged[i] ^= 1 << (i % 8)
-		f.Add(damaged)
-		f.Add(valid[:i])
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		config := newConfig(t, 4, 16<<20)
-		loaded, err := Load(config, bytes.NewReader(data), bytes.NewReader(data))
-		require.NotErrorIs(t, err, concurrent.ErrPanic)
-		if err == nil {
-			requireValidStructure(t, loaded)
-			_, err = loaded.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: make([]float32, 4), Limit: 3})
-			require.NoError(t, err)
-			loaded.Close()
-		}
-		require.Zero(t, config.Budget.Used())
-	})
 }
 
 func TestSearchInsideDeletedRegionKeepsRecall(t *testing.T) {

@@ -1,16 +1,14 @@
 package index
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/binary"
 	"flag"
-	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -19,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
 var (
@@ -123,16 +122,12 @@ func (f *workloadFixture) buildIndex(b *testing.B) {
 	}
 }
 
+func (f *workloadFixture) getDirectory() itemlog.Directory {
+	return itemlog.Directory{FS: vfs.Default, Path: f.checkpointPath + "-segments"}
+}
+
 func (f *workloadFixture) saveCheckpoint(b *testing.B) {
-	file, err := os.Create(f.checkpointPath)
-	require.NoError(b, err)
-	var data []byte
-	for w, done := f.index.NewCheckpointWriter(), false; !done; {
-		data, done = w.AppendSlice(data[:0], 1<<20)
-		_, err := file.Write(data)
-		require.NoError(b, err)
-	}
-	require.NoError(b, file.Close())
+	require.NoError(b, os.WriteFile(f.checkpointPath, saveCheckpoint(b, f.index, f.getDirectory(), func() {}).manifest, 0o600))
 }
 
 // loadIndex returns a copy of the index as it was at the first call.
@@ -140,13 +135,11 @@ func (f *workloadFixture) loadIndex(b *testing.B) *Index {
 	if _, err := os.Stat(f.checkpointPath); err != nil {
 		f.saveCheckpoint(b)
 	}
-	file, err := os.Open(f.checkpointPath)
+	manifest, err := os.ReadFile(f.checkpointPath)
 	require.NoError(b, err)
-	defer file.Close()
-	newReader := func() io.Reader { return bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), 1<<20) }
 	config := f.config
 	config.Budget = memory.NewBudget("loaded index", config.Budget.Limit())
-	x, err := Load(config, newReader(), newReader())
+	x, err := Load(config, f.getDirectory(), manifest)
 	require.NoError(b, err)
 	return x
 }

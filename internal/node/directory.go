@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/index/builder"
 )
 
 // The data directory holds a lock file, the data of the node's current identity,
@@ -16,14 +17,16 @@ const (
 	currentName   = "current"
 	retiredPrefix = "retired-"
 
-	identityName        = "identity"
-	retirementName      = "retirement"
-	unconfirmedName     = "unconfirmed"
-	raftName            = "raft"
-	storeName           = "store"
-	clusterName         = "cluster"
-	checkpointName      = "checkpoint"
-	spareCheckpointName = checkpointName + safefile.SpareSuffix
+	identityName    = "identity"
+	retirementName  = "retirement"
+	unconfirmedName = "unconfirmed"
+	raftName        = "raft"
+	storeName       = "store"
+	clusterName     = "cluster"
+	checkpointName  = "checkpoint"
+	segmentsName    = checkpointName + builder.SegmentsSuffix
+	// Releases up to 0.3.0 kept the previous checkpoint.
+	spareCheckpointName = checkpointName + ".spare"
 	spillName           = "spill"
 )
 

@@ -32,9 +32,11 @@ func (d *dataDirectory) isBelowReserve(factor uint64) bool {
 // cannot be read, since they are deleted and replaced meanwhile.
 func (d *dataDirectory) measureLogAndCheckpoint() (byteCount uint64) {
 	paths := []string{d.getPath(checkpointName), d.getPath(spareCheckpointName)}
-	names, _ := d.fs.List(d.getPath(raftName))
-	for _, name := range names {
-		paths = append(paths, d.fs.PathJoin(d.getPath(raftName), name))
+	for _, directory := range []string{d.getPath(raftName), d.getPath(segmentsName)} {
+		names, _ := d.fs.List(directory)
+		for _, name := range names {
+			paths = append(paths, d.fs.PathJoin(directory, name))
+		}
 	}
 	for _, path := range paths {
 		if info, err := d.fs.Stat(path); err == nil {

@@ -126,7 +126,7 @@ func (d *dataDirectory) pruneRetired(state *cluster.State) error {
 		if i < len(names)-1 {
 			err = errors.Join(err, d.fs.RemoveAll(path))
 		} else {
-			for _, pruned := range []string{storeName, checkpointName, spareCheckpointName} {
+			for _, pruned := range []string{storeName, checkpointName, segmentsName, spareCheckpointName} {
 				err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(path, pruned)))
 			}
 		}

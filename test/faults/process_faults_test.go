@@ -173,7 +173,8 @@ func (c *testCluster) crashInCheckpoint() {
 	c.WaitUntilRepaired()
 	c.sleepBetween(200*time.Millisecond, 600*time.Millisecond)
 	hasFired := victim.arm(faultinject.Trigger{Failpoint: chooseOne(c,
-		"checkpoint/after-slice", "checkpoint/before-flush", "checkpoint/before-rename", "checkpoint/after-rename", "checkpoint/before-truncate")})
+		"checkpoint/after-slice", "checkpoint/before-sync", "checkpoint/before-remove",
+		"checkpoint/before-flush", "checkpoint/before-rename", "checkpoint/after-rename", "checkpoint/before-truncate")})
 	if err := victim.stop(); !hasFired() {
 		require.NoError(c.t, err)
 		victim.start()

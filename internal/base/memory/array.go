@@ -2,6 +2,7 @@ package memory
 
 import (
 	"fmt"
+	"math"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,19 @@ func NewArray[T any](budget *Budget, capacity int) (*Array[T], error) {
 	adviseSmallPages(aligned)
 	items := unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(aligned))), capacity)
 	return &Array[T]{Items: items, budget: budget, mapping: mapping, aligned: aligned}, nil
+}
+
+// NewScratchArray returns an array of length accessible elements for a load, which Close returns to the system at
+// once. It is outside the budgets, because what is loaded may need all of its own.
+func NewScratchArray[T any](length int) (*Array[T], error) {
+	array, err := NewArray[T](NewBudget("bulk load", math.MaxInt64), max(1, length))
+	if err == nil {
+		err = array.Grow(length)
+	}
+	if err != nil {
+		array.Close()
+	}
+	return array, err
 }
 
 // Grow makes the first length elements accessible, or returns ErrExhausted.

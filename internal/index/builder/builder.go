@@ -169,10 +169,16 @@ func (b *Builder) assignWatermarks(watermarks []watermark) {
 		owned = append(owned, state.Range)
 		feed.resetLocked()
 		for _, candidate := range watermarks {
-			if candidate.Range.Covers(state.Range) && candidate.Sequence <= state.Sequence {
-				feed.reconciliation, feed.readyAt, feed.isIndexFull = nil, state.Sequence, false
-				feed.advanceLocked(candidate.Sequence)
+			if !candidate.Range.Covers(state.Range) || candidate.Sequence > state.Sequence {
+				continue
 			}
+			if candidate.Cursor == (record.Key{}) {
+				feed.reconciliation, feed.readyAt, feed.isIndexFull = nil, state.Sequence, false
+			} else if candidate.Range == state.Range {
+				feed.reconciliation.cursor = candidate.Cursor
+			}
+			feed.advanceLocked(candidate.Sequence)
+			break
 		}
 	}
 	b.orphans = nil

@@ -54,7 +54,8 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 
 	for _, name := range []string{
 		"apply/before-commit", "apply/after-commit", "builder/before-apply", "builder/after-apply", "builder/after-repair", "builder/after-reconcile",
-		"checkpoint/after-slice", "checkpoint/before-flush", "checkpoint/before-rename", "checkpoint/after-rename", "checkpoint/before-truncate",
+		"checkpoint/after-slice", "checkpoint/before-sync",
+		"checkpoint/before-flush", "checkpoint/before-rename", "checkpoint/after-rename", "checkpoint/before-truncate",
 	} {
 		require.Positive(t, hitCounts[name], name)
 	}

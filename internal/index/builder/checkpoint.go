@@ -2,10 +2,9 @@ package builder
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -13,198 +12,164 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
-	checkpointSliceBytes = 1 << 20
-	maxWatermarkCount    = 1 << 16
-
-	// A checkpoint is due after Config.CheckpointInterval if a restart would repeat
-	// dueBusyShare of that time, at once if it would repeat urgentBusyShare, and
-	// after idleCheckpointFactor intervals if it would repeat anything.
-	dueBusyShare         = 0.15
-	urgentBusyShare      = 0.4
+	// A checkpoint is due at once if a restart would repeat urgentBusyShare of Config.CheckpointInterval,
+	// and after idleCheckpointFactor intervals if it would repeat anything.
+	urgentBusyShare      = 0.1
 	idleCheckpointFactor = 6
-	checksPerInterval    = 40
+	checksPerInterval    = 50
 	// A busy builder yields this part of each turn's time to a checkpoint in progress.
 	checkpointShareDivisor = 3
 	maxCheckpointYield     = 40 * time.Millisecond
-	// checkpointRestFactor keeps a large index from being written continuously.
-	checkpointRestFactor = 3
 )
 
-// A checkpoint is a uint32 count of watermarks, the watermarks, a
-// backfillPosition, the index, and from version 2 a lineage.Stamp of the store.
-// The index is copied while it changes, and replaying from the watermarks makes it exact.
-var checkpointFormat = safefile.Format{Name: "checkpoint", Version: 2, OldestVersion: 1}
-
 var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
-
-// watermark says that the index holds every change in Range up to Sequence.
-type watermark struct {
-	Range    record.Range
-	Sequence uint64
-}
-
-// loadCheckpoint returns a panic as an error.
-func loadCheckpoint(config Config) (loaded loadedCheckpoint, err error) {
-	start := time.Now()
-	err = concurrent.CatchPanic(func() error {
-		return safefile.Read(config.FS, config.CheckpointPath, checkpointFormat, func(reader io.Reader) error {
-			return safefile.ReadPrefix(config.FS, config.CheckpointPath, checkpointFormat, func(rowReader io.Reader) error {
-				return loaded.read(config, reader, rowReader)
-			})
-		})
-	})
-	if err == nil {
-		err = loaded.index.SetWorkerCount(config.Index.Workers)
-	}
-	if err != nil {
-		if loaded.index != nil {
-			loaded.index.Close()
-		}
-		return loadedCheckpoint{}, err
-	}
-	config.Logger.Info("loaded the index checkpoint", "row_count", loaded.index.GetStats().RowCount, "duration", time.Since(start))
-	return loaded, nil
-}
-
-// read takes two readers of the same file, as index.Load does.
-func (c *loadedCheckpoint) read(config Config, reader, rowReader io.Reader) (err error) {
-	if err = errors.Join(c.readHeader(reader), c.readHeader(rowReader)); err == nil {
-		config.Index.Workers = config.getCatchUpWorkerCount()
-		c.index, err = index.Load(config.Index, reader, rowReader)
-	}
-	if err != nil || safefile.GetVersion(reader) == 1 {
-		return err
-	}
-	return binary.Read(reader, binary.LittleEndian, &c.storeStamp)
-}
-
-func (c *loadedCheckpoint) readHeader(reader io.Reader) error {
-	var count uint32
-	if err := binary.Read(reader, binary.LittleEndian, &count); err != nil {
-		return err
-	}
-	if count > maxWatermarkCount {
-		return fmt.Errorf("%w: the watermark count %d exceeds %d", safefile.ErrCorrupt, count, maxWatermarkCount)
-	}
-	c.watermarks = make([]watermark, count)
-	if err := binary.Read(reader, binary.LittleEndian, c.watermarks); err != nil {
-		return err
-	}
-	return binary.Read(reader, binary.LittleEndian, &c.position)
-}
 
 // saveCheckpoints writes a checkpoint whenever one is due, until the run ends.
 func (r *run) saveCheckpoints() error {
 	config := r.builder.config
 	previous := time.Now()
-	for delay := time.Duration(0); concurrent.Sleep(r.ctx, max(delay, config.CheckpointInterval/checksPerInterval)); {
+	for concurrent.WaitForTick(r.ctx, config.CheckpointInterval/checksPerInterval) {
 		r.turn.Lock()
 		busyTime, isCatchingUp := r.busyTime, r.catchUp.isActive
 		r.turn.Unlock()
-		start := time.Now()
-		if delay = 0; !isCheckpointDue(config.CheckpointInterval, start.Sub(previous), busyTime, isCatchingUp) {
+		elapsed := time.Since(previous)
+		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
+		if !isRefreshDue && !isCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
 			continue
 		}
 		err := r.saveCheckpoint(r.ctx)
-		previous, delay = time.Now(), checkpointRestFactor*time.Since(start)
+		previous = time.Now()
 		// The change log is kept until a checkpoint succeeds, so a failure loses nothing.
 		// The next attempt is never urgent, because it may fill the disk again.
 		if err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
 			config.Logger.Warn("could not write the index checkpoint", "error", err)
-			delay = max(delay, config.CheckpointInterval)
+			concurrent.Sleep(r.ctx, config.CheckpointInterval)
 		}
 	}
 	return nil
 }
 
+// needsRefresh reports whether the logs hold garbage that a checkpoint would compact, even without changes.
+func (r *run) needsRefresh() bool {
+	r.checkpointMutex.Lock()
+	defer r.checkpointMutex.Unlock()
+	return slices.ContainsFunc(r.index.ListLogs(), (*itemlog.Log).NeedsRefresh)
+}
+
 // isCheckpointDue takes the time since the previous checkpoint, and the builder's
 // time that a restart from it would repeat. See journal/restart.md.
 func isCheckpointDue(interval, elapsed, busyTime time.Duration, isCatchingUp bool) bool {
-	busyShare := float64(busyTime) / float64(interval)
-	return busyShare >= urgentBusyShare && !isCatchingUp ||
-		busyShare >= dueBusyShare && elapsed >= interval ||
+	return float64(busyTime)/float64(interval) >= urgentBusyShare && (!isCatchingUp || elapsed >= interval) ||
 		busyTime > 0 && elapsed >= idleCheckpointFactor*interval
 }
 
 // listWatermarks returns the watermarks of the feeds that have one, and the
-// value of resetCount for which they hold.
+// value of resetCount for which they hold. Only the index's writer may call it.
 func (b *Builder) listWatermarks() (watermarks []watermark, resetCount uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, feed := range b.feeds {
-		if feed.reconciliation == nil {
-			watermarks = append(watermarks, watermark{feed.state.Range, feed.watermark})
+		saved := watermark{Range: feed.state.Range, Sequence: feed.watermark}
+		if pass := feed.reconciliation; pass != nil {
+			if pass.cursor == (record.Key{}) || pass.exhaustion != nil {
+				continue
+			}
+			saved.Cursor = pass.cursor
 		}
+		watermarks = append(watermarks, saved)
 	}
 	return watermarks, b.resetCount
 }
 
-// saveCheckpoint replaces the checkpoint, and truncates the change logs below it
+func (b *Builder) getResetCount() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.resetCount
+}
+
+// saveCheckpoint saves what has changed in the index, and truncates the change logs below it
 // as far as retention allows.
 func (r *run) saveCheckpoint(ctx context.Context) error {
 	r.checkpointMutex.Lock()
 	defer r.checkpointMutex.Unlock()
-	b := r.builder
-	var watermarks []watermark
-	var resetCount uint64
-	var position backfillPosition
-	var savedBusyTime time.Duration
-	var source *index.CheckpointWriter
+	var (
+		config        = &r.builder.config
+		header        loadedCheckpoint
+		resetCount    uint64
+		savedBusyTime time.Duration
+		checkpoint    *index.Checkpoint
+	)
 	err := r.takeTurn(func() error {
-		watermarks, resetCount = b.listWatermarks()
-		source, position, savedBusyTime = r.index.NewCheckpointWriter(), r.backfill.backfillPosition, r.busyTime
+		header.watermarks, resetCount = r.builder.listWatermarks()
+		checkpoint, header.position, savedBusyTime = r.index.BeginCheckpoint(), r.backfill.backfillPosition, r.busyTime
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	err = safefile.WriteRecycling(b.config.FS, b.config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
-		if err := r.writeCheckpoint(ctx, writer, watermarks, position, source); err != nil {
-			return err
-		}
-		if _, current := b.listWatermarks(); current != resetCount {
-			return errCheckpointInvalidated
-		}
-		// The checkpoint must not be ahead of what the store keeps in a crash.
-		failpoint.Reach("checkpoint/before-flush")
-		if err := b.config.Store.Flush(); err != nil {
-			return err
-		}
-		return binary.Write(writer, binary.LittleEndian, b.config.Store.GetStamp())
+	if err := r.removeLeftovers(); err != nil {
+		return err
+	}
+	manifest, err := r.writeLogs(ctx, checkpoint, resetCount)
+	if err != nil {
+		return errors.Join(err, r.removeUnlistedSegments())
+	}
+	header.storeStamp = config.Store.GetStamp()
+	// After an error either manifest may be the durable one, so the segments of both stay until the next attempt.
+	err = safefile.Write(config.FS, config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
+		return header.write(writer, manifest)
 	})
 	if err != nil {
 		return err
 	}
+	checkpoint.Commit()
 	r.turn.Lock()
 	r.busyTime -= savedBusyTime
 	r.turn.Unlock()
+	removeErr := r.removeUnlistedSegments()
 	failpoint.Reach("checkpoint/before-truncate")
 	r.truncation.Lock()
 	defer r.truncation.Unlock()
-	r.savedWatermarks = watermarks
-	return r.truncateChangeLogsLocked()
+	r.savedWatermarks = header.watermarks
+	return errors.Join(removeErr, r.truncateChangeLogsLocked())
 }
 
-func (r *run) writeCheckpoint(ctx context.Context, writer io.Writer, watermarks []watermark, position backfillPosition, source *index.CheckpointWriter) error {
-	buffer := binary.LittleEndian.AppendUint32(nil, uint32(len(watermarks)))
-	buffer, err := binary.Append(buffer, binary.LittleEndian, watermarks)
-	if err == nil {
-		buffer, err = binary.Append(buffer, binary.LittleEndian, position)
-	}
-	for isDone := false; err == nil && !isDone; buffer = buffer[:0] {
-		err = r.takeTurn(func() error {
-			buffer, isDone = source.AppendSlice(buffer, checkpointSliceBytes)
-			r.hasCopiedSlice.Store(true)
-			return ctx.Err()
-		})
-		if err == nil {
-			_, err = writer.Write(buffer)
+// writeLogs makes everything durable that the returned manifest of the index depends on.
+func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint, resetCount uint64) ([]byte, error) {
+	manifest, err := checkpoint.WriteLogs(r.builder.config.getSegmentDirectory(), func(copySlice func() error) error {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		failpoint.Reach("checkpoint/after-slice")
+		return r.takeTurn(func() error {
+			r.hasCopiedSlice.Store(true)
+			return copySlice()
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if r.builder.getResetCount() != resetCount {
+		return nil, errCheckpointInvalidated
+	}
+	// The checkpoint must not be ahead of what the store keeps in a crash.
+	failpoint.Reach("checkpoint/before-flush")
+	return manifest, r.builder.config.Store.Flush()
+}
+
+func (r *run) removeUnlistedSegments() error {
+	return r.builder.config.getSegmentDirectory().RemoveUnlisted(r.index.ListLogs()...)
+}
+
+// removeLeftovers frees the space of interrupted checkpoints, of a replaced index and of earlier releases.
+func (r *run) removeLeftovers() error {
+	config, err := &r.builder.config, r.removeUnlistedSegments()
+	for _, suffix := range legacySuffixes {
+		err = errors.Join(err, config.FS.RemoveAll(config.CheckpointPath+suffix))
 	}
 	return err
 }

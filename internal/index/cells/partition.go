@@ -36,7 +36,7 @@ type Host interface {
 	DecodeEmbedding(row uint32, values []float32)
 	// AppendNearRows appends some rows whose embeddings are near that of row.
 	AppendNearRows(rows []uint32, row uint32) []uint32
-	// GatherTags stores the tag of each of rows in the column at columnIndex.
+	// GatherTags stores the tag of each of rows in the column at columnIndex. Calls for different columns may overlap.
 	GatherTags(columnIndex int, rows []uint32, tags []uint16)
 	// RunExclusive runs change while no Cursor is in a call.
 	RunExclusive(change func() error) error
@@ -264,14 +264,19 @@ func (p *Partition) reserveBlock() error {
 	if p.freeBlock != noBlock {
 		return nil
 	}
-	positionCount := (p.blockCount + 1) * blockRows
-	err := errors.Join(p.owners.Grow(p.blockCount+1), p.rows.Grow(positionCount), p.records.Grow(positionCount*p.recordBytes))
-	for _, c := range p.columns {
-		err = errors.Join(err, c.grow(positionCount, 0))
-	}
+	err := p.growBlocks(p.blockCount + 1)
 	if err == nil {
 		p.releaseBlock(uint32(p.blockCount))
 		p.blockCount++
+	}
+	return err
+}
+
+func (p *Partition) growBlocks(blockCount int) error {
+	positionCount := blockCount * blockRows
+	err := errors.Join(p.owners.Grow(blockCount), p.rows.Grow(positionCount), p.records.Grow(positionCount*p.recordBytes))
+	for _, c := range p.columns {
+		err = errors.Join(err, c.grow(positionCount, 0))
 	}
 	return err
 }

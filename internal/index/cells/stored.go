@@ -2,11 +2,14 @@ package cells
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
-	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 // The stored form of a partition is its space, its centroids, and a label per row. Codes and tags are computed again.
@@ -47,8 +50,14 @@ func Open(config Config, data []byte) (*Partition, error) {
 	return newInSpace(config, newSpace(config.Metric, origin, readFloat(data[1:])))
 }
 
-// GetCellLimit returns a number above that of every cell.
-func (p *Partition) GetCellLimit() int { return len(p.cells) }
+// ListCellLabels returns the result of GetCellLabel for each cell.
+func (p *Partition) ListCellLabels() []uint32 {
+	labels := make([]uint32, len(p.cells))
+	for id := range labels {
+		labels[id] = p.GetCellLabel(uint32(id))
+	}
+	return labels
+}
 
 // GetCellLabel returns the label of a cell's rows, or 0 if it is unused. It changes with the cell's centroid.
 func (p *Partition) GetCellLabel(id uint32) uint32 {
@@ -97,24 +106,100 @@ func (p *Partition) RestoreCentroid(id uint32, data []byte) error {
 	return nil
 }
 
-// RestoreRows puts each of rows in the cell that getLabel names, unless that cell has another label. It overwrites
-// rows. FinishRestore follows the last call.
-func (p *Partition) RestoreRows(rows []uint32, getLabel func(row uint32) uint32) error {
-	getCell := func(_ *worker, row uint32) uint32 { return getLabel(row)%(1<<labelCellBits) - 1 }
-	return p.moveRows(slices.DeleteFunc(rows, func(row uint32) bool {
-		id := getCell(nil, row)
-		return int(id) >= len(p.cells) || p.GetCellLabel(id) != getLabel(row)
-	}), getCell)
+// RestoreRows puts each row in the cell that has the row's element of labels, if there is one, and closes the
+// cells that stay empty. No Cursor may exist yet. After an error the partition must be closed.
+func (p *Partition) RestoreRows(labels []uint32) error {
+	findCell := func(label uint32) *cell {
+		if id := label%(1<<labelCellBits) - 1; int(id) < len(p.cells) && p.GetCellLabel(id) == label {
+			return &p.cells[id]
+		}
+		return nil
+	}
+	for _, label := range labels {
+		if c := findCell(label); c != nil {
+			c.rowCount++
+		}
+	}
+	if err := errors.Join(p.positions.Grow(len(labels)), p.allocateRestoredBlocks()); err != nil {
+		return err
+	}
+	p.rowLimit = len(labels)
+	for row, label := range labels {
+		if c := findCell(label); c != nil {
+			position := c.getPosition(c.rowCount)
+			p.rows.Set(position, uint32(row))
+			p.positions.Set(uint32(row), position+1)
+			c.rowCount++
+			p.rowCount++
+		}
+	}
+	// A task is a column or a cell.
+	var nextTask atomic.Int64
+	concurrent.RunParallelForwardingPanic(len(p.workers), func(workerIndex int) {
+		for task := int(nextTask.Add(1)) - 1; task < len(p.columns)+len(p.cells); task = int(nextTask.Add(1)) - 1 {
+			if task < len(p.columns) {
+				p.restoreTags(task)
+			} else {
+				p.workers[workerIndex].encodeRestoredCell(uint32(task - len(p.columns)))
+			}
+		}
+	})
+	return nil
 }
 
-// FinishRestore makes a restored partition ready for Assign.
-func (p *Partition) FinishRestore() {
+// allocateRestoredBlocks gives each cell the blocks for its rowCount, and resets that.
+func (p *Partition) allocateRestoredBlocks() error {
+	for id := range p.cells {
+		p.blockCount += int(p.cells[id].rowCount+blockRows-1) / blockRows
+	}
+	if err := p.growBlocks(p.blockCount); err != nil {
+		return err
+	}
 	p.freeCells, p.queue = p.freeCells[:0], p.queue[:0]
+	nextBlock := uint32(0)
 	for id := range uint32(len(p.cells)) {
 		c := &p.cells[id]
-		c.isQueued, c.isOpen = false, c.rowCount > 0
+		for ; len(c.blocks)*blockRows < int(c.rowCount); nextBlock++ {
+			c.blocks, p.owners.Items[nextBlock] = append(c.blocks, nextBlock), id
+		}
+		c.isQueued, c.isOpen, c.rowCount = false, c.rowCount > 0, 0
 		if !c.isOpen {
 			p.freeCells = append(p.freeCells, id)
+		}
+	}
+	return nil
+}
+
+// encodeRestoredCell computes the codes of a cell's rows.
+func (w *worker) encodeRestoredCell(id uint32) {
+	c, rows := &w.cells[id], w.listRows(id)
+	for i, row := range rows {
+		if i%prefetchRows == 0 {
+			w.config.Host.PrefetchEmbeddings(rows[i:min(len(rows), i+prefetchRows)])
+		}
+		record := w.getRecord(c.getPosition(int32(i)))
+		w.loadPoint(row, w.point)
+		w.point.encode(record, c.centroid, w.getCentroidComponents(id))
+		_, scale := readFactors(record[len(record)-factorBytes:])
+		c.scaleSum += float64(scale)
+	}
+}
+
+func (p *Partition) restoreTags(columnIndex int) {
+	var (
+		rows [blockRows]uint32
+		tags [blockRows]uint16
+	)
+	for id := range uint32(len(p.cells)) {
+		for blockIndex, block := range p.cells[id].blocks {
+			count := uint32(min(blockRows, int(p.cells[id].rowCount)-blockIndex*blockRows))
+			for i := range count {
+				rows[i] = p.rows.Get(block*blockRows + i)
+			}
+			p.config.Host.GatherTags(columnIndex, rows[:count], tags[:])
+			for i := range count {
+				p.columns[columnIndex].setTag(id, block*blockRows+i, tags[i])
+			}
 		}
 	}
 }

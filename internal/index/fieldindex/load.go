@@ -2,7 +2,6 @@ package fieldindex
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"math/bits"
 	"slices"
@@ -22,73 +21,55 @@ const (
 	maxConcurrentSorts = 2
 )
 
-// LoadedRow is the input of AppendUnindexed.
+// LoadedRow is the input of SetUnindexed.
 type LoadedRow struct {
 	Key         record.Key
 	VersionByte uint8
 	Fields      record.Fields
 }
 
-// AppendUnindexed adds rows, numbered from GetRowLimit on, during a bulk load into
-// an empty table. It fills the columns on at most workerCount goroutines, and no
-// ordered index. Until BuildIndexes returns, no method may look up, change or
-// delete a row. After an error the table can only be closed.
-func (t *Table) AppendUnindexed(rows []LoadedRow, workerCount int) error {
-	firstRow := t.GetRowLimit()
-	var group loadGroup
-	group.SetLimit(max(1, workerCount))
-	fillColumns := func(columns ...*column) {
-		group.startTask(func() (err error) {
-			for i := 0; err == nil && i < len(columns); i++ {
-				err = columns[i].appendValues(firstRow, rows)
-			}
-			return err
-		})
-	}
-	// The dictionaries share a pool of cells, so one goroutine fills all keyword columns.
-	fillColumns(slices.DeleteFunc(slices.Clone(t.columns), func(c *column) bool { return c.dictionary == nil })...)
+// GrowUnindexed raises the row limit during a bulk load into an empty table. Until BuildIndexes returns, no
+// method may look up, change or delete a row. After an error of the load, the table can only be closed.
+func (t *Table) GrowUnindexed(rowLimit int) error {
+	err := t.growHeaders(rowLimit - t.GetRowLimit())
 	for _, c := range t.columns {
-		if c.dictionary == nil {
-			fillColumns(c)
-		}
+		err = cmp.Or(err, c.grow(rowLimit))
 	}
-	// The table must not be closed, even after a panic, while its columns are being filled.
-	err := concurrent.CatchPanic(func() error { return t.appendHeaders(rows) })
-	return errors.Join(err, group.Wait())
-}
-
-func (t *Table) appendHeaders(rows []LoadedRow) error {
-	err := t.growHeaders(len(rows))
-	for i := 0; err == nil && i < len(rows); i++ {
-		t.initializeRow(rows[i].Key, rows[i].VersionByte)
+	if err == nil {
+		t.rows.blockCount = rowLimit
 	}
 	return err
 }
 
-func (c *column) appendValues(firstRow int, rows []LoadedRow) error {
-	if err := c.grow(firstRow + len(rows)); err != nil {
-		return err
-	}
-	for i := range rows {
-		value := rows[i].Fields.Get(c.field.ID)
-		stored, err := c.acquireValue(&value)
+// SetUnindexed fills the columns of a row below the row limit, once, and no ordered index.
+func (t *Table) SetUnindexed(row uint32, loaded *LoadedRow) error {
+	t.setHeader(row, loaded.Key, loaded.VersionByte)
+	defer clear(t.values)
+	t.decodeValues(loaded.Fields, t.values)
+	for i, c := range t.columns {
+		stored, err := c.acquireValue(&t.values[i])
 		if err != nil {
 			return err
 		}
-		c.store(uint32(firstRow+i), stored)
+		c.store(row, stored)
 	}
 	return nil
 }
 
-// BuildIndexes ends a bulk load, on at most workerCount goroutines. Of several
-// rows with one key it keeps the first.
-func (t *Table) BuildIndexes(workerCount int) error {
-	scratch, err := newScratchArray[uint32](t.GetRowLimit())
+// BuildIndexes ends a bulk load, on at most workerCount goroutines. The rows that were not set are free. Of several
+// rows with one key it keeps the first, and passes the others to reportDuplicate.
+func (t *Table) BuildIndexes(workerCount int, reportDuplicate func(row uint32)) error {
+	for row := t.GetRowLimit() - 1; row >= 0; row-- {
+		if !t.liveRows.contains(uint32(row)) {
+			t.rows.release(uint32(row))
+		}
+	}
+	scratch, err := memory.NewScratchArray[uint32](t.GetRowLimit())
 	if err != nil {
 		return err
 	}
 	defer scratch.Close()
-	entries, err := t.buildKeyIndex(scratch.Items[:0])
+	entries, err := t.buildKeyIndex(scratch.Items[:0], reportDuplicate)
 	if err != nil {
 		return err
 	}
@@ -107,29 +88,18 @@ func (g *loadGroup) startTask(task func() error) {
 	g.Go(func() error { return concurrent.CatchPanic(task) })
 }
 
-// newScratchArray returns off-heap memory, which Close returns to the system at
-// once. It is outside the table's budget, which a load may need all of.
-func newScratchArray[T any](length int) (*memory.Array[T], error) {
-	array, err := memory.NewArray[T](memory.NewBudget("bulk load", math.MaxInt64), max(1, length))
-	if err == nil {
-		err = array.Grow(length)
-	}
-	if err != nil {
-		array.Close()
-	}
-	return array, err
-}
-
 // buildKeyIndex appends the index's entries, in key order, to entries.
-func (t *Table) buildKeyIndex(entries []uint32) ([]uint32, error) {
-	scratch, err := newScratchArray[uint64](t.GetRowLimit())
+func (t *Table) buildKeyIndex(entries []uint32, reportDuplicate func(row uint32)) ([]uint32, error) {
+	scratch, err := memory.NewScratchArray[uint64](t.GetRowLimit())
 	if err != nil {
 		return nil, err
 	}
 	defer scratch.Close()
-	items, headers, rowMask := scratch.Items[:t.GetRowLimit()], t.rows.array.Items, uint64(t.rowMask)
-	for row := range items {
-		items[row] = headers[row].keyHigh&^rowMask | uint64(row)
+	items, headers, rowMask := scratch.Items[:0], t.rows.array.Items, uint64(t.rowMask)
+	for row := range uint32(t.GetRowLimit()) {
+		if t.liveRows.contains(row) {
+			items = append(items, headers[row].keyHigh&^rowMask|uint64(row))
+		}
 	}
 	sortItems(items, rowMask, func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(headers[a].keyHigh, headers[b].keyHigh), cmp.Compare(headers[a].keyLow, headers[b].keyLow))
@@ -138,6 +108,7 @@ func (t *Table) buildKeyIndex(entries []uint32) ([]uint32, error) {
 		row := uint32(item & rowMask)
 		if i > 0 && item^items[i-1] <= rowMask && headers[row] == headers[entries[len(entries)-1]&t.rowMask] {
 			t.deleteUnindexed(row)
+			reportDuplicate(row)
 		} else {
 			entries = append(entries, row|t.getFingerprint(headers[row].keyLow))
 		}
@@ -147,7 +118,7 @@ func (t *Table) buildKeyIndex(entries []uint32) ([]uint32, error) {
 
 // buildIndex sorts the key index's entries by value, and keeps their order within a value.
 func (c *column) buildIndex(entries []uint32) error {
-	scratch, err := newScratchArray[uint64](len(entries))
+	scratch, err := memory.NewScratchArray[uint64](len(entries))
 	if err != nil {
 		return err
 	}
@@ -195,7 +166,7 @@ func (c *column) buildIndex(entries []uint32) error {
 // number in the order of the keywords.
 func (d *dictionary) convertIDsToRanks(ids []uint64) error {
 	cellCount := d.cells.blockCount
-	scratch, err := newScratchArray[uint32](2 * cellCount)
+	scratch, err := memory.NewScratchArray[uint32](2 * cellCount)
 	if err != nil {
 		return err
 	}

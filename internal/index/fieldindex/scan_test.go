@@ -43,10 +43,11 @@ func loadTable(t *testing.T, random *rand.Rand, rowCount int) (*Table, []LoadedR
 			}
 		}
 	}
-	for batch := range slices.Chunk(rows, 1000) {
-		require.NoError(t, table.AppendUnindexed(batch, 2))
+	require.NoError(t, table.GrowUnindexed(rowCount))
+	for i := range rows {
+		require.NoError(t, table.SetUnindexed(uint32(i), &rows[i]))
 	}
-	require.NoError(t, table.BuildIndexes(2))
+	require.NoError(t, table.BuildIndexes(2, func(uint32) {}))
 	return table, rows
 }
 

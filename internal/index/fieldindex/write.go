@@ -26,12 +26,17 @@ func (t *Table) Insert(key record.Key, version uint64, fields record.Fields) (ui
 
 // initializeRow allocates a reserved row, which is in no index and has no values.
 func (t *Table) initializeRow(key record.Key, versionByte uint8) uint32 {
-	row, halves := t.rows.allocate(), splitKey(key)
+	row := t.rows.allocate()
+	t.setHeader(row, key, versionByte)
+	return row
+}
+
+func (t *Table) setHeader(row uint32, key record.Key, versionByte uint8) {
+	halves := splitKey(key)
 	*t.rows.get(row) = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow}
 	t.versions.Items[row] = versionByte
 	t.liveRows.set(row, true)
 	t.insertCount++
-	return row
 }
 
 // growHeaders reserves the keys, versions and live bits of count rows above the row limit.

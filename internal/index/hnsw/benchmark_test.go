@@ -123,13 +123,6 @@ func BenchmarkChurn(b *testing.B) {
 		rebuilt.insertEmbeddings(embeddings)
 	}
 	logSearches(b, rebuilt, "rebuilt", queries)
-
-	checkpoint := f.writeCheckpoint(1<<20, func() {})
-	start := time.Now()
-	loaded, err := Load(f.config, bytes.NewReader(checkpoint))
-	require.NoError(b, err)
-	b.Logf("checkpoint: %d bytes, loaded in %v", len(checkpoint), time.Since(start))
-	loaded.Close()
 }
 
 // BenchmarkDeletedRegion deletes the 8% nearest one point, and searches for the

@@ -2,103 +2,130 @@ package hnsw
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
-// A checkpoint is little-endian:
+// A checkpoint has two logs with an item per slot, which is empty for a free one.
 //
-//	header: version u32, dimensions u32, metric u32, seed u64, a lower bound on the slot count u32
-//	blocks: length u32, then that many bytes of whole slots; length 0 ends the blocks
-//	slot:   state u8, generation u8; unless free: the code, then for each of
-//	        its layers an edge count u8 and the edges, u32 each
-//	centers: see vector.CodeTable.AppendCenters
+//	code:     generation u8, then see vector.CodeTable.AppendCode
+//	edges:    for each layer: edge count u8, tree edge count u8, bits per target u8, and the packed targets
+//	manifest: uvarints for dimensions, metric and seed; the two logs; see vector.CodeTable.AppendCenters
 //
-// Version 1 has only plain codes, without padding, and no centers.
-// It has no checksum: the enclosing file provides one.
+// Both items are written when a slot is allocated. What inserts and repairs do to the edges of other slots is saved
+// only by the logs' refresh, and Load approximates the rest. See journal/incremental-checkpoints.md.
 const (
-	checkpointVersion = 2
-	plainCodesVersion = 1
-	headerBytes       = 24
-	// A block ends with the slot that reaches targetBlockBytes.
-	targetBlockBytes = 64 << 10
-	maxBlockBytes    = 2 * targetBlockBytes
+	codeRefreshFactor = 2
+	// All edges are saved again whenever the slots allocated and freed reach 1/edgeRefreshFactor of the graph.
+	edgeRefreshFactor = 5
 )
 
-const (
-	stateFree byte = iota
-	stateLive
-	stateTombstone
-)
-
-// CheckpointWriter serializes a graph in slices, between which the graph may
-// change. Each slot is copied atomically, and Load repairs the edges.
-type CheckpointWriter struct {
-	graph       *Graph
-	nextSlot    uint32
-	wroteHeader bool
-	done        bool
+// savedGraph describes the last committed checkpoint.
+type savedGraph struct {
+	codes, edges  itemlog.Log
+	occupiedCount int
 }
 
-// NewCheckpointWriter returns a writer positioned before the first slot.
-func (g *Graph) NewCheckpointWriter() *CheckpointWriter { return &CheckpointWriter{graph: g} }
-
-// AppendSlice appends the next part of the checkpoint to buffer and reports
-// whether it was the last. The part has at most maxBytes, or one slot if that
-// is larger, and the last one also has the centers. It is a writer method of the graph.
-func (w *CheckpointWriter) AppendSlice(buffer []byte, maxBytes int) (_ []byte, done bool) {
-	g, start, firstSlot := w.graph, len(buffer), w.nextSlot
-	if w.done {
-		return buffer, true
-	}
-	if !w.wroteHeader {
-		buffer = binary.LittleEndian.AppendUint32(buffer, checkpointVersion)
-		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.config.Dimensions))
-		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.config.Metric))
-		buffer = binary.LittleEndian.AppendUint64(buffer, g.edges.seed)
-		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(g.slots.getCount()))
-		w.wroteHeader = true
-	}
-	// The reserve covers the largest slot, a block length and the terminator.
-	reserve := 2 + g.codes.GetSerializedSize() + layerCount*(1+4*maxDegree) + 8
-	canAppend := func(buffer []byte) bool {
-		return int(w.nextSlot) < g.slots.getCount() && (w.nextSlot == firstSlot || len(buffer)-start+reserve <= maxBytes)
-	}
-	for canAppend(buffer) {
-		buffer = wire.AppendBlock(buffer, func(block []byte) []byte {
-			for blockEnd := len(block) + targetBlockBytes; ; {
-				block = g.appendSlot(block, w.nextSlot)
-				if w.nextSlot++; len(block) >= blockEnd || !canAppend(block) {
-					return block
-				}
-			}
-		})
-	}
-	if w.done = int(w.nextSlot) == g.slots.getCount(); w.done {
-		buffer = g.codes.AppendCenters(wire.AppendEmptyBlock(buffer))
-	}
-	return buffer, w.done
+// Checkpoint is a checkpoint in progress. A graph has at most one at a time.
+type Checkpoint struct {
+	graph                                    *Graph
+	slotCount, occupiedCount, allocatedCount int
 }
 
-func (g *Graph) appendSlot(buffer []byte, slot uint32) []byte {
-	state := stateFree
-	if g.slots.live.contains(slot) {
-		state = stateLive
-	} else if g.slots.occupied.contains(slot) {
-		state = stateTombstone
+// BeginCheckpoint starts a checkpoint that covers the slots allocated until now. It is a writer method.
+func (g *Graph) BeginCheckpoint() *Checkpoint {
+	stats := g.GetStats()
+	return &Checkpoint{
+		graph: g, slotCount: stats.SlotCount, occupiedCount: stats.SlotCount - stats.FreeCount,
+		allocatedCount: g.slots.allocated.Seal(stats.SlotCount),
 	}
-	buffer = append(buffer, state, g.GetGeneration(slot))
-	if state == stateFree {
+}
+
+// WriteLogs saves the slots, and returns the manifest for Load.
+func (c *Checkpoint) WriteLogs(writer *itemlog.Writer) ([]byte, error) {
+	g := c.graph
+	freedCount := g.saved.occupiedCount + c.allocatedCount - c.occupiedCount
+	codes := itemlog.Source{ItemCount: c.slotCount, Changes: &g.slots.allocated, ChangedCount: c.allocatedCount}
+	edges := codes
+	codes.GarbageCount, codes.RefreshFactor, codes.AppendItem = freedCount, codeRefreshFactor, g.appendCodeItem
+	edges.GarbageCount, edges.RefreshFactor, edges.AppendItem = freedCount+c.allocatedCount, edgeRefreshFactor, g.appendEdgeItem
+	if err := writer.Write(&g.saved.codes, codes); err != nil {
+		return nil, err
+	}
+	if err := writer.Write(&g.saved.edges, edges); err != nil {
+		return nil, err
+	}
+	manifest := wire.AppendUvarints(nil, uint64(g.config.Dimensions), uint64(g.config.Metric), g.edges.seed)
+	return g.codes.AppendCenters(g.saved.edges.AppendPending(g.saved.codes.AppendPending(manifest))), nil
+}
+
+// Commit reports that the manifest is durable.
+func (c *Checkpoint) Commit() {
+	g := c.graph
+	g.saved.codes.Commit()
+	g.saved.edges.Commit()
+	g.saved.occupiedCount = c.occupiedCount
+	g.slots.allocated.RemoveSealed()
+}
+
+// ListLogs returns the logs of the graph's checkpoints. It must not overlap a method of a Checkpoint.
+func (g *Graph) ListLogs() []*itemlog.Log { return []*itemlog.Log{&g.saved.codes, &g.saved.edges} }
+
+func (g *Graph) appendCodeItem(buffer []byte, slot uint32) []byte {
+	if !g.slots.occupied.contains(slot) {
 		return buffer
 	}
-	buffer = g.codes.AppendCode(buffer, slot)
+	return g.codes.AppendCode(append(buffer, g.GetGeneration(slot)), slot)
+}
+
+func (g *Graph) appendEdgeItem(buffer []byte, slot uint32) []byte {
+	if !g.slots.occupied.contains(slot) {
+		return buffer
+	}
 	var decoded edgeBuffer
 	for layer := range g.edges.getLevel(slot) + 1 {
-		edges := g.edges.getRow(slot, layer).loadEdges(&decoded)
-		buffer = append(buffer, byte(len(edges)))
-		for _, edge := range edges {
-			buffer = binary.LittleEndian.AppendUint32(buffer, edge)
-		}
+		buffer = appendPackedEdges(buffer, g.edges.getRow(slot, layer).loadEdges(&decoded))
 	}
 	return buffer
+}
+
+// appendPackedEdges requires that tree edges come first.
+func appendPackedEdges(buffer []byte, edges []uint32) []byte {
+	var allBits, treeCount uint32
+	for _, edge := range edges {
+		allBits |= edge
+		treeCount += edge / treeFlag
+	}
+	width := uint(bits.Len32(allBits &^ treeFlag))
+	buffer = append(buffer, byte(len(edges)), byte(treeCount), byte(width))
+	pending, pendingBits := uint64(0), uint(0)
+	for _, edge := range edges {
+		pending |= uint64(edge&^treeFlag) << pendingBits
+		pendingBits += width
+		if pendingBits >= 32 {
+			buffer = binary.LittleEndian.AppendUint32(buffer, uint32(pending))
+			pending, pendingBits = pending>>32, pendingBits-32
+		}
+	}
+	return binary.LittleEndian.AppendUint32(buffer, uint32(pending))[:len(buffer)+int(pendingBits+7)/8]
+}
+
+func readPackedEdges(decoder *wire.Decoder, buffer *edgeBuffer) []uint32 {
+	count, treeCount, width := int(decoder.ReadUint8()), int(decoder.ReadUint8()), int(decoder.ReadUint8())
+	if count > maxDegree || width > wideBits {
+		decoder.Fail()
+		return nil
+	}
+	var padded [4*maxDegree + 8]byte
+	copy(padded[:], decoder.ReadFixed(uint64(count*width+7)/8))
+	for i := range count {
+		offset := uint(i * width)
+		buffer[i] = uint32(binary.LittleEndian.Uint64(padded[offset/8:])>>(offset%8)) & (1<<width - 1)
+	}
+	for i := range min(treeCount, count) {
+		buffer[i] |= treeFlag
+	}
+	return buffer[:count]
 }

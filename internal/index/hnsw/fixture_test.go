@@ -231,19 +231,6 @@ func (f *fixture) requireRecall(queries [][]float32, minRecall float64) {
 	require.GreaterOrEqual(f.t, f.measureRecall(queries, f.computeLimits(queries), 40), minRecall)
 }
 
-// writeCheckpoint calls betweenSlices after each slice but the last.
-func (f *fixture) writeCheckpoint(sliceBytes int, betweenSlices func()) []byte {
-	var checkpoint []byte
-	for writer := f.NewCheckpointWriter(); ; betweenSlices() {
-		start, done := len(checkpoint), false
-		checkpoint, done = writer.AppendSlice(checkpoint, sliceBytes)
-		require.LessOrEqual(f.t, len(checkpoint)-start, sliceBytes)
-		if done {
-			return checkpoint
-		}
-	}
-}
-
 func (f *fixture) requireHealthy(minRecall float64) {
 	requireInvariants(f.t, f.Graph)
 	require.Equal(f.t, len(f.liveSlots), f.GetStats().LiveCount)

@@ -2,7 +2,7 @@
 // int8 codes, with lock-free readers and incremental repair after deletes.
 //
 // InsertBatch, AppendHint, Delete, Reclaim, ReclaimUntil, SetWorkerCount, CountUnreachable,
-// FinishLoad and CheckpointWriter.AppendSlice are writer methods: one goroutine calls them at
+// FinishLoad and BeginCheckpoint are writer methods: one goroutine calls them at
 // a time, concurrently with any number of Searchers.
 //
 // A slot is free, then live, then a tombstone, then retired (a tombstone that
@@ -61,6 +61,7 @@ type Graph struct {
 	edges      edgeTable
 	slots      slotTable
 	duplicates duplicateIndex
+	saved      savedGraph
 	// entries holds two slots: see getEntries.
 	entries atomic.Uint64
 

@@ -1,236 +1,144 @@
 package hnsw
 
 import (
-	"cmp"
-	"encoding/binary"
-	"errors"
+	"bytes"
 	"fmt"
-	"io"
-	"sync"
+	"math/bits"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
-// minWordsPerWorker keeps small graphs on one goroutine while loading.
-const minWordsPerWorker = 64
-
-var errTruncatedSlot = errors.New("slot extends past the end of its block")
-
-// Load reads the concatenated slices of a CheckpointWriter, and nothing after
-// them. Slots keep their numbers and generations. It drops invalid edges and
-// relinks unreachable slots, so the graph is consistent for any accepted input.
-func Load(config Config, reader io.Reader) (*Graph, error) {
-	version, minSlotCount, err := readHeader(&config, reader)
-	if err != nil {
-		return nil, fmt.Errorf("read graph checkpoint header: %w", err)
+// Load reads the checkpoint with the given manifest. Slots keep their numbers and generations, and tombstones are live
+// until FinishLoad. It drops invalid edges and relinks unreachable slots, so the graph is consistent for any accepted input.
+func Load(config Config, directory itemlog.Directory, manifest []byte) (*Graph, error) {
+	decoder := wire.NewDecoder(manifest)
+	dimensions, metric := decoder.ReadUvarint(), decoder.ReadUvarint()
+	config.Seed = decoder.ReadUvarint()
+	saved := savedGraph{codes: itemlog.ReadLog(&decoder), edges: itemlog.ReadLog(&decoder)}
+	if decoder.Err() != nil || saved.codes.GetItemCount() != saved.edges.GetItemCount() {
+		return nil, fmt.Errorf("graph manifest: %w", wire.ErrMalformed)
 	}
+	if err := config.checkSaved(dimensions, metric); err != nil {
+		return nil, err
+	}
+	return newFilledGraph(config, func(g *Graph) error {
+		g.saved = saved
+		if err := g.codes.ReadCenters(bytes.NewReader(decoder.Remaining())); err != nil {
+			return err
+		}
+		return g.readLogs(directory)
+	})
+}
+
+func (c *Config) checkSaved(dimensions, metric uint64) error {
+	if dimensions != uint64(c.Dimensions) {
+		return fmt.Errorf("dimensions is %d, expected %d", dimensions, c.Dimensions)
+	}
+	if metric != uint64(c.Metric) {
+		return fmt.Errorf("metric is %d, expected %d", metric, c.Metric)
+	}
+	return nil
+}
+
+// newFilledGraph returns a panic of fill as an error, with all memory released.
+func newFilledGraph(config Config, fill func(*Graph) error) (*Graph, error) {
 	g, err := New(config)
 	if err != nil {
 		return nil, err
 	}
-	if err := concurrent.CatchPanic(func() error { return g.readSlots(reader, version, minSlotCount) }); err != nil {
-		slotCount := g.slots.getCount()
+	if err := concurrent.CatchPanic(func() error { return fill(g) }); err != nil {
 		g.Close()
-		return nil, fmt.Errorf("read graph checkpoint after %d slots: %w", slotCount, err)
+		return nil, fmt.Errorf("read graph checkpoint: %w", err)
 	}
 	return g, nil
 }
 
-func (g *Graph) readSlots(reader io.Reader, version, minSlotCount int) error {
-	// One large step gets huge pages at once, without copying small ones.
-	if err := g.growArrays(max(1, minSlotCount)); err != nil {
+// readLogs occupies the slots that have both a code and edges.
+func (g *Graph) readLogs(directory itemlog.Directory) error {
+	slotCount := g.saved.codes.GetItemCount()
+	if err := g.growArrays(max(1, slotCount)); err != nil {
 		return err
 	}
-	readCodes := g.readCodesAndCenters
-	if version == plainCodesVersion {
-		readCodes = g.readPlainCodes
-	}
-	if err := readCodes(reader); err != nil {
+	g.slots.count.Store(int64(slotCount))
+	codes := make([]vector.Code, len(g.workers))
+	ages, err := directory.Read(&g.saved.codes, len(codes), func(workerIndex int, slot, _ uint32, item []byte) error {
+		return g.parseCodeItem(slot, item, &codes[workerIndex])
+	})
+	if err != nil {
 		return err
 	}
-	g.restoreInvariants()
+	ages.Close()
+	ages, err = directory.Read(&g.saved.edges, len(g.workers), func(_ int, slot, _ uint32, item []byte) error {
+		return g.parseEdgeItem(slot, item)
+	})
+	if err != nil {
+		return err
+	}
+	defer ages.Close()
+	for i := range g.slots.getWordCount() {
+		word := g.slots.occupied.words[i].Load()
+		g.slots.live.words[i].Store(word)
+		g.saved.occupiedCount += bits.OnesCount64(word)
+	}
+	g.slots.stateCounts.Store(int64(g.saved.occupiedCount) * liveUnit)
+	g.restoreInvariants(ages.Items[:slotCount])
 	return nil
 }
 
-func (g *Graph) readCodesAndCenters(reader io.Reader) error {
-	if err := g.readBlocks(reader, g.codes.GetSerializedSize()); err != nil {
+// parseCodeItem sets the live bit of slot if it has a code.
+func (g *Graph) parseCodeItem(slot uint32, item []byte, scratch *vector.Code) error {
+	if len(item) == 0 {
+		g.slots.live.remove(slot)
+		return nil
+	}
+	if err := g.codes.ParseCode(scratch, item[1:]); err != nil {
 		return err
 	}
-	return g.codes.ReadCenters(reader)
+	g.codes.SetCode(slot, scratch)
+	g.slots.generations.Items[slot] = item[0]
+	g.slots.live.add(slot)
+	return nil
 }
 
-// readPlainCodes rejects a checkpoint in which a sample shows so many coarse codes
-// that recall suffers, so that the index is rebuilt from the embeddings.
-func (g *Graph) readPlainCodes(reader io.Reader) error {
-	const sampleSize, maxCoarsePercent = 1024, 5
-	if err := g.readBlocks(reader, g.codes.GetUnpaddedSize()); err != nil {
-		return err
+func (g *Graph) parseEdgeItem(slot uint32, item []byte) error {
+	if len(item) == 0 || !g.slots.live.contains(slot) {
+		g.slots.occupied.remove(slot)
+		return nil
 	}
-	var sample []uint32
-	for slot := 0; slot < g.slots.getCount(); slot += g.slots.getCount()/sampleSize + 1 {
-		if g.IsLive(uint32(slot)) {
-			sample = append(sample, uint32(slot))
-		}
+	g.slots.occupied.add(slot)
+	var buffer edgeBuffer
+	decoder := wire.NewDecoder(item)
+	for layer := range g.edges.getLevel(slot) + 1 {
+		g.setLoadedEdges(slot, layer, readPackedEdges(&decoder, &buffer))
 	}
-	if count := g.codes.CountCoarseCodes(sample); 100*count > maxCoarsePercent*len(sample) {
-		return fmt.Errorf("%d of %d sampled codes of version %d are too coarse for their embeddings, expected at most %d%%",
-			count, len(sample), plainCodesVersion, maxCoarsePercent)
-	}
-	return nil
+	return decoder.Finish()
+}
+
+// setLoadedEdges overwrites edges. A graph with a larger MaxSlots may have had more of them, and to more slots.
+func (g *Graph) setLoadedEdges(slot uint32, layer int, edges []uint32) {
+	row, maxSlots := g.edges.getRow(slot, layer), g.config.MaxSlots
+	edges = slices.DeleteFunc(edges, func(edge uint32) bool { return int(edge&^treeFlag) >= maxSlots })
+	row.setEdges(edges[:min(len(edges), row.getCapacity())])
 }
 
 // FinishLoad deletes the live slots for which isReferenced reports false.
 func (g *Graph) FinishLoad(isReferenced func(slot uint32) bool) {
+	const batchLength = 1024
+	var unreferenced []uint32
 	for wordIndex := range g.slots.getWordCount() {
 		for slot := range iterateSlots(wordIndex, g.slots.live.words[wordIndex].Load()) {
 			if !isReferenced(slot) {
-				g.Delete(slot)
+				unreferenced = append(unreferenced, slot)
 			}
 		}
-	}
-}
-
-// readHeader checks the header against config, and sets its Seed.
-func readHeader(config *Config, reader io.Reader) (version, minSlotCount int, err error) {
-	var header [headerBytes]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return 0, 0, err
-	}
-	version = int(binary.LittleEndian.Uint32(header[:]))
-	if version != plainCodesVersion && version != checkpointVersion {
-		return 0, 0, fmt.Errorf("version is %d, expected %d or %d", version, plainCodesVersion, checkpointVersion)
-	}
-	fields := []struct {
-		name     string
-		expected int
-	}{{"dimensions", config.Dimensions}, {"metric", int(config.Metric)}}
-	for i, field := range fields {
-		if value := binary.LittleEndian.Uint32(header[4+4*i:]); int(value) != field.expected {
-			return 0, 0, fmt.Errorf("%s is %d, expected %d", field.name, value, field.expected)
+		if len(unreferenced) >= batchLength {
+			g.Delete(unreferenced...)
+			unreferenced = unreferenced[:0]
 		}
 	}
-	config.Seed = binary.LittleEndian.Uint64(header[4+4*len(fields):])
-	return version, int(binary.LittleEndian.Uint32(header[headerBytes-4:])), nil
-}
-
-// loadedBlock is a block of a checkpoint whose slots have been allocated.
-type loadedBlock struct {
-	data      []byte
-	firstSlot uint32
-}
-
-// readBlocks lets the workers take turns at reading a block, and parse theirs in parallel.
-func (g *Graph) readBlocks(reader io.Reader, codeSize int) error {
-	var (
-		mutex    sync.Mutex // guards reader, the slot count and the next two variables
-		isDone   bool
-		firstErr error
-	)
-	readNext := func(buffer []byte, parseErr error) (block loadedBlock) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if firstErr = cmp.Or(firstErr, parseErr); firstErr == nil && !isDone {
-			block, firstErr = g.readBlock(reader, buffer, codeSize)
-			isDone = len(block.data) == 0
-		}
-		return block
-	}
-	g.runWorkers(len(g.workers), func(*worker) {
-		buffer := make([]byte, maxBlockBytes)
-		for block := readNext(buffer, nil); len(block.data) > 0; {
-			block = readNext(buffer, g.parseBlock(block, codeSize))
-		}
-	})
-	return firstErr
-}
-
-// readBlock checks a block's framing and allocates its slots. At the end of the
-// checkpoint, and on an error, the block is empty.
-func (g *Graph) readBlock(reader io.Reader, buffer []byte, codeSize int) (loadedBlock, error) {
-	data, err := wire.ReadBlock(reader, buffer)
-	block := loadedBlock{data: data, firstSlot: uint32(g.slots.getCount())}
-	slot := block.firstSlot
-	for rest := block.data; err == nil && len(rest) > 0; slot++ {
-		rest, err = g.skipSlot(slot, rest, codeSize)
-	}
-	if err == nil && slot > block.firstSlot {
-		err = g.growArrays(int(slot))
-	}
-	if err != nil {
-		return loadedBlock{}, err
-	}
-	g.slots.count.Store(int64(slot))
-	return block, nil
-}
-
-// skipSlot checks the state and the lengths of the slot at the start of data, and
-// returns the remaining data.
-func (g *Graph) skipSlot(slot uint32, data []byte, codeSize int) ([]byte, error) {
-	if data[0] > stateTombstone {
-		return nil, fmt.Errorf("slot state is %d, expected at most %d", data[0], stateTombstone)
-	}
-	length := 2
-	if data[0] != stateFree {
-		length += codeSize
-		for layer := range g.edges.getLevel(slot) + 1 {
-			if length >= len(data) {
-				return nil, errTruncatedSlot
-			}
-			if data[length] > maxDegree {
-				return nil, fmt.Errorf("layer %d has %d edges, expected at most %d", layer, data[length], maxDegree)
-			}
-			length += 1 + 4*int(data[length])
-		}
-	}
-	if length > len(data) {
-		return nil, errTruncatedSlot
-	}
-	return data[length:], nil
-}
-
-func (g *Graph) parseBlock(block loadedBlock, codeSize int) error {
-	var (
-		code        vector.Code
-		stateCounts int64
-	)
-	for slot, data := block.firstSlot, block.data; len(data) > 0; slot++ {
-		state := data[0]
-		g.slots.generations.Items[slot] = data[1]
-		if data = data[2:]; state == stateFree {
-			continue
-		}
-		if err := g.codes.ParseCode(&code, data[:codeSize]); err != nil {
-			return err
-		}
-		g.codes.SetCode(slot, &code)
-		g.slots.occupied.add(slot)
-		if state == stateLive {
-			g.slots.live.add(slot)
-			stateCounts += liveUnit
-		} else {
-			stateCounts += tombstoneUnit
-		}
-		data = g.parseRows(slot, data[codeSize:])
-	}
-	g.slots.stateCounts.Add(stateCounts)
-	return nil
-}
-
-func (g *Graph) parseRows(slot uint32, data []byte) []byte {
-	for layer := range g.edges.getLevel(slot) + 1 {
-		edgeCount := int(data[0])
-		// A graph with a larger MaxSlots may have had more edges, and to more slots.
-		var buffer edgeBuffer
-		row, edges := g.edges.getRow(slot, layer), buffer[:0]
-		for i := range min(edgeCount, row.getCapacity()) {
-			if edge := binary.LittleEndian.Uint32(data[1+4*i:]); int(edge&^treeFlag) < g.config.MaxSlots {
-				edges = append(edges, edge)
-			}
-		}
-		row.setEdges(edges)
-		data = data[1+4*edgeCount:]
-	}
-	return data
+	g.Delete(unreferenced...)
 }

@@ -2,36 +2,67 @@ package hnsw
 
 import (
 	"slices"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
-// restoreInvariants rebuilds the duplicate index and the spanning tree. It
-// borrows the reached bitset for the slots that have a parent.
-func (g *Graph) restoreInvariants() {
-	root, wordCount := g.findRoot(), g.slots.getWordCount()
+// minWordsPerWorker keeps small graphs on one goroutine while loading.
+const minWordsPerWorker = 64
+
+// loadRepair makes a graph of rows that were saved at different moments.
+type loadRepair struct {
+	*Graph
+	// ages says when each slot's rows were saved, and when it was allocated. It is nil for a legacy checkpoint.
+	ages []itemlog.Age
+	// recent holds the slots that may have been allocated after a row was saved, and damaged
+	// those that have lost so many edges that a search must link them again.
+	recent, damaged, hasParent bitset
+}
+
+// restoreInvariants rebuilds the duplicate index and the spanning tree, and brings old rows up to date.
+func (g *Graph) restoreInvariants(ages []itemlog.Age) {
+	root := g.findRoot()
 	if root == NoSlot {
 		return
 	}
 	g.setEntries(root, NoSlot)
-	hasParent := &g.reachability.reached
-	hasParent.add(root)
-	// Task 0 rebuilds the duplicate index, and each other task validates some words.
+	r := &loadRepair{Graph: g, ages: ages}
+	for _, set := range []*bitset{&r.recent, &r.damaged, &r.hasParent} {
+		set.words = make([]atomic.Uint64, g.slots.getWordCount())
+	}
+	r.hasParent.add(root)
+	for slot, age := range ages {
+		if age.Changed != 0 {
+			r.recent.add(uint32(slot))
+		}
+	}
+	r.visitSlots(g.rebuildDuplicates, func(_ *worker, slot uint32) {
+		for layer := range g.edges.getLevel(slot) + 1 {
+			r.validateRow(slot, layer)
+		}
+	})
+	r.visitSlots(func() {}, r.restoreInEdges)
+	r.visitSlots(func() {}, func(w *worker, slot uint32) {
+		if r.damaged.contains(slot) && g.slots.live.contains(slot) {
+			w.linkSlot(slot, 0)
+		}
+	})
+}
+
+// visitSlots calls visit for each occupied slot, and sideTask once, in parallel.
+func (r *loadRepair) visitSlots(sideTask func(), visit func(w *worker, slot uint32)) {
+	wordCount := r.slots.getWordCount()
 	taskCount := 1 + (wordCount+minWordsPerWorker-1)/minWordsPerWorker
-	g.runForEach(taskCount, wordCount/minWordsPerWorker, func(_ *worker, task int) {
+	r.runForEach(taskCount, wordCount/minWordsPerWorker, func(w *worker, task int) {
 		if task == 0 {
-			g.rebuildDuplicates()
+			sideTask()
 			return
 		}
 		for wordIndex := (task - 1) * minWordsPerWorker; wordIndex < min(wordCount, task*minWordsPerWorker); wordIndex++ {
-			for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)) {
-				for layer := range g.edges.getLevel(slot) + 1 {
-					g.validateRow(slot, layer, hasParent)
-				}
+			for slot := range iterateSlots(wordIndex, r.slots.occupied.words[wordIndex].Load()) {
+				visit(w, slot)
 			}
-		}
-	})
-	g.runForEach(wordCount, wordCount/minWordsPerWorker, func(w *worker, wordIndex int) {
-		for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)&^hasParent.words[wordIndex].Load()) {
-			w.relinkOrphan(slot)
 		}
 	})
 }
@@ -44,24 +75,30 @@ func (g *Graph) rebuildDuplicates() {
 	}
 }
 
-// validateRow drops the edges that lead to no other slot of the layer or that
+// isSavedBefore reports whether the rows of slot were saved before target got its code.
+func (r *loadRepair) isSavedBefore(slot, target uint32) bool {
+	return r.recent.contains(target) && r.ages[slot].Saved < r.ages[target].Changed
+}
+
+// validateRow drops the edges that lead to no other slot of the layer or to a slot's previous code, or that
 // repeat, and clears the tree flags that violate the tree's invariants.
-func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
+func (r *loadRepair) validateRow(slot uint32, layer int) {
 	var buffer, targetBuffer edgeBuffer
-	row := g.edges.getRow(slot, layer)
+	row, slotCount := r.edges.getRow(slot, layer), r.slots.getCount()
+	edges := row.loadEdges(&buffer)
 	kept, targets, childCount := buffer[:0], targetBuffer[:0], 0
 	// A target can repeat only if its low byte does.
 	var hasLowByte [256]bool
 	isChanged := false
-	for _, edge := range row.loadEdges(&buffer) {
+	for _, edge := range edges {
 		target := edge &^ treeFlag
-		if target == slot || int(target) >= g.slots.getCount() || !g.slots.occupied.contains(target) ||
-			layer > 0 && g.edges.getLevel(target) < layer || hasLowByte[uint8(target)] && slices.Contains(targets, target) {
+		if target == slot || int(target) >= slotCount || !r.slots.occupied.contains(target) || r.isSavedBefore(slot, target) ||
+			layer > 0 && r.edges.getLevel(target) < layer || hasLowByte[uint8(target)] && slices.Contains(targets, target) {
 			isChanged = true
 			continue
 		}
 		hasLowByte[uint8(target)] = true
-		if edge != target && layer == 0 && childCount < row.getMaxChildren() && g.edges.precedes(slot, target) && hasParent.add(target) {
+		if edge != target && layer == 0 && childCount < row.getMaxChildren() && r.edges.precedes(slot, target) && r.hasParent.add(target) {
 			childCount++
 		} else if edge != target {
 			edge, isChanged = target, true
@@ -71,16 +108,28 @@ func (g *Graph) validateRow(slot uint32, layer int, hasParent *bitset) {
 	if isChanged {
 		row.setEdges(kept)
 	}
+	if len(kept) < len(edges) && len(kept) < max(minRepairedDegree, len(edges)/2) {
+		r.damaged.add(slot)
+	}
 }
 
-// relinkOrphan restores the in-edges of a slot, which are typically missing
-// because it was inserted after its neighbors were copied. A tombstone needs only a parent.
-func (w *worker) relinkOrphan(slot uint32) {
-	var buffer edgeBuffer
-	for layer := 0; layer <= w.edges.getLevel(slot) && w.slots.live.contains(slot); layer++ {
-		for _, target := range w.edges.getRow(slot, layer).loadTargets(&buffer) {
-			w.addEdges(target, layer, slot)
+// restoreInEdges adds the edges to slot that its insertion added after its neighbors were saved, and gives it a parent.
+// In a legacy checkpoint, only the lack of a parent reveals such a slot.
+func (r *loadRepair) restoreInEdges(w *worker, slot uint32) {
+	isOrphan := !r.hasParent.contains(slot)
+	if r.recent.contains(slot) || r.ages == nil && isOrphan && r.slots.live.contains(slot) {
+		var buffer edgeBuffer
+		for layer := range r.edges.getLevel(slot) + 1 {
+			neighbors := r.edges.getRow(slot, layer).loadTargets(&buffer)
+			r.edges.prefetch(neighbors, layer)
+			for _, neighbor := range neighbors {
+				if r.ages == nil || r.isSavedBefore(neighbor, slot) {
+					w.addEdges(neighbor, layer, slot)
+				}
+			}
 		}
 	}
-	w.reattachToTree(slot)
+	if isOrphan {
+		w.reattachToTree(slot)
+	}
 }

@@ -26,15 +26,19 @@ func TestCheckpointHasCentersAddedWhileItIsWritten(t *testing.T) {
 	for _, metric := range allMetrics {
 		f := newFixture(t, newConfig(metric, 64))
 		f.insertGenerated(1000)
-		shiftCount := 0
-		checkpoint := f.writeCheckpoint(16<<10, func() {
-			if shiftCount < 3 {
+		// The new embeddings reuse these slots, whose codes the checkpoint has yet to copy.
+		for range 1500 {
+			require.NoError(t, f.addSlot())
+			f.slots.allocated.Add(uint32(f.slots.getCount() - 1))
+		}
+		shiftCount, writer := 0, newLogWriter()
+		checkpoint := f.saveCheckpoint(writer, func() {
+			for ; shiftCount < 3; shiftCount++ {
 				f.addOffsets(64)
 				f.insertGenerated(500)
 			}
-			shiftCount++
 		})
-		f.Graph = loadGraph(t, f.config, checkpoint)
+		f.Graph = loadGraph(t, f.config, writer, checkpoint)
 		for _, slot := range f.liveSlots {
 			require.True(t, f.HasEmbedding(slot, f.embeddings[slot]))
 		}
@@ -45,7 +49,7 @@ func TestCheckpointHasCentersAddedWhileItIsWritten(t *testing.T) {
 
 // encodePlainCheckpoint returns a checkpoint of version 1 whose slots have no edges.
 func encodePlainCheckpoint(f *fixture, embeddings [][]float32) []byte {
-	header := f.writeCheckpoint(1000, func() {})[:headerBytes]
+	header := encodeLegacyCheckpoint(f.Graph)[:headerBytes]
 	header[0] = plainCodesVersion
 	return wire.AppendEmptyBlock(wire.AppendBlock(header, func(block []byte) []byte {
 		for slot, embedding := range embeddings {
@@ -68,11 +72,11 @@ func TestPlainCheckpointLoadsUnlessItsCodesAreCoarse(t *testing.T) {
 			embeddings := f.generateEmbeddings(300)
 			checkpoint := encodePlainCheckpoint(f, embeddings)
 			if offsetCount > 0 {
-				_, err := Load(f.config, bytes.NewReader(checkpoint))
+				_, err := LoadLegacy(f.config, bytes.NewReader(checkpoint))
 				require.ErrorContains(t, err, "too coarse", "%d offsets", offsetCount)
 				continue
 			}
-			loaded := loadGraph(t, f.config, checkpoint)
+			loaded := loadLegacyGraph(t, f.config, checkpoint)
 			for slot, embedding := range embeddings {
 				require.True(t, loaded.HasEmbedding(uint32(slot), embedding))
 			}

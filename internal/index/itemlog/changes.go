@@ -59,8 +59,10 @@ func (s *ChangeSet) Seal(itemCount int) (sealedCount int) {
 	return sealedCount
 }
 
-// GetSealedWord returns the bits of the sealed members from 64*wordIndex on.
-func (s *ChangeSet) GetSealedWord(wordIndex int) uint64 { return s.words.Items[wordIndex].sealed }
+// getSealedBits returns a bit for each item from number to the end of its word.
+func (s *ChangeSet) getSealedBits(number uint32) uint64 {
+	return s.words.Items[number/itemsPerWord].sealed >> (number % itemsPerWord)
+}
 
 // RemoveSealed follows a successful checkpoint.
 func (s *ChangeSet) RemoveSealed() {

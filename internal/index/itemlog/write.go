@@ -1,0 +1,218 @@
+package itemlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/invariant"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+)
+
+const (
+	sliceBytes = 1 << 20
+	// A segment ends with the slice that reaches 1/segmentsPerLog of its log, or one of the bounds.
+	segmentsPerLog                   = 24
+	minSegmentBytes, maxSegmentBytes = 256 << 10, 64 << 20
+	// Garbage may arrive all at once, as at the end of a sweep. So that a checkpoint stays short, it refreshes at most
+	// baseRefreshCount items plus the share of maxGarbagePerChange for each change, and leaves the rest to later ones.
+	baseRefreshCount    = 64 << 10
+	maxGarbagePerChange = 3
+)
+
+// Source is an array at the start of a checkpoint.
+type Source struct {
+	ItemCount int
+	// Changes has ChangedCount sealed members, which are below ItemCount.
+	Changes      *ChangeSet
+	ChangedCount int
+	// GarbageCount saved items have become obsolete since the last checkpoint. For each, the cursor advances by
+	// RefreshFactor items, so the log holds about 1 + 1/RefreshFactor versions per item.
+	GarbageCount, RefreshFactor int
+	// AppendItem appends the present content of an item, which is at most 60 KiB.
+	AppendItem func(buffer []byte, number uint32) []byte
+}
+
+// Writer writes the logs of one checkpoint.
+type Writer struct {
+	Directory Directory
+	// Sequence is positive, and exceeds that of each earlier checkpoint.
+	Sequence uint32
+	// TakeTurn calls work while the arrays do not change. No I/O happens within it.
+	TakeTurn func(work func() error) error
+
+	slice, item []byte
+}
+
+// Write appends the changed and the refreshed items of source to log, and syncs them. They are ignored unless
+// Log.Commit follows. Each item is saved as it was at some moment during the call.
+func (w *Writer) Write(log *Log, source Source) (err error) {
+	s := &log.pending
+	*s = log.committed
+	// Unless this checkpoint is committed, the next one must not write at the same offsets.
+	log.committed.canExtend = false
+	s.segments, s.itemCount = slices.Clone(s.segments), source.ItemCount
+	s.wrapCursor()
+	debt := min(s.itemCount, s.refreshDebt+source.RefreshFactor*max(0, source.GarbageCount))
+	refreshCount := min(debt, baseRefreshCount+maxGarbagePerChange*source.RefreshFactor*source.ChangedCount)
+	s.refreshDebt = debt - refreshCount
+
+	items := selection{state: s, changes: source.Changes, refreshCount: refreshCount, changedCount: source.ChangedCount}
+	output := segmentWriter{directory: w.Directory, state: s, minBytes: failpoint.Vary[int64](minSegmentBytes, 1)}
+	defer func() { err = errors.Join(err, output.closeFile()) }()
+	for maxBytes := failpoint.Vary(sliceBytes, 1<<10); items.hasMore(); {
+		err := w.TakeTurn(func() error {
+			output.selectSegment()
+			for w.slice = w.slice[:0]; len(w.slice) < maxBytes && items.hasMore(); {
+				w.appendFrame(&output.segment, &items, source.AppendItem, min(maxBytes, targetFrameBytes))
+			}
+			return nil
+		})
+		if err == nil {
+			err = output.writeSlice(w.slice)
+		}
+		if err != nil {
+			return err
+		}
+		failpoint.Reach("checkpoint/after-slice")
+	}
+	s.segments = slices.DeleteFunc(s.segments, func(old segment) bool { return old.cursor+cycleLength <= s.cursor || s.itemCount == 0 })
+	return output.finish()
+}
+
+// appendFrame appends a frame to the slice, which will follow the content of target.
+func (w *Writer) appendFrame(target *segment, items *selection, appendItem func([]byte, uint32) []byte, targetBytes int) {
+	buffer, start, previous := w.slice, len(w.slice), uint32(0)
+	for len(buffer)-start < targetBytes && items.hasMore() {
+		number, changedBit := items.takeNext()
+		w.item = appendItem(w.item[:0], number)
+		buffer = binary.AppendVarint(buffer, int64(number)-int64(previous))
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(w.item))<<1|changedBit), w.item...)
+		previous = number
+	}
+	length := len(buffer) - start
+	if length > maxFrameBytes {
+		invariant.Failf("a frame that ends with item %d has %d bytes, expected at most %d", previous, length, maxFrameBytes)
+	}
+	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, w.Sequence), uint32(length))
+	w.slice = binary.LittleEndian.AppendUint32(buffer, target.computeChecksum(target.size+int64(start), buffer[start:]))
+}
+
+// selection yields the refreshed items and then the changed ones. The cursor skips a changed item, which is
+// therefore saved no earlier in the log than if it had been refreshed.
+type selection struct {
+	state                      *state
+	changes                    *ChangeSet
+	refreshCount, changedCount int
+	nextChanged                uint32
+}
+
+func (s *selection) hasMore() bool { return s.refreshCount+s.changedCount > 0 }
+
+func (s *selection) takeNext() (number uint32, changedBit uint64) {
+	for s.refreshCount > 0 {
+		number = uint32(s.state.cursor)
+		s.refreshCount--
+		s.state.cursor++
+		s.state.wrapCursor()
+		if s.changes.getSealedBits(number)&1 == 0 {
+			return number, 0
+		}
+	}
+	for s.changes.getSealedBits(s.nextChanged) == 0 {
+		s.nextChanged += itemsPerWord - s.nextChanged%itemsPerWord
+	}
+	number = s.nextChanged + uint32(bits.TrailingZeros64(s.changes.getSealedBits(s.nextChanged)))
+	s.nextChanged = number + 1
+	s.changedCount--
+	return number, 1
+}
+
+func (s *state) wrapCursor() {
+	if number := s.cursor % cycleLength; number >= uint64(s.itemCount) {
+		s.cursor += cycleLength - number
+	}
+}
+
+// segmentWriter appends slices to the segments of a state.
+type segmentWriter struct {
+	directory Directory
+	state     *state
+	minBytes  int64
+	// segment receives the next slice. If it is empty, it has no file and is not in state.
+	segment    segment
+	file       vfs.File
+	hasCreated bool
+}
+
+func (w *segmentWriter) selectSegment() {
+	s := w.state
+	targetBytes := min(max(s.getSize()/segmentsPerLog, w.minBytes), maxSegmentBytes)
+	if last := len(s.segments) - 1; s.canExtend && last >= 0 && s.segments[last].size < targetBytes {
+		w.segment = s.segments[last]
+	} else {
+		w.segment = segment{id: rand.Uint64()}
+	}
+}
+
+func (w *segmentWriter) writeSlice(slice []byte) (err error) {
+	s, size := w.state, w.segment.size+int64(len(slice))
+	if w.segment.size == 0 {
+		err = w.createFile()
+	} else if w.file == nil {
+		w.file, err = w.directory.FS.OpenReadWrite(w.directory.getPath(&w.segment), vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := w.file.WriteAt(slice, w.segment.size); err != nil {
+		return err
+	}
+	s.segments[len(s.segments)-1] = segment{id: w.segment.id, size: size, cursor: s.cursor}
+	// Early writeback keeps the final sync from delaying the Raft log's.
+	_, err = w.file.SyncTo(size)
+	return err
+}
+
+func (w *segmentWriter) createFile() (err error) {
+	if err := w.syncFile(); err != nil {
+		return err
+	}
+	if len(w.state.segments) == 0 {
+		if err := safefile.CreateDirectory(w.directory.FS, w.directory.Path); err != nil {
+			return err
+		}
+	}
+	w.state.segments, w.state.canExtend, w.hasCreated = append(w.state.segments, w.segment), true, true
+	w.file, err = w.directory.FS.Create(w.directory.getPath(&w.segment), vfs.WriteCategoryUnspecified)
+	return err
+}
+
+func (w *segmentWriter) syncFile() error {
+	if w.file == nil {
+		return nil
+	}
+	failpoint.Reach("checkpoint/before-sync")
+	return errors.Join(w.file.SyncData(), w.closeFile())
+}
+
+func (w *segmentWriter) closeFile() error {
+	file := w.file
+	if file == nil {
+		return nil
+	}
+	w.file = nil
+	return file.Close()
+}
+
+func (w *segmentWriter) finish() error {
+	if err := w.syncFile(); err != nil || !w.hasCreated {
+		return err
+	}
+	return safefile.SyncDirectory(w.directory.FS, w.directory.Path)
+}

@@ -1,0 +1,109 @@
+package index
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
+)
+
+// Up to release 0.3.0, a checkpoint is a sequence of blocks and then the graph's checkpoint. A block
+// is a little-endian uint32 length and that many bytes. Field lists and rows are as in checkpoint.go, without labels.
+//
+//	header block:  uvarint version, field list
+//	row blocks:    whole rows; an empty block ends them
+//	trailer block: field list of the fields that stayed indexed throughout
+const (
+	legacyVersion       = 1
+	maxLegacyBlockBytes = 128 << 10
+)
+
+// LoadLegacy is Load for a checkpoint that is one stream. It reads nothing after it from reader. rowReader yields
+// the same bytes, and is read up to the graph, so that the rows and the graph load concurrently.
+// The next checkpoint writes the whole index.
+func LoadLegacy(config Config, reader, rowReader io.Reader) (*Index, error) {
+	return newFilledIndex(config, func(x *Index) error {
+		return x.loadTableAndGraph(func() error { return x.readLegacyTable(newBlockReader(rowReader)) }, func() (*hnsw.Graph, error) {
+			if err := newBlockReader(reader).skipTable(); err != nil {
+				return nil, err
+			}
+			return hnsw.LoadLegacy(x.getGraphConfig(), reader)
+		})
+	})
+}
+
+// blockReader returns empty blocks after its first error.
+type blockReader struct {
+	reader io.Reader
+	buffer []byte
+	err    error
+}
+
+func newBlockReader(reader io.Reader) *blockReader {
+	return &blockReader{reader: reader, buffer: make([]byte, maxLegacyBlockBytes)}
+}
+
+func (r *blockReader) readBlock() *wire.Decoder {
+	var content []byte
+	if r.err == nil {
+		content, r.err = wire.ReadBlock(r.reader, r.buffer)
+	}
+	decoder := wire.NewDecoder(content)
+	return &decoder
+}
+
+// skipTable reads everything before the graph, which follows the block after the empty one.
+func (r *blockReader) skipTable() error {
+	for hasMore := true; hasMore; {
+		hasMore = r.readBlock().HasMore()
+	}
+	r.readBlock()
+	return r.err
+}
+
+// readLegacyTable reads everything before the graph.
+func (x *Index) readLegacyTable(reader *blockReader) error {
+	header := reader.readBlock()
+	if version := header.ReadUvarint(); version != legacyVersion {
+		return cmp.Or(reader.err, fmt.Errorf("version is %d, expected %d", version, legacyVersion))
+	}
+	fields := readFields(header)
+	if err := cmp.Or(header.Finish(), x.SetFields(fields)); err != nil {
+		return fmt.Errorf("header: %w", err)
+	}
+	for block := reader.readBlock(); block.HasMore(); block = reader.readBlock() {
+		if err := x.readLegacyRows(block); err != nil {
+			return fmt.Errorf("after %d rows: %w", x.table.GetRowLimit(), err)
+		}
+	}
+	trailer := reader.readBlock()
+	retained := readFields(trailer)
+	if err := cmp.Or(reader.err, trailer.Finish()); err != nil {
+		return fmt.Errorf("after %d rows: %w", x.table.GetRowLimit(), err)
+	}
+	for _, field := range retained {
+		if !slices.Contains(fields, field) {
+			return fmt.Errorf("trailer has field %q, which the header lacks", field.Name)
+		}
+	}
+	return x.SetFields(retained)
+}
+
+func (x *Index) readLegacyRows(block *wire.Decoder) error {
+	for block.HasMore() {
+		row := x.table.GetRowLimit()
+		if err := errors.Join(x.table.GrowUnindexed(row+1), x.links.growRows(row+1)); err != nil {
+			return err
+		}
+		loaded, _ := x.parseRow(block, uint32(row))
+		if err := cmp.Or(block.Err(), x.table.SetUnindexed(uint32(row), &loaded)); err != nil {
+			return err
+		}
+		x.links.changedRows.Add(uint32(row))
+	}
+	return nil
+}
