@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	testWeight   = 100
 )
 
+var testStart = time.Unix(1000, 0)
+
 // simulatedReplica drains a fixed weight per second.
 type simulatedReplica struct {
 	rate, reportedRate float64
@@ -23,9 +26,9 @@ type simulatedReplica struct {
 }
 
 type simulation struct {
-	now      time.Time
-	gate     Gate
-	replicas []*simulatedReplica
+	now        time.Time
+	controller Controller
+	replicas   []*simulatedReplica
 	// admittedAt[i] is when weight i*testWeight was admitted.
 	admittedAt []time.Time
 	// foregroundRate is offered beside the rate that offer is given.
@@ -34,7 +37,7 @@ type simulation struct {
 }
 
 func newSimulation(rates ...float64) *simulation {
-	s := &simulation{now: time.Unix(1000, 0)}
+	s := &simulation{now: testStart}
 	for _, rate := range rates {
 		s.replicas = append(s.replicas, &simulatedReplica{rate: rate, reportedRate: rate})
 	}
@@ -50,24 +53,36 @@ func (s *simulation) getLag(replica *simulatedReplica) time.Duration {
 
 func (s *simulation) exchangeReports() {
 	var reports []Report
-	for _, replica := range s.replicas {
+	for node, replica := range s.replicas {
 		lag := s.getLag(replica)
 		if replica.report.Age += 10 * testStep; !replica.isDown {
 			replica.maxLag = max(replica.maxLag, lag)
 			replica.report = Report{
+				Node: uint64(node), DiskWindow: math.MaxUint64,
 				Serving: lag < testLagBound, IndexedWeight: uint64(replica.indexed), DrainRate: replica.reportedRate,
 				Window: ComputeWindow(Load{LagBound: testLagBound, Lag: lag, DrainRate: replica.reportedRate}),
 			}
 		}
 		reports = append(reports, replica.report)
 	}
-	s.gate.Policy = NewPolicy(reports, len(reports))
+	s.controller.Update(s.now, s.getLeaderState(), reports, len(reports))
+}
+
+func (s *simulation) getLeaderState() LeaderState {
+	return LeaderState{AppliedWeight: uint64(len(s.admittedAt) * testWeight)}
+}
+
+// newController returns a controller that has the reports of a shard with three voters.
+func newController(reports ...Report) *Controller {
+	controller := &Controller{}
+	controller.Update(testStart, LeaderState{}, reports, 3)
+	return controller
 }
 
 func (s *simulation) sendStep(rate float64, elastic bool) (refusalCount int) {
 	for range int(rate * testStep.Seconds() / testWeight) {
-		request := Request{AdmittedWeight: uint64(len(s.admittedAt) * testWeight), Weight: testWeight, Elastic: elastic}
-		if reason, _ := s.gate.Admit(s.now, request); reason == Admitted {
+		request := Request{Weight: testWeight, Elastic: elastic}
+		if s.controller.Decide(s.now, s.getLeaderState(), request).Action == Admit {
 			s.admittedAt = append(s.admittedAt, s.now)
 		} else {
 			refusalCount++
@@ -132,13 +147,47 @@ func TestSlowOrDeadMinorityDoesNotBlockWrites(t *testing.T) {
 	require.InDelta(t, 90_000, s.offer(90_000, time.Minute, false), 1)
 }
 
-func TestRecoveringReplicaCatchesUpUnderOverload(t *testing.T) {
-	s := newSimulation(100_000, 100_000, 100_000)
+// pause stops the third replica for duration, while rate is offered.
+func (s *simulation) pause(rate float64, duration time.Duration) {
+	s.offer(rate, 5*time.Second, false)
 	s.replicas[2].isDown = true
-	s.offer(300_000, 20*time.Second, false)
+	s.offer(rate, duration, false)
 	s.replicas[2].isDown = false
-	s.offer(300_000, 90*time.Second, false)
+}
+
+func TestPausedReplicaServesWithinItsPausePlusTenSeconds(t *testing.T) {
+	for _, rate := range []float64{70_000, 300_000} {
+		for _, duration := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second, time.Minute} {
+			s := newSimulation(100_000, 100_000, 100_000)
+			s.pause(rate, duration)
+			s.offer(rate, duration+10*time.Second, false)
+			s.replicas[2].maxLag = 0
+			require.Greater(t, s.offer(rate, time.Minute, false), 0.95*min(rate, 100_000))
+			require.Less(t, s.replicas[2].maxLag, testLagBound, "rate %v, pause %s", rate, duration)
+		}
+	}
+}
+
+func TestCatchUpRefusesNothingIfTheReplicaMeetsItsDeadline(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.pause(40_000, 20*time.Second)
+	require.InDelta(t, 40_000, s.offer(40_000, 30*time.Second, false), 1)
 	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
+}
+
+func TestLaggingReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.pause(300_000, 20*time.Second)
+	s.replicas[2].rate = 25_000
+	require.Greater(t, s.offer(300_000, 2*time.Minute, false), 5_000.0)
+	require.Less(t, float64(s.getLeaderState().AppliedWeight)-s.replicas[2].indexed, 200_000.0)
+}
+
+func TestStalledReplicaLimitsNothing(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.replicas[2].rate = 0
+	s.offer(90_000, 2*testLagBound, false)
+	require.InDelta(t, 90_000, s.offer(90_000, time.Minute, false), 1)
 }
 
 func TestOneServingReplicaAdmitsWrites(t *testing.T) {
@@ -166,10 +215,18 @@ func TestElasticWorkAloneLeavesRoomForTheFirstWrite(t *testing.T) {
 }
 
 func TestNothingIsAdmittedWithoutAServingReplica(t *testing.T) {
-	gate := Gate{Policy: NewPolicy([]Report{{Window: 1000}, {Serving: true, Window: 1000, Age: ReportLifetime}}, 3)}
-	reason, delay := gate.Admit(time.Now(), Request{Weight: 1})
-	require.Equal(t, NoServingReplica, reason)
-	require.Positive(t, delay)
+	controller := newController(Report{Window: 1000}, Report{Serving: true, Window: 1000, Age: ReportLifetime})
+	decision := controller.Decide(testStart, LeaderState{}, Request{Weight: 1})
+	require.Equal(t, NoServingReplica, decision.Reason)
+	require.Positive(t, decision.Delay)
+}
+
+func TestApplyBacklogIsBounded(t *testing.T) {
+	for pendingWeight, expected := range map[uint64]Reason{400: "", 401: ApplyBacklog} {
+		controller := newController(Report{Serving: true, Window: 1 << 20})
+		leader := LeaderState{PendingWeight: pendingWeight, ApplyRate: 1000}
+		require.Equal(t, expected, controller.Decide(testStart, leader, Request{Weight: 1}).Reason)
+	}
 }
 
 func TestShedderPassesWhatLeadersAcceptAndRecovers(t *testing.T) {
@@ -201,42 +258,45 @@ func TestShedderPassesWhatLeadersAcceptAndRecovers(t *testing.T) {
 }
 
 func TestWriteCannotOvershootTheKeywordWindow(t *testing.T) {
-	gate := Gate{Policy: NewPolicy([]Report{
-		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000},
-		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 5000},
-	}, 3)}
-	for request, expected := range map[Request]Reason{
-		{AdmittedWeight: 600, Weight: 500}: Admitted, {AdmittedWeight: 601, Weight: 500}: IndexLag, {AdmittedWeight: 601, Weight: 1001}: Admitted,
+	for _, test := range []struct {
+		admittedWeight uint64
+		request        Request
+		expected       Decision
+	}{
+		{600, Request{Weight: 500}, Decision{}},
+		{601, Request{Weight: 500}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
+		{601, Request{Weight: 500, Waited: maxWait}, newRefusal(IndexLag, 0)},
+		{601, Request{Weight: 1001}, Decision{Shortage: Shortage{KeywordsFull: true}}},
+		{1100, Request{Weight: 126}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
+		{1100, Request{Weight: 125}, newRefusal(IndexLag, 0)},
 	} {
-		reason, _ := gate.Admit(time.Now(), request)
-		require.Equal(t, expected, reason, "%+v", request)
+		controller := newController(
+			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000},
+			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 5000},
+		)
+		require.Equal(t, test.expected, controller.Decide(testStart, LeaderState{AppliedWeight: test.admittedWeight}, test.request), "%+v", test)
 	}
-	require.True(t, gate.Policy.AllowsKeywords(Request{Weight: 1000}))
-	require.False(t, gate.Policy.AllowsKeywords(Request{Weight: 1001}))
 }
 
 func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 	const keywordBytes = 1000 * indexBytesPerWeight
-	policy := NewPolicy([]Report{
+	reports := []Report{
 		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 5000, KeywordBytes: 5 * keywordBytes},
 		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000, KeywordBytes: keywordBytes},
-	}, 3)
+	}
 	for name, test := range map[string]struct {
 		backlogWeight, keywordBytes uint64
-		expectedReason              Reason
+		expectedAction              Action
 		allowsKeywords              bool
 	}{
-		"keywords fit":                    {0, keywordBytes, Admitted, true},
-		"keywords fit beside the backlog": {500, keywordBytes / 2, Admitted, true},
-		"keywords fit after the backlog":  {501, keywordBytes / 2, IndexLag, true},
-		"keywords do not fit":             {501, keywordBytes + 1, Admitted, false},
+		"keywords fit":                    {0, keywordBytes, Admit, true},
+		"keywords fit beside the backlog": {500, keywordBytes / 2, Admit, true},
+		"keywords fit after the backlog":  {501, keywordBytes / 2, Wait, true},
+		"keywords do not fit":             {501, keywordBytes + 1, Admit, false},
 	} {
-		gate, request := Gate{Policy: policy}, Request{AdmittedWeight: 100 + test.backlogWeight, Weight: 10_000, KeywordBytes: test.keywordBytes}
-		reason, _ := gate.Admit(time.Now(), request)
-		require.Equal(t, test.expectedReason, reason, name)
-		require.Equal(t, test.allowsKeywords, policy.AllowsKeywords(request), name)
-		require.Equal(t, test.expectedReason == IndexLag, policy.ShouldWaitForKeywordMemory(request), name)
+		leader, request := LeaderState{AppliedWeight: 100 + test.backlogWeight}, Request{Weight: 10_000, KeywordBytes: test.keywordBytes}
+		decision := newController(reports...).Decide(testStart, leader, request)
+		require.Equal(t, test.expectedAction, decision.Action, name)
+		require.Equal(t, test.allowsKeywords, !decision.Shortage.KeywordsFull, name)
 	}
-	require.True(t, policy.ShouldWaitForKeywordMemory(Request{AdmittedWeight: 1100, Weight: 126}))
-	require.False(t, policy.ShouldWaitForKeywordMemory(Request{AdmittedWeight: 1100, Weight: 125}), "a small write is refused at once")
 }

@@ -11,10 +11,8 @@ const (
 
 	// A write of minBulkDeleteCount or more deletes and nothing else is a bulk delete.
 	minBulkDeleteCount = 8
-	// Beside other requests, bulk deletes get bulkDeleteShare of the drain rate. Each
-	// is delayed by at most maxBulkDeleteDelay, which bounds the memory that they hold.
-	bulkDeleteShare    = 0.25
-	maxBulkDeleteDelay = 500 * time.Millisecond
+	// Beside other requests, bulk deletes get bulkDeleteShare of the drain rate.
+	bulkDeleteShare = 0.25
 )
 
 // windowPacer spreads the admissions of an overload evenly. Otherwise the room that a
@@ -38,21 +36,22 @@ func (p *windowPacer) admitWrite(now time.Time, weight, room, window uint64) boo
 	return true
 }
 
-// IsBulkDelete reports whether a write that consists of deletes and has weight is
-// subject to Gate.ScheduleBulkDelete.
-func IsBulkDelete(weight uint64) bool {
-	return weight >= minBulkDeleteCount*ComputeWeight(true, false, 0)
+func (r Request) isBulkDelete() bool {
+	return r.IsDeleteOnly && r.Weight >= minBulkDeleteCount*ComputeWeight(true, false, 0)
 }
 
-// ScheduleBulkDelete returns how long a bulk delete should wait before it asks for
-// admission. A delete is so small that a few clients can log them much faster than
-// any other change, and every other request would wait until they are applied.
-// lastRead is when the node last served a read.
-func (g *Gate) ScheduleBulkDelete(now, lastRead time.Time, weight uint64) time.Duration {
-	if !g.Policy.HasServingReplica || min(now.Sub(lastRead), now.Sub(g.lastInteractive)) >= foregroundIdleInterval {
+// getBulkDeleteDelay is positive if request must wait. A delete is so small that a few
+// clients can log them much faster than any other change, and every other request would
+// wait until they are applied. A refusal would make the node shed other writes too.
+func (c *Controller) getBulkDeleteDelay(now, lastRead time.Time, request Request) time.Duration {
+	if !request.isBulkDelete() || min(now.Sub(lastRead), now.Sub(c.lastInteractive)) >= foregroundIdleInterval {
 		return 0
 	}
-	delay := min(max(g.nextBulkDelete.Sub(now), 0), maxBulkDeleteDelay)
-	g.nextBulkDelete = now.Add(delay + min(convertToDuration(weight, bulkDeleteShare*g.Policy.DrainRate), maxBulkDeleteDelay))
-	return delay
+	return min(c.nextBulkDelete.Sub(now), maxWait-request.Waited)
+}
+
+func (c *Controller) chargeBulkDelete(now time.Time, request Request) {
+	if request.isBulkDelete() {
+		c.nextBulkDelete = now.Add(convertToDuration(request.Weight, bulkDeleteShare*c.policy.DrainRate))
+	}
 }

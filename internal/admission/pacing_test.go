@@ -28,22 +28,28 @@ func TestWritesAfterAStallAreNotPacedBelowHalfOfTheWindow(t *testing.T) {
 }
 
 func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
-	const weight = 2500
-	now := time.Unix(1000, 0)
-	gate := Gate{Policy: NewPolicy([]Report{{Serving: true, Window: 1 << 30, DrainRate: 100_000}}, 1)}
-	scheduleDeletes := func(lastRead time.Time) (delays []int64) {
-		for range 8 {
-			delays = append(delays, gate.ScheduleBulkDelete(now, lastRead, weight).Milliseconds())
-			reason, _ := gate.Admit(now, Request{Weight: weight, IsDeleteOnly: true})
-			require.Equal(t, Admitted, reason)
+	now := testStart
+	controller := newController(Report{Serving: true, Window: 1 << 30, DrainRate: 100_000})
+	bulkDelete := Request{Weight: 2500, HasDelete: true, IsDeleteOnly: true}
+	sendDeletes := func(lastRead time.Time) (delays []int64) {
+		for range 4 {
+			decision := controller.Decide(now, LeaderState{LastRead: lastRead}, bulkDelete)
+			delays, now = append(delays, decision.Delay.Milliseconds()), now.Add(decision.Delay)
+			if decision.Action == Wait {
+				decision = controller.Decide(now, LeaderState{LastRead: lastRead}, bulkDelete)
+			}
+			require.Equal(t, Admit, decision.Action)
 		}
 		now = now.Add(foregroundIdleInterval)
 		return delays
 	}
-	paced, unpaced := []int64{0, 100, 200, 300, 400, 500, 500, 500}, make([]int64, 8)
-	require.Equal(t, unpaced, scheduleDeletes(time.Time{}))
-	require.Equal(t, paced, scheduleDeletes(now))
-	gate.Admit(now, Request{Weight: ComputeWeight(true, false, 0), IsDeleteOnly: true})
-	require.Equal(t, paced, scheduleDeletes(time.Time{}))
-	require.Equal(t, unpaced, scheduleDeletes(time.Time{}))
+	paced, unpaced := []int64{0, 100, 100, 100}, make([]int64, 4)
+	require.Equal(t, unpaced, sendDeletes(time.Time{}))
+	require.Equal(t, paced, sendDeletes(now))
+	controller.Decide(now, LeaderState{}, Request{Weight: ComputeWeight(true, false, 0), HasDelete: true, IsDeleteOnly: true})
+	require.Equal(t, paced, sendDeletes(time.Time{}))
+	require.Equal(t, unpaced, sendDeletes(time.Time{}))
+
+	bulkDelete.Waited = maxWait
+	require.Equal(t, unpaced, sendDeletes(now))
 }

@@ -1,6 +1,6 @@
 // Package admission decides whether a shard leader may log a write without
-// putting the lag bound or the memory cap at risk. It performs no I/O, and takes
-// the time as an argument.
+// putting the lag bound, the memory cap or a disk at risk. It performs no I/O, and
+// takes the time as an argument.
 //
 // Work is measured in weight, which accumulates over a shard's life. Each
 // replica reports the weight that its index has reached, and a window: the

@@ -1,5 +1,7 @@
 package node
 
+import "math"
+
 const (
 	// Below the smaller of minFreeBytes and 1/minFreeDivisor of the disk, only
 	// deletes are accepted, which leaves room for compactions and a checkpoint.
@@ -7,10 +9,13 @@ const (
 	minFreeDivisor = 10
 )
 
-func (d *dataDirectory) isFull() bool { return d.isBelowReserve(1) }
+func (d *dataDirectory) isFull() bool { return d.getWindow() <= 0 }
+
+// getWindow returns the size of the commands that fit the disk. Each is written to two logs.
+func (d *dataDirectory) getWindow() int64 { return d.getBytesAboveReserve(1) / 2 }
 
 // isLow reports that the change feed must give up its retention, before writes fail.
-func (d *dataDirectory) isLow() bool { return d.isBelowReserve(2) }
+func (d *dataDirectory) isLow() bool { return d.getBytesAboveReserve(2) < 0 }
 
 // limitRetention lowers maxBytes to a share of the disk that leaves room for
 // records, checkpoints and the Raft log.
@@ -22,10 +27,13 @@ func (d *dataDirectory) limitRetention(maxBytes int64) int64 {
 	return maxBytes
 }
 
-// isBelowReserve returns false on a file system that does not report its usage.
-func (d *dataDirectory) isBelowReserve(factor uint64) bool {
+// getBytesAboveReserve returns no limit on a file system that does not report its usage.
+func (d *dataDirectory) getBytesAboveReserve(factor uint64) int64 {
 	usage, err := d.fs.GetDiskUsage(d.root)
-	return err == nil && usage.AvailBytes < factor*min(minFreeBytes, usage.TotalBytes/minFreeDivisor)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes) - int64(factor*min(minFreeBytes, usage.TotalBytes/minFreeDivisor))
 }
 
 // measureLogAndCheckpoint returns their size in bytes. It skips the files that

@@ -70,7 +70,7 @@ func (n *node) openRaftHost() (err error) {
 
 func (n *node) registerServices() {
 	n.service = dataservice.New(dataservice.Config{
-		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, IsDiskFull: n.directory.isFull,
+		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, GetDiskWindow: n.directory.getWindow,
 		UnindexedBytes: n.plan.Unindexed, CompleteReport: n.completeReport,
 	})
 	peerpb.RegisterDataServer(n.transport, n.service)

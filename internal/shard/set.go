@@ -29,7 +29,7 @@ type Config struct {
 	Host      *host.Host
 	Transport *transport.Transport
 	LagBound  time.Duration
-	// Proposals holds admitted writes until they are applied.
+	// Proposals holds writes from their submission until they are applied.
 	Proposals *memory.Budget
 	// CheckWritable returns an error while the cluster refuses clients' writes.
 	CheckWritable func() error
@@ -56,6 +56,8 @@ type Set struct {
 	isOpen atomic.Bool
 	// divergedAt is the Unix time at which a replica was last found to have diverged.
 	divergedAt atomic.Int64
+	// lastRead is about the time of the latest RecordRead.
+	lastRead atomic.Pointer[time.Time]
 }
 
 // Open attaches the stored replicas to the builder and starts their Raft groups.
@@ -63,6 +65,7 @@ func Open(config Config) (*Set, error) {
 	s := &Set{config: config}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.replicas.Store(new([]*Replica))
+	s.lastRead.Store(&time.Time{})
 	var states []*store.ShardState
 	err := config.Store.WithView(func(view *store.View) (err error) {
 		states, err = view.ListStates()

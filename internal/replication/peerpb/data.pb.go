@@ -1910,6 +1910,9 @@ type ReplicaReport struct {
 	EntryVersion uint32 `protobuf:"varint,11,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	// The bytes of new keywords that fit even if creates take all of record_limit.
 	KeywordBytes uint64 `protobuf:"varint,12,opt,name=keyword_bytes,json=keywordBytes,proto3" json:"keyword_bytes,omitempty"`
+	// The bytes of commands beyond indexed_weight that fit the shard's share of the
+	// free disk. Release 0.3.0 sets only NodeReport.disk_full.
+	DiskWindow *uint64 `protobuf:"varint,15,opt,name=disk_window,json=diskWindow,proto3,oneof" json:"disk_window,omitempty"`
 	// The replica differs from the majority of its shard.
 	Diverged bool `protobuf:"varint,20,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The replica differs from another, and no majority agrees.
@@ -2028,6 +2031,13 @@ func (x *ReplicaReport) GetEntryVersion() uint32 {
 func (x *ReplicaReport) GetKeywordBytes() uint64 {
 	if x != nil {
 		return x.KeywordBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetDiskWindow() uint64 {
+	if x != nil && x.DiskWindow != nil {
+		return *x.DiskWindow
 	}
 	return 0
 }
@@ -2349,7 +2359,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"newShardId\"D\n" +
 	"\rSplitResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetReportRequest\"\xf7\x03\n" +
+	"\x10GetReportRequest\"\xad\x04\n" +
 	"\rReplicaReport\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12 \n" +
@@ -2366,9 +2376,12 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"index_full\x18\n" +
 	" \x01(\bR\tindexFull\x12#\n" +
 	"\rentry_version\x18\v \x01(\rR\fentryVersion\x12#\n" +
-	"\rkeyword_bytes\x18\f \x01(\x04R\fkeywordBytes\x12\x1a\n" +
+	"\rkeyword_bytes\x18\f \x01(\x04R\fkeywordBytes\x12$\n" +
+	"\vdisk_window\x18\x0f \x01(\x04H\x00R\n" +
+	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
-	"\bdisputed\x18\x15 \x01(\bR\bdisputed\"\xbb\x05\n" +
+	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
+	"\f_disk_window\"\xbb\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2520,6 +2533,7 @@ func file_lagbound_peer_v1_data_proto_init() {
 		return
 	}
 	file_lagbound_peer_v1_data_proto_msgTypes[16].OneofWrappers = []any{}
+	file_lagbound_peer_v1_data_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -216,11 +216,7 @@ func (b *BackupServer) Restore(ctx context.Context, request *peerpb.RestoreReque
 	if refusal != nil {
 		return &peerpb.RestoreResponse{Refusal: refusal}, nil
 	}
-	proposal, refusal := s.propose(replica, keyRange, command, true)
-	if refusal != nil {
-		return &peerpb.RestoreResponse{Refusal: refusal}, nil
-	}
-	result, refusal := s.waitForResult(ctx, keyRange, proposal)
+	result, refusal := s.waitForResult(ctx, keyRange, s.propose(replica, command, true))
 	state := replica.GetState()
 	switch {
 	case refusal != nil:

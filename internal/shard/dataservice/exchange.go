@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
@@ -84,9 +86,7 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 				poll(member.Node, source, isActive)
 			}
 		}
-		policy := admission.NewPolicy(reports, voterCount)
-		policy.EntryVersion = uint8(entryVersion)
-		replica.SetPolicy(policy)
+		replica.SetReports(shard.Reports{Replicas: reports, VoterCount: voterCount, EntryVersion: uint8(entryVersion)})
 	}
 	for node, peer := range e.peers {
 		if !peer.isUsed {
@@ -147,10 +147,15 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 }
 
 func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member membership.Member) admission.Report {
+	diskWindow := replica.GetDiskWindow()
+	if replica != nil && replica.DiskWindow == nil && !p.report.GetDiskFull() {
+		diskWindow = math.MaxUint64
+	}
 	return admission.Report{
-		Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
+		Node: uint64(member.Node),
+		Age:  time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
 		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
-		RecordLimit: replica.GetRecordLimit(), DiskFull: p.report.GetDiskFull(),
+		RecordLimit: replica.GetRecordLimit(), DiskWindow: diskWindow,
 		KeywordWindow: replica.GetKeywordWindow(), KeywordBytes: replica.GetKeywordBytes(),
 	}
 }

@@ -9,16 +9,12 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-func (s *Service) propose(replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) (*shard.Proposal, *peerpb.Refusal) {
-	if !replica.HasServingPolicy() && replica.GetIndexStatus().Serving {
-		// The policy is older than the replica's recovery, and would refuse the write.
+func (s *Service) propose(replica *shard.Replica, command statemachine.Command, elastic bool) *shard.Proposal {
+	if !replica.HasServingReport() && replica.GetIndexStatus().Serving {
+		// The reports are older than the replica's recovery, so the write would be refused.
 		s.exchange.updatePolicies(skipPoll)
 	}
-	proposal, failure := replica.Propose(command, elastic)
-	if failure != nil {
-		return nil, s.refuse(keyRange, failure)
-	}
-	return proposal, nil
+	return replica.Propose(command, elastic)
 }
 
 func (s *Service) waitForResult(ctx context.Context, keyRange record.Range, proposal *shard.Proposal) (statemachine.Result, *peerpb.Refusal) {
@@ -35,9 +31,6 @@ func (s *Service) waitForResult(ctx context.Context, keyRange record.Range, prop
 
 // execute proposes command and waits until it is applied.
 func (s *Service) execute(ctx context.Context, replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) *peerpb.Refusal {
-	proposal, refusal := s.propose(replica, keyRange, command, elastic)
-	if refusal == nil {
-		_, refusal = s.waitForResult(ctx, keyRange, proposal)
-	}
+	_, refusal := s.waitForResult(ctx, keyRange, s.propose(replica, command, elastic))
 	return refusal
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -19,10 +18,6 @@ const (
 	// A foreground write waits behind at most one purge batch.
 	purgeBatchSize = 256
 	purgePageSize  = 8 * purgeBatchSize
-	// After each batch, a node's purges pause purgePauseFactor times as long as it
-	// took. They slow down by themselves when the node is busy.
-	purgePauseFactor = 2
-	maxPurgePause    = 100 * time.Millisecond
 )
 
 // StepPurge implements peerpb.DataServer.
@@ -122,7 +117,7 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.R
 	for {
 		count := min(len(keys), purgeBatchSize)
 		command := &statemachine.Purge{ID: p.request.GetPurgeId(), Filter: p.filter, Keys: keys[:count], Done: isLastPage && count == len(keys)}
-		refusal := p.executeThrottled(ctx, command)
+		refusal := p.service.execute(ctx, p.replica, p.request.GetRange().ToRange(), command, true)
 		if refusal == nil {
 			if keys = keys[count:]; len(keys) == 0 {
 				return nil
@@ -136,14 +131,4 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.R
 			return nil
 		}
 	}
-}
-
-func (p *purgeStep) executeThrottled(ctx context.Context, command *statemachine.Purge) *peerpb.Refusal {
-	concurrent.Sleep(ctx, p.replica.ScheduleDeletes(command.GetWeight(), *p.service.lastRead.Load()))
-	p.service.purgeMutex.Lock()
-	defer p.service.purgeMutex.Unlock()
-	start := time.Now()
-	refusal := p.service.execute(ctx, p.replica, p.request.GetRange().ToRange(), command, true)
-	time.Sleep(min(purgePauseFactor*time.Since(start), maxPurgePause))
-	return refusal
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -24,7 +23,9 @@ const (
 
 // Read implements peerpb.DataServer.
 func (s *Service) Read(ctx context.Context, request *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
-	s.updateLastRead()
+	if data := s.data.Load(); data != nil {
+		data.Replicas.RecordRead()
+	}
 	if size := len(request.GetKeys()); size%record.KeySize != 0 {
 		return nil, newMalformedError("keys", fmt.Errorf("%d bytes are not a multiple of %d", size, record.KeySize))
 	}
@@ -154,12 +155,4 @@ func (r *recordReader) readRecord(view *store.View, key record.Key, stored *peer
 		stored.Distance = vector.ComputeDistance(r.metric, r.query, r.values)
 	}
 	return nil
-}
-
-// updateLastRead records the time of a read. Bulk deletes are throttled while it is recent.
-func (s *Service) updateLastRead() {
-	const resolution = 100 * time.Millisecond
-	if time.Since(*s.lastRead.Load()) > resolution {
-		s.lastRead.Store(new(time.Now()))
-	}
 }

@@ -24,9 +24,8 @@ const (
 
 // nodeSample holds the measurements that are too costly to take for each report.
 type nodeSample struct {
-	time     time.Time
-	load     store.Load
-	diskFull bool
+	time time.Time
+	load store.Load
 	// getUsage measures on first use, because admission does not need it.
 	getUsage func() process.Usage
 }
@@ -34,7 +33,7 @@ type nodeSample struct {
 func (s *Service) getSample() *nodeSample {
 	sample := s.sample.Load()
 	if sample == nil || time.Since(sample.time) > sampleLifetime {
-		sample = &nodeSample{time.Now(), s.config.Store.GetLoad(), s.config.IsDiskFull(), sync.OnceValue(process.GetUsage)}
+		sample = &nodeSample{time.Now(), s.config.Store.GetLoad(), sync.OnceValue(process.GetUsage)}
 		s.sample.Store(sample)
 	}
 	return sample
@@ -55,20 +54,22 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	report := &peerpb.NodeReport{
 		Node:             uint64(s.config.Transport.NodeID()),
 		MemoryLimitBytes: uint64(s.config.MemoryLimit),
-		CpuSeconds:       process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes, DiskFull: sample.diskFull,
+		CpuSeconds:       process.GetCPUTime().Seconds(), DiskBytes: sample.load.DiskBytes,
 		UnixSeconds: time.Now().Unix(), WrittenBytes: process.GetWrittenBytes(),
 	}
 	data := s.data.Load()
 	if data == nil {
+		report.DiskFull = s.config.GetDiskWindow() <= 0
 		return report
 	}
-	// The statuses come first, so that the free memory reflects at least their weights.
+	// The statuses come first, so that the free memory and disk reflect at least their weights.
 	replicas := data.Replicas.List()
 	statuses := make([]shard.IndexStatus, len(replicas))
 	for i, replica := range replicas {
 		statuses[i] = replica.GetIndexStatus()
 	}
-	stats := data.Builder.GetIndexStats()
+	stats, diskWindow := data.Builder.GetIndexStats(), max(s.config.GetDiskWindow(), 0)
+	report.DiskFull = diskWindow == 0
 	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 
@@ -90,6 +91,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion,
 			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
 			RecordLimit:   uint64(share * float64(stats.RecordCapacity)),
+			DiskWindow:    new(uint64(share * float64(diskWindow))),
 			KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(stats.KeywordBytesAvailable-keywordMarginBytes))),
 			KeywordBytes:  uint64(share * float64(max(min(stats.KeywordBytesAvailable, stats.KeywordReserveBytes)-keywordMarginBytes, 0))),
 		})

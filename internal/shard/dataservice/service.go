@@ -4,7 +4,6 @@ package dataservice
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,8 +34,9 @@ type Config struct {
 	Requests *memory.Budget
 	// UnindexedBytes bounds the changes that sorted queries merge instead of waiting for the index.
 	UnindexedBytes int64
-	// IsDiskFull reports whether too little disk is left for new data.
-	IsDiskFull func() bool
+	// GetDiskWindow returns the size of the commands that the disk can take outside its
+	// reserves. It is 0 or less if the disk is full.
+	GetDiskWindow func() int64
 	// CompleteReport, if set, adds to the result of GetReport.
 	CompleteReport func(*peerpb.NodeReport)
 }
@@ -62,18 +62,13 @@ type Service struct {
 	sample    atomic.Pointer[nodeSample]
 	exchange  *reportExchange
 	unindexed *builder.UnindexedCache
-	// lastRead is about the time of the latest Read.
-	lastRead atomic.Pointer[time.Time]
-	// purgeMutex makes all purges of the node share one duty cycle.
-	purgeMutex sync.Mutex
-	tasks      *concurrent.Group
+	tasks     *concurrent.Group
 }
 
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
 	s := &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), tasks: concurrent.NewGroup()}
 	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes), runtime.GOMAXPROCS(0))
-	s.lastRead.Store(&time.Time{})
 	s.exchange = newReportExchange(s)
 	return s
 }

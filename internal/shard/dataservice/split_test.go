@@ -271,9 +271,7 @@ func TestAnswersAreCompleteWhileARangeChangesOwner(t *testing.T) {
 
 func TestLeaderDoesNotLogASplitThatExcludesAMember(t *testing.T) {
 	f := startSplitFixture(t)
-	proposal, failure := f.replica.Propose(f.newSplit(otherNode), false)
-	require.Nil(t, failure)
-	_, failure = proposal.Wait(t.Context())
+	_, failure := f.replica.Propose(f.newSplit(otherNode), false).Wait(t.Context())
 	require.NotNil(t, failure)
 	require.Contains(t, failure.Message, "the membership is changing")
 	require.Equal(t, record.FullRange, f.replica.GetState().Range)

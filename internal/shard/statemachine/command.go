@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
@@ -67,10 +66,20 @@ func GetRequiredVersion(command Command) uint8 {
 	return 1
 }
 
-// IsDeleteOnly reports whether command is a Write whose operations are all deletes.
-func IsDeleteOnly(command Command) bool {
+// FindDeletes reports whether some of the changes of command are deletes, and whether all are.
+func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
 	write, isWrite := command.(*Write)
-	return isWrite && !slices.ContainsFunc(write.operations, func(operation record.Operation) bool { return operation.Kind != record.Delete })
+	if !isWrite {
+		_, isPurge := command.(*Purge)
+		return isPurge, isPurge
+	}
+	deleteCount := 0
+	for i := range write.operations {
+		if write.operations[i].Kind == record.Delete {
+			deleteCount++
+		}
+	}
+	return deleteCount > 0, deleteCount == len(write.operations)
 }
 
 // SumKeywordCosts adds getCost of the length of each keyword value in a Write. It

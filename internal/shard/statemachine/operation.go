@@ -44,12 +44,17 @@ func checkCondition(operation *record.Operation, target *row) *apierror.Error {
 	}
 }
 
+// NewDiskFullError returns the error of an operation for which a shard has no disk space.
+func NewDiskFullError(shardID uint64) *apierror.Error {
+	return apierror.New(apierror.CapacityExceeded, "the disks of shard %d are full; delete records, or add disk space or nodes", shardID)
+}
+
 func (t *transaction) checkCapacity(operation *record.Operation, target *row) *apierror.Error {
 	switch {
 	case operation.Kind == record.Delete:
 		return nil
 	case t.header.DiskFull:
-		return apierror.New(apierror.CapacityExceeded, "the disks of shard %d are full; delete records, or add disk space or nodes", t.state.ID)
+		return NewDiskFullError(t.state.ID)
 	case !target.exists && t.state.RecordCount >= t.header.RecordLimit:
 		return apierror.New(apierror.CapacityExceeded, "shard %d holds %d records, and --memory-limit leaves room for %d; delete records or add nodes",
 			t.state.ID, t.state.RecordCount, t.header.RecordLimit)

@@ -1,0 +1,171 @@
+package admission
+
+import "time"
+
+const (
+	// maxApplyBacklog bounds the time that an admitted write waits to be applied.
+	maxApplyBacklog = 400 * time.Millisecond
+	// maxWait spans a few reports, and bounds the time that a request waits for admission.
+	maxWait = 500 * time.Millisecond
+	// If fewer than minRequestsPerWindow requests fit a window of memory or disk, they wait
+	// for room. A refused batch that is retried whole would take each shard's room with
+	// repeated operations, and never pass on all shards at once.
+	minRequestsPerWindow = 8
+
+	// rateHorizon bounds both the credit and the debt of a limited rate.
+	rateHorizon = 250 * time.Millisecond
+	// elasticFloorInterval guarantees progress to elastic work under any load.
+	elasticFloorInterval = 100 * time.Millisecond
+	// foregroundIdleInterval without other writes gives elastic work most of the window.
+	foregroundIdleInterval = time.Second
+
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+	// BacklogRetryDelay is the retry delay while admitted writes wait for the log or for apply.
+	BacklogRetryDelay = 50 * time.Millisecond
+)
+
+// Controller decides about the writes of one shard. Its zero value admits nothing
+// until Update. It is not safe for concurrent use.
+type Controller struct {
+	policy   Policy
+	laggards laggardSet
+	disk     diskLedger
+	pacer    windowPacer
+	// paidUntil is when the limited rate will have covered all admitted weight.
+	paidUntil   time.Time
+	lastElastic time.Time
+	// lastForeground is when a write that is not elastic last asked for admission.
+	lastForeground time.Time
+	// lastInteractive is the same for a write that is no bulk delete either.
+	lastInteractive, nextBulkDelete time.Time
+}
+
+// Update replaces the reports of the shard's replicas, of which voterCount are voters.
+func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report, voterCount int) {
+	previousRecordLimit := c.policy.RecordLimit
+	c.policy = newPolicy(reports, voterCount)
+	if c.policy.RecordLimit == 0 {
+		// Commands that are already admitted still need a limit.
+		c.policy.RecordLimit = previousRecordLimit
+	}
+	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
+	c.disk.update(leader.getAdmittedWeight(), c.policy.IndexedWeight)
+}
+
+// GetPolicy returns the limits that follow from the latest reports. It is valid until Update.
+func (c *Controller) GetPolicy() *Policy { return &c.policy }
+
+// Decide returns what to do with request, and charges it if it is admitted. A request may
+// overshoot a limit on work by its own weight, so that large ones are not starved. The
+// limits on memory and disk are exact instead.
+func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) Decision {
+	policy := &c.policy
+	admitted := Decision{Shortage: Shortage{KeywordsFull: !policy.allowsKeywords(request), DiskFull: request.Bytes > policy.DiskWindow}}
+	switch {
+	case request.Weight == 0:
+		return admitted
+	case float64(leader.PendingWeight) > leader.ApplyRate*maxApplyBacklog.Seconds():
+		return newRefusal(ApplyBacklog, BacklogRetryDelay)
+	case policy.IndexFull && request.IsDeleteOnly:
+		return admitted
+	case policy.IndexFull:
+		return newRefusal(IndexFull, maxRetryDelay)
+	case !policy.HasServingReplica:
+		return newRefusal(NoServingReplica, maxRetryDelay/5)
+	case admitted.Shortage.DiskFull && !request.HasDelete:
+		return newRefusal(DiskFull, maxRetryDelay)
+	}
+	c.recordArrival(now, request)
+	if delay := c.getBulkDeleteDelay(now, leader.LastRead, request); delay > 0 {
+		return Decision{Action: Wait, Reason: ElasticYield, Delay: delay}
+	}
+	admittedWeight := leader.getAdmittedWeight()
+	if decision := c.checkSpace(admittedWeight, request); decision.Action != Admit {
+		return decision
+	}
+	if decision := c.checkWindow(now, admittedWeight, request); decision.Action != Admit {
+		return decision
+	}
+	if decision := c.chargeRate(now, admittedWeight, request); decision.Action != Admit {
+		return decision
+	}
+	c.disk.admittedBytes += request.Bytes
+	c.chargeBulkDelete(now, request)
+	if request.Elastic {
+		c.lastElastic = now
+	}
+	return admitted
+}
+
+func (c *Controller) recordArrival(now time.Time, request Request) {
+	if !request.Elastic {
+		c.lastForeground = now
+		if !request.isBulkDelete() {
+			c.lastInteractive = now
+		}
+	}
+}
+
+// checkSpace holds back a request that fits the replicas' keyword memory and disks,
+// but not beside the admitted writes that their reports do not yet reflect.
+func (c *Controller) checkSpace(admittedWeight uint64, request Request) Decision {
+	policy := &c.policy
+	var reason Reason
+	var isLarge bool
+	switch {
+	case policy.isKeywordMemoryPending(admittedWeight, request):
+		reason, isLarge = IndexLag, request.Weight > policy.KeywordWindow/minRequestsPerWindow
+	case !request.IsDeleteOnly && request.Bytes <= policy.DiskWindow && c.disk.getUnreportedBytes() > policy.DiskWindow-request.Bytes:
+		reason, isLarge = DiskBacklog, request.Bytes > policy.DiskWindow/minRequestsPerWindow
+	default:
+		return Decision{}
+	}
+	if isLarge && request.Waited < maxWait {
+		return Decision{Action: Wait, Reason: reason, Delay: maxWait - request.Waited}
+	}
+	return newRefusal(reason, minRetryDelay)
+}
+
+// checkWindow holds the lag bound on a majority.
+func (c *Controller) checkWindow(now time.Time, admittedWeight uint64, request Request) Decision {
+	policy := &c.policy
+	limit, reason := policy.Limit, IndexLag
+	if request.Elastic && now.Sub(c.lastElastic) < elasticFloorInterval {
+		limit, reason = policy.ElasticLimit, ElasticYield
+		if now.Sub(c.lastForeground) >= foregroundIdleInterval && policy.Limit > limit {
+			// A fifth of the window does not keep the builder busy between reports.
+			limit += (policy.Limit - limit) * 3 / 4
+		}
+	}
+	if admittedWeight >= limit {
+		return newRefusal(reason, convertToDuration(admittedWeight+request.Weight-limit, policy.DrainRate))
+	}
+	return Decision{}
+}
+
+// chargeRate applies the rate that a lagging minority allows, and the pace of the window.
+func (c *Controller) chargeRate(now time.Time, admittedWeight uint64, request Request) Decision {
+	policy, laggards := &c.policy, &c.laggards
+	floorRate := minorityFloorShare * policy.DrainRate
+	rate, isLimited := floorRate, admittedWeight >= laggards.limit
+	if laggards.catchUpRate > 0 && (!isLimited || laggards.catchUpRate < rate) {
+		rate, isLimited = laggards.catchUpRate, true
+	}
+	debt := c.paidUntil.Sub(now)
+	if isLimited && debt > 0 {
+		return newRefusal(CatchUp, debt)
+	}
+	// A minority's window must not lower the pace below floorRate.
+	room := min(policy.Limit, max(laggards.limit, admittedWeight+uint64(floorRate*paceHorizon.Seconds()))) - admittedWeight
+	if !request.Elastic && !c.pacer.admitWrite(now, request.Weight, room, policy.Window) {
+		return newRefusal(IndexLag, minRetryDelay)
+	}
+	// Every write is charged, so that the limited rate includes those that the windows admit.
+	c.paidUntil = now.Add(min(max(debt, -rateHorizon), rateHorizon) + convertToDuration(request.Weight, rate))
+	return Decision{}
+}
+
+func convertToDuration(weight uint64, rate float64) time.Duration {
+	return time.Duration(float64(weight) / max(rate, 1) * float64(time.Second))
+}

@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+// Reports is the latest news from the members of a shard.
+type Reports struct {
+	Replicas   []admission.Report
+	VoterCount int
+	// EntryVersion is the newest version of log entries that every member applies. 0 stands for the oldest.
+	EntryVersion uint8
+}
+
+// SetReports replaces the reports by which this replica admits writes while it leads.
+func (r *Replica) SetReports(reports Reports) {
+	p := &r.proposer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.entryVersion = reports.EntryVersion
+	p.controller.Update(time.Now(), r.getLeaderStateLocked(), reports.Replicas, reports.VoterCount)
+	if len(p.waiting) > 0 {
+		r.scheduleDecisionLocked(time.Now())
+	}
+}
+
+// HasServingReport reports whether the latest reports name a replica that serves.
+func (r *Replica) HasServingReport() bool {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	return r.proposer.controller.GetPolicy().HasServingReplica
+}
+
+// RecordRead notes that the node serves reads, to which bulk deletes yield.
+func (s *Set) RecordRead() {
+	const resolution = 100 * time.Millisecond
+	if time.Since(*s.lastRead.Load()) > resolution {
+		s.lastRead.Store(new(time.Now()))
+	}
+}
+
+// Propose submits command for admission and then for the log, without blocking.
+// Proposal.Wait returns a refusal.
+func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal {
+	proposal := &Proposal{command: command, done: make(chan struct{}), submittedAt: time.Now()}
+	proposal.request = admission.Request{Weight: command.GetWeight(), Bytes: uint64(command.GetSize()), Elastic: elastic}
+	proposal.request.HasDelete, proposal.request.IsDeleteOnly = statemachine.FindDeletes(command)
+	// The reservation also bounds the commands that wait for admission.
+	if err := r.set.config.Proposals.TryReserve(proposal.getMemoryBytes()); err != nil {
+		r.set.config.OnRefusal("proposal_memory")
+		proposal.err = apierror.NewOverloaded(admission.BacklogRetryDelay, "shard %d: %v", r.id, err)
+		close(proposal.done)
+		return proposal
+	}
+	p := &r.proposer
+	p.mutex.Lock()
+	action := r.decideLocked(proposal)
+	if action == admission.Wait {
+		p.waiting = append(p.waiting, proposal)
+	}
+	p.mutex.Unlock()
+	if action == admission.Admit {
+		r.proposeQueued()
+	}
+	return proposal
+}
+
+// decideWaiting repeats the decision about each waiting command, oldest first.
+func (r *Replica) decideWaiting() {
+	p := &r.proposer
+	p.mutex.Lock()
+	p.nextDecisionAt = time.Time{}
+	p.waiting = slices.DeleteFunc(p.waiting, func(proposal *Proposal) bool { return r.decideLocked(proposal) != admission.Wait })
+	p.mutex.Unlock()
+	r.proposeQueued()
+}
+
+// decideLocked queues proposal for the log, fails it, or schedules its next decision.
+func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
+	if failure := r.checkPreconditionsLocked(proposal.command); failure != nil {
+		r.finishProposal(proposal, failure)
+		return admission.Refuse
+	}
+	p, request, now := &r.proposer, &proposal.request, time.Now()
+	request.Waited = now.Sub(proposal.submittedAt)
+	if request.KeywordBytes == 0 && request.Weight > p.controller.GetPolicy().KeywordWindow {
+		request.KeywordBytes = statemachine.SumKeywordCosts(proposal.command, index.GetKeywordCost)
+	}
+	decision := p.controller.Decide(now, r.getLeaderStateLocked(), *request)
+	switch decision.Action {
+	case admission.Admit:
+		proposal.shortage = decision.Shortage
+		p.queue = append(p.queue, proposal)
+		p.pendingWeight += request.Weight
+		p.queuedBytes += proposal.command.GetSize()
+	case admission.Wait:
+		r.scheduleDecisionLocked(now.Add(decision.Delay))
+	case admission.Refuse:
+		r.finishProposal(proposal, r.convertRefusal(decision))
+	}
+	return decision.Action
+}
+
+// checkPreconditionsLocked returns why this replica cannot log command at any load.
+func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierror.Error {
+	if !r.GetRaftStatus().IsLeader {
+		return r.convertProposalError(replica.ErrNotLeader)
+	}
+	if err := r.checkContent(); err != nil {
+		return apierror.New(apierror.Unavailable, "shard %d: %v", r.id, err)
+	}
+	// Under the mutex, a write is either refused or queued before the commands of a restore that this node has confirmed.
+	if _, isWrite := command.(*statemachine.Write); isWrite {
+		if err := r.set.config.CheckWritable(); err != nil {
+			return apierror.From(err, apierror.Unavailable)
+		}
+	}
+	if required := statemachine.GetRequiredVersion(command); required > max(r.proposer.entryVersion, 1) {
+		return apierror.New(apierror.Unavailable, "shard %d: the request needs log entry version %d, which not every replica "+
+			"is known to support: finish upgrading the nodes", r.id, required)
+	}
+	return nil
+}
+
+func (r *Replica) getLeaderStateLocked() admission.LeaderState {
+	return admission.LeaderState{
+		AppliedWeight: r.GetState().Weight, PendingWeight: r.proposer.pendingWeight,
+		ApplyRate: r.GetApplyRate(), LastRead: *r.set.lastRead.Load(),
+	}
+}
+
+// scheduleDecisionLocked makes decideWaiting run no later than due.
+func (r *Replica) scheduleDecisionLocked(due time.Time) {
+	p := &r.proposer
+	if p.nextDecisionAt.IsZero() || due.Before(p.nextDecisionAt) {
+		p.nextDecisionAt = due
+		p.decisionTimer = resetTimer(p.decisionTimer, time.Until(due), r.decideWaiting)
+	}
+}
+
+func (r *Replica) convertRefusal(decision admission.Decision) *apierror.Error {
+	switch decision.Reason {
+	case admission.IndexFull:
+		return apierror.New(apierror.CapacityExceeded, "shard %d accepts only requests that consist of deletes: %v", r.id, builder.ErrIndexFull)
+	case admission.DiskFull:
+		return statemachine.NewDiskFullError(r.id)
+	default:
+		config := &r.set.config
+		config.OnRefusal(string(decision.Reason))
+		return apierror.NewOverloaded(decision.Delay, "shard %d is refusing writes to hold its lag bound of %s (%s)", r.id, config.LagBound, decision.Reason)
+	}
+}
