@@ -94,7 +94,18 @@ func (a *applier) performWork(work applierWork) error {
 
 // applyEntries uses as few batches as possible. A membership entry is a batch of its own.
 func (a *applier) applyEntries(entries []*raftpb.Entry) error {
-	g := a.group
+	if len(entries) == 0 {
+		return nil
+	}
+	g, start := a.group, a.group.host.readClock()
+	g.mutex.Lock()
+	g.applyMeter.Begin(start)
+	g.mutex.Unlock()
+	defer func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.applyMeter.Finish(start, g.host.readClock())
+	}()
 	if err := g.log.LoadEntries(entries); err != nil {
 		return err
 	}

@@ -8,12 +8,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
@@ -39,6 +39,8 @@ type Group struct {
 	applier   applier
 	barriers  barrierState
 	transfers transferSet
+
+	syncMeter, applyMeter slowness.Meter
 }
 
 func newGroup(h *Host, id membership.GroupID, machine StateMachine, state membership.AppliedState) (*Group, error) {
@@ -110,16 +112,18 @@ func (g *Group) computeEffects(event replica.Event) *replica.Effects {
 func (g *Group) getEnvironment() replica.Environment {
 	h := g.host
 	return replica.Environment{
-		Now:           time.Now(),
-		Tick:          h.tick.Load(),
-		IsIdle:        h.isIdle.Load(),
-		IsDraining:    h.isDraining.Load(),
-		IsDiverged:    g.isDiverged.Load(),
-		IsRecovering:  h.isRecovering.Load(),
-		IsUnreachable: h.isUnreachable(),
-		IsLogNew:      h.startup.isLogNew,
-		IsLogCopy:     h.startup.isUnconfirmedCopy.Load(),
-		ConfirmedBy:   *h.startup.confirmedBy.Load(),
+		Now:              h.readClock(),
+		Tick:             h.tick.Load(),
+		IsIdle:           h.isIdle.Load(),
+		IsDraining:       h.isDraining.Load(),
+		IsDiverged:       g.isDiverged.Load(),
+		IsRecovering:     h.isRecovering.Load(),
+		IsUnreachable:    h.isUnreachable(),
+		IsSlow:           h.slowness.isSlow.Load(),
+		LongestSyncTicks: h.slowness.longestSyncTicks.Load(),
+		IsLogNew:         h.startup.isLogNew,
+		IsLogCopy:        h.startup.isUnconfirmedCopy.Load(),
+		ConfirmedBy:      *h.startup.confirmedBy.Load(),
 	}
 }
 
@@ -180,9 +184,14 @@ func (g *Group) appendWrites(writes []replica.Write, reservedBytes int64) {
 			heldBytes, reservedBytes = reservedBytes, 0
 		}
 		g.host.isIdle.Store(false)
+		start := g.host.readClock()
+		g.syncMeter.Begin(start)
 		g.host.log.Append(wal.Write{Group: g.log, State: write.State, Entries: write.Entries, Done: func() {
 			unsynced.release(heldBytes)
-			g.step(replica.Written{})
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			g.syncMeter.Finish(start, g.host.readClock())
+			g.stepLocked(replica.Written{})
 		}})
 	}
 	unsynced.release(reservedBytes)

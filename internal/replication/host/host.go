@@ -20,11 +20,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -35,9 +37,10 @@ var ErrGroupExists = errors.New("the group is already running")
 
 // Host runs the groups of one node. It is safe for concurrent use.
 type Host struct {
-	config Config
-	log    *wal.Log
-	tick   atomic.Int64
+	config   Config
+	log      *wal.Log
+	tick     atomic.Int64
+	openedAt time.Time
 
 	// ctx is that of tasks, and ends when the host closes or fails.
 	ctx       context.Context
@@ -55,6 +58,7 @@ type Host struct {
 	inboundFrames *memory.Budget
 
 	startup   startupCheck
+	slowness  slownessMonitor
 	peers     peerTable
 	rounds    barrierRounds
 	snapshots *snapshot.Service
@@ -75,6 +79,8 @@ func Open(config Config) (*Host, error) {
 	budget := config.Budget
 	h := &Host{
 		config:        config,
+		openedAt:      time.Now(),
+		slowness:      slownessMonitor{detector: slowness.NewDetector(probeTicks * config.TickInterval)},
 		groups:        map[membership.GroupID]*Group{},
 		peers:         peerTable{outbound: map[transport.NodeID]*peer{}, inbound: map[transport.NodeID]*inboundStream{}},
 		creating:      map[membership.GroupID]chan struct{}{},

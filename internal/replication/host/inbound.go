@@ -15,6 +15,10 @@ func (h *Host) dispatchMessage(sender transport.NodeID, incoming message) {
 	if incoming.Flags.Has(replica.FlagRecipientUnreachable) {
 		h.unreachableTick.Store(h.tick.Load())
 	}
+	if incoming.group == probeGroup {
+		h.receiveProbe(sender, incoming.Raft.GetContext())
+		return
+	}
 	g := h.findGroup(incoming.group)
 	if g == nil || g.replicaID != incoming.Raft.GetTo() {
 		h.answerForAbsentReplica(sender, incoming, g)

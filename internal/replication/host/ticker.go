@@ -15,9 +15,13 @@ func (h *Host) runTicker(ctx context.Context) {
 		if h.isIdle.Load() && h.tick.Load()%replica.HeartbeatTicks == 0 {
 			tickCount = replica.HeartbeatTicks
 		}
-		if !concurrent.WaitForTick(ctx, time.Duration(tickCount)*h.config.TickInterval) {
+		delay := concurrent.GetTickDelay(time.Duration(tickCount) * h.config.TickInterval)
+		dueAt := h.readClock() + delay
+		if !concurrent.Sleep(ctx, delay) {
 			return
 		}
+		h.slowness.scheduling.Begin(dueAt)
+		h.slowness.scheduling.Finish(dueAt, h.readClock())
 		for range tickCount {
 			h.advanceTick()
 		}
@@ -38,6 +42,9 @@ func (h *Host) advanceTick() {
 		}
 	}
 	h.isIdle.Store(isIdle)
+	if tick%probeTicks == 0 {
+		h.exchangeProbes()
+	}
 	h.tickPeers(tick)
 }
 

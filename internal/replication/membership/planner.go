@@ -27,6 +27,8 @@ type Health int
 const (
 	Unresponsive Health = iota
 	Lagging
+	// Slow is caught up, on a node that should not lead.
+	Slow
 	CaughtUp
 )
 
@@ -58,7 +60,11 @@ func (p Planner) PlanStep() Step {
 	}
 	leader, successor := p.State.FindReplica(p.Leader), p.ChooseSuccessor()
 	mustLeave := !p.Target.includes(leader.Node) && p.Target.includes(successor.Node) && p.hasSurplusVoter()
-	if successor.ReplicaID != 0 && p.GetHealth(successor) == CaughtUp && (mustLeave || successor.Node == p.Target.PreferredLeader) {
+	if successor.ReplicaID == 0 {
+		return Step{}
+	}
+	health := p.GetHealth(successor)
+	if (mustLeave && health >= Slow) || (successor.Node == p.Target.PreferredLeader && health == CaughtUp) {
 		return Step{Transferee: successor.ReplicaID}
 	}
 	return Step{}
@@ -69,7 +75,7 @@ func (p Planner) planChange() *raftpb.ConfChange {
 		switch isIncluded := p.Target.includes(member.Node); {
 		case member.Learner && !isIncluded:
 			return NewChange(raftpb.ConfChangeRemoveNode, member)
-		case member.Learner && p.GetHealth(member) == CaughtUp:
+		case member.Learner && p.GetHealth(member) >= Slow:
 			return NewChange(raftpb.ConfChangeAddNode, member)
 		case !member.Learner && slices.Contains(p.Target.Retired, member.Node) && p.canDemote(member):
 			return NewChange(raftpb.ConfChangeAddLearnerNode, member)
@@ -99,7 +105,7 @@ func (p Planner) hasSurplusVoter() bool { return p.State.CountVoters() > len(p.T
 func (p Planner) canDemote(voter Member) bool {
 	healthyCount := 0
 	for _, member := range p.State.Members {
-		if !member.Learner && member != voter && p.GetHealth(member) == CaughtUp {
+		if !member.Learner && member != voter && p.GetHealth(member) >= Slow {
 			healthyCount++
 		}
 	}

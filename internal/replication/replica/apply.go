@@ -22,7 +22,7 @@ type applyQueue struct {
 	// The first startedCount of messages have been in Effects.Apply since startedAt.
 	messages     []*raftpb.Message
 	startedCount int
-	startedAt    time.Time
+	startedAt    time.Duration
 	// waitingBytes is the size of the other messages. isDue means that they should wait no longer.
 	waitingBytes int64
 	isDue        bool
@@ -48,7 +48,7 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 	q.messages = append(q.messages, m)
 	q.waitingBytes += SumEntryBytes(m.GetEntries())
 	isAwaited := r.isLeader() || len(r.proposals) > 0 || q.readIndex > r.applied.Index
-	if isAwaited || q.waitingBytes >= followerBatchBytes || r.environment.Now.Sub(q.startedAt) >= followerBatchInterval {
+	if isAwaited || q.waitingBytes >= followerBatchBytes || r.environment.Now-q.startedAt >= followerBatchInterval {
 		q.markDue()
 	}
 }

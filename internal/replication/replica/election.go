@@ -12,6 +12,9 @@ import (
 // that they do not split the vote.
 const campaignStaggerTicks = 3
 
+// maxVoteWaitTicks bounds the time that slow disks add to an election.
+const maxVoteWaitTicks = 10 * ElectionTicks
+
 // electionState schedules campaigns in order of replica ID when a replica has
 // reason to believe that there is no leader. PreVote makes a wrong guess
 // harmless. Raft's randomized timeout takes over if these campaigns fail.
@@ -21,14 +24,16 @@ type electionState struct {
 	term      uint64
 	// leaderTick is when a leader of the current term was last heard.
 	leaderTick int64
+	// termTick is when the term last rose.
+	termTick int64
 	// transferRequest is the last MsgTimeoutNow.
 	transferRequest *raftpb.Message
 }
 
-// getVoterRank returns how many voters other than excluded precede this replica.
+// getVoterRank returns how many voters other than excluded precede this replica. All precede a slow one.
 func (r *Replica) getVoterRank(excluded uint64) (rank int64) {
 	for _, member := range r.applied.Members {
-		if member.IsVoter() && member.ReplicaID < r.id && member.ReplicaID != excluded {
+		if member.IsVoter() && (member.ReplicaID < r.id || r.environment.IsSlow) && member.ReplicaID != excluded {
 			rank++
 		}
 	}
@@ -87,12 +92,19 @@ func (r *Replica) repeatCampaign() {
 	}
 }
 
+// isAwaitingVoteSyncs stops the election timeout while the term's votes may still be on their way to
+// the disks, behind another write. If a sync outlasted the timeout, no election would ever finish.
+func (r *Replica) isAwaitingVoteSyncs() bool {
+	return r.countTicksSince(r.election.termTick) < min(3*r.environment.LongestSyncTicks, maxVoteWaitTicks)
+}
+
 func (r *Replica) tickFollower() {
 	hasLeader, elapsed := r.softState.Lead != raft.None, r.countTicksSince(r.election.startTick)
 	switch {
 	case r.isUnconfirmedCopy():
 	case hasLeader && r.countTicksSince(r.election.leaderTick) >= ElectionTicks:
 		r.suspectLeader()
+	case !hasLeader && r.isAwaitingVoteSyncs():
 	case hasLeader || elapsed >= ElectionTicks || r.hardState.Term != r.election.term:
 		r.node.Tick()
 	case elapsed >= 0 && elapsed%2 == 0:

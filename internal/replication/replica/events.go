@@ -12,7 +12,8 @@ import (
 
 // Environment is the state of a replica's node at the time of an Event.
 type Environment struct {
-	Now time.Time
+	// Now is a monotonic time.
+	Now time.Duration
 	// Tick counts from FirstTick.
 	Tick int64
 	// IsIdle means that every replica of the node is idle.
@@ -24,6 +25,10 @@ type Environment struct {
 	IsRecovering bool
 	// IsUnreachable means that a peer's calls to the node go unanswered.
 	IsUnreachable bool
+	// IsSlow means that the node is much slower than its peers.
+	IsSlow bool
+	// LongestSyncTicks is how long a log write now takes on the slowest of the node and its peers.
+	LongestSyncTicks int64
 	// IsLogNew means that this process created the log. IsLogCopy means that the
 	// log is known to be a copy, which some replica's voters have yet to confirm.
 	IsLogNew, IsLogCopy bool

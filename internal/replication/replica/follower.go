@@ -73,6 +73,8 @@ func (r *Replica) getHealth(member membership.Member) membership.Health {
 	case f.flags.Has(FlagUnreachable), r.countTicksSince(f.behindTick) <= 2*applyBehindTicks,
 		f.match < max(r.leadership.earlierCommits[0], r.leadership.firstIndex):
 		return membership.Lagging
+	case f.flags.Has(FlagSlow):
+		return membership.Slow
 	}
 	return membership.CaughtUp
 }

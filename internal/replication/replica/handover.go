@@ -7,12 +7,6 @@ import (
 )
 
 const (
-	// A leader whose log write is pending for stalledWriteTicks hands over.
-	stalledWriteTicks = 20
-	// Each heartbeat at which Apply is behind adds slowApplyScore,
-	// and any other subtracts one. At maxSlowScore the leader hands over.
-	slowApplyScore = 4
-	maxSlowScore   = 16
 	// The interval between transfers to the preferred leader doubles from
 	// minTransferTicks, and is reset after twice maxTransferTicks without one.
 	minTransferTicks = 20
@@ -56,23 +50,14 @@ func (r *Replica) transferToSuccessor(planner membership.Planner) bool {
 	return successor.ReplicaID != 0
 }
 
-// findFasterSuccessor returns a caught-up voter if this leader has often been
-// slow to apply what its group commits, as it is with a slow disk.
-func (r *Replica) findFasterSuccessor() uint64 {
-	state := &r.leadership
-	if !r.applying.isBehind {
-		state.slowScore = max(state.slowScore-1, 0)
-		return raft.None
+// handOverIfSlow is handOverLeadership to a voter that would lead better. It needs no
+// backoff, because Environment.IsSlow seldom changes.
+func (r *Replica) handOverIfSlow() bool {
+	if !r.environment.IsSlow && !r.environment.IsRecovering {
+		return false
 	}
-	state.slowScore += slowApplyScore
-	if state.slowScore < maxSlowScore {
-		return raft.None
-	}
-	state.slowScore = maxSlowScore / 2
-	if successor := r.newPlanner().ChooseSuccessor(); r.getHealth(successor) == membership.CaughtUp {
-		return successor.ReplicaID
-	}
-	return raft.None
+	planner := r.newPlanner()
+	return r.getHealth(planner.ChooseSuccessor()) == membership.CaughtUp && r.transferToSuccessor(planner)
 }
 
 func (r *Replica) transferWithBackoff(transferee uint64) {

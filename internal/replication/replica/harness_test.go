@@ -91,7 +91,7 @@ type driver struct {
 
 func newDriver(t *testing.T, node transport.NodeID, voterCount int) *driver {
 	d := &driver{T: t, log: &memoryLog{}, state: membership.NewInitialState([]transport.NodeID{1, 2, 3, 4, 5}[:voterCount])}
-	d.environment = Environment{Now: time.Unix(1, 0), Tick: FirstTick, IsLogNew: true}
+	d.environment = Environment{Now: time.Second, Tick: FirstTick, IsLogNew: true}
 	d.startReplica(node)
 	return d
 }
@@ -128,7 +128,7 @@ func (d *driver) step(event Event) *Effects {
 func (d *driver) advanceTicks(count int) {
 	for range count {
 		d.environment.Tick++
-		d.environment.Now = d.environment.Now.Add(50 * time.Millisecond)
+		d.environment.Now += 50 * time.Millisecond
 		d.step(Tick{})
 	}
 }

@@ -23,7 +23,6 @@ type leadershipState struct {
 	lastReadSequence uint64
 	// This replica was the leader from firstTick to lastTick.
 	firstTick, lastTick int64
-	slowScore           int
 
 	nextTransferTick, transferIntervalTicks int64
 }
@@ -52,10 +51,14 @@ func (r *Replica) tickLeader() {
 	}
 	r.refreshProgress()
 	r.requestTransfers()
-	if r.avoidsLeadership() || (r.outbox.isWriting() && r.countTicksSince(r.outbox.progressTick) > stalledWriteTicks) {
+	switch next := r.chooseStep(); {
+	case r.avoidsLeadership():
 		r.handOverLeadership()
-	} else if !r.handOverIfUnreachable() {
-		r.takeStep(r.chooseStep())
+	case r.handOverIfUnreachable():
+	case next.Change == nil && r.handOverIfSlow():
+		// A change comes first, or a voter that must leave could get the leadership back every time.
+	default:
+		r.takeStep(next)
 	}
 	state.earlierCommits = [2]uint64{state.earlierCommits[1], r.hardState.Commit}
 	for range HeartbeatTicks {
@@ -90,9 +93,6 @@ func (r *Replica) resignLeadership() {
 }
 
 func (r *Replica) chooseStep() membership.Step {
-	if successor := r.findFasterSuccessor(); successor != raft.None {
-		return membership.Step{Transferee: successor}
-	}
 	if r.applied.Index < r.leadership.membershipIndex {
 		return membership.Step{}
 	}

@@ -35,6 +35,8 @@ const (
 	FlagUnreachable
 	// FlagRecipientUnreachable means that the sender's calls to the recipient go unanswered.
 	FlagRecipientUnreachable
+	// FlagSlow is the sender's Environment.IsSlow.
+	FlagSlow
 )
 
 // Has reports whether flag is set.

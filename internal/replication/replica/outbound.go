@@ -57,6 +57,9 @@ func (r *Replica) getFlags() (flags Flags) {
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind
 	}
+	if r.environment.IsSlow {
+		flags |= FlagSlow
+	}
 	return flags
 }
 

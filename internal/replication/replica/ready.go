@@ -60,6 +60,9 @@ func (r *Replica) collectReady() {
 
 func (r *Replica) mirrorState(ready *raft.Ready) {
 	if state := ready.HardState; state != nil {
+		if state.GetTerm() != r.hardState.Term {
+			r.election.termTick = r.environment.Tick
+		}
 		r.hardState.Term, r.hardState.Vote, r.hardState.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		r.effects.HasNewStatus = true
 	}

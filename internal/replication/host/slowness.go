@@ -1,0 +1,88 @@
+package host
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+const (
+	// probeTicks makes probes share the frames of heartbeats.
+	probeTicks = 2 * replica.HeartbeatTicks
+	// A probe is the context of a replica.KindNoReplica for probeGroup, which release 0.3.0 ignores.
+	probeGroup membership.GroupID = 1<<64 - 1
+)
+
+// slownessMonitor runs the node's slowness.Detector.
+type slownessMonitor struct {
+	mutex    sync.Mutex
+	detector *slowness.Detector
+
+	isSlow           atomic.Bool
+	longestSyncTicks atomic.Int64
+	// scheduling belongs to the ticker's goroutine.
+	scheduling slowness.Meter
+}
+
+// GetSlowCause returns why this node is much slower than its peers, if it is.
+func (h *Host) GetSlowCause() slowness.Cause {
+	h.slowness.mutex.Lock()
+	defer h.slowness.mutex.Unlock()
+	return h.slowness.detector.GetCause()
+}
+
+// readClock returns a positive monotonic time.
+func (h *Host) readClock() time.Duration { return time.Since(h.openedAt) + time.Second }
+
+func (h *Host) measureDelays() slowness.Delays {
+	var syncs, applies, scheduling slowness.Mean
+	now := h.readClock()
+	for _, g := range h.listGroups() {
+		g.mutex.Lock()
+		syncs.Collect(&g.syncMeter, now)
+		applies.Collect(&g.applyMeter, now)
+		g.mutex.Unlock()
+	}
+	scheduling.Collect(&h.slowness.scheduling, now)
+	return slowness.Delays{Sync: syncs.GetDuration(), Apply: applies.GetDuration(), Scheduling: scheduling.GetDuration()}
+}
+
+// exchangeProbes runs on the ticker's goroutine. An unconfirmed copy must send no frame, because of its stamp.
+func (h *Host) exchangeProbes() {
+	if !h.startup.isComplete() || h.startup.isUnconfirmedCopy.Load() {
+		return
+	}
+	delays, members, monitor := h.measureDelays(), h.collectMemberNodes(), &h.slowness
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	now := h.readClock()
+	monitor.detector.Update(now, delays, members)
+	monitor.longestSyncTicks.Store(int64(monitor.detector.GetLongestSync(now) / h.config.TickInterval))
+	cause := monitor.detector.GetCause()
+	switch isSlow := cause != slowness.NotSlow; {
+	case monitor.isSlow.Swap(isSlow) == isSlow:
+	case isSlow:
+		h.config.Logger.Warn("this node is much slower than its peers, which take over its leaderships and reads", "cause", cause)
+	default:
+		h.config.Logger.Info("this node is no longer slow")
+	}
+	for node := range members {
+		probe := &raftpb.Message{From: new(uint64(1)), To: new(uint64(2)), Context: monitor.detector.NewProbe(now, node).Encode()}
+		h.send(node, message{replica.Message{Kind: replica.KindNoReplica, Raft: probe}, probeGroup}, true)
+	}
+}
+
+func (h *Host) receiveProbe(sender transport.NodeID, data []byte) {
+	if probe, isValid := slowness.DecodeProbe(data); isValid {
+		h.slowness.mutex.Lock()
+		defer h.slowness.mutex.Unlock()
+		h.slowness.detector.AddProbe(h.readClock(), sender, probe)
+	}
+}

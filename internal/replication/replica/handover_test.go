@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+func TestLeadershipAvoidsSlowNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSlow        bool
+		second, third Flags
+		target        membership.Target
+		expected      []transport.NodeID
+	}{
+		"slow leader":                 {true, FlagSlow, 0, membership.Target{PreferredLeader: 1}, []transport.NodeID{3}},
+		"no better voter":             {true, FlagSlow, FlagApplyBehind, membership.Target{}, nil},
+		"slow preferred leader":       {false, FlagSlow, FlagSlow, membership.Target{PreferredLeader: 2}, nil},
+		"recovered preferred leader":  {false, 0, 0, membership.Target{PreferredLeader: 2}, []transport.NodeID{2}},
+		"only slow voters may remain": {false, FlagSlow, FlagSlow, membership.Target{Nodes: []transport.NodeID{2, 3}, PreferredLeader: 2}, []transport.NodeID{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriver(t, 1, 3)
+			d.becomeLeader()
+			d.environment.IsSlow = test.isSlow
+			d.step(SetTarget{Target: test.target})
+			d.exchangeHeartbeats(HeartbeatTicks, test.second, test.third)
+			d.requireSent(raftpb.MsgTimeoutNow, test.expected...)
+		})
+	}
+}
+
+func TestCandidateWaitsForVotesOnSlowDisks(t *testing.T) {
+	for syncTicks, isElected := range map[int64]bool{0: false, 12: true} {
+		d := newDriver(t, 1, 3)
+		d.environment.LongestSyncTicks = syncTicks
+		d.receive(raftpb.MsgTimeoutNow, 2, 1, wal.EntryID{})
+		d.syncWrites()
+		d.advanceTicks(24)
+		d.receive(raftpb.MsgVoteResp, 2, 2, wal.EntryID{})
+		require.Equal(t, isElected, d.replica.GetStatus().IsLeader)
+	}
+}

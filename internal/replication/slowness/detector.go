@@ -1,0 +1,168 @@
+// Package slowness decides whether a node is much slower than its peers. It has no lock, clock or I/O.
+//
+// Each node adds up the delays that a request would meet on it, and exchanges them with its peers in
+// probes. It judges only itself, against the median peer, so a load or a fault that slows most
+// nodes makes none of them slow.
+package slowness
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// Cause is why a node is slow.
+type Cause string
+
+// The values of Cause.
+const (
+	NotSlow   Cause = ""
+	Network   Cause = "network"
+	Disk      Cause = "disk"
+	Processor Cause = "processor"
+	// Apply may be the backlog of a healthy machine.
+	Apply Cause = "apply"
+)
+
+// IsMachine reports whether the node would be slow without any backlog.
+func (c Cause) IsMachine() bool { return c != NotSlow && c != Apply }
+
+// Delays are a node's means over one interval. Zero means that nothing was measured.
+type Delays struct {
+	// RoundTrip is that to the median peer, queues included. The Detector measures it.
+	RoundTrip time.Duration
+	// Sync is the time until a log write is durable.
+	Sync time.Duration
+	// Scheduling is how late a timer's goroutine runs.
+	Scheduling time.Duration
+	// Apply is the duration of a batch of committed entries.
+	Apply time.Duration
+}
+
+func (d Delays) sumMachine() time.Duration { return d.RoundTrip + d.Sync + d.Scheduling }
+func (d Delays) sumAll() time.Duration     { return d.sumMachine() + d.Apply }
+
+// Detector judges one node. Its times are positive offsets on that node's monotonic clock.
+type Detector struct {
+	interval time.Duration
+	peers    map[transport.NodeID]*peer
+	// reported keeps a delay until the next is measured, so that an idle node does not seem fast.
+	reported Delays
+
+	machine, overall verdict
+	machineCause     Cause
+}
+
+type peer struct {
+	// probe arrived at receivedAt, which is zero before the first.
+	probe      Probe
+	receivedAt time.Duration
+	// roundTrip is that of the probe which this node sent at echoedAt.
+	roundTrip, echoedAt time.Duration
+}
+
+// NewDetector returns a detector whose caller, once per interval, calls Update and sends each peer a NewProbe.
+func NewDetector(interval time.Duration) *Detector {
+	return &Detector{interval: interval, peers: map[transport.NodeID]*peer{}}
+}
+
+// NewProbe returns the probe to send to node now.
+func (d *Detector) NewProbe(now time.Duration, node transport.NodeID) Probe {
+	probe := Probe{SentAt: now, Delays: d.reported}
+	if p := d.peers[node]; p != nil {
+		probe.EchoedAt, probe.EchoDelay = p.probe.SentAt, now-p.receivedAt
+	}
+	return probe
+}
+
+// AddProbe records a probe from node.
+func (d *Detector) AddProbe(now time.Duration, node transport.NodeID, probe Probe) {
+	p := d.peers[node]
+	if p == nil {
+		p = &peer{echoedAt: now}
+		d.peers[node] = p
+	}
+	p.probe, p.receivedAt = probe, now
+	// An echo of an earlier process's probe is wrong, and the next one replaces it.
+	if probe.EchoedAt > 0 && probe.EchoedAt <= now {
+		p.roundTrip, p.echoedAt = max(now-probe.EchoedAt-probe.EchoDelay, 0), probe.EchoedAt
+	}
+}
+
+// Update ends an interval with the delays measured in it. members are the current peers.
+func (d *Detector) Update(now time.Duration, measured Delays, members map[transport.NodeID]bool) {
+	maps.DeleteFunc(d.peers, func(node transport.NodeID, _ *peer) bool { return !members[node] })
+	measured.RoundTrip = d.getMedianRoundTrip(now)
+	reference := d.getReference()
+	if d.machine.addSample(measured.sumMachine(), reference.sumMachine(), d.interval) {
+		d.machineCause = findLargestExcess(measured, reference)
+	}
+	d.overall.addSample(measured.sumAll(), reference.sumAll(), d.interval)
+	measured.Sync, measured.Apply = cmp.Or(measured.Sync, d.reported.Sync), cmp.Or(measured.Apply, d.reported.Apply)
+	d.reported = measured
+}
+
+// getMedianRoundTrip rounds toward the faster peers, so one slow peer of two does not count.
+func (d *Detector) getMedianRoundTrip(now time.Duration) time.Duration {
+	if len(d.peers) == 0 {
+		return 0
+	}
+	roundTrips := make([]time.Duration, 0, len(d.peers))
+	for _, p := range d.peers {
+		// The next probe left an interval later, and its echo waits for at most another.
+		roundTrips = append(roundTrips, max(p.roundTrip, now-p.echoedAt-3*d.interval))
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[(len(roundTrips)-1)/2]
+}
+
+// getReference returns the delays of the median peer. It rounds toward the slower peers,
+// so that only a minority can be slow. Without probes, only a stall counts.
+func (d *Detector) getReference() Delays {
+	if len(d.peers) == 0 {
+		return Delays{Sync: 2 * d.interval}
+	}
+	reports := make([]Delays, 0, len(d.peers))
+	for _, p := range d.peers {
+		reports = append(reports, p.probe.Delays)
+	}
+	slices.SortFunc(reports, func(a, b Delays) int { return cmp.Compare(a.sumAll(), b.sumAll()) })
+	return reports[len(reports)/2]
+}
+
+func findLargestExcess(own, reference Delays) Cause {
+	network, disk := own.RoundTrip-reference.RoundTrip, own.Sync-reference.Sync
+	// A round trip and a sync each wait for a processor about three times.
+	switch max(network, disk, 3*(own.Scheduling-reference.Scheduling)) {
+	case network:
+		return Network
+	case disk:
+		return Disk
+	}
+	return Processor
+}
+
+// GetCause returns the verdict as of the last Update.
+func (d *Detector) GetCause() Cause {
+	switch {
+	case d.machine.isSlow:
+		return d.machineCause
+	case d.overall.isSlow:
+		return Apply
+	}
+	return NotSlow
+}
+
+// GetLongestSync returns the highest Delays.Sync of this node and the peers that still send probes.
+func (d *Detector) GetLongestSync(now time.Duration) time.Duration {
+	longest := d.reported.Sync
+	for _, p := range d.peers {
+		if now-p.receivedAt <= 3*d.interval {
+			longest = max(longest, p.probe.Delays.Sync)
+		}
+	}
+	return longest
+}

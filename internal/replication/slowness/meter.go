@@ -1,0 +1,48 @@
+package slowness
+
+import "time"
+
+// Meter measures operations that finish in the order in which they begin.
+type Meter struct {
+	finished     Mean
+	pendingCount int
+	// progressAt is when an operation last finished, or began with none pending.
+	progressAt time.Duration
+}
+
+// Begin starts an operation.
+func (m *Meter) Begin(now time.Duration) {
+	if m.pendingCount == 0 {
+		m.progressAt = now
+	}
+	m.pendingCount++
+}
+
+// Finish ends the operation that began at start.
+func (m *Meter) Finish(start, now time.Duration) {
+	m.finished.total += now - start
+	m.finished.count++
+	m.pendingCount--
+	m.progressAt = now
+}
+
+// Mean combines Meters.
+type Mean struct {
+	total, longestStall time.Duration
+	count               int64
+}
+
+// Collect takes the operations that meter has finished since the last Collect.
+func (m *Mean) Collect(meter *Meter, now time.Duration) {
+	m.total += meter.finished.total
+	m.count += meter.finished.count
+	meter.finished = Mean{}
+	if meter.pendingCount > 0 {
+		m.longestStall = max(m.longestStall, now-meter.progressAt)
+	}
+}
+
+// GetDuration returns the mean duration, or the longest time without progress if that is more.
+func (m *Mean) GetDuration() time.Duration {
+	return max(m.total/time.Duration(max(m.count, 1)), m.longestStall)
+}
