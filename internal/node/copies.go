@@ -109,12 +109,6 @@ func (n *node) checkCopyIsConfirmed(state *cluster.State) error {
 	if isConfirmed {
 		return nil
 	}
-	names := make([]string, len(awaited))
-	for i, id := range awaited {
-		names[i] = id.String()
-		if member := state.FindNode(id); member != nil {
-			names[i] = member.Name
-		}
-	}
-	return fmt.Errorf("the data directory is a copy, and the nodes %v have not confirmed that it is current", names)
+	return fmt.Errorf("the data directory is a copy, and the nodes %v have not confirmed that it is current",
+		state.ListNamesOrIDs(awaited))
 }

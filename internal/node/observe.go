@@ -36,6 +36,10 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 			report.FencedGroups = append(report.FencedGroups, uint64(id))
 		}
 	}
+	awaited, _ := n.host.GetCopyStatus()
+	for _, id := range awaited {
+		report.AwaitedVoters = append(report.AwaitedVoters, uint64(id))
+	}
 }
 
 func (n *node) getMetricsState() (metrics.NodeState, error) {

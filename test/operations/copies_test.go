@@ -118,6 +118,8 @@ func TestOldCopyWaitsForItsOnlyWitness(t *testing.T) {
 			waitUntil(t, func(t *assert.CollectT) {
 				_, body := c.sendRequest("GET", restored.GetURL("/readyz"), "", "")
 				require.Contains(t, body, "the nodes [n1] have not confirmed")
+				_, body = c.sendRequest("GET", lagging.GetURL("/v1/status"), "", "")
+				require.Contains(t, body, "node n3 runs on a copied data directory, and waits for n1 to confirm")
 			})
 			status, body := c.sendRequest("POST", restored.GetURL("/v1/query"), "", `{"consistency":"strong"}`)
 			require.Equal(t, http.StatusServiceUnavailable, status, body)

@@ -196,6 +196,55 @@ func TestRecoverFromAnOldCopyIgnoresLostWitnesses(t *testing.T) {
 	require.Empty(t, listRetired(t, survivor, "*"))
 }
 
+// A copy that awaits a lost voter never votes, so it cannot be part of a majority.
+func TestRecoverWithACopyThatAwaitsALostVoter(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ replicaCount, copiedIndex int }{
+		"lagging copy among 3 replicas":     {3, 1},
+		"most recent copy among 3 replicas": {3, 0},
+		"lagging copy among 5 replicas":     {5, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, localcluster.Config{NodeCount: test.replicaCount})
+			require.NoError(t, c.StartNodes())
+			_, err := c.Init(newContext(t),
+				&lagboundv1.InitRequest{Replicas: uint32(test.replicaCount), Schema: &lagboundv1.Schema{Dimensions: 2}})
+			require.NoError(t, err)
+			current, lagging, lost, copied := c.nodes[0], c.nodes[1], c.nodes[2:], c.nodes[test.copiedIndex]
+			c.putRecords("a", 100)
+			c.waitUntilConsistent(100)
+			// The remaining nodes are a bare majority, so each of them stores every write.
+			for _, node := range c.nodes[1 : 1+test.replicaCount/2] {
+				node.Kill()
+			}
+			c.putRecords("b", 100)
+			c.Kill()
+			replaceDirectory(t, copied.DataDirectory, copyDataDirectory(t, copied))
+			for _, node := range []*localcluster.Node{current, lagging} {
+				require.NoError(t, node.Start())
+				waitForLog(t, node, "(?s)msg=started.*msg=started")
+			}
+
+			c.recoverWithout(current, lost...)
+			c.putRecords("c", 100)
+			c.replaceDisks(lost...)
+			require.NoError(t, c.WaitUntilReady(newContext(t)))
+			c.waitUntilConsistent(300)
+		})
+	}
+}
+
+func (c *testCluster) waitUntilConsistent(expectedRecordCount int) {
+	c.t.Helper()
+	waitUntil(c.t, func(t *assert.CollectT) {
+		result, err := c.client.Verify(newContext(c.t), &lagboundv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.True(t, result.GetConsistent(), "%v", result)
+		require.EqualValues(t, expectedRecordCount, result.GetRecordCount())
+	})
+}
+
 func TestRecoverInALargerClusterRebuildsOnTheOtherNodes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 5})

@@ -171,3 +171,15 @@ func (s *State) listNames(ids []transport.NodeID) (names []string) {
 	}
 	return names
 }
+
+// ListNamesOrIDs returns the name of each node in ids, or its ID if it is no member.
+func (s *State) ListNamesOrIDs(ids []transport.NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = id.String()
+		if node := s.FindNode(id); node != nil {
+			names[i] = node.Name
+		}
+	}
+	return names
+}

@@ -153,7 +153,10 @@ func (r *recovery) forceMembership(
 		Group: source.Shard.GetId(), LastIndex: source.LastIndex, LastTerm: source.LastTerm, Command: command,
 	}
 	for _, replica := range replicas {
-		request.Survivors = append(request.Survivors, uint64(replica.node))
+		// An unconfirmed copy receives no entries, so it would keep awaiting the removed voters.
+		if replica.node == source.node || !replica.UnconfirmedCopy {
+			request.Survivors = append(request.Survivors, uint64(replica.node))
+		}
 	}
 	return r.getClient(source.node).ForceMembership(ctx, request)
 }

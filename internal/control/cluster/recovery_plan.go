@@ -75,6 +75,7 @@ func findNewestInfo(replicas []survivingReplica) *peerpb.ShardInfo {
 }
 
 // hasLostMajority reports whether a group has lost a voter, and its usable replicas are no majority.
+// An unconfirmed copy does not count, because it would await the lost voter for ever.
 func hasLostMajority(replicas []survivingReplica, responses map[transport.NodeID]*peerpb.InspectSurvivorResponse) bool {
 	voterCount, usableCount, hasLostVoter := 0, 0, false
 	for _, member := range findNewestInfo(replicas).GetMembers() {
@@ -83,7 +84,8 @@ func hasLostMajority(replicas []survivingReplica, responses map[transport.NodeID
 		}
 		node := transport.NodeID(member.Node)
 		voterCount, hasLostVoter = voterCount+1, hasLostVoter || responses[node] == nil
-		if slices.ContainsFunc(replicas, func(replica survivingReplica) bool { return replica.node == node }) {
+		canVote := func(replica survivingReplica) bool { return replica.node == node && !replica.UnconfirmedCopy }
+		if slices.ContainsFunc(replicas, canVote) {
 			usableCount++
 		}
 	}

@@ -108,6 +108,7 @@ func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte)
 	}
 	survivor := &peerpb.SurvivingReplica{
 		Shard: group.GetStatus().ToShardInfo(uint64(id), nil), LastIndex: tail.State.Index, LastTerm: tail.State.Term,
+		UnconfirmedCopy: group.IsUnconfirmedCopy(),
 	}
 	if tail.LeaderlessDuration != nil {
 		survivor.LeaderlessMs = new(uint64(tail.LeaderlessDuration.Milliseconds()))

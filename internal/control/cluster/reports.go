@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -68,6 +69,11 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 	}
 	for _, node := range state.Nodes {
 		warnings = append(warnings, listNodeWarnings(node.Name, reports[node.ID])...)
+		if awaited := convertIDs[transport.NodeID](reports[node.ID].GetAwaitedVoters()); len(awaited) > 0 {
+			warnings = append(warnings, fmt.Sprintf(
+				"node %s runs on a copied data directory, and waits for %s to confirm it before it votes or answers",
+				node.Name, strings.Join(state.ListNamesOrIDs(awaited), ", ")))
+		}
 	}
 	return warnings
 }

@@ -33,6 +33,11 @@ func (h *Host) GetCopyStatus() (awaited []transport.NodeID, isConfirmed bool) {
 	return slices.Compact(awaited), false
 }
 
+// IsUnconfirmedCopy reports whether the replica's log is a copy that still awaits a voter's confirmation.
+func (g *Group) IsUnconfirmedCopy() bool {
+	return g.host.startup.isUnconfirmedCopy.Load() && !g.hasPassedCopyCheck()
+}
+
 func (g *Group) hasPassedCopyCheck() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -2076,6 +2076,8 @@ type NodeReport struct {
 	RefusalCounts map[string]uint64 `protobuf:"bytes,16,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The Raft groups whose replica on this node is fenced.
 	FencedGroups []uint64 `protobuf:"varint,17,rep,packed,name=fenced_groups,json=fencedGroups,proto3" json:"fenced_groups,omitempty"`
+	// The voters that have yet to confirm this node's copied data directory.
+	AwaitedVoters []uint64 `protobuf:"fixed64,40,rep,packed,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
 	// The node's wall clock.
 	UnixSeconds   int64 `protobuf:"varint,18,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2206,6 +2208,13 @@ func (x *NodeReport) GetRefusalCounts() map[string]uint64 {
 func (x *NodeReport) GetFencedGroups() []uint64 {
 	if x != nil {
 		return x.FencedGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetAwaitedVoters() []uint64 {
+	if x != nil {
+		return x.AwaitedVoters
 	}
 	return nil
 }
@@ -2381,7 +2390,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\xbb\x05\n" +
+	"\f_disk_window\"\xe2\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2400,7 +2409,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	" \x01(\bR\bdiskFull\x12#\n" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
-	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12!\n" +
+	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12%\n" +
+	"\x0eawaited_voters\x18( \x03(\x06R\rawaitedVoters\x12!\n" +
 	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

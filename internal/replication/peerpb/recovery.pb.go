@@ -146,9 +146,11 @@ type SurvivingReplica struct {
 	PendingShardIds []uint64 `protobuf:"varint,4,rep,packed,name=pending_shard_ids,json=pendingShardIds,proto3" json:"pending_shard_ids,omitempty"`
 	RecordCount     uint64   `protobuf:"varint,5,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// Absent if the replica has had no leader since its process started.
-	LeaderlessMs  *uint64 `protobuf:"varint,6,opt,name=leaderless_ms,json=leaderlessMs,proto3,oneof" json:"leaderless_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderlessMs *uint64 `protobuf:"varint,6,opt,name=leaderless_ms,json=leaderlessMs,proto3,oneof" json:"leaderless_ms,omitempty"`
+	// The log is a copy, and the replica does not vote until every other voter has confirmed it.
+	UnconfirmedCopy bool `protobuf:"varint,7,opt,name=unconfirmed_copy,json=unconfirmedCopy,proto3" json:"unconfirmed_copy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SurvivingReplica) Reset() {
@@ -221,6 +223,13 @@ func (x *SurvivingReplica) GetLeaderlessMs() uint64 {
 		return *x.LeaderlessMs
 	}
 	return 0
+}
+
+func (x *SurvivingReplica) GetUnconfirmedCopy() bool {
+	if x != nil {
+		return x.UnconfirmedCopy
+	}
+	return false
 }
 
 type BanNodesRequest struct {
@@ -431,7 +440,7 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\".lagbound.peer.v1.SurvivingReplicaR\breplicas\x12)\n" +
 	"\x10responsive_nodes\x18\x03 \x03(\x06R\x0fresponsiveNodes\x12\x1d\n" +
 	"\n" +
-	"has_banned\x18\x04 \x01(\bR\thasBanned\"\x8c\x02\n" +
+	"has_banned\x18\x04 \x01(\bR\thasBanned\"\xb7\x02\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -439,7 +448,8 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12*\n" +
 	"\x11pending_shard_ids\x18\x04 \x03(\x04R\x0fpendingShardIds\x12!\n" +
 	"\frecord_count\x18\x05 \x01(\x04R\vrecordCount\x12(\n" +
-	"\rleaderless_ms\x18\x06 \x01(\x04H\x00R\fleaderlessMs\x88\x01\x01B\x10\n" +
+	"\rleaderless_ms\x18\x06 \x01(\x04H\x00R\fleaderlessMs\x88\x01\x01\x12)\n" +
+	"\x10unconfirmed_copy\x18\a \x01(\bR\x0funconfirmedCopyB\x10\n" +
 	"\x0e_leaderless_ms\"0\n" +
 	"\x0fBanNodesRequest\x12\x1d\n" +
 	"\n" +
