@@ -7,7 +7,7 @@ import (
 )
 
 // readPolicy hedges and retries freely.
-var readPolicy = callPolicy{}
+var readPolicy, indexQueryPolicy = callPolicy{}, callPolicy{isIndexQuery: true}
 
 // Get reads one record, linearizably. It fails with NotFound if the record is absent.
 func (c *Client) Get(ctx context.Context, request *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
@@ -25,19 +25,19 @@ func (c *Client) Read(ctx context.Context, request *lagboundv1.ReadRequest) (*la
 
 // Query returns one page of the records that match a filter.
 func (c *Client) Query(ctx context.Context, request *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
-	response, err := call(ctx, c, readPolicy, lagboundv1.LagboundClient.Query, request)
+	response, err := call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Query, request)
 	markUnreadEmbeddings(request.GetWithEmbedding(), response.GetRecords()...)
 	return response, err
 }
 
 // Count counts the records that match a filter.
 func (c *Client) Count(ctx context.Context, request *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
-	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Count, request)
+	return call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Count, request)
 }
 
 // Search returns the records nearest to an embedding.
 func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	response, err := call(ctx, c, readPolicy, lagboundv1.LagboundClient.Search, request)
+	response, err := call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Search, request)
 	markUnreadEmbeddings(request.GetWithEmbedding(), response.GetRecords()...)
 	return response, err
 }

@@ -62,6 +62,17 @@ type callPolicy struct {
 	isMutation bool
 	// isAtMostOnce turns off retries after OutcomeUnknown.
 	isAtMostOnce bool
+	// isIndexQuery sends the first attempt to the node that batches such calls, if there is one.
+	isIndexQuery bool
+}
+
+func (c *Client) selectEndpoint(policy callPolicy, previous *endpoint) *endpoint {
+	if policy.isIndexQuery && previous == nil {
+		if coordinator := c.router.findCoordinator(time.Now()); coordinator != nil {
+			return coordinator
+		}
+	}
+	return c.pool.selectEndpoint(previous)
 }
 
 // call sends request until it succeeds, fails permanently or times out.
@@ -78,7 +89,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 	var failure *Error
 	mayBeApplied := false
 	for {
-		target = c.pool.selectEndpoint(target)
+		target = c.selectEndpoint(policy, target)
 		var result outcome[Response]
 		if policy.isLongRunning || policy.isMutation || c.config.DisableRetries && !c.config.HedgeReads {
 			attemptStart := time.Now()

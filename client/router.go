@@ -12,6 +12,8 @@ import (
 
 const (
 	routeTTL = 2 * time.Second
+	// queryRouteTTL is longer, because any node coordinates a query equally well.
+	queryRouteTTL = 10 * time.Second
 	// minRouteAge limits the refreshes that failures cause.
 	minRouteAge         = 100 * time.Millisecond
 	routeRefreshTimeout = 3 * time.Second
@@ -38,10 +40,12 @@ func (t routeTable) findLeader(id string) *endpoint {
 // router caches the shard leaders. Routes only save a network hop, because any
 // node accepts any write, so no request waits for them.
 type router struct {
-	client       *Client
-	table        atomic.Pointer[routeTable]
-	lastRefresh  atomic.Int64
-	isRefreshing atomic.Bool
+	client *Client
+	table  atomic.Pointer[routeTable]
+	// turnMicroseconds is GetRoutesResponse.QueryTurnUs.
+	turnMicroseconds atomic.Uint32
+	lastRefresh      atomic.Int64
+	isRefreshing     atomic.Bool
 }
 
 // getTable returns the cached routes, and refreshes them in the background if
@@ -60,6 +64,20 @@ func (r *router) getTable(maxAge time.Duration) routeTable {
 	return nil
 }
 
+// findCoordinator returns the healthy node whose turn it is to batch index queries, or nil. A wrong clock only
+// makes batches smaller.
+func (r *router) findCoordinator(now time.Time) *endpoint {
+	table, turnMicroseconds := r.getTable(queryRouteTTL), uint64(r.turnMicroseconds.Load())
+	if turnMicroseconds == 0 || len(table) == 0 {
+		return nil
+	}
+	leader := table[uint64(now.UnixMicro())/turnMicroseconds%uint64(len(table))].leader
+	if leader == nil || !leader.checkHealth() {
+		return nil
+	}
+	return leader
+}
+
 func (r *router) refreshTable() {
 	defer r.isRefreshing.Store(false)
 	ctx, cancel := context.WithTimeout(context.Background(), routeRefreshTimeout)
@@ -75,5 +93,6 @@ func (r *router) refreshTable() {
 	}
 	sort.Slice(table, func(i, j int) bool { return table[i].firstHash < table[j].firstHash })
 	r.table.Store(&table)
+	r.turnMicroseconds.Store(response.GetQueryTurnUs())
 	r.client.pool.removeExpired()
 }

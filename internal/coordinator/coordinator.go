@@ -61,6 +61,7 @@ type Coordinator struct {
 	purges        *purge.Manager
 	schemaChanges *schemachange.Manager
 	fanOut        fanOutLimiters
+	batcher       queryBatcher
 	retryTimeout  time.Duration
 	// longPollCount is the number of ReadChanges calls that are waiting.
 	longPollCount atomic.Int32

@@ -38,7 +38,7 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	// has caught up counts no deleted record.
 	selection.Strong = true
 	var count uint64
-	missingShards, err := s.runOnAvailableShards(ctx, selection, func(assignments []routing.Assignment) error {
+	missingShards, err := s.runOnAvailableShards(ctx, selection, func(ctx context.Context, assignments []routing.Assignment) error {
 		gather := routing.Gather[uint64]{
 			Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
 			Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (uint64, []*peerpb.Refusal, error) {

@@ -14,6 +14,8 @@ import (
 const (
 	callsPerProcessor = 64
 	fanOutTimeout     = time.Second
+	// Batched calls cost less, and a coordinator makes them only during its turn.
+	batchedCallsPerCall = 4
 )
 
 // fanOutLimiter bounds the calls that a coordinator's index queries have in
@@ -33,8 +35,11 @@ func newFanOutLimiter() *fanOutLimiter {
 }
 
 // run calls query once there is room for its calls to nodeCount nodes.
-func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, query func() error) error {
+func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, isBatched bool, query func() error) error {
 	weight := min(int64(nodeCount), l.limit/4)
+	if isBatched {
+		weight = max(1, weight/batchedCallsPerCall)
+	}
 	if !concurrent.AcquireWithin(ctx, l.available, weight, fanOutTimeout) {
 		return apierror.NewOverloaded(fanOutTimeout/4, "index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
 	}

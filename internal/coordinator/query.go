@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -70,7 +71,7 @@ func (r queryRanking) isResultFinal(last, frontier rank, _ readProgress) bool {
 
 // Query returns one page of the records that match a filter.
 func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
-	ctx = peerpb.WithStartTime(ctx)
+	ctx = peerpb.WithStartTime(ctx, time.Now())
 	session, err := c.startSession()
 	if err != nil {
 		return nil, err
@@ -89,7 +90,7 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 		resultLimit: query.Limit, firstBatchSize: query.Limit, firstScanLimit: query.Limit + max(4, query.Limit/8),
 	}
 	response := &lagboundv1.QueryResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, &query.Selection, func(assignments []routing.Assignment) error {
+	response.MissingShards, err = session.runOnAvailableShards(ctx, &query.Selection, func(ctx context.Context, assignments []routing.Assignment) error {
 		return collector.collect(ctx, assignments)
 	})
 	if err != nil {

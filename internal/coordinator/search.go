@@ -126,7 +126,7 @@ func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.Sear
 
 // Search returns the records nearest to an embedding.
 func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	ctx = peerpb.WithStartTime(ctx)
+	ctx = peerpb.WithStartTime(ctx, time.Now())
 	session, err := c.startSession()
 	if err != nil {
 		return nil, err
@@ -150,7 +150,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 		collector.readsOnlyNearTies = ranking.Ef > 0 && ranking.Ef < planner.DefaultEf && ranking.LikeID == ""
 	}
 	response := &lagboundv1.SearchResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(assignments []routing.Assignment) error {
+	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(ctx context.Context, assignments []routing.Assignment) error {
 		return collector.collect(ctx, assignments)
 	})
 	if err != nil {

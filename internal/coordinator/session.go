@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // partialRetryTimeout replaces retryTimeout with allow_partial, whose caller
@@ -26,6 +27,7 @@ type session struct {
 	clusterID    uint64
 	memory       reservation
 	fanOut       fanOutLimiters
+	batcher      *queryBatcher
 	retryTimeout time.Duration
 	// indexTimeout bounds a call that may wait for a builder.
 	indexTimeout time.Duration
@@ -41,7 +43,8 @@ func (c *Coordinator) startSession() (*session, error) {
 	}
 	return &session{
 		router: c.router, schema: table.State.Schema, clusterID: table.State.ClusterID, memory: reservation{budget: c.budget},
-		fanOut: c.fanOut, retryTimeout: c.retryTimeout, indexTimeout: table.State.LagBound + c.retryTimeout,
+		fanOut: c.fanOut, batcher: &c.batcher,
+		retryTimeout: c.retryTimeout, indexTimeout: table.State.LagBound + c.retryTimeout,
 	}, nil
 }
 
@@ -61,7 +64,9 @@ func (s *session) checkFailures(failures []routing.Failure) error {
 // runOnAvailableShards calls run with a cover of all keys. With AllowPartial, it calls it
 // again without the shards that were unavailable, and returns their IDs. A shard
 // therefore contributes either all its matches or none.
-func (s *session) runOnAvailableShards(ctx context.Context, selection *request.Selection, run func([]routing.Assignment) error) ([]uint64, error) {
+func (s *session) runOnAvailableShards(
+	ctx context.Context, selection *request.Selection, run func(context.Context, []routing.Assignment) error,
+) ([]uint64, error) {
 	allowPartial, fanOut := selection.AllowPartial, s.fanOut.bounded
 	if selection.Strong {
 		fanOut = s.fanOut.strong
@@ -69,11 +74,22 @@ func (s *session) runOnAvailableShards(ctx context.Context, selection *request.S
 	if allowPartial {
 		s.retryTimeout = min(s.retryTimeout, partialRetryTimeout)
 	}
+	ranges := allRanges
+	getCover := func() []routing.Assignment { return s.router.Assign(ranges) }
+	var assignments []routing.Assignment
+	batch, isBatched := s.batcher.joinBatch(s.router.GetTable().State, getCover)
+	if batch != nil {
+		defer batch.leaveBatch()
+	}
+	if isBatched {
+		ctx, assignments = transport.WithBatching(ctx, batch.end), batch.cover
+	} else {
+		assignments = getCover()
+	}
 	var missingShards []uint64
-	for ranges := allRanges; ; {
+	for ; ; assignments = getCover() {
 		s.failures, s.memory.usedBytes = nil, 0
-		assignments := s.router.Assign(ranges)
-		err := fanOut.run(ctx, len(assignments), func() error { return run(assignments) })
+		err := fanOut.run(ctx, len(assignments), isBatched, func() error { return run(ctx, assignments) })
 		if err == nil {
 			slices.Sort(missingShards)
 			return slices.Compact(missingShards), nil

@@ -10,10 +10,10 @@ import (
 
 type startTimeKey struct{}
 
-// WithStartTime records that a client's request has begun. The time reaches only
-// the node's own data service, which then reuses any read barrier sent after it.
-func WithStartTime(ctx context.Context) context.Context {
-	return context.WithValue(ctx, startTimeKey{}, time.Now())
+// WithStartTime records that a client's request began at or before start. The time reaches
+// only the node's own data service, which then reuses any read barrier sent after it.
+func WithStartTime(ctx context.Context, start time.Time) context.Context {
+	return context.WithValue(ctx, startTimeKey{}, start)
 }
 
 // GetStartTime returns the time of WithStartTime, or else the current time.

@@ -49,7 +49,8 @@ func (c *client) Invoke(ctx context.Context, method string, request, reply any, 
 	if err != nil {
 		return notSentError{err}
 	}
-	id, responses, err := calls.addCall()
+	delay := getRequestDelay(ctx)
+	id, responses, err := calls.addCall(delay > 0)
 	if err != nil {
 		return notSentError{err}
 	}
@@ -60,7 +61,7 @@ func (c *client) Invoke(ctx context.Context, method string, request, reply any, 
 	header := binary.LittleEndian.AppendUint64(make([]byte, 0, 160), id)
 	header = wire.AppendUvarints(header, uint64(timeout.Microseconds()), uint64(c.relayTo))
 	header = wire.AppendBytes(wire.AppendBytes(header, method), c.transport.encodeIdentity(c.recipient))
-	if err := withEncoding(request, func(body []byte) error { return calls.stream.Send(header, body) }); err != nil {
+	if err := withEncoding(request, func(body []byte) error { return calls.stream.sendWithin(delay, header, body) }); err != nil {
 		// The peer reads no incomplete frame.
 		calls.removeCall(id)
 		return notSentError{newConnectionError(err)}
@@ -74,7 +75,8 @@ func (c *client) Invoke(ctx context.Context, method string, request, reply any, 
 		return decodeResponse(*response, reply)
 	case <-ctx.Done():
 		if calls.removeCall(id) != nil {
-			_ = calls.stream.Send(header[:callIDBytes], nil) // The call also ends at its deadline, or with the stream.
+			// The call also ends at its deadline, or with the stream.
+			_ = calls.stream.sendWithin(getRequestDelay(ctx), header[:callIDBytes], nil)
 		}
 		return status.FromContextError(ctx.Err()).Err()
 	}
@@ -206,15 +208,20 @@ func (c *callClient) readResponse() error {
 	return nil
 }
 
-func (c *callClient) addCall() (id uint64, responses chan *[]byte, err error) {
+func (c *callClient) addCall(isBatched bool) (id uint64, responses chan *[]byte, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
 		return 0, nil, c.err
 	}
 	c.lastID++
-	c.pending[c.lastID] = make(chan *[]byte, 1)
-	return c.lastID, c.pending[c.lastID], nil
+	id = c.lastID
+	if isBatched {
+		id |= batchedCallBit
+	}
+	responses = make(chan *[]byte, 1)
+	c.pending[id] = responses
+	return id, responses, nil
 }
 
 // removeCall returns nil if the call has ended already.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // Unary calls share one Stream per address. Every frame starts with a call ID. A
@@ -25,8 +27,9 @@ const (
 	callStreamName = "calls"
 	callIDBytes    = 8
 
-	// maxInboundCalls bounds the calls that all peers together have in progress.
-	maxInboundCalls = 1024
+	// All peers together may have one call in progress for each budgetBytesPerCall, within these bounds.
+	minInboundLimit, maxInboundLimit = 1024, 8192
+	budgetBytesPerCall               = 32 << 10
 	// A request up to smallRequestBytes is not charged to the budget, so that
 	// reports and membership calls pass during an overload.
 	smallRequestBytes = 1 << 10
@@ -46,8 +49,10 @@ type unaryMethod struct {
 type callServer struct {
 	transport *Transport
 	stream    *Stream
-	mutex     sync.Mutex
-	cancels   map[uint64]context.CancelFunc
+	// batchedCount counts the batched calls that have no response yet.
+	batchedCount atomic.Int64
+	mutex        sync.Mutex
+	cancels      map[uint64]context.CancelFunc
 }
 
 func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (err error) {
@@ -74,8 +79,13 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	if s.stream.GetBacklogBytes() > maxBacklogBytes {
 		s.stream.WaitUntilDrained()
 	}
-	t := s.transport
-	if err := t.admitCall(size); err != nil {
+	t, isBatched := s.transport, id&batchedCallBit != 0
+	if isBatched {
+		s.batchedCount.Add(1)
+		// Calls that arrive together get equal start times, and so share their read barriers.
+		ctx = peerpb.WithStartTime(ctx, s.stream.input.lastRead)
+	}
+	if err := t.admitCall(size, isBatched); err != nil {
 		s.sendResponse(id, nil, notSentError{apierror.NewOverloaded(overloadRetryDelay, "node %s: %v", t.config.AdvertiseAddress, err)})
 		return s.stream.skipBytes(size)
 	}
@@ -96,9 +106,13 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	return nil
 }
 
-func (t *Transport) admitCall(size int) (err error) {
-	if t.inboundCount.Add(1) > maxInboundCalls {
-		err = fmt.Errorf("the limit of %d peer calls in progress is reached", maxInboundCalls)
+func (t *Transport) admitCall(size int, isBatched bool) (err error) {
+	limit := min(max(t.config.Budget.Limit()/budgetBytesPerCall, minInboundLimit), maxInboundLimit)
+	if isBatched {
+		limit -= limit / 4 // Bursts of reads leave room for writes and reports.
+	}
+	if t.inboundCount.Add(1) > limit {
+		err = fmt.Errorf("the limit of %d peer calls in progress is reached", limit)
 	} else if size > smallRequestBytes {
 		err = t.config.Budget.TryReserve(computeCharge(t.config.Budget, size))
 	}
@@ -172,8 +186,13 @@ func convertToStatus(err error) *status.Status {
 func (s *callServer) sendResponse(id uint64, response any, err error) {
 	var header [callIDBytes + 1]byte
 	binary.LittleEndian.PutUint64(header[:], id)
+	var delay time.Duration
+	if id&batchedCallBit != 0 && s.batchedCount.Add(-1) > 0 {
+		delay = maxResponseDelay
+	}
+	send := func(body []byte) error { return s.stream.sendWithin(delay, header[:], body) }
 	if err == nil {
-		err = withEncoding(response, func(body []byte) error { return s.stream.Send(header[:], body) })
+		err = withEncoding(response, send)
 	}
 	if err == nil {
 		return
@@ -181,7 +200,7 @@ func (s *callServer) sendResponse(id uint64, response any, err error) {
 	if header[callIDBytes] = byte(responseError); WasNotSent(err) {
 		header[callIDBytes] = byte(responseRefusal)
 	}
-	if withEncoding(convertToStatus(err).Proto(), func(body []byte) error { return s.stream.Send(header[:], body) }) != nil {
+	if withEncoding(convertToStatus(err).Proto(), send) != nil {
 		s.stream.Close()
 	}
 }

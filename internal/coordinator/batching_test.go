@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/routing"
+)
+
+func TestOnlyConcurrentQueriesOfALargeClusterWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batcher queryBatcher
+		joinBatch := func(nodeCount int) (*queryBatch, bool) {
+			state := &cluster.State{
+				ReplicaCount: 3, Nodes: make([]cluster.Node, nodeCount), Shards: make([]cluster.Shard, nodeCount),
+			}
+			return batcher.joinBatch(state, func() []routing.Assignment { return nil })
+		}
+		for range 2 * minBatchSize {
+			batch, isBusy := joinBatch(12)
+			require.True(t, batch == nil && !isBusy)
+			batch, isBusy = joinBatch(60)
+			require.False(t, isBusy)
+			batch.leaveBatch()
+		}
+		first, _ := joinBatch(60)
+		for count := 2; count <= minBatchSize; count++ {
+			batch, isBusy := joinBatch(60)
+			require.Same(t, first, batch)
+			require.Equal(t, count == minBatchSize, isBusy)
+		}
+		time.Sleep(60 * maxBatchDuration)
+		next, isBusy := joinBatch(60)
+		require.True(t, isBusy && next != first, "the node's next turn")
+		time.Sleep(time.Second)
+		_, isBusy = joinBatch(60)
+		require.False(t, isBusy)
+	})
+}
+
+func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
+	f := newFixture(t, 15)
+	f.loadListings(200)
+	f.deleteUnindexed(50)
+	routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, routes.GetQueryTurnUs())
+	f.change(func(data *fakeData) { data.paused[4] = true })
+	f.batcher.busyUntil = time.Now().Add(time.Hour)
+	concurrent.RunParallel(20, func(int) {
+		response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
+		assert.NoError(t, err)
+		assert.Equal(t, listIDs(50, 60), extractIDs(response.GetRecords()))
+	})
+}
