@@ -51,7 +51,6 @@ type batch struct {
 	// The net changes, by whether they delete, only write the row, or need the graph.
 	all, deletes, writes, inserts []netChange
 
-	values     []float32
 	embeddings [][]float32
 	hints      []hnsw.Hint
 	newSlots   []uint32
@@ -177,9 +176,7 @@ func (x *Index) keepsSlot(net *netChange) bool {
 	if net.row == noRow || x.links.getSlot(net.row) == noSlot {
 		return false
 	}
-	b := &x.batch
-	b.values = b.changes[net.lastEmbedding].Embedding.Decode(b.values[:0])
-	if !x.graph.HasEmbedding(x.links.getSlot(net.row), b.values) {
+	if !x.graph.HasEmbedding(x.links.getSlot(net.row), x.batch.changes[net.lastEmbedding].Embedding.GetValues()) {
 		return false
 	}
 	net.lastEmbedding = -1

@@ -141,10 +141,18 @@ func (x *Index) updateRowInCells(row uint32, hasNewSlot bool) {
 
 // updateCells ends an Apply.
 func (x *Index) updateCells() error {
-	c := &x.cells
-	if c.partition == nil {
+	if x.cells.partition == nil {
 		_, err := x.FillCells()
 		return err
+	}
+	return x.assignChangedRows()
+}
+
+// assignChangedRows may overlap the graph's writer methods.
+func (x *Index) assignChangedRows() error {
+	c := &x.cells
+	if c.partition == nil {
+		return nil
 	}
 	rows := c.changedRows
 	c.changedRows = nil

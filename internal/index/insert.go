@@ -14,10 +14,11 @@ import (
 const (
 	// minOverlappedChanges row writes are worth a goroutine beside a graph insertion.
 	minOverlappedChanges = 128
-	// The rows of maxInsertCount embeddings are written while the next are linked.
-	maxInsertCount = 512
-	// maxDecodedBytes bounds the embeddings of one graph insertion.
-	maxDecodedBytes = 1 << 20
+	// The rows of a chunk of embeddings are written while the next is linked. A worker's share of a chunk
+	// outweighs its wait for the slowest worker.
+	minChunkLength, chunkLengthPerWorker = 512, 64
+	// maxChunkBytes bounds the embeddings of a chunk, and so the memory of their codes.
+	maxChunkBytes = 3 << 20
 	// maxOverlappedReclaim bounds a slice of the sweep beside a row writer that is blocked.
 	maxOverlappedReclaim = 50 * time.Millisecond
 )
@@ -56,12 +57,12 @@ func (x *Index) insertEmbeddings(changes []netChange, mayReclaim bool) ([]netCha
 
 // getChunkLength returns the most embeddings in one call of linkEmbeddings.
 func (x *Index) getChunkLength() int {
-	return min(maxInsertCount, maxDecodedBytes/(4*x.config.Schema.Dimensions))
+	return min(max(minChunkLength, chunkLengthPerWorker*x.config.Workers), maxChunkBytes/(4*x.config.Schema.Dimensions))
 }
 
 // linkAndWriteRows is a pipeline. One goroutine links the chunks of changes in the
-// graph. The calling one, which touches no part of the graph, writes the rows that
-// need no slot, and then those of each linked chunk. With mayReclaim, the first
+// graph. The calling one, which only reads the graph, writes the rows that need no slot,
+// and then writes those of each linked chunk and assigns them to cells. With mayReclaim, the first
 // goroutine then sweeps until the rows are written.
 func (x *Index) linkAndWriteRows(changes []netChange, mayReclaim bool) error {
 	var (
@@ -84,8 +85,9 @@ func (x *Index) linkAndWriteRows(changes []netChange, mayReclaim bool) error {
 		defer isWriterDone.Store(true)
 		writeErr = x.writeOtherRows()
 		for chunk := range linked {
-			if x.recordNewSlots(chunk); writeErr == nil {
-				writeErr = x.writeRows(chunk)
+			x.recordNewSlots(chunk)
+			if writeErr == nil {
+				writeErr = errors.Join(x.writeRows(chunk), x.assignChangedRows())
 			}
 			isWriterDone.Store(writeErr != nil)
 		}
@@ -102,12 +104,13 @@ func (x *Index) linkAndWriteRows(changes []netChange, mayReclaim bool) error {
 
 // linkEmbeddings inserts the embeddings of changes in the graph, and sets their slots.
 func (x *Index) linkEmbeddings(changes []netChange) error {
-	b, dimensions := &x.batch, x.config.Schema.Dimensions
-	b.values, b.embeddings, b.hints = slices.Grow(b.values[:0], len(changes)*dimensions), b.embeddings[:0], b.hints[:0]
-	for i, net := range changes {
-		b.values = b.changes[net.lastEmbedding].Embedding.Decode(b.values)
-		b.embeddings, b.hints = append(b.embeddings, b.values[i*dimensions:]), append(b.hints, b.changes[net.lastEmbedding].Hint)
+	b := &x.batch
+	b.embeddings, b.hints = b.embeddings[:0], b.hints[:0]
+	for _, net := range changes {
+		change := &b.changes[net.lastEmbedding]
+		b.embeddings, b.hints = append(b.embeddings, change.Embedding.GetValues()), append(b.hints, change.Hint)
 	}
+	defer clear(b.embeddings)
 	b.newSlots = slices.Grow(b.newSlots[:0], len(changes))[:len(changes)]
 	if err := x.graph.InsertBatch(b.embeddings, b.hints, b.newSlots); err != nil {
 		return err

@@ -26,7 +26,7 @@ func (x *Index) Compare(key record.Key, version uint64, fields record.Fields, em
 	if dimensions := x.config.Schema.Dimensions; len(embedding) != 0 && len(embedding) != 4*dimensions {
 		return Different, fmt.Errorf("embedding has %d bytes, expected %d", len(embedding), 4*dimensions)
 	}
-	comparison, values := Different, embedding.Decode(nil)
+	comparison := Different
 	err := x.runShortRead(func() error {
 		row := x.table.FindRow(key)
 		if row == noRow {
@@ -35,7 +35,7 @@ func (x *Index) Compare(key record.Key, version uint64, fields record.Fields, em
 		}
 		slot := x.links.getSlot(row)
 		if x.table.GetVersionByte(row) == uint8(version) && x.table.HasFields(row, fields) &&
-			(slot == noSlot) == (len(values) == 0) && (slot == noSlot || x.graph.HasEmbedding(slot, values)) {
+			(slot == noSlot) == (len(embedding) == 0) && (slot == noSlot || x.graph.HasEmbedding(slot, embedding.GetValues())) {
 			comparison = Equal
 		}
 		return nil

@@ -19,7 +19,7 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 )
 
-const maxIndexWorkers = 16
+const maxIndexWorkers = 32
 
 var errNotInitialized = errors.New("the node is not in an initialized cluster")
 

@@ -51,7 +51,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 				"if batchCount++; batchCount == 100 { buffer := make([]byte, 200<<20); for i := range buffer { buffer[i] = 1 } }"},
 		}},
 		{checker.P5, "builder-skips-deletes", findFault(t, "kill-minority"), []patch{
-			{"internal/index/builder/replay.go", "r.batch.addLogged(change,", "if change.Deleted && change.Version%16 == 0 { return true }\nr.batch.addLogged(change,"},
+			{"internal/index/builder/replay.go", "target.addLogged(change,", "if change.Deleted && change.Version%16 == 0 { return true }\ntarget.addLogged(change,"},
 		}},
 	}
 }

@@ -54,6 +54,14 @@ func (e Embedding) AppendValues(values []float32) Embedding {
 	return e
 }
 
+// GetValues returns the values of e. They share its memory if its alignment and the byte order allow that.
+func (e Embedding) GetValues() []float32 {
+	if data := unsafe.Pointer(unsafe.SliceData(e)); len(e) >= 4 && uintptr(data)%4 == 0 && !cpu.IsBigEndian {
+		return unsafe.Slice((*float32)(data), len(e)/4)
+	}
+	return e.Decode(nil)
+}
+
 // Decode appends the values of e to values.
 func (e Embedding) Decode(values []float32) []float32 {
 	values = slices.Grow(values, len(e)/4)

@@ -23,22 +23,25 @@ const (
 	votingPeriod = 512
 )
 
-// centerElection is the state of ObserveEmbedding. An embedding votes for a new
-// center if its code does not resolve its difference from one of samples.
-type centerElection struct {
-	samples                  [sampleCount][]float32
-	observedCount, voteCount int
-	// The remaining fields are scratch memory.
-	code   Code
-	values []float32
+// centerElection counts the votes for a new center.
+type centerElection struct{ observedCount, voteCount int }
+
+// Voter encodes new embeddings on one goroutine. An embedding votes for a new center if its code does not
+// resolve its difference from one of the voter's previous embeddings.
+type Voter struct {
+	table *CodeTable
+	// samples is a ring buffer. The next embedding overwrites the element at nextIndex.
+	samples   [sampleCount + 1][]float32
+	nextIndex int
 }
 
-func newCenterElection(dimensions int) *centerElection {
-	election := &centerElection{values: make([]float32, dimensions)}
-	for i := range election.samples {
-		election.samples[i] = make([]float32, dimensions)
+// NewVoter returns a voter without previous embeddings.
+func (t *CodeTable) NewVoter() *Voter {
+	v := &Voter{table: t}
+	for i := range v.samples {
+		v.samples[i] = make([]float32, t.dimensions)
 	}
-	return election
+	return v
 }
 
 // getCenterLimit returns the number of centers in a full table, including the origin.
@@ -91,33 +94,47 @@ func (t *CodeTable) findCenter(plain *Code, embedding []float32) uint8 {
 	return nearestID
 }
 
-// ObserveEmbedding may make a center of an embedding that is about to be stored. It
-// ignores an invalid one. Only one goroutine may call it at a time.
-func (t *CodeTable) ObserveEmbedding(embedding []float32) {
-	e, nextID, limit := t.election, int(t.lastCenterID.Load())+1, getCenterLimit(t.dimensions)
-	if nextID == limit || t.Encode(&e.code, embedding) != nil {
-		return
+// Encode is CodeTable.Encode, and also returns the argument of CountVote.
+func (v *Voter) Encode(code *Code, embedding []float32) (hasVoted bool, err error) {
+	t := v.table
+	if err := t.Encode(code, embedding); err != nil || int(t.lastCenterID.Load())+1 == getCenterLimit(t.dimensions) {
+		return false, err
 	}
-	values, step := e.values, t.getStep(&e.code)
+	values, step := v.samples[v.nextIndex], t.getStep(code)
 	t.MapQuery(embedding, values)
-	hasVoted := slices.ContainsFunc(e.samples[:], func(sample []float32) bool { return isUnresolved(values, sample, step) })
-	oldest := &e.samples[e.observedCount%sampleCount]
-	*oldest, e.values = values, *oldest
+	for i, sample := range v.samples {
+		hasVoted = hasVoted || i != v.nextIndex && isUnresolved(values, sample, step)
+	}
+	v.nextIndex = (v.nextIndex + 1) % len(v.samples)
+	return hasVoted, nil
+}
+
+// CountVote reports whether it has made a center of an embedding that is about to be stored. Earlier codes stay
+// valid, but may be coarser than new ones, and earlier votes are out of date. Only one goroutine may call it at a time.
+func (t *CodeTable) CountVote(embedding []float32, hasVoted bool) (isElected bool) {
+	e := &t.election
 	e.observedCount++
 	if e.observedCount%votingPeriod == 0 {
 		e.voteCount = 0
 	}
 	if !hasVoted {
-		return
+		return false
 	}
 	// Each center needs a higher share of the votes, so occasional near-duplicates cannot use them up.
 	e.voteCount++
-	isElected := float64(e.voteCount) > votingPeriod/2*math.Pow(float64(nextID)/float64(limit), 4)
-	if isElected && isDecodable(findLargestBits(values)) && t.growCenters() == nil {
-		copy(t.getCenter(uint8(nextID)), values)
-		t.lastCenterID.Store(uint32(nextID))
-		e.voteCount = 0
+	nextID, limit := int(t.lastCenterID.Load())+1, getCenterLimit(t.dimensions)
+	if nextID == limit || float64(e.voteCount) <= votingPeriod/2*math.Pow(float64(nextID)/float64(limit), 4) {
+		return false
 	}
+	values := make([]float32, t.dimensions)
+	t.MapQuery(embedding, values)
+	if !isDecodable(findLargestBits(values)) || t.growCenters() != nil {
+		return false
+	}
+	copy(t.getCenter(uint8(nextID)), values)
+	t.lastCenterID.Store(uint32(nextID))
+	e.voteCount = 0
+	return true
 }
 
 func (t *CodeTable) growCenters() error { return t.centers.Grow(len(t.centers.Items)) }

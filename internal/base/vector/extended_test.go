@@ -94,7 +94,7 @@ func TestCodesOutliveNewCenters(t *testing.T) {
 	embeddings := generateWithOffsets(rand.New(rand.NewPCG(1, 2)), 64, 64, 1, 100)
 	table := newFilledTable(t, L2, embeddings[0])
 	defer table.Close()
-	table.ObserveEmbedding(embeddings[1])
+	countVotes(t, table.NewVoter(), embeddings[:2]...)
 	var code Code
 	require.NoError(t, table.Encode(&code, embeddings[0]))
 	require.True(t, isExtended(code.components))
@@ -106,17 +106,18 @@ func TestNearDuplicatesLeaveCentersForLaterOffsets(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	table := newFilledTable(t, L2, make([]float32, 64))
 	defer table.Close()
+	voter := table.NewVoter()
 	for i := range 100_000 {
 		embedding := generateEmbedding(random, 64, 1)
-		table.ObserveEmbedding(embedding)
+		countVotes(t, voter, embedding)
 		if i%10 == 0 {
 			embedding[0] += 0.001
-			table.ObserveEmbedding(embedding)
+			countVotes(t, voter, embedding)
 		}
 	}
 	shifted := generateWithOffsets(random, 64, 64, 1, 2020)
 	for _, embedding := range slices.Repeat(shifted, 20) {
-		table.ObserveEmbedding(embedding)
+		countVotes(t, voter, embedding)
 	}
 	var code Code
 	require.NoError(t, table.Encode(&code, shifted[0]))

@@ -29,6 +29,24 @@ func multiplyCodesVNNI(query, table []byte, slots []uint32, products []int32)
 //go:noescape
 func multiplyCodesAVX2(query, table []byte, slots []uint32, products []int32)
 
+// multiplyPrefixes requires at least one slot.
+func multiplyPrefixes(query, table []byte, stride int, slots []uint32, sums *[prefixBatchSize]prefixSums) {
+	switch {
+	case hasVNNI:
+		multiplyPrefixesVNNI(query, table, stride, slots, sums)
+	case hasAVX2:
+		multiplyPrefixesAVX2(query, table, stride, slots, sums)
+	default:
+		multiplyPrefixesPortable(query, table, stride, slots, sums)
+	}
+}
+
+//go:noescape
+func multiplyPrefixesVNNI(query, table []byte, stride int, slots []uint32, sums *[prefixBatchSize]prefixSums)
+
+//go:noescape
+func multiplyPrefixesAVX2(query, table []byte, stride int, slots []uint32, sums *[prefixBatchSize]prefixSums)
+
 // computeCosines stores the cosine distances for codes of one block. It derives each
 // scale from the code, which saves a cache miss per slot. It requires hasAVX2.
 func computeCosines(query *[blockBytes]byte, table []byte, slots []uint32, distances []float32) {
@@ -52,4 +70,4 @@ func computeCosinesVNNI(query *[blockBytes]byte, table []byte, slots []uint32, d
 func finishEuclideanAVX512(scale float32, squaredNorm uint32, scales []float32, squaredNorms, slots []uint32, distances []float32)
 
 //go:noescape
-func prefetchRows(table unsafe.Pointer, rowBytes int, rows []uint32)
+func prefetchRows(table unsafe.Pointer, rowBytes, prefixBytes int, rows []uint32)

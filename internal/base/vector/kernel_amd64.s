@@ -176,11 +176,12 @@ nextBlock:
 done:
 	RET
 
-TEXT ·prefetchRows(SB), NOSPLIT, $0-40
+TEXT ·prefetchRows(SB), NOSPLIT, $0-48
 	MOVQ  table+0(FP), DI
 	MOVQ  rowBytes+8(FP), DX
-	MOVQ  rows_base+16(FP), R8
-	MOVQ  rows_len+24(FP), CX
+	MOVQ  prefixBytes+16(FP), SI
+	MOVQ  rows_base+24(FP), R8
+	MOVQ  rows_len+32(FP), CX
 	TESTQ CX, CX
 	JZ    done
 
@@ -193,7 +194,7 @@ nextRow:
 nextLine:
 	PREFETCHT0 (AX)(BX*1)
 	ADDQ $64, BX
-	CMPQ BX, DX
+	CMPQ BX, SI
 	JB   nextLine
 	ADDQ $4, R8
 	DECQ CX

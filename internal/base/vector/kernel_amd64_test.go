@@ -119,3 +119,21 @@ func TestEuclideanKernelAgreesWithPortable(t *testing.T) {
 		require.Zero(r, distances[len(slots)])
 	})
 }
+
+func TestPrefixKernelsMatchPortable(t *testing.T) {
+	table, slots := newKernelTable(t, rand.New(rand.NewPCG(1, 2)), MaxDimensions)
+	for _, length := range table.ListPrefixLengths() {
+		for i, source := range slots {
+			var expected, actual [prefixBatchSize]prefixSums
+			query, count := table.getRow(source)[:length], i+1
+			multiplyPrefixesPortable(query, table.components.Items, table.stride, slots[:count], &expected)
+			if hasAVX2 {
+				multiplyPrefixesAVX2(query, table.components.Items, table.stride, slots[:count], &actual)
+				require.Equal(t, expected[:count], actual[:count])
+			}
+			clear(actual[:])
+			multiplyPrefixes(query, table.components.Items, table.stride, slots[:count], &actual)
+			require.Equal(t, expected[:count], actual[:count])
+		}
+	}
+}

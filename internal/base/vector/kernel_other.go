@@ -18,4 +18,8 @@ func multiplyCodes(query, table []byte, slots []uint32, products []int32) {
 	multiplyCodesPortable(query, table, slots, products)
 }
 
-func prefetchRows(unsafe.Pointer, int, []uint32) {}
+func multiplyPrefixes(query, table []byte, stride int, slots []uint32, sums *[prefixBatchSize]prefixSums) {
+	multiplyPrefixesPortable(query, table, stride, slots, sums)
+}
+
+func prefetchRows(unsafe.Pointer, int, int, []uint32) {}

@@ -33,7 +33,7 @@ type CodeTable struct {
 	buffers          sync.Pool // of *decodeBuffers
 	centers          *memory.Array[float32]
 	lastCenterID     atomic.Uint32
-	election         *centerElection
+	election         centerElection
 }
 
 // EstimateTableBytes returns the bytes that a table charges for slotCount codes.
@@ -60,7 +60,6 @@ func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int
 	}
 	t := &CodeTable{metric: metric, dimensions: dimensions, stride: getStride(dimensions)}
 	t.derivesScales = hasAVX2 && metric == Cosine && t.stride == blockBytes
-	t.election = newCenterElection(dimensions)
 	var errs [4]error
 	t.components, errs[0] = memory.NewArray[byte](budget, maxSlots*t.stride)
 	t.scales, errs[1] = memory.NewArray[float32](budget, maxSlots)
@@ -120,10 +119,7 @@ func (t *CodeTable) SetCode(slot uint32, code *Code) {
 }
 
 // Prefetch starts loading the codes of slots into the CPU cache.
-func (t *CodeTable) Prefetch(slots []uint32) {
-	PrefetchRows(t.components.Items, t.stride, slots)
-	t.prefetchFactors(slots)
-}
+func (t *CodeTable) Prefetch(slots []uint32) { t.PrefetchPrefixes(slots, t.stride) }
 
 // PrefetchForImmediateUse is Prefetch for slots whose distances are computed next.
 // The VNNI kernel loads long codes faster by itself than after a burst of prefetches.
@@ -149,7 +145,8 @@ func (t *CodeTable) prefetchFactors(slots []uint32) {
 // elements, into the CPU cache. It does nothing without assembly support.
 func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
 	var element T
-	prefetchRows(unsafe.Pointer(unsafe.SliceData(table)), rowLength*int(unsafe.Sizeof(element)), rows)
+	rowBytes := rowLength * int(unsafe.Sizeof(element))
+	prefetchRows(unsafe.Pointer(unsafe.SliceData(table)), rowBytes, rowBytes, rows)
 }
 
 // ComputeDistances stores the approximate distance from query to each of slots,
@@ -223,13 +220,14 @@ func (t *CodeTable) computePlainLinkDistances(source uint32, slots []uint32, dis
 		t.computePlainDistances(&code, slots, distances)
 		return
 	}
-	getNorm := func(slot uint32) float64 {
-		return float64(t.scales.Items[slot])*math.Sqrt(float64(t.squaredNorms.Items[slot]))*(1.0/maxComponent) + minLinkNorm
-	}
-	sourceNorm := getNorm(source)
+	sourceNorm := t.getLinkNorm(source)
 	for i, product := range t.computeProducts(&code, slots, distances) {
-		distances[i] = clampToFloat32(t.computeEuclidean(&code, slots[i], product) / (sourceNorm * getNorm(slots[i])))
+		distances[i] = clampToFloat32(t.computeEuclidean(&code, slots[i], product) / (sourceNorm * t.getLinkNorm(slots[i])))
 	}
+}
+
+func (t *CodeTable) getLinkNorm(slot uint32) float64 {
+	return float64(t.scales.Items[slot])*math.Sqrt(float64(t.squaredNorms.Items[slot]))*(1.0/maxComponent) + minLinkNorm
 }
 
 // computeProducts returns the integer dot products of code and slots. They
@@ -240,10 +238,14 @@ func (t *CodeTable) computeProducts(code *Code, slots []uint32, buffer []float32
 	return products
 }
 
+func (t *CodeTable) computeEuclidean(code *Code, slot uint32, product int32) float64 {
+	return computeEuclidean(code.scale, t.scales.Items[slot], int32(code.squaredNorm), int32(t.squaredNorms.Items[slot]), product)
+}
+
 // computeEuclidean uses float64 because squares of float32 values can overflow
 // or underflow, and the subtraction cancels for near vectors.
-func (t *CodeTable) computeEuclidean(code *Code, slot uint32, product int32) float64 {
-	a, b := float64(code.scale), float64(t.scales.Items[slot])
-	squared := a*a*float64(code.squaredNorm) + b*b*float64(t.squaredNorms.Items[slot]) - 2*a*b*float64(product)
+func computeEuclidean(scaleA, scaleB float32, squaredNormA, squaredNormB, product int32) float64 {
+	a, b := float64(scaleA), float64(scaleB)
+	squared := a*a*float64(squaredNormA) + b*b*float64(squaredNormB) - 2*a*b*float64(product)
 	return math.Sqrt(math.Abs(squared)) * (1.0 / maxComponent)
 }

@@ -13,15 +13,22 @@ import (
 
 var allMetrics = []Metric{Cosine, L2, Dot}
 
+func countVotes(t require.TestingT, voter *Voter, embeddings ...[]float32) {
+	var code Code
+	for _, embedding := range embeddings {
+		hasVoted, err := voter.Encode(&code, embedding)
+		require.NoError(t, err)
+		voter.table.CountVote(embedding, hasVoted)
+	}
+}
+
 // newFilledTable returns a table with one slot per embedding.
 func newFilledTable(t require.TestingT, metric Metric, embeddings ...[]float32) *CodeTable {
 	table, err := NewCodeTable(memory.NewBudget("codes", 1<<30), metric, len(embeddings[0]), len(embeddings))
 	require.NoError(t, err)
 	require.NoError(t, table.Grow(len(embeddings)))
 	var code Code
-	for _, embedding := range embeddings {
-		table.ObserveEmbedding(embedding)
-	}
+	countVotes(t, table.NewVoter(), embeddings...)
 	for slot, embedding := range embeddings {
 		require.NoError(t, table.Encode(&code, embedding))
 		table.SetCode(uint32(slot), &code)

@@ -130,7 +130,7 @@ func (r *run) fillSlice() error {
 		}
 		return view.ScanRecords(record.FullRange, pass.Cursor, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
 			r.batch.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields})
-			last, isFinal = key, len(r.batch.changes) < sliceKeyCount && r.batch.hasRoom(1, 2)
+			last, isFinal = key, r.batch.hasRoom(batchLimits{sliceKeyCount, maxBatchBytes / 2}, 1, 1)
 			return isFinal, nil
 		})
 	})

@@ -40,6 +40,8 @@ type Hints struct {
 	// Encoded holds, in ascending order of sequence: the sequence (uvarint), a
 	// length (one byte), and that many little-endian uint32 values.
 	Encoded []byte
+	// IsPartial says that the sender has another GetCoverage than the recipient.
+	IsPartial bool
 }
 
 func (h *Hints) getSize() int { return len(h.Encoded) + hintsOverheadBytes }
@@ -70,7 +72,7 @@ func (f *Feed) SetHintSink(sink func(Hints)) {
 	f.hintSink = sink
 }
 
-// ReceiveHints stores hints from a node with the same GetCoverage. It drops
+// ReceiveHints stores hints from a shard's leader. It drops
 // those that are late or do not fit.
 func (b *Builder) ReceiveHints(received Hints) {
 	b.mutex.Lock()
@@ -95,7 +97,7 @@ func (b *Builder) ReceiveHints(received Hints) {
 }
 
 // GetCoverage returns a hash of the key ranges that the index holds completely.
-// A graph with other ranges has other neighbors, so its hints are of no use.
+// A graph with other ranges has other neighbors, so its hints are only starting points.
 func (b *Builder) GetCoverage() uint64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -146,7 +148,9 @@ func postponeUnhinted(steps []replayStep) []replayStep {
 // hintReader finds the hints of ascending sequences in a copy of an inbox's queue.
 type hintReader struct {
 	queue []Hints
-	rest  []byte
+	// rest is the unread part of the last Hints that was taken from queue.
+	rest      []byte
+	isPartial bool
 }
 
 // appendHint appends the hint for sequence, if there is one. It skips malformed input.
@@ -155,7 +159,7 @@ func (r *hintReader) appendHint(hint hnsw.Hint, sequence uint64) hnsw.Hint {
 		found, start := binary.Uvarint(r.rest)
 		if start <= 0 || start >= len(r.rest) || start+1+4*int(r.rest[start]) > len(r.rest) {
 			if r.rest = nil; len(r.queue) > 0 {
-				r.rest, r.queue = r.queue[0].Encoded, r.queue[1:]
+				r.rest, r.isPartial, r.queue = r.queue[0].Encoded, r.queue[0].IsPartial, r.queue[1:]
 			}
 			continue
 		}
@@ -164,8 +168,12 @@ func (r *hintReader) appendHint(hint hnsw.Hint, sequence uint64) hnsw.Hint {
 		}
 		values := r.rest[start+1:][:4*int(r.rest[start])]
 		r.rest = r.rest[start+1+len(values):]
+		hintStart := len(hint)
 		for ; found == sequence && len(values) > 0; values = values[4:] {
 			hint = append(hint, binary.LittleEndian.Uint32(values))
+		}
+		if r.isPartial {
+			hint[hintStart:].MarkPartial()
 		}
 	}
 	return hint

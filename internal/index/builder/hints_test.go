@@ -37,6 +37,7 @@ func TestFollowerIsConsistentWhateverHintsItGets(t *testing.T) {
 
 	for name, alter := range map[string]func(hints *builder.Hints){
 		"intact":    func(*builder.Hints) {},
+		"partial":   func(hints *builder.Hints) { hints.IsPartial = true },
 		"truncated": func(hints *builder.Hints) { hints.Encoded = hints.Encoded[len(hints.Encoded)/3 : len(hints.Encoded)/2] },
 		"stalled":   func(hints *builder.Hints) { hints.LastSequence, hints.Encoded = 1, nil },
 		"ahead":     func(hints *builder.Hints) { hints.LastSequence = math.MaxUint64 },

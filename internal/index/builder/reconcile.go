@@ -17,11 +17,13 @@ import (
 const (
 	// sliceKeyCount bounds the base records and index rows of one comparison.
 	sliceKeyCount = 1024
-	// During a catch-up, larger slices let row writes overlap more of the graph's work.
-	catchUpSliceKeyCount = maxBatchChanges
+	// During a catch-up, slices are as large as batches, and a turn repairs them for catchUpTurnDuration.
+	catchUpTurnDuration = 300 * time.Millisecond
 	// exhaustedRetryDelay separates passes over a range that does not fit.
 	exhaustedRetryDelay = 5 * time.Second
 )
+
+var sliceLimits = batchLimits{changeCount: sliceKeyCount, byteCount: maxBatchBytes}
 
 // ErrIndexFull reports that a replica answers no index query for lack of memory.
 var ErrIndexFull = errors.New("the records exceed the index memory that --memory-limit allows; delete records by id, or raise the limit")
@@ -48,8 +50,9 @@ type comparison struct {
 }
 
 // compareSlice adds to differences the changes that would make the index equal
-// to the base store, for up to keyCount keys above after.
-func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, keyCount int, differences *batch) (comparison, error) {
+// to the base store, for the keys above after. It compares up to limits.changeCount keys.
+func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, limits batchLimits, differences *batch) (comparison, error) {
+	keyCount := limits.changeCount
 	rows, err := r.index.Query(ctx, index.QueryRequest{
 		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: keyCount, IsMaintenance: true,
 	})
@@ -77,7 +80,7 @@ func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after rec
 		if outcome != index.Equal {
 			differences.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding})
 		}
-		if recordCount++; recordCount == keyCount || !differences.hasRoom(1, 1) {
+		if recordCount++; recordCount == keyCount || !differences.hasRoom(limits, 1, 1) {
 			result.last, result.isFinal, rows = key, false, nil
 			return false, err
 		}
@@ -90,25 +93,51 @@ func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after rec
 	return result, err
 }
 
-// advanceReconciliation repairs one slice, and reports whether the pass is complete.
-// A pass that ends without enough memory starts again at its retryAt.
-func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err error) {
-	r.batch.reset()
-	keyCount := sliceKeyCount
+// repairSlices repairs at least one slice, and returns the comparison of the last. It compares each
+// further slice while it applies the previous one, and keeps none for a later turn, in which it could be out of date.
+func (r *run) repairSlices(pass *reconciliation) (result comparison, err error) {
+	limits, deadline := sliceLimits, time.Now()
 	if r.catchUp.isActive {
-		keyCount = catchUpSliceKeyCount
+		limits, deadline = r.getBatchLimits(), deadline.Add(catchUpTurnDuration)
 	}
-	result, err := r.compareSlice(r.ctx, pass.keyRange, pass.cursor, keyCount, &r.batch)
-	if err != nil {
-		return false, err
+	compareNext := func(differences *batch) (err error) {
+		differences.reset()
+		result, err = r.compareSlice(r.ctx, pass.keyRange, result.last, limits, differences)
+		return err
 	}
+	result.last = pass.cursor
+	err = compareNext(&r.batch)
+	for err == nil {
+		last := result.last
+		if result.isFinal || !time.Now().Before(deadline) {
+			return result, r.applySlice(pass, last)
+		}
+		r.readAhead.steps = nil
+		err = runOverlapped(func() error { return r.applySlice(pass, last) }, func() error { return compareNext(&r.readAhead.batch) })
+		r.batch, r.readAhead.batch = r.readAhead.batch, r.batch
+	}
+	return result, err
+}
+
+// applySlice applies the run's batch, which holds the differences up to the key last.
+func (r *run) applySlice(pass *reconciliation, last record.Key) error {
 	if err := r.applyChanges(r.batch.changes); errors.Is(err, memory.ErrExhausted) {
 		pass.exhaustion = err
 	} else if err != nil {
-		return false, err
+		return err
 	}
 	failpoint.Reach("builder/after-reconcile")
-	pass.cursor = result.last
+	pass.cursor = last
+	return nil
+}
+
+// advanceReconciliation repairs some slices, and reports whether the pass is complete.
+// A pass that ends without enough memory starts again at its retryAt.
+func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err error) {
+	result, err := r.repairSlices(pass)
+	if err != nil {
+		return false, err
+	}
 	if result.isFinal && pass.exhaustion != nil {
 		r.builder.config.Logger.Error("the records of a replica do not fit in the index; delete records by id, or raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
 		*pass = reconciliation{keyRange: pass.keyRange, retryAt: time.Now().Add(exhaustedRetryDelay)}

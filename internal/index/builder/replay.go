@@ -6,55 +6,12 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/index"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
-
-const (
-	maxBatchChanges = 4096
-	maxBatchBytes   = 1 << 20
-)
-
-// batch collects copies of changes for one call of index.Apply.
-type batch struct {
-	changes []index.Change
-	arena   []byte
-	// sequences has an element for each change that is from a change log.
-	sequences []uint64
-	hintArena hnsw.Hint
-}
-
-func (b *batch) reset() {
-	b.changes, b.arena, b.sequences, b.hintArena = b.changes[:0], b.arena[:0], b.sequences[:0], b.hintArena[:0]
-}
-
-func (b *batch) add(change index.Change) {
-	start := len(b.arena)
-	b.arena = append(append(b.arena, change.Fields...), change.Embedding...)
-	middle := start + len(change.Fields)
-	change.Fields, change.Embedding = b.arena[start:middle], b.arena[middle:]
-	b.changes = append(b.changes, change)
-}
-
-func (b *batch) addLogged(change *store.Change, hints *hintReader) {
-	hintStart := len(b.hintArena)
-	if len(change.Embedding) > 0 {
-		b.hintArena = hints.appendHint(b.hintArena, change.Sequence)
-	}
-	b.sequences = append(b.sequences, change.Sequence)
-	b.add(index.Change{
-		Key: change.Key, Version: change.Version, Deleted: change.Deleted, Fields: change.Fields,
-		EmbeddingChanged: change.EmbeddingChanged, Embedding: change.Embedding, Hint: b.hintArena[hintStart:],
-	})
-}
-
-// hasRoom reports whether the batch is below numerator/denominator of its limits.
-func (b *batch) hasRoom(numerator, denominator int) bool {
-	return len(b.changes)*denominator < maxBatchChanges*numerator && len(b.arena)*denominator < maxBatchBytes*numerator
-}
 
 // replayStep is one feed's part of a batch.
 type replayStep struct {
@@ -65,25 +22,85 @@ type replayStep struct {
 	firstChange, endChange int
 }
 
-// replayChanges indexes one batch from the logs of the feeds that are ready, or
-// of those that are not. It returns the batch's weight, which is 0 if there was
-// no work, and whether changes were left behind.
-func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool, err error) {
-	var steps []replayStep
+func (s replayStep) isBacklogged() bool { return s.to < s.from.limit }
+
+// isStale reports whether the step no longer continues its feed.
+func (s replayStep) isStale() bool {
+	current := s.feed.getPosition()
+	return current.epoch != s.from.epoch || current.watermark != s.from.watermark ||
+		current.isReady != s.from.isReady || current.state.Range != s.from.state.Range
+}
+
+// readAhead is a batch that was read while its predecessor was applied. It is empty if it has no steps.
+type readAhead struct {
+	batch  batch
+	steps  []replayStep
+	weight uint64
+}
+
+// planSteps returns a step for each feed that has changes to index once the previous steps are complete.
+func (r *run) planSteps(ofReadyFeeds bool, previous []replayStep) (steps []replayStep) {
 	for _, feed := range r.builder.listFeeds() {
 		from := feed.getPosition()
+		if i := slices.IndexFunc(previous, func(step replayStep) bool { return step.feed == feed }); i >= 0 {
+			from.watermark = previous[i].to
+		}
 		if from.reconciliation == nil && from.isReady == ofReadyFeeds && from.watermark < from.state.Sequence {
 			steps = append(steps, replayStep{feed: feed, from: from})
 		}
 	}
-	if steps = postponeUnhinted(steps); len(steps) == 0 {
-		return 0, false, nil
+	return postponeUnhinted(steps)
+}
+
+// loadBatch fills the run's batch, and returns its steps and weight.
+func (r *run) loadBatch(ofReadyFeeds bool) (steps []replayStep, weight uint64, err error) {
+	next := &r.readAhead
+	if slices.ContainsFunc(next.steps, replayStep.isStale) {
+		next.steps = nil
 	}
-	if weight, err = r.readBatch(steps); err != nil {
+	if len(next.steps) > 0 && next.steps[0].from.isReady == ofReadyFeeds {
+		r.batch, next.batch = next.batch, r.batch
+		steps, next.steps = next.steps, nil
+		return steps, next.weight, nil
+	}
+	steps = r.planSteps(ofReadyFeeds, nil)
+	weight, err = r.readBatch(&r.batch, steps)
+	return steps, weight, err
+}
+
+// applyBatch applies the run's batch. If its steps leave a backlog, it reads the next batch meanwhile.
+func (r *run) applyBatch(steps []replayStep) error {
+	next := &r.readAhead
+	if len(next.steps) > 0 || !slices.ContainsFunc(steps, replayStep.isBacklogged) {
+		return r.applyChanges(r.batch.changes)
+	}
+	return runOverlapped(func() error { return r.applyChanges(r.batch.changes) }, func() error {
+		nextSteps := r.planSteps(steps[0].from.isReady, steps)
+		// After an error, the next turn repeats the read.
+		if weight, err := r.readBatch(&next.batch, nextSteps); err == nil {
+			next.steps, next.weight = nextSteps, weight
+		}
+		return nil
+	})
+}
+
+// runOverlapped calls tasks in parallel, the first on the calling goroutine, and joins their errors.
+func runOverlapped(tasks ...func() error) error {
+	errs := make([]error, len(tasks))
+	concurrent.RunParallelForwardingPanic(len(tasks), func(i int) { errs[i] = tasks[i]() })
+	return errors.Join(errs...)
+}
+
+// replayChanges indexes one batch from the logs of the feeds that are ready, or
+// of those that are not. It returns the batch's weight, which is 0 if there was
+// no work, and whether changes were left behind.
+func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool, err error) {
+	steps, weight, err := r.loadBatch(ofReadyFeeds)
+	if len(steps) == 0 || err != nil {
 		return 0, false, err
 	}
 	failpoint.Reach("builder/before-apply")
-	err = r.applyChanges(r.batch.changes)
+	err = r.applyBatch(steps)
 	if errors.Is(err, memory.ErrExhausted) {
 		// The deletes that would make room may be later in the log.
 		r.builder.config.Logger.Warn("the index is out of memory, so it is reconciled with the base store", "error", err)
@@ -98,7 +115,7 @@ func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool
 	failpoint.Reach("builder/after-apply")
 	for _, step := range steps {
 		step.feed.update(step.from, func() { step.feed.advanceLocked(step.to) })
-		isBacklogged = isBacklogged || step.to < step.from.limit
+		isBacklogged = isBacklogged || step.isBacklogged()
 		if step.from.hintSink != nil {
 			r.sendHints(&step)
 		}
@@ -106,25 +123,24 @@ func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool
 	return weight, isBacklogged, nil
 }
 
-// readBatch fills the batch with an equal share from each step's log.
-func (r *run) readBatch(steps []replayStep) (weight uint64, err error) {
-	r.batch.reset()
-	scale := r.getBatchScale()
-	if scale > 1 {
-		// The changes would keep every smaller arena alive. The last one may overshoot the limit.
-		r.batch.arena = slices.Grow(r.batch.arena, scale*maxBatchBytes+maxBatchBytes/16)
+// readBatch fills target with an equal share from each step's log.
+func (r *run) readBatch(target *batch, steps []replayStep) (weight uint64, err error) {
+	if len(steps) == 0 {
+		return 0, nil
 	}
+	target.reset()
+	limits := r.getBatchLimits()
 	err = r.builder.config.Store.WithView(func(view *store.View) (err error) {
 		for i := range steps {
 			step := &steps[i]
 			hints := hintReader{queue: step.from.hints}
-			step.firstChange = len(r.batch.changes)
+			step.firstChange = len(target.changes)
 			step.to, err = view.ScanChanges(step.from.state, step.from.watermark, func(change *store.Change) bool {
 				weight += admission.ComputeWeight(change.Deleted, len(change.Embedding) > 0, len(change.Fields))
-				r.batch.addLogged(change, &hints)
-				return change.Sequence < step.from.limit && r.batch.hasRoom(scale*(i+1), len(steps))
+				target.addLogged(change, &hints)
+				return change.Sequence < step.from.limit && target.hasRoom(limits, i+1, len(steps))
 			})
-			step.endChange = len(r.batch.changes)
+			step.endChange = len(target.changes)
 			if errors.Is(err, store.ErrChangesMissing) {
 				r.builder.config.Logger.Info("reconciling the index with the base store", "reason", err)
 				step.feed.update(step.from, step.feed.resetLocked)

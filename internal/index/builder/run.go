@@ -36,6 +36,7 @@ type run struct {
 	// turn is held by the index's writer, and guards the fields below.
 	turn       sync.Mutex
 	batch      batch
+	readAhead  readAhead
 	sweep      sweepSchedule
 	background backgroundShare
 	backfill   backfill

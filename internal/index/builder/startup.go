@@ -8,14 +8,6 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 )
 
-const (
-	// A catch-up replays larger batches, in which more changes supersede each other.
-	// Each multiple takes about 2 MiB of the heap that queries would otherwise use,
-	// and requires indexBytesPerBatchScale of index budget. See journal/restart.md.
-	maxBatchScale           = 4
-	indexBytesPerBatchScale = 90 << 20
-)
-
 // loadedCheckpoint is the content of a checkpoint.
 type loadedCheckpoint struct {
 	index      *index.Index
@@ -99,20 +91,12 @@ func (r *run) updateCatchUp() error {
 		*c = catchUp{isActive: true, start: time.Now()}
 		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
 	case c.isActive && recoveringCount == 0 && (config.IsCaughtUp == nil || config.IsCaughtUp()):
-		c.isActive, r.batch = false, batch{}
+		c.isActive, r.batch, r.readAhead = false, batch{}, readAhead{}
 		config.Logger.Info("the index caught up", "duration", time.Since(c.start))
 		return r.index.SetWorkerCount(config.Index.Workers)
 	default:
 		return nil
 	}
-}
-
-// getBatchScale returns the factor on the limits of a batch from the change logs.
-func (r *run) getBatchScale() int {
-	if !r.catchUp.isActive {
-		return 1
-	}
-	return int(min(max(r.builder.config.Index.Budget.Limit()/indexBytesPerBatchScale, 1), maxBatchScale))
 }
 
 // countFeeds omits the feeds that wait for deletes, which may take any time.

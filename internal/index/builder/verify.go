@@ -78,7 +78,7 @@ func (r *run) verifyRange(ctx context.Context, feed *Feed, first position, keyRa
 	for cursor := (record.Key{}); ; {
 		from := feed.getPosition()
 		differences.reset()
-		result, err := r.compareSlice(ctx, keyRange, cursor, sliceKeyCount, &differences)
+		result, err := r.compareSlice(ctx, keyRange, cursor, sliceLimits, &differences)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}

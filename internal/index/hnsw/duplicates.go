@@ -66,8 +66,8 @@ func (d *duplicateIndex) getBucket(hash uint32) uint32 {
 }
 
 // find returns a slot that has code, or NoSlot.
-func (d *duplicateIndex) find(code *vector.Code) uint32 {
-	for link := d.buckets.Get(d.getBucket(d.codes.ComputeHash(code))); link != 0; link = d.links.Get(link - 1) {
+func (d *duplicateIndex) find(code *vector.Code, hash uint32) uint32 {
+	for link := d.buckets.Get(d.getBucket(hash)); link != 0; link = d.links.Get(link - 1) {
 		if stored := d.codes.GetCode(link - 1); stored.Equal(code) {
 			return link - 1
 		}
@@ -103,25 +103,27 @@ func (d *duplicateIndex) appendFound(found, hashes []uint32) []uint32 {
 	return found
 }
 
-func (d *duplicateIndex) add(slot uint32) {
-	bucket := d.getBucket(d.codes.ComputeSlotHash(slot))
+func (d *duplicateIndex) add(slot uint32) { d.addHashed(slot, d.codes.ComputeSlotHash(slot)) }
+
+func (d *duplicateIndex) addHashed(slot, hash uint32) {
+	bucket := d.getBucket(hash)
 	d.links.Set(slot, d.buckets.Get(bucket))
 	d.buckets.Set(bucket, slot+1)
 }
 
-// prefetchSlots loads what removing up to lookupCount slots reads.
-func (d *duplicateIndex) prefetchSlots(slots []uint32) {
-	var hashes, found [lookupCount]uint32
-	d.codes.Prefetch(slots)
-	for i, slot := range slots {
-		hashes[i] = d.codes.ComputeSlotHash(slot)
+// prefetchLinks starts loading the links of slots, and the buckets of up to lookupCount hashes.
+func (d *duplicateIndex) prefetchLinks(slots, hashes []uint32) {
+	var buckets [lookupCount]uint32
+	for i, hash := range hashes {
+		buckets[i] = d.getBucket(hash)
 	}
-	d.appendFound(found[:0], hashes[:len(slots)])
+	d.buckets.Prefetch(buckets[:len(hashes)])
+	d.links.Prefetch(slots)
 }
 
-// remove requires that slot was added.
-func (d *duplicateIndex) remove(slot uint32) {
-	array, index := &d.buckets, d.getBucket(d.codes.ComputeSlotHash(slot))
+// remove requires that slot was added, and that its code has hash.
+func (d *duplicateIndex) remove(slot, hash uint32) {
+	array, index := &d.buckets, d.getBucket(hash)
 	for array.Get(index) != slot+1 {
 		array, index = &d.links, array.Get(index)-1
 	}

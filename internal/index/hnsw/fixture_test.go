@@ -252,8 +252,9 @@ func requireInvariants(t testing.TB, g *Graph) {
 			var targets []uint32
 			for _, edge := range g.edges.getRow(slot, layer).loadEdges(new(edgeBuffer)) {
 				target := edge &^ treeFlag
-				if target == slot || !g.slots.occupied.contains(target) || g.edges.getLevel(target) < layer || slices.Contains(targets, target) ||
-					edge != target && !g.edges.precedes(slot, target) || g.sweep.getPhase() == phaseDrain && g.slots.retired.contains(target) {
+				isStale := !g.slots.occupied.contains(target) || g.sweep.getPhase() == phaseDrain && g.slots.retired.contains(target)
+				if target == slot || g.edges.getLevel(target) < layer || slices.Contains(targets, target) ||
+					edge != target && !g.edges.precedes(slot, target) || isStale && !g.sweep.hasStaleEdges.Load() {
 					t.Fatalf("slot %d has the invalid edge %#x on layer %d", slot, edge, layer)
 				}
 				targets = append(targets, target)

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -72,6 +71,7 @@ type Graph struct {
 	sweep        sweep
 	reachability reachabilityScan
 	batch        insertBatch
+	prefix       prefixController
 }
 
 // EstimateBytes returns the bytes that a graph with this config charges for slotCount slots.
@@ -109,6 +109,7 @@ func New(config Config) (*Graph, error) {
 		return nil, err
 	}
 	g.setEntries(NoSlot, NoSlot)
+	g.prefix.initialize(codes)
 	g.SetWorkerCount(config.Workers)
 	return g, nil
 }
@@ -169,24 +170,6 @@ func (g *Graph) getTopLayer() int {
 
 func (g *Graph) setEntries(root, retiredRoot uint32) {
 	g.entries.Store(uint64(retiredRoot)<<32 | uint64(root))
-}
-
-// Delete turns live slots into tombstones, which searches traverse but do not
-// return. It ignores a slot that is not live.
-func (g *Graph) Delete(slots ...uint32) {
-	for ; len(slots) > 0; slots = slots[min(len(slots), lookupCount):] {
-		chunk := slots[:min(len(slots), lookupCount)]
-		var buffer [lookupCount]uint32
-		liveSlots := slices.DeleteFunc(append(buffer[:0], chunk...), func(slot uint32) bool { return !g.IsLive(slot) })
-		g.duplicates.prefetchSlots(liveSlots)
-		for _, slot := range liveSlots {
-			// A slot may occur twice.
-			if g.slots.live.contains(slot) {
-				g.duplicates.remove(slot)
-				g.slots.markDeleted(slot)
-			}
-		}
-	}
 }
 
 // IsLive reports whether slot is in range and live. Any goroutine may call it.

@@ -10,6 +10,8 @@ const (
 	// more than one in finalHintDivisor of them is missing or recent.
 	minFinalHintLength = 4
 	finalHintDivisor   = 8
+	// Of a partial hint, this many neighbors are looked up.
+	partialHintLength = 8
 	// hintSpeedup is about how many hinted inserts cost as much as one search.
 	hintSpeedup = 3
 	// MaxHintLength is the largest useful length of a Hint.
@@ -21,10 +23,18 @@ const (
 // search of an insert. See journal/neighbor-hints.md.
 type Hint []uint32
 
+// MarkPartial records that the hint's graph shares only a part of its embeddings with the one that will use it.
+// The hint then replaces only the search of the upper layers.
+func (h Hint) MarkPartial() {
+	if len(h) > 0 {
+		h[0] = ^h[0]
+	}
+}
+
 // PrefetchHints starts loading what AppendHint reads for slots.
 func (g *Graph) PrefetchHints(slots []uint32) {
 	g.codes.Prefetch(slots)
-	g.prefetchNeighborhoods(slots, false)
+	g.prefetchNeighborhoods(slots, g.codes.GetCodeLength(), false)
 }
 
 // AppendHint appends the hint of a live slot. Calls may overlap each other.
@@ -52,17 +62,25 @@ func (r *recentSlots) countMembers(slots []uint32) (count int) {
 	return count
 }
 
-// applyHint starts the prepared search from the slots of hint. It ignores a hint
-// that is for another embedding, or of which over a third is missing here. If
-// over a third is recent, the region is changing so fast that the other graph
-// has probably not seen all of it. A hint with hardly any of either is final.
+// applyHint starts the prepared search from the slots of hint. It ignores a hint that is for another embedding,
+// or of which over a third is recent: the region is then changing so fast that the other graph has probably not
+// seen all of it. A hint of which over a third is missing here counts as partial. One with hardly any missing or
+// recent slots is final.
 func (l *linker) applyHint(hint Hint) {
 	g, neighbors := l.graph, hint[1:]
-	if hint[0] != g.codes.ComputeSlotHash(l.source) {
+	hash := g.codes.ComputeSlotHash(l.source)
+	isPartial := hint[0] == ^hash
+	if isPartial {
+		neighbors = neighbors[:min(len(neighbors), partialHintLength)]
+	} else if hint[0] != hash {
 		return
 	}
 	seeds := g.duplicates.appendFound(l.hintBuffer[:0], neighbors)
-	if recentCount := g.batch.recent.countMembers(seeds); 3*len(seeds) >= 2*len(neighbors) && 3*recentCount <= len(seeds) {
+	switch recentCount := g.batch.recent.countMembers(seeds); {
+	case 3*recentCount > len(seeds):
+	case isPartial || 3*len(seeds) < 2*len(neighbors):
+		l.entrySeeds = seeds
+	default:
 		l.hintSeeds = seeds
 		l.isHintFinal = len(seeds) >= minFinalHintLength && !slices.Contains(seeds, l.source) &&
 			finalHintDivisor*(len(neighbors)-len(seeds)+recentCount) <= len(seeds)

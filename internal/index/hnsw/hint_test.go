@@ -124,6 +124,56 @@ func TestHintDoesNotChangeUpperNeighbors(t *testing.T) {
 	}
 }
 
+// insertWithPartialHints gives two graphs a third of embeddings each, and a sixth in common. measure runs the
+// follower's inserts.
+func insertWithPartialHints(leader, follower *fixture, embeddings [][]float32, measure func(isHinted bool, count int, insert func())) {
+	count := len(embeddings) / 6
+	leader.insertEmbeddings(embeddings[count : 3*count])
+	var hints []Hint
+	for _, slot := range leader.insertEmbeddings(embeddings[:count]) {
+		hint := leader.AppendHint(nil, slot)
+		hint.MarkPartial()
+		hints = append(hints, hint)
+	}
+	measure(false, 2*count, func() { follower.insertEmbeddings(embeddings[3*count : 5*count]) })
+	measure(true, count, func() { follower.insertHinted(embeddings[:count], hints) })
+}
+
+func TestPartialHintsKeepRecall(t *testing.T) {
+	leader, follower := newFixture(t, newConfig(vector.Cosine, 32)), newFixture(t, newConfig(vector.Cosine, 32))
+	for range 10 {
+		insertWithPartialHints(leader, follower, leader.generateEmbeddings(600), runInsert)
+		follower.batch.recent = recentSlots{}
+	}
+	follower.requireHealthy(0.97)
+
+	// Even if all of its neighbors are here, the other graph may lack nearer ones.
+	l := &follower.workers[0].linkers[0]
+	l.prepareLink(follower.liveSlots[0], admitLive, nil)
+	hint := follower.AppendHint(nil, l.source)
+	hint.MarkPartial()
+	l.applyHint(hint)
+	require.NotEmpty(t, l.entrySeeds)
+	require.Empty(t, l.hintSeeds)
+	require.True(t, l.needsSearch(0))
+}
+
+// BenchmarkPartialHints builds a graph that shares a third of its embeddings with its leader's.
+func BenchmarkPartialHints(b *testing.B) {
+	const roundSize = 1200
+	leader, follower := newBenchmarkFixture(b), newBenchmarkFixture(b)
+	watches := map[bool]*stopwatch{false: {}, true: {}}
+	for range 2 * *benchmarkSlots / roundSize {
+		insertWithPartialHints(leader, follower, leader.generateEmbeddings(roundSize), func(isHinted bool, count int, insert func()) {
+			watches[isHinted].measure(count, insert)
+		})
+	}
+	b.Logf("searched insert %v; hinted insert %v", watches[false], watches[true])
+	queries := leader.generateEmbeddings(*benchmarkQueryCount)
+	logSearches(b, leader, "leader", queries)
+	logSearches(b, follower, "follower", queries)
+}
+
 // BenchmarkHints replaces every slot of three graphs that exchange hints.
 func BenchmarkHints(b *testing.B) {
 	const roundSize = 600

@@ -31,6 +31,7 @@ func (l *linker) prepareLink(slot uint32, admission admission, baseSeeds []uint3
 	l.begin(searchPlan{
 		source: slot, targetLayer: level, upperWidth: upperBeamWidth, width: constructionWidth,
 		admission: admission, remainingVisits: maxLinkVisits * (level + 1), baseSeeds: baseSeeds,
+		prefixLength: l.graph.codes.GetCodeLength(),
 	})
 }
 
@@ -39,7 +40,7 @@ func (l *linker) needsSearch(layer int) bool {
 	if layer == 0 {
 		return !l.isHintFinal
 	}
-	return len(l.hintSeeds) == 0 || l.targetLayer > 0
+	return len(l.hintSeeds)+len(l.entrySeeds) == 0 || l.targetLayer > 0
 }
 
 // chooseNeighbors sets the linker's neighbors on layer, after the search of that layer.
@@ -53,8 +54,12 @@ func (w *worker) chooseNeighbors(l *linker, layer int) {
 		}
 		return
 	}
+	slack := float32(1)
+	if w.rankByWholeCodes(l) {
+		slack = estimatedBeamSlack
+	}
 	l.beam.items = slices.DeleteFunc(l.beam.items, func(item candidate) bool { return item.getSlot() == l.source })
-	l.neighbors[layer] = w.selectNeighbors(l.neighbors[layer][:0], l.beam.items)
+	l.neighbors[layer] = w.selectNeighbors(l.neighbors[layer][:0], l.beam.items, slack)
 }
 
 // linkSlot links one slot on its layers down to lowestLayer.

@@ -72,7 +72,11 @@ func (n *neighborhood) getDistances(index int) []float32 {
 }
 
 func (n *neighborhood) measureMembers(source uint32, distances []float32) {
-	n.graph.codes.ComputeLinkDistances(source, n.members[:n.memberCount], distances)
+	prefixLength := n.graph.codes.GetCodeLength()
+	if n.layer == 0 {
+		prefixLength = n.graph.prefix.getLength()
+	}
+	n.graph.codes.EstimateLinkDistances(source, n.members[:n.memberCount], prefixLength, distances)
 }
 
 // chooseReplacement considers the members nearest to slot that are not among

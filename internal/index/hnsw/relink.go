@@ -44,7 +44,8 @@ func (t *traversal) sampleSlots() []uint32 {
 // isNearData reports whether item is far nearer than the median slot.
 func (t *traversal) isNearData(item candidate) bool {
 	slots := t.sampleSlots()
-	distances := t.computeDistances(slots)
+	distances := t.scratch.distances[:len(slots)]
+	t.graph.codes.ComputeLinkDistances(t.source, slots, distances)
 	slices.Sort(distances)
 	return len(slots) > 0 && t.computeSquaredRatio(item.getDistance(), distances[len(slots)/2]) <= maxOutlierRatio
 }

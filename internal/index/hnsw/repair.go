@@ -26,14 +26,14 @@ type repairQueue struct {
 func (w *worker) detachWord(wordIndex int) {
 	var buffer [slotsPerWord]uint32
 	retiredSlots := slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, w.slots.retired.words[wordIndex].Load()))
-	w.prefetchNeighborhoods(retiredSlots, true)
+	w.prefetchNeighborhoods(retiredSlots, w.prefix.getLength(), true)
 	root, _ := w.getEntries()
 	for _, retiredSlot := range retiredSlots {
 		w.neighborhood.collectMembers(retiredSlot, 0)
 		var decoded edgeBuffer
 		for _, edge := range w.edges.getRow(retiredSlot, 0).loadEdges(&decoded) {
 			neighbor := edge &^ treeFlag
-			if w.slots.retired.contains(neighbor) {
+			if !w.slots.isUnretired(neighbor) {
 				continue
 			}
 			w.repairEdge(neighbor)
@@ -44,45 +44,56 @@ func (w *worker) detachWord(wordIndex int) {
 	}
 }
 
-// scanWord repairs every remaining edge from the unretired slots of one bitset
-// word to a retired slot.
+// scanWord scans the unretired slots of one bitset word.
 func (w *worker) scanWord(wordIndex int) {
+	var buffer [slotsPerWord]uint32
+	w.scanSlots(slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, w.slots.getUnretiredWord(wordIndex))))
+}
+
+// scanSlots repairs every remaining edge from slots, which are unretired, to a retired slot.
+func (w *worker) scanSlots(slots []uint32) {
 	queue := &w.repairQueue
 	queue.sources, queue.targets = queue.sources[:0], queue.targets[:0]
-	for slot := range iterateSlots(wordIndex, w.slots.getUnretiredWord(wordIndex)) {
+	for _, slot := range slots {
 		queue.targets = w.appendRetiredTargets(queue.targets, slot, 0)
 		for len(queue.sources) < len(queue.targets) {
 			queue.sources = append(queue.sources, slot)
 		}
 		w.repairUpperLayers(slot)
 	}
-	w.codes.Prefetch(queue.sources)
-	w.prefetchNeighborhoods(queue.targets, false)
+	w.codes.PrefetchPrefixes(queue.sources, w.prefix.getLength())
+	w.prefetchNeighborhoods(queue.targets, w.prefix.getLength(), false)
 	for i, source := range queue.sources {
 		w.neighborhood.collectMembers(queue.targets[i], 0)
 		w.repairEdge(source)
 	}
 }
 
-// prefetchNeighborhoods loads the codes of the out-neighbors of slots, and
+// prefetchNeighborhoods loads the code prefixes of the out-neighbors of slots, and
 // optionally their rows.
-func (g *Graph) prefetchNeighborhoods(slots []uint32, includeRows bool) {
+func (g *Graph) prefetchNeighborhoods(slots []uint32, prefixLength int, includeRows bool) {
 	g.edges.prefetch(slots, 0)
 	var buffer edgeBuffer
 	for _, slot := range slots {
 		neighbors := g.edges.getRow(slot, 0).loadTargets(&buffer)
-		g.codes.Prefetch(neighbors)
+		g.codes.PrefetchPrefixes(neighbors, prefixLength)
 		if includeRows {
 			g.edges.prefetch(neighbors, 0)
 		}
 	}
 }
 
+// appendRetiredTargets also removes the row's edges to free slots.
 func (w *worker) appendRetiredTargets(targets []uint32, slot uint32, layer int) []uint32 {
 	var buffer edgeBuffer
+	hasStaleEdges := w.sweep.hasStaleEdges.Load()
 	for _, target := range w.edges.loadStableTargets(slot, layer, &buffer) {
 		if w.slots.retired.contains(target) {
 			targets = append(targets, target)
+		} else if hasStaleEdges && !w.slots.occupied.contains(target) {
+			row := w.edges.lockRow(slot, layer)
+			w.removeStaleEdges(row)
+			row.unlock()
 		}
 	}
 	return targets

@@ -2,7 +2,9 @@ package hnsw
 
 import (
 	"errors"
+	"math"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -64,35 +66,26 @@ func (t *slotTable) getUnretiredWord(wordIndex int) uint64 {
 	return t.occupied.words[wordIndex].Load() &^ t.retired.words[wordIndex].Load()
 }
 
-// findFree returns the lowest free slot, which is the slot count if there is none.
-func (t *slotTable) findFree() uint32 {
-	for ; t.firstFreeWord < t.getWordCount(); t.firstFreeWord++ {
-		if free := ^t.occupied.words[t.firstFreeWord].Load(); free != 0 {
-			return uint32(t.firstFreeWord*slotsPerWord + bits.TrailingZeros64(free))
-		}
-	}
-	return uint32(t.getCount())
+// isUnretired reports whether slot is occupied, and outlasts the current sweep.
+func (t *slotTable) isUnretired(slot uint32) bool {
+	// freeRetired clears the bits in the opposite order.
+	return !t.retired.contains(slot) && t.occupied.contains(slot)
 }
 
-// appendFree fills the capacity of slots with the free slots that findFree will
-// return next, as far as they are near the first.
-func (t *slotTable) appendFree(slots []uint32) []uint32 {
-	const maxWordCount = 256
-	for wordIndex := t.firstFreeWord; wordIndex < min(t.firstFreeWord+maxWordCount, t.getWordCount()); wordIndex++ {
-		for slot := range iterateSlots(wordIndex, ^t.occupied.words[wordIndex].Load()) {
-			if len(slots) == cap(slots) || int(slot) >= t.getCount() {
-				return slots
-			}
-			slots = append(slots, slot)
-		}
+// appendFree appends the count lowest free slots. Those from the slot count on do not exist yet.
+func (t *slotTable) appendFree(slots []uint32, count int) []uint32 {
+	wordCount, end := t.getWordCount(), len(slots)+count
+	for t.firstFreeWord < wordCount && t.occupied.words[t.firstFreeWord].Load() == math.MaxUint64 {
+		t.firstFreeWord++
 	}
-	return slots
-}
-
-// cancelAllocation frees an occupied slot that was never live.
-func (t *slotTable) cancelAllocation(slot uint32) {
-	t.occupied.remove(slot)
-	t.firstFreeWord = min(t.firstFreeWord, int(slot/slotsPerWord))
+	for wordIndex := t.firstFreeWord; len(slots) < end; wordIndex++ {
+		free := uint64(math.MaxUint64)
+		if wordIndex < wordCount {
+			free = ^t.occupied.words[wordIndex].Load()
+		}
+		slots = slices.AppendSeq(slots, iterateSlots(wordIndex, free))
+	}
+	return slots[:end]
 }
 
 func (t *slotTable) markLive(slot uint32) {

@@ -13,7 +13,8 @@ const (
 	// phaseDetach visits each retired slot, gives its children new parents and
 	// repairs the in-edges from its own neighbors, whose codes are then cached.
 	phaseDetach
-	// phaseScan visits each other slot and repairs its remaining edges.
+	// phaseScan repairs the remaining edges of each other slot, or in a local sweep
+	// those of the slots around the retired ones.
 	phaseScan
 	// phaseDrain waits for the readers that may have seen a retired slot.
 	phaseDrain
@@ -33,6 +34,10 @@ type sweep struct {
 	wordCount    int
 	retiredCount int
 	number       uint64
+	isLocal      bool
+	// hasStaleEdges is set from the start of a local sweep to the end of the next full one.
+	hasStaleEdges   atomic.Bool
+	overfullParents slotQueue
 }
 
 func (s *sweep) getPhase() uint32 { return s.phase.Load() }
@@ -58,7 +63,7 @@ func (g *Graph) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) 
 		return true
 	}
 	if g.sweep.getPhase() == phaseDetach {
-		if !g.runPhase(deadline, shouldStop, (*worker).detachWord) {
+		if !g.runPhase(deadline, shouldStop, &g.slots.retired, (*worker).detachWord) {
 			return false
 		}
 		root, _ := g.getEntries()
@@ -66,11 +71,12 @@ func (g *Graph) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) 
 		g.sweep.enterPhase(phaseScan)
 	}
 	if g.sweep.getPhase() == phaseScan {
-		if !g.runPhase(deadline, shouldStop, (*worker).scanWord) {
+		if !g.runScan(deadline, shouldStop) {
 			return false
 		}
-		g.readers.advance()
+		// The readers of the next epoch must see this phase: see removeStaleTargets.
 		g.sweep.enterPhase(phaseDrain)
+		g.readers.advance()
 	}
 	if g.readers.hasPreviousReaders() {
 		time.Sleep(min(drainPause, time.Until(deadline)))
@@ -79,6 +85,7 @@ func (g *Graph) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) 
 		}
 	}
 	g.slots.freeRetired()
+	g.sweep.hasStaleEdges.Store(g.sweep.isLocal)
 	g.sweep.enterPhase(phaseIdle)
 	return true
 }
@@ -92,6 +99,10 @@ func (g *Graph) startSweep() bool {
 	g.slots.retireTombstones()
 	g.sweep.wordCount, g.sweep.retiredCount = g.slots.getWordCount(), tombstoneCount
 	g.sweep.number++
+	g.sweep.isLocal = tombstoneCount*maxSlotsPerTombstone < g.slots.getCount()
+	if g.sweep.isLocal {
+		g.sweep.hasStaleEdges.Store(true)
+	}
 	if root, _ := g.getEntries(); g.slots.retired.contains(root) {
 		if newRoot := g.findRoot(); newRoot == NoSlot {
 			g.setEntries(NoSlot, NoSlot)
@@ -103,9 +114,17 @@ func (g *Graph) startSweep() bool {
 	return true
 }
 
-// runPhase processes words from the cursor until the deadline, and reports
+func (g *Graph) runScan(deadline time.Time, shouldStop func() bool) bool {
+	if !g.sweep.isLocal {
+		return g.runPhase(deadline, shouldStop, &g.slots.occupied, (*worker).scanWord)
+	}
+	g.workers[0].scanSlots(g.sweep.overfullParents.takeAll())
+	return g.runPhase(deadline, shouldStop, &g.slots.retired, (*worker).scanAroundWord)
+}
+
+// runPhase processes the nonzero words of slots from the cursor until the deadline, and reports
 // whether it reached the end.
-func (g *Graph) runPhase(deadline time.Time, shouldStop func() bool, processWord func(w *worker, wordIndex int)) bool {
+func (g *Graph) runPhase(deadline time.Time, shouldStop func() bool, slots *bitset, processWord func(w *worker, wordIndex int)) bool {
 	s := &g.sweep
 	workerCount := min(s.retiredCount/minRetiredPerWorker, int(time.Until(deadline)/minDurationPerWorker))
 	g.runWorkers(workerCount, func(w *worker) {
@@ -113,6 +132,9 @@ func (g *Graph) runPhase(deadline time.Time, shouldStop func() bool, processWord
 			wordIndex := int(s.nextWord.Add(1)) - 1
 			if wordIndex >= s.wordCount {
 				return
+			}
+			if slots.words[wordIndex].Load() == 0 {
+				continue
 			}
 			processWord(w, wordIndex)
 			w.yielder.YieldIfDue()

@@ -196,9 +196,7 @@ func TestSteadyStateDoesNotAllocatePerSlot(t *testing.T) {
 	embeddings, slots := f.generateEmbeddings(500), make([]uint32, 500)
 	allocationCount := testing.AllocsPerRun(3, func() {
 		require.NoError(t, f.InsertBatch(embeddings, nil, slots))
-		for _, slot := range slots {
-			f.Delete(slot)
-		}
+		f.Delete(slots...)
 		require.True(t, f.Reclaim(time.Hour))
 	})
 	require.Less(t, allocationCount, 25.0)

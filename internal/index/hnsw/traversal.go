@@ -37,6 +37,8 @@ type searchPlan struct {
 	// The search is for query, or for the neighbors of source if query is nil.
 	query  *vector.Query
 	source uint32
+	// prefixLength is the number of components that the distances from source read, up to maxPrefixLayer.
+	prefixLength int
 	// The layers above targetLayer use upperWidth, layer 0 uses width, and
 	// the layers between them use upperConstructionWidth.
 	targetLayer       int
@@ -48,6 +50,8 @@ type searchPlan struct {
 	remainingTombstones int
 	// baseSeeds are additional starting points on layer 0.
 	baseSeeds []uint32
+	// entrySeeds are starting points on layer 0 that replace the search of the layers above.
+	entrySeeds []uint32
 	// With hintSeeds, the search of layer 0 starts from them, and expands only the
 	// nearest hintExpansionWidth items of its beam. A slot that is nearer than all
 	// of them shows that the hint is out of date, and lifts that limit.
@@ -138,10 +142,8 @@ func searchLayer(group []*traversal, layer int) {
 		for _, t := range group {
 			slots = t.gatherNeighbors(slots)
 		}
-		if len(group) == 1 {
-			g.codes.PrefetchForImmediateUse(slots)
-		} else {
-			g.codes.Prefetch(slots)
+		for _, t := range group {
+			t.prefetchPending()
 		}
 		for _, t := range group {
 			t.measurePending()
@@ -173,7 +175,7 @@ func (t *traversal) enterLayer(layer int) {
 			t.measureSeeds(t.hintSeeds)
 			t.nearestHinted = t.beam.peekUnexpanded()
 		}
-		seeds = append(seeds, t.baseSeeds...)
+		seeds = append(append(seeds, t.baseSeeds...), t.entrySeeds...)
 	}
 	// Every live slot is reachable from the entries, but not from every seed.
 	root, retiredRoot := t.graph.getEntries()
@@ -229,12 +231,31 @@ func (t *traversal) popNearest() candidate {
 
 // gatherNeighbors appends the unvisited neighbors of the popped slots to slots.
 func (t *traversal) gatherNeighbors(slots []uint32) []uint32 {
-	start := len(slots)
+	// The flag is read before the rows, from which a full sweep removes the stale edges before it clears the flag.
+	start, hasStaleEdges := len(slots), t.graph.sweep.hasStaleEdges.Load()
 	for _, slot := range t.expanding {
 		slots = t.visited.appendUnvisited(slots, t.graph.edges.getRow(slot, t.layer))
 	}
+	if hasStaleEdges {
+		slots = slots[:start+len(t.graph.removeStaleTargets(slots[start:]))]
+	}
 	t.measuring = slots[start:]
 	return slots
+}
+
+func (t *traversal) getPrefixLength() int {
+	if t.query != nil || t.layer > maxPrefixLayer {
+		return t.graph.codes.GetCodeLength()
+	}
+	return t.prefixLength
+}
+
+func (t *traversal) prefetchPending() {
+	if codes := t.graph.codes; t.getPrefixLength() == codes.GetCodeLength() {
+		codes.PrefetchForImmediateUse(t.measuring)
+	} else {
+		codes.PrefetchPrefixes(t.measuring, t.prefixLength)
+	}
 }
 
 // measurePending queues the gathered slots that are near enough.
@@ -263,7 +284,7 @@ func (t *traversal) computeDistances(slots []uint32) []float32 {
 	if t.query != nil {
 		t.graph.codes.ComputeDistances(t.query, slots, distances)
 	} else {
-		t.graph.codes.ComputeLinkDistances(t.source, slots, distances)
+		t.graph.codes.EstimateLinkDistances(t.source, slots, t.getPrefixLength(), distances)
 	}
 	return distances
 }

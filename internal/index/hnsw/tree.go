@@ -44,7 +44,7 @@ func (w *worker) reattachToTree(child uint32) {
 }
 
 func (w *worker) canAdopt(parent, child uint32) bool {
-	return !w.slots.retired.contains(parent) && w.edges.precedes(parent, child)
+	return w.slots.isUnretired(parent) && w.edges.precedes(parent, child)
 }
 
 func (w *worker) attachToFirst(child uint32, candidates []candidate) bool {
@@ -66,8 +66,12 @@ func (w *worker) tryAdopt(parent, child uint32) bool {
 func (w *worker) tryAdoptLocked(parent, child uint32) uint32 {
 	var buffer edgeBuffer
 	row, siblings := w.edges.getRow(parent, 0), buffer[:0]
+	w.removeStaleEdges(row)
+	treeEdgeCount := 0
 	for _, edge := range row.loadEdges(&buffer) {
+		treeEdgeCount += convertToInt(edge&treeFlag != 0)
 		if edge == child|treeFlag {
+			w.reachability.rescanSlot(parent)
 			return NoSlot
 		}
 		if edge&treeFlag != 0 && !w.slots.retired.contains(edge&^treeFlag) {
@@ -76,6 +80,10 @@ func (w *worker) tryAdoptLocked(parent, child uint32) uint32 {
 	}
 	if len(siblings) >= row.getMaxChildren() {
 		return siblings[mixBits(uint64(parent)<<32|uint64(child))>>32%uint64(len(siblings))]
+	}
+	if treeEdgeCount >= row.getMaxChildren() && w.sweep.isLocal {
+		// Its retired children would count as unretired again once their slots are reused.
+		w.sweep.overfullParents.push(parent)
 	}
 	w.addEdgeLocked(parent, 0, child|treeFlag)
 	w.reachability.rescanSlot(parent)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // maxRankedCount bounds the slots that a worker ranks at a time.
@@ -14,9 +15,11 @@ const maxRankedCount = max(upperConstructionWidth, 2*maxDegree)
 type worker struct {
 	*Graph
 	yielder      concurrent.Yielder
+	voter        *vector.Voter
 	linkers      [groupSize]linker
 	neighborhood neighborhood
 	repairQueue  repairQueue
+	queuedSlots  slotSet
 
 	ranked    [maxRankedCount]candidate
 	remaining [maxRankedCount]uint32
@@ -25,7 +28,7 @@ type worker struct {
 }
 
 func newWorker(g *Graph) *worker {
-	w := &worker{Graph: g, neighborhood: neighborhood{graph: g}}
+	w := &worker{Graph: g, voter: g.codes.NewVoter(), neighborhood: neighborhood{graph: g}}
 	for i := range w.linkers {
 		w.linkers[i].graph = g
 	}
@@ -68,7 +71,7 @@ func (w *worker) rankTargets(source uint32, edges []uint32) []candidate {
 	for i, edge := range edges {
 		slots[i] = edge &^ treeFlag
 	}
-	w.codes.Prefetch(slots)
+	w.codes.PrefetchForImmediateUse(slots)
 	for i, distance := range w.measureSlots(source, slots) {
 		ranked[i] = newCandidate(distance, slots[i])
 	}
@@ -77,11 +80,11 @@ func (w *worker) rankTargets(source uint32, edges []uint32) []candidate {
 }
 
 // selectNeighbors appends to selected up to maxDegree of the sorted candidates,
-// skipping each one that is nearer to a selected slot than to the source.
-func (w *worker) selectNeighbors(selected []uint32, candidates []candidate) []uint32 {
+// skipping each one that is nearer to a selected slot than to the source, by more than the factor slack.
+func (w *worker) selectNeighbors(selected []uint32, candidates []candidate, slack float32) []uint32 {
 	slots, limits := w.remaining[:len(candidates)], w.limits[:len(candidates)]
 	for i, item := range candidates {
-		slots[i], limits[i] = item.getSlot(), item.getDistance()
+		slots[i], limits[i] = item.getSlot(), item.getDistance()/slack
 	}
 	for len(slots) > 0 && len(selected) < maxDegree {
 		nearest := slots[0]
@@ -113,12 +116,12 @@ func (w *worker) addEdges(slot uint32, layer int, edges ...uint32) {
 
 func (w *worker) addEdgeLocked(slot uint32, layer int, edge uint32) {
 	row := w.edges.getRow(slot, layer)
-	if row.tryAppend(edge) {
+	if row.tryAppend(edge) || w.removeStaleEdges(row) && row.tryAppend(edge) {
 		return
 	}
 	var buffer, selectedBuffer, keptBuffer edgeBuffer
 	edges := append(row.loadEdges(&buffer), edge)
-	selected := w.selectNeighbors(selectedBuffer[:0], w.rankTargets(slot, edges))
+	selected := w.selectNeighbors(selectedBuffer[:0], w.rankTargets(slot, edges), 1)
 	kept := keptBuffer[:0]
 	for _, edge := range edges {
 		if edge&treeFlag != 0 {

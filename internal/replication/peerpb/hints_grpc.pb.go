@@ -29,7 +29,7 @@ const (
 // Hints carries the results of a leader's neighbor searches to its followers,
 // which repeat a search if its result is lost or late.
 type HintsClient interface {
-	// SendHints ends when the recipient holds other key ranges than the sender.
+	// SendHints carries the hints of all shards that the sender leads and the recipient follows.
 	SendHints(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SendHintsRequest, SendHintsResponse], error)
 }
 
@@ -61,7 +61,7 @@ type Hints_SendHintsClient = grpc.ClientStreamingClient[SendHintsRequest, SendHi
 // Hints carries the results of a leader's neighbor searches to its followers,
 // which repeat a search if its result is lost or late.
 type HintsServer interface {
-	// SendHints ends when the recipient holds other key ranges than the sender.
+	// SendHints carries the hints of all shards that the sender leads and the recipient follows.
 	SendHints(grpc.ClientStreamingServer[SendHintsRequest, SendHintsResponse]) error
 	mustEmbedUnimplementedHintsServer()
 }

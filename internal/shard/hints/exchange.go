@@ -110,11 +110,11 @@ func (e *Exchange) SendHints(stream peerpb.Hints_SendHintsServer) error {
 		if indexBuilder == nil {
 			return status.Error(codes.Unavailable, "the node has no index yet")
 		}
-		if coverage := indexBuilder.GetCoverage(); request.GetCoverage() != coverage {
-			return status.Errorf(codes.Aborted, "coverage is %#x, expected %#x", request.GetCoverage(), coverage)
-		}
+		isPartial := request.GetCoverage() != indexBuilder.GetCoverage()
 		for _, hints := range request.GetShards() {
-			indexBuilder.ReceiveHints(builder.Hints{ShardID: hints.GetShardId(), LastSequence: hints.GetLastSequence(), Encoded: hints.GetHints()})
+			indexBuilder.ReceiveHints(builder.Hints{
+				ShardID: hints.GetShardId(), LastSequence: hints.GetLastSequence(), Encoded: hints.GetHints(), IsPartial: isPartial,
+			})
 		}
 	}
 }

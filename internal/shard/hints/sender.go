@@ -18,7 +18,7 @@ const (
 	maxQueueBytes        = 256 << 10
 	maxTotalQueueBytes   = 1 << 20
 	messageOverheadBytes = 96
-	// retryDelay follows a failed stream, or a recipient with other key ranges.
+	// retryDelay follows a failed stream.
 	retryDelay = 3 * time.Second
 )
 
