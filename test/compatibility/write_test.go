@@ -52,21 +52,22 @@ func writeFixture(t *testing.T, path string) {
 	w.forceStoreCheckpoint()
 	w.purgeCategory("c0")
 	require.NoError(t, w.Stop(t.Context()))
+	earlierCopy := t.TempDir()
+	copyIndexCheckpoint(t, w.DataDirectory, earlierCopy)
 
 	w.restartNode()
 	response, err := w.client.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{})
 	require.NoError(t, err)
 	w.expected.ChangeCursor, w.expected.Changes = response.Cursor, map[string][]uint64{}
 	w.writeRound(1)
-	w.Kill()
-	earlierCopy := t.TempDir()
-	copyStoreAndIndex(t, w.DataDirectory, earlierCopy)
+	require.NoError(t, w.Stop(t.Context()))
 
 	w.restartNode()
 	w.writeRound(2)
 	w.runCommand("backup", filepath.Join(directory, backupName))
+	// The store ignores the part of its log that it has not synced.
 	w.Kill()
-	copyStoreAndIndex(t, earlierCopy, w.DataDirectory)
+	copyIndexCheckpoint(t, earlierCopy, w.DataDirectory)
 
 	require.NoError(t, os.Remove(w.LogPath))
 	w.expected.ShardCount, w.expected.Records = shardCount, map[string][]byte{}
@@ -76,14 +77,14 @@ func writeFixture(t *testing.T, path string) {
 	packFixture(t, directory, w.expected, path)
 }
 
-// copyStoreAndIndex replaces these parts of the destination data directory.
-func copyStoreAndIndex(t *testing.T, source, destination string) {
-	const storePath, indexPath = "current/store", "current/checkpoint"
-	require.NoError(t, os.RemoveAll(filepath.Join(destination, storePath)))
-	require.NoError(t, os.CopyFS(filepath.Join(destination, storePath), os.DirFS(filepath.Join(source, storePath))))
-	checkpoint, err := os.ReadFile(filepath.Join(source, indexPath))
+// copyIndexCheckpoint replaces the index checkpoint of the destination data directory.
+func copyIndexCheckpoint(t *testing.T, source, destination string) {
+	const manifestPath, segmentsPath = "current/checkpoint", "current/checkpoint-segments"
+	require.NoError(t, os.RemoveAll(filepath.Join(destination, segmentsPath)))
+	require.NoError(t, os.CopyFS(filepath.Join(destination, segmentsPath), os.DirFS(filepath.Join(source, segmentsPath))))
+	manifest, err := os.ReadFile(filepath.Join(source, manifestPath))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(destination, indexPath), checkpoint, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(destination, manifestPath), manifest, 0o600))
 }
 
 // fixtureWriter derives the expected records from its writes, without reading them.
