@@ -199,10 +199,14 @@ func TestRecoverFromAnOldCopyIgnoresLostWitnesses(t *testing.T) {
 // A copy that awaits a lost voter never votes, so it cannot be part of a majority.
 func TestRecoverWithACopyThatAwaitsALostVoter(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ replicaCount, copiedIndex int }{
-		"lagging copy among 3 replicas":     {3, 1},
-		"most recent copy among 3 replicas": {3, 0},
-		"lagging copy among 5 replicas":     {5, 1},
+	for name, test := range map[string]struct {
+		replicaCount  int
+		copiedIndexes []int
+	}{
+		"lagging copy among 3 replicas":     {3, []int{1}},
+		"most recent copy among 3 replicas": {3, []int{0}},
+		"two copies among 3 replicas":       {3, []int{0, 1}},
+		"lagging copy among 5 replicas":     {5, []int{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -211,7 +215,7 @@ func TestRecoverWithACopyThatAwaitsALostVoter(t *testing.T) {
 			_, err := c.Init(newContext(t),
 				&lagboundv1.InitRequest{Replicas: uint32(test.replicaCount), Schema: &lagboundv1.Schema{Dimensions: 2}})
 			require.NoError(t, err)
-			current, lagging, lost, copied := c.nodes[0], c.nodes[1], c.nodes[2:], c.nodes[test.copiedIndex]
+			current, lagging, lost := c.nodes[0], c.nodes[1], c.nodes[2:]
 			c.putRecords("a", 100)
 			c.waitUntilConsistent(100)
 			// The remaining nodes are a bare majority, so each of them stores every write.
@@ -220,7 +224,9 @@ func TestRecoverWithACopyThatAwaitsALostVoter(t *testing.T) {
 			}
 			c.putRecords("b", 100)
 			c.Kill()
-			replaceDirectory(t, copied.DataDirectory, copyDataDirectory(t, copied))
+			for _, i := range test.copiedIndexes {
+				replaceDirectory(t, c.nodes[i].DataDirectory, copyDataDirectory(t, c.nodes[i]))
+			}
 			for _, node := range []*localcluster.Node{current, lagging} {
 				require.NoError(t, node.Start())
 				waitForLog(t, node, "(?s)msg=started.*msg=started")
