@@ -47,6 +47,8 @@ type marker struct {
 	IsSealed bool `json:"sealed"`
 	// Files holds, by name, those fields of each identity that must not change.
 	Files map[string]FileIdentity `json:"files"`
+	// Seen holds the identities that the owner's files had, if the directory is not sealed.
+	Seen map[string]FileIdentity `json:"seen,omitempty"`
 }
 
 // IsMarkerFile reports whether this package owns the file called name.
@@ -58,7 +60,7 @@ func (d Directory) IsCopy() (bool, error) {
 	content, err := safefile.ReadBytes(d.FS, d.getPath(markerName), markerFormat)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return d.hasBackdatedFile(0)
+		return d.hasBackdatedFile(0, nil)
 	case errors.Is(err, safefile.ErrCorrupt):
 		return true, nil
 	case err != nil:
@@ -79,7 +81,7 @@ func (d Directory) IsCopy() (bool, error) {
 	case stored.IsSealed:
 		return false, nil
 	}
-	return d.hasBackdatedFile(actual[stored.Anchor].ModificationTime)
+	return d.hasBackdatedFile(actual[stored.Anchor].ModificationTime, stored.Seen)
 }
 
 // Mark makes all earlier copies recognizable. The owner may write after it.
@@ -104,6 +106,12 @@ func (d Directory) writeMarker(isSealed bool) error {
 		}
 	}
 	next.Files = identities
+	if !isSealed {
+		next.Seen, err = d.listOwnerFiles()
+		if err != nil {
+			return err
+		}
+	}
 	content, err := json.Marshal(next)
 	if err != nil {
 		return err
@@ -157,17 +165,31 @@ func (d Directory) collectIdentities(m marker) (map[string]FileIdentity, error) 
 // hasBackdatedFile reports whether a file was born or changed after markTime and all modification
 // times. The owner's writes and renames advance that of a file or of the directory. A tool such as
 // rsync, which skips an unchanged anchor, restores the earlier times.
-func (d Directory) hasBackdatedFile(markTime int64) (bool, error) {
+//
+// A wall clock that steps back has the same effect. So a file is exempt if a write was its last
+// change, and a time is exempt if the owner has seen it.
+func (d Directory) hasBackdatedFile(markTime int64, seen map[string]FileIdentity) (bool, error) {
 	directory, err := getFileIdentity(d.FS, d.Path)
 	if err != nil {
 		return false, err
 	}
 	identities, err := d.listOwnerFiles()
 	latest := FileIdentity{ModificationTime: markTime}
+	isSeen := map[int64]bool{}
+	for _, identity := range seen {
+		isSeen[identity.BirthTime], isSeen[identity.ChangeTime] = true, true
+	}
 	for _, identity := range identities {
-		latest.BirthTime = max(latest.BirthTime, identity.BirthTime)
-		latest.ChangeTime = max(latest.ChangeTime, identity.ChangeTime)
 		latest.ModificationTime = max(latest.ModificationTime, identity.ModificationTime)
+		if identity.ChangeTime == identity.ModificationTime {
+			continue
+		}
+		if !isSeen[identity.BirthTime] {
+			latest.BirthTime = max(latest.BirthTime, identity.BirthTime)
+		}
+		if !isSeen[identity.ChangeTime] {
+			latest.ChangeTime = max(latest.ChangeTime, identity.ChangeTime)
+		}
 	}
 	birthSkew := latest.BirthTime - latest.ModificationTime
 	changeSkew := latest.ChangeTime - max(latest.ModificationTime, directory.ModificationTime)
@@ -182,10 +204,12 @@ func (d Directory) listOwnerFiles() (map[string]FileIdentity, error) {
 	identities := map[string]FileIdentity{}
 	for _, name := range slices.DeleteFunc(names, IsMarkerFile) {
 		identity, err := getFileIdentity(d.FS, d.getPath(name))
-		if err != nil {
+		// The owner may rename or remove a file during Mark.
+		if err == nil {
+			identities[name] = identity
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		identities[name] = identity
 	}
 	return identities, nil
 }

@@ -155,3 +155,34 @@ func TestWrappedFileSystemProvidesIdentities(t *testing.T) {
 	simulated.birthTime++
 	requireIsCopy(t, d, true)
 }
+
+// steppedClockFS gives the file "log" its own identity, and all other files the time now.
+type steppedClockFS struct {
+	vfs.FS
+	now int64
+	log FileIdentity
+}
+
+func (s *steppedClockFS) GetFileIdentity(path string) (FileIdentity, error) {
+	if filepath.Base(path) == "log" {
+		return s.log, nil
+	}
+	return FileIdentity{BirthTime: s.now, ChangeTime: s.now, ModificationTime: s.now}, nil
+}
+
+func TestClockThatStepsBackMakesNoCopy(t *testing.T) {
+	const now, future = int64(time.Hour), int64(2 * time.Hour)
+	d := newDirectory(t)
+	fileSystem := &steppedClockFS{d.FS, now, FileIdentity{BirthTime: future, ChangeTime: future + 2, ModificationTime: now}}
+	d.FS = fileSystem
+	require.NoError(t, d.Mark())
+	requireIsCopy(t, d, false)
+
+	// The owner creates a file after the mark, and writes it after the step.
+	fileSystem.log = FileIdentity{BirthTime: future + 3, ChangeTime: now, ModificationTime: now}
+	requireIsCopy(t, d, false)
+
+	// A tool creates it, and restores its modification time.
+	fileSystem.log.ChangeTime = future + 4
+	requireIsCopy(t, d, true)
+}
