@@ -5,6 +5,8 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/simulation/disk"
 )
 
@@ -18,6 +20,9 @@ var operationCatalog = []func(*cluster){
 	(*cluster).decommissionNode,
 	(*cluster).replaceDisk,
 	(*cluster).restoreFileCopy,
+	(*cluster).restoreVolumeSnapshot,
+	(*cluster).flipBit,
+	(*cluster).rebuildIndex,
 }
 
 // joinNode causes splits and moves.
@@ -47,9 +52,17 @@ func (c *cluster) decommissionNode() {
 	m.kill()
 }
 
+// chooseMachineToDamage keeps damage to a minority. A flipped bit may stay unnoticed for the rest of the run.
+func (c *cluster) chooseMachineToDamage() *machine {
+	if c.corruptMachine != nil && !c.corruptMachine.isRemoved {
+		return c.corruptMachine
+	}
+	return chooseOne(c.listMembers()...)
+}
+
 func (c *cluster) replaceDisk() {
 	c.WaitUntilRepaired()
-	m := chooseOne(c.listMembers()...)
+	m := c.chooseMachineToDamage()
 	c.logEvent("OPERATION give %s an empty disk", m)
 	m.restartOnDisk(disk.New())
 	c.WaitUntilRepaired()
@@ -57,7 +70,7 @@ func (c *cluster) replaceDisk() {
 
 // restoreFileCopy copies a running node's files one by one, and later restarts it on the copy.
 func (c *cluster) restoreFileCopy() {
-	m, pause := chooseOne(c.listMembers()...), drawLogUniform(time.Millisecond, 300*time.Millisecond)
+	m, pause := c.chooseMachineToDamage(), drawLogUniform(time.Millisecond, 300*time.Millisecond)
 	c.logEvent("OPERATION copy the files of %s", m)
 	copied := m.disk.CopyFiles(func() { time.Sleep(drawExponential(pause)) })
 	c.WaitUntilRepaired()
@@ -72,4 +85,63 @@ func (m *machine) restartOnDisk(replacement *disk.Disk) {
 	m.disk = replacement
 	time.Sleep(m.cluster.drawFaultDuration())
 	restart()
+}
+
+// restoreVolumeSnapshot restarts a node on an earlier state that it cannot recognize by itself.
+func (c *cluster) restoreVolumeSnapshot() {
+	m := c.chooseMachineToDamage()
+	snapshot := m.disk.TakeSnapshot()
+	c.logEvent("OPERATION take a snapshot of the volume of %s", m)
+	time.Sleep(drawExponential(2 * time.Second))
+	c.damageWithoutFaults(m, func() {
+		c.logEvent("OPERATION restore the volume of %s", m)
+		m.restartOnDisk(snapshot)
+	})
+}
+
+func (c *cluster) flipBit() {
+	m := c.chooseMachineToDamage()
+	c.damageWithoutFaults(m, func() {
+		name, offset := m.disk.FlipBit()
+		c.logEvent("OPERATION flip a bit at %s in byte %d of %s", m, offset, name)
+		c.corruptMachine = m
+		time.Sleep(c.drawFaultDuration())
+		m.restartOnDisk(m.disk)
+	})
+}
+
+// damageWithoutFaults is for damage that only the peers of m can reveal, so they must be reachable.
+// That includes a damaged last frame of the Raft log, which looks like a torn write.
+func (c *cluster) damageWithoutFaults(m *machine, damage func()) {
+	c.faults.isSuspended = true
+	c.waitForActiveFaults()
+	c.WaitUntilRepaired()
+	m.mayBeDamaged = true
+	damage()
+	c.WaitUntilRepaired()
+	c.faults.isSuspended = false
+}
+
+// rebuildIndex drops the index of a field and adds it again, which starts a backfill.
+func (c *cluster) rebuildIndex() {
+	const field = "category"
+	c.logEvent("OPERATION rebuild the index of %s", field)
+	c.Recorder.GetHistory().RebuiltIndexes = []string{field}
+	c.WaitUntil("the index is dropped", func(ctx context.Context) error {
+		_, err := chooseOne(c.listMembers()...).client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field})
+		return err
+	})
+	c.addIndex(field)
+}
+
+// addIndex repeats the request until queries succeed, since an earlier drop with an unknown outcome may apply late.
+func (c *cluster) addIndex(field string) {
+	c.WaitUntil("the index is built", func(ctx context.Context) error {
+		client := chooseOne(c.listMembers()...).client
+		if _, err := client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: "keyword"}); err != nil {
+			return err
+		}
+		query := client.Query(ctx, checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{Categories: []string{"c1"}}})
+		return driver.ConvertCall(query.GetLastPage().Call)
+	})
 }

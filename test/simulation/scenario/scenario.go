@@ -35,6 +35,8 @@ type cluster struct {
 	clientHost *network.Host
 	machines   []*machine
 	faults     faultState
+	// corruptMachine is the machine with a flipped bit, if any.
+	corruptMachine *machine
 	// result receives the first failure, or nil at the end of the run.
 	result chan error
 }
@@ -82,6 +84,9 @@ func (c *cluster) runScenario(seed uint64) {
 	for _, m := range c.machines {
 		m.start()
 	}
+	if isChosen(0.1) {
+		c.startFaults(initFaultDuration)
+	}
 	c.WaitUntil("the cluster is initialized", func(ctx context.Context) error {
 		_, err := chooseOne(c.machines...).client.Service.Init(ctx, &lagboundv1.InitRequest{
 			Shards: uint32(c.shardCount), Replicas: uint32(c.replicaCount), ExpectNodes: uint32(c.nodeCount),
@@ -90,7 +95,8 @@ func (c *cluster) runScenario(seed uint64) {
 		return err
 	})
 	feed := c.startClients()
-	c.injectFaults()
+	c.startFaults(faultPhaseDuration)
+	c.runOperations()
 
 	c.logEvent("the faults have ended")
 	c.WaitUntilRepaired()

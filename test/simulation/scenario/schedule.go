@@ -10,8 +10,10 @@ import (
 const (
 	// faultPhaseDuration is the time in which faults start.
 	faultPhaseDuration = 15 * time.Second
-	maxActiveFaults    = 6
-	faultPollInterval  = 50 * time.Millisecond
+	// initFaultDuration is the same for the runs whose initialization gets faults.
+	initFaultDuration = 2 * time.Second
+	maxActiveFaults   = 6
+	faultPollInterval = 50 * time.Millisecond
 )
 
 // faultState is the schedule of a run's faults.
@@ -36,18 +38,20 @@ func drawSubset[T any](options []T) []T {
 	return append(slices.DeleteFunc(slices.Clone(options), func(T) bool { return !isChosen(share) }), chooseOne(options...))
 }
 
-// injectFaults starts faults at random times and at events, while it runs one
-// operation after another. It returns once all of them have ended.
-func (c *cluster) injectFaults() {
-	c.faults = faultState{
-		enabled: drawSubset(faultCatalog), end: time.Now().Add(faultPhaseDuration), triggers: map[string]*trigger{},
-	}
+// startFaults makes faults start at random times and at events, until duration has passed.
+func (c *cluster) startFaults(duration time.Duration) {
+	end := time.Now().Add(duration)
+	c.faults.enabled, c.faults.end, c.faults.triggers = drawSubset(faultCatalog), end, map[string]*trigger{}
 	go func() {
-		for time.Now().Before(c.faults.end) {
+		for time.Now().Before(end) {
 			time.Sleep(drawExponential(c.faultInterval))
 			c.startFault(chooseOne(c.listMembers()...))
 		}
 	}()
+}
+
+// runOperations runs one operation after another, and returns once they and the faults have ended.
+func (c *cluster) runOperations() {
 	operations := drawSubset(operationCatalog)
 	for time.Now().Before(c.faults.end) {
 		chooseOne(operations...)(c)
