@@ -118,6 +118,49 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 	}
 }
 
+func TestScanOfADamagedValueFailsTheStore(t *testing.T) {
+	config := createDamagedStore(t, "*.blob", flipFirstByte)
+	var failure error
+	config.OnFailure = func(err error) { failure = err }
+	s, err := Open(config)
+	require.NoError(t, err)
+	snapshot := s.OpenSnapshot([]Group{{1}})
+	require.ErrorIs(t, snapshot.Scan(Group{1}, func(Key, []byte) error { return nil }), safefile.ErrCorrupt)
+	require.ErrorIs(t, failure, safefile.ErrCorrupt)
+	require.NoError(t, snapshot.Close())
+	require.NoError(t, s.Close())
+}
+
+func TestFailedDirectorySyncDoesNotPanic(t *testing.T) {
+	for allowedCount := int32(0); ; allowedCount++ {
+		var syncCount atomic.Int32
+		config := newConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync && operation.Path == "/results" && syncCount.Add(1) == allowedCount+1 {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		results := make(chan error, 2)
+		config.OnFailure = func(err error) { results <- err }
+		go func() {
+			s, err := Open(config)
+			if err == nil {
+				err = s.Close()
+			}
+			results <- err
+		}()
+		err := <-results
+		if syncCount.Load() <= allowedCount {
+			require.NoError(t, err)
+			require.Positive(t, allowedCount)
+			return
+		}
+		if err != nil {
+			require.ErrorContains(t, err, syscall.EIO.Error())
+		}
+	}
+}
+
 func TestPartlyCopiedBlobFileIsCorruptionAtOpen(t *testing.T) {
 	for _, truncate := range []func([]byte) []byte{dropLastByte, func([]byte) []byte { return []byte{} }} {
 		_, err := Open(createDamagedStore(t, "*.blob", truncate))

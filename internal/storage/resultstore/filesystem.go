@@ -69,6 +69,27 @@ func (p *pebbleFS) syncBeforeMarkerChange(path string) error {
 	return safefile.SyncDirectory(p.FS, p.config.Directory)
 }
 
+func (p *pebbleFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := p.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return directoryFile{directory, pebbleLogger{p.config}}, nil
+}
+
+// directoryFile reports a failed sync as a failure of the store. Pebble would panic.
+type directoryFile struct {
+	vfs.File
+	logger pebbleLogger
+}
+
+func (f directoryFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.logger.Fatalf("sync the directory of saved results: %v", err)
+	}
+	return nil
+}
+
 // Open reports a damaged blob footer, for which Pebble would panic.
 func (p *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(path, blobSuffix) {

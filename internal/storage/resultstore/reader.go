@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lagbound/lagbound/internal/base/safefile"
 )
 
 // Reader looks up the latest results. One goroutine may use it at a time.
@@ -63,13 +65,14 @@ func (r *Reader) Close() error {
 type Snapshot struct {
 	persisted *pebble.Snapshot
 	buffered  map[Key][]byte
+	onFailure func(error)
 }
 
 // OpenSnapshot returns the current results of groups. The caller must close it.
 func (s *Store) OpenSnapshot(groups []Group) *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	snapshot := &Snapshot{persisted: s.db.NewSnapshot(), buffered: map[Key][]byte{}}
+	snapshot := &Snapshot{persisted: s.db.NewSnapshot(), buffered: map[Key][]byte{}, onFailure: s.onFailure}
 	for _, results := range []map[Key][]byte{s.sealed, s.active} {
 		for key, value := range results {
 			if slices.Contains(groups, key.GetGroup()) {
@@ -97,6 +100,12 @@ func (s *Snapshot) Get(key Key) ([]byte, error) {
 
 // Scan visits the results of a group in key order.
 func (s *Snapshot) Scan(group Group, visit func(Key, []byte) error) (err error) {
+	defer func() {
+		// Pebble's DataCorruption listener misses some damage, such as that of a blob value.
+		if errors.Is(err, safefile.ErrCorrupt) {
+			s.onFailure(err)
+		}
+	}()
 	buffered := slices.DeleteFunc(slices.Collect(maps.Keys(s.buffered)), func(key Key) bool { return key.GetGroup() != group })
 	slices.SortFunc(buffered, func(a, b Key) int { return bytes.Compare(a[:], b[:]) })
 	start, end := group.getBounds()

@@ -75,8 +75,9 @@ type Config struct {
 // Store is safe for concurrent use, except that Seal and Persist must be called
 // by one goroutine at a time, and so must CompactDeleted and Flush.
 type Store struct {
-	db       *pebble.DB
-	manifest *manifestVerifier
+	db        *pebble.DB
+	manifest  *manifestVerifier
+	onFailure func(error)
 	// upperBound is the last argument of SetUpperBound.
 	upperBound lineage.Stamp
 
@@ -139,7 +140,7 @@ func Open(config Config) (*Store, error) {
 	if err := filesystem.checkBlobFiles(db); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &Store{db: db, manifest: manifest, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil
+	return &Store{db: db, manifest: manifest, onFailure: config.OnFailure, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil
 }
 
 func classifyError(err error) error {
