@@ -23,8 +23,10 @@ import (
 	"github.com/lagbound/lagbound/test/simulation/scheduler"
 )
 
+const repositoryRoot = "../.."
+
 // seedTimeout is in real time. It ends a run in which a goroutine never blocks.
-const seedTimeout = 5 * time.Minute
+const seedTimeout = 2 * time.Minute
 
 var (
 	seeds           = driver.SeedRange{First: 1, Last: 24}
@@ -64,7 +66,7 @@ func buildProgram(name string, patches []overlay.Patch) (string, error) {
 	}
 	program := filepath.Join(buildDirectory, name)
 	return program, overlay.Build{
-		Root: "../..", Package: "./test/simulation/simulate", Tags: "simulation,invariants",
+		Root: repositoryRoot, Package: "./test/simulation/simulate", Tags: "simulation,invariants",
 		Environment: []string{"CGO_ENABLED=0"}, Patches: append(runtimePatches, patches...),
 	}.Run(program)
 }
@@ -83,7 +85,7 @@ func runSeed(ctx context.Context, program string, seed uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, "-seed", fmt.Sprint(seed))
-	command.Env = scheduler.Environment
+	command.Env, command.WaitDelay = scheduler.Environment, 10*time.Second
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	log, err := command.CombinedOutput()
 	if err != nil {

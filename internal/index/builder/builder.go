@@ -177,6 +177,7 @@ func (b *Builder) assignWatermarks(watermarks []watermark) {
 			} else if candidate.Range == state.Range {
 				feed.reconciliation.cursor = candidate.Cursor
 			}
+			feed.watermark = 0
 			feed.advanceLocked(candidate.Sequence)
 			break
 		}

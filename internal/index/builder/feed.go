@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
@@ -84,6 +85,10 @@ func (b *Builder) Attach(state *store.ShardState) *Feed {
 func (f *Feed) Publish(state *store.ShardState) {
 	f.builder.mutex.Lock()
 	defer f.builder.mutex.Unlock()
+	if state.Sequence < f.state.Sequence || state.Range != f.state.Range {
+		invariant.Failf("shard %d goes from sequence %d of %v to sequence %d of %v without a reset",
+			state.ID, f.state.Sequence, f.state.Range, state.Sequence, state.Range)
+	}
 	f.publishLocked(state)
 }
 
@@ -154,6 +159,10 @@ func (f *Feed) resetLocked() {
 }
 
 func (f *Feed) advanceLocked(watermark uint64) {
+	if watermark < f.watermark || watermark > f.state.Sequence {
+		invariant.Failf("the watermark of shard %d goes from %d to %d, and its last sequence is %d",
+			f.state.ID, f.watermark, watermark, f.state.Sequence)
+	}
 	f.watermark = watermark
 	f.inbox.dropUpTo(watermark)
 	indexedCount := 0

@@ -232,4 +232,5 @@ func (g *Group) publishStatus() {
 	g.statusMutex.Lock()
 	defer g.statusMutex.Unlock()
 	g.status = status
+	g.checkAgainstPeers()
 }

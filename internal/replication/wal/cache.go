@@ -18,6 +18,7 @@ func (g *GroupLog) EvictEntries(index uint64) {
 func (g *GroupLog) cacheEntries(entries []*raftpb.Entry) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.checkWrittenEntries(entries)
 	g.evictRange(g.searchCache(entries[0].GetIndex()), len(g.cache))
 	for _, entry := range entries {
 		index, size := entry.GetIndex(), int64(len(entry.GetData()))+EntryOverheadBytes

@@ -25,7 +25,9 @@ type row struct {
 type transaction struct {
 	config Config
 	commit Commit
-	state  *store.ShardState
+	// state starts as a copy of previous.
+	previous, state *store.ShardState
+
 	header Header
 	view   *store.View
 	batch  *store.Batch
@@ -39,7 +41,7 @@ type transaction struct {
 }
 
 func (t *transaction) begin() {
-	t.state = t.commit.State.Clone()
+	t.previous, t.state = t.commit.State, t.commit.State.Clone()
 	t.commit, t.batch = Commit{State: t.state}, t.config.Store.NewBatch()
 	if t.rowIndexes == nil || cap(t.arena) > 2*maxTransactionBytes {
 		t.rowIndexes, t.results, t.arena, t.changes = map[record.Key]int{}, map[resultKey][]byte{}, nil, store.ChangeWriter{}
@@ -113,6 +115,7 @@ func (t *transaction) getRow(key record.Key) *row { return &t.rows[t.rowIndexes[
 // finish commits the buffered effects together with the shard's state.
 func (t *transaction) finish() error {
 	t.closeView()
+	t.checkInvariants()
 	batch := t.batch
 	t.writeRows(batch)
 	batch.AppendChanges(t.state.ID, &t.changes)

@@ -42,6 +42,7 @@ func (s *Store) Flush() error {
 	defer f.mutex.Unlock()
 	s.writer.mutex.Lock()
 	pinned, appendedBytes := s.pinCurrent(), f.appendedBytes.Load()
+	s.checkFlushedVersion()
 	s.results.Seal()
 	s.writer.mutex.Unlock()
 	defer func() { s.pins.remove(pinned) }()

@@ -15,6 +15,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/simulation/network"
@@ -46,6 +47,7 @@ type cluster struct {
 func Run(seed uint64, output io.Writer) (err error) {
 	c := &cluster{output: output}
 	concurrent.YieldHook = c.preemptGoroutine
+	invariant.Cluster = newClusterChecker()
 	failpoint.VaryHook = c.drawThreshold
 	failpoint.SetHook(func(name string) { c.findCurrentMachine().reportEvent(name) })
 	scheduler.Run(seed, c.preemptGoroutine, func() {

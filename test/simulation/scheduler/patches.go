@@ -20,6 +20,7 @@ func ListPatches() ([]overlay.Patch, error) {
 	p.patchMutexes()
 	p.patchClock()
 	p.patchContexts()
+	p.insertAfter("runtime/mgc.go", "func (t gcTrigger) test() bool {", "checkSimulatedHeap()")
 	return p.patches, err
 }
 
