@@ -1,0 +1,196 @@
+package itemlog_test
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+)
+
+const itemCount, itemBytes, refreshFactor = 2000, 100, 2
+
+type testArray struct {
+	t       *testing.T
+	random  *rand.Rand
+	items   []string
+	changes itemlog.ChangeSet
+	log     itemlog.Log
+	writer  itemlog.Writer
+	// manifest and savedItems are those of the last successful checkpoint.
+	manifest   []byte
+	savedItems []string
+}
+
+func newSavedArray(t *testing.T, fs vfs.FS) *testArray {
+	failpoint.VaryHook = func(_, minimum int64) int64 { return minimum }
+	t.Cleanup(func() { failpoint.VaryHook = nil })
+	a := &testArray{t: t, random: rand.New(rand.NewPCG(1, 2)), items: make([]string, itemCount)}
+	a.writer = itemlog.Writer{Directory: itemlog.Directory{FS: fs, Path: "/segments"}, TakeTurn: itemlogtest.RunBeforeTurns(func() {})}
+	require.NoError(t, a.changes.Initialize(memory.NewBudget("changes", 1<<20), itemCount))
+	t.Cleanup(a.changes.Close)
+	require.NoError(t, a.changes.Grow(itemCount))
+	for number := range itemCount {
+		a.changeItem(number)
+	}
+	require.NoError(t, a.saveCheckpoint())
+	return a
+}
+
+func (a *testArray) changeItem(number int) {
+	a.items[number] = fmt.Sprintf("%*d", itemBytes, a.random.Int())
+	a.changes.Add(uint32(number))
+}
+
+func (a *testArray) changeRandomItems(count int) {
+	for range count {
+		a.changeItem(a.random.IntN(1 + a.random.IntN(itemCount)))
+	}
+}
+
+func (a *testArray) saveCheckpoint() error {
+	changedCount := a.changes.Seal(itemCount)
+	a.writer.Sequence++
+	err := a.writer.Write(&a.log, itemlog.Source{
+		ItemCount: itemCount, Changes: &a.changes, ChangedCount: changedCount, GarbageCount: changedCount, RefreshFactor: refreshFactor,
+		AppendItem: func(buffer []byte, number uint32) []byte { return append(buffer, a.items[number]...) },
+	})
+	if err != nil {
+		return err
+	}
+	a.manifest, a.savedItems = a.log.AppendPending(nil), slices.Clone(a.items)
+	a.log.Commit()
+	a.changes.RemoveSealed()
+	return a.writer.Directory.RemoveUnlisted(&a.log)
+}
+
+func parseManifest(manifest []byte) itemlog.Log {
+	decoder := wire.NewDecoder(manifest)
+	return itemlog.ReadLog(&decoder)
+}
+
+func loadItems(fs vfs.FS, manifest []byte) ([]string, error) {
+	items, log := make([]string, itemCount), parseManifest(manifest)
+	ages, err := itemlog.Directory{FS: fs, Path: "/segments"}.Read(&log, 3, func(_ int, number, _ uint32, content []byte) error {
+		items[number] = string(content)
+		return nil
+	})
+	ages.Close()
+	return items, err
+}
+
+func (a *testArray) requireLoadable(fs vfs.FS) {
+	items, err := loadItems(fs, a.manifest)
+	require.NoError(a.t, err)
+	require.True(a.t, slices.Equal(a.savedItems, items))
+}
+
+func TestWritesAndSizeStayBounded(t *testing.T) {
+	const changesPerCheckpoint, overhead = 20, 1.1
+	a := newSavedArray(t, vfs.NewMem())
+	for round := range 300 {
+		a.changeRandomItems(changesPerCheckpoint)
+		if round%7 == 0 {
+			a.log = parseManifest(a.manifest)
+		}
+		writtenBytes := itemlogtest.MeasureWrites(t, a.writer.Directory, func() { require.NoError(t, a.saveCheckpoint()) })
+		require.Less(t, float64(writtenBytes), overhead*changesPerCheckpoint*itemBytes*(1+refreshFactor))
+		_, totalBytes := itemlogtest.MeasureFiles(t, a.writer.Directory)
+		require.Less(t, float64(totalBytes), overhead*itemCount*itemBytes*(1+1.0/refreshFactor))
+		a.requireLoadable(a.writer.Directory.FS)
+	}
+}
+
+func TestLastManifestSurvivesErrorsAndPowerLossAtEveryOperation(t *testing.T) {
+	var a *testArray
+	disk, failureCount := vfs.NewCrashableMem(), 0
+	a = newSavedArray(t, faultinject.InterceptFS(disk, func(errorfs.Op) error {
+		if a == nil {
+			return nil
+		}
+		a.requireLoadable(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: a.random.IntN(3) * 40, RNG: a.random}))
+		if a.random.IntN(40) == 0 {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	for range 80 {
+		a.changeRandomItems(a.random.IntN(50))
+		if err := a.saveCheckpoint(); err != nil {
+			require.ErrorIs(t, err, errorfs.ErrInjected)
+			failureCount++
+		}
+	}
+	require.InDelta(t, 40, failureCount, 35)
+}
+
+func TestFilesOfDifferentTimesLoadExactlyOrFail(t *testing.T) {
+	type moment struct {
+		fs       vfs.FS
+		manifest []byte
+		items    []string
+	}
+	var moments []moment
+	disk := vfs.NewCrashableMem()
+	a := newSavedArray(t, disk)
+	for round := range 16 {
+		// An older manifest is restored, and the history forks.
+		if round%4 == 3 {
+			old := moments[round-2]
+			if _, err := loadItems(disk, old.manifest); err == nil {
+				a.log, a.items, a.writer.Sequence = parseManifest(old.manifest), slices.Clone(old.items), a.writer.Sequence-1
+			}
+		}
+		a.changeRandomItems(5)
+		require.NoError(t, a.saveCheckpoint())
+		moments = append(moments, moment{disk.CrashClone(vfs.CrashCloneCfg{}), a.manifest, a.savedItems})
+	}
+	failureCount := 0
+	for i, manifestSource := range moments {
+		for j, segmentSource := range moments {
+			if items, err := loadItems(segmentSource.fs, manifestSource.manifest); err != nil && i != j {
+				failureCount++
+			} else {
+				require.Equal(t, manifestSource.items, items)
+			}
+		}
+	}
+	require.Positive(t, failureCount)
+}
+
+func TestDamagedSegmentFailsToLoad(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	a := newSavedArray(t, disk)
+	names, err := disk.List("/segments")
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := disk.Open("/segments/" + name)
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, err)
+		for _, offset := range []int{a.random.IntN(len(content)), len(content) - 1 - a.random.IntN(12)} {
+			flipped := slices.Clone(content)
+			flipped[offset] ^= 1 << a.random.IntN(8)
+			for _, damaged := range [][]byte{flipped, content[:offset]} {
+				clone := disk.CrashClone(vfs.CrashCloneCfg{})
+				file, err := clone.Create("/segments/"+name, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = file.Write(slices.Clone(damaged))
+				require.NoError(t, err)
+				_, err = loadItems(clone, a.manifest)
+				require.ErrorContains(t, err, name)
+			}
+		}
+	}
+}
