@@ -20,9 +20,6 @@ const (
 	codeRefreshFactor = 2
 	// All edges are saved again whenever the slots allocated and freed reach 1/edgeRefreshFactor of the graph.
 	edgeRefreshFactor = 5
-	// logsEdgeChanges saves every changed row, so that Load repairs nothing. It is off because it writes more, and
-	// exists for the comparison in journal/incremental-checkpoints.md.
-	logsEdgeChanges = false
 )
 
 // savedGraph describes the last committed checkpoint.
@@ -35,20 +32,15 @@ type savedGraph struct {
 type Checkpoint struct {
 	graph                                    *Graph
 	slotCount, occupiedCount, allocatedCount int
-	changedRowCount                          int
 }
 
 // BeginCheckpoint starts a checkpoint that covers the slots allocated until now. It is a writer method.
 func (g *Graph) BeginCheckpoint() *Checkpoint {
 	stats := g.GetStats()
-	c := &Checkpoint{
+	return &Checkpoint{
 		graph: g, slotCount: stats.SlotCount, occupiedCount: stats.SlotCount - stats.FreeCount,
 		allocatedCount: g.slots.allocated.Seal(stats.SlotCount),
 	}
-	if logsEdgeChanges {
-		c.changedRowCount = g.edges.changed.Seal(c.slotCount)
-	}
-	return c
 }
 
 // WriteLogs saves the slots, and returns the manifest for Load.
@@ -59,10 +51,6 @@ func (c *Checkpoint) WriteLogs(writer *itemlog.Writer) ([]byte, error) {
 	edges := codes
 	codes.GarbageCount, codes.RefreshFactor, codes.AppendItem = freedCount, codeRefreshFactor, g.appendCodeItem
 	edges.GarbageCount, edges.RefreshFactor, edges.AppendItem = freedCount+c.allocatedCount, edgeRefreshFactor, g.appendEdgeItem
-	if logsEdgeChanges {
-		edges.Changes, edges.ChangedCount = &g.edges.changed, c.changedRowCount
-		edges.GarbageCount, edges.RefreshFactor = c.changedRowCount-(c.slotCount-g.saved.edges.GetItemCount()), 1
-	}
 	if err := writer.Write(&g.saved.codes, codes); err != nil {
 		return nil, err
 	}
@@ -80,7 +68,6 @@ func (c *Checkpoint) Commit() {
 	g.saved.edges.Commit()
 	g.saved.occupiedCount = c.occupiedCount
 	g.slots.allocated.RemoveSealed()
-	g.edges.changed.RemoveSealed()
 }
 
 // ListLogs returns the logs of the graph's checkpoints. It must not overlap a method of a Checkpoint.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
 const (
@@ -22,8 +21,6 @@ type edgeTable struct {
 	// wordCounts holds the length of each layer's rows.
 	wordCounts [layerCount]int
 	seed       uint64
-	// changed holds the slots whose rows were locked, if logsEdgeChanges.
-	changed itemlog.ChangeSet
 }
 
 // countRowWords keeps the upper layers wide: their edges decide whether a search
@@ -46,7 +43,7 @@ func (t *edgeTable) initialize(config Config) error {
 		t.wordCounts[layer] = countRowWords(layer, config.MaxSlots)
 		t.layers[layer], errs[layer] = memory.NewArray[atomic.Uint64](config.Budget, getLayerLength(layer, config.MaxSlots, t.wordCounts[layer]))
 	}
-	return errors.Join(errors.Join(errs[:]...), t.changed.Initialize(config.Budget, config.MaxSlots))
+	return errors.Join(errs[:]...)
 }
 
 func (t *edgeTable) grow(slotCount int) error {
@@ -55,14 +52,10 @@ func (t *edgeTable) grow(slotCount int) error {
 			return err
 		}
 	}
-	if logsEdgeChanges {
-		return t.changed.Grow(slotCount)
-	}
 	return nil
 }
 
 func (t *edgeTable) close() {
-	t.changed.Close()
 	for _, array := range t.layers {
 		array.Close()
 	}

@@ -33,7 +33,7 @@ func (g *Graph) restoreInvariants(ages []itemlog.Age) {
 	}
 	r.hasParent.add(root)
 	for slot, age := range ages {
-		if age.Changed != 0 && !logsEdgeChanges {
+		if age.Changed != 0 {
 			r.recent.add(uint32(slot))
 		}
 	}

@@ -19,9 +19,6 @@ const (
 
 // lockRow returns a row that the caller must unlock.
 func (t *edgeTable) lockRow(slot uint32, layer int) edgeRow {
-	if logsEdgeChanges {
-		t.changed.Add(slot)
-	}
 	row := t.getRow(slot, layer)
 	for attempt := 0; ; attempt++ {
 		if word := row[lockWordIndex].Load(); word&lockBit == 0 && row[lockWordIndex].CompareAndSwap(word, word|lockBit) {
