@@ -67,7 +67,6 @@ func (h cellHost) GatherTags(columnIndex int, rows []uint32, tags []uint16) {
 func (h cellHost) RunExclusive(change func() error) error { return h.runExclusive(change) }
 
 func (h cellHost) RecordAssignment(row uint32, hasMoved bool) {
-	h.links.changedRows.Add(row)
 	if hasMoved {
 		h.cells.moves.add(row)
 	}

@@ -173,7 +173,7 @@ func TestEqualEmbeddingsFillSeveralCells(t *testing.T) {
 	}
 	require.NoError(t, x.Apply(copies))
 	requireValidStructure(t, x)
-	sizes := make([]int, len(x.cells.partition.ListCellLabels()))
+	sizes := make([]int, x.cells.partition.GetCellLimit())
 	for row := range uint32(x.table.GetRowLimit()) {
 		sizes[x.cells.partition.GetCell(row)]++
 	}

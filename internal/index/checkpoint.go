@@ -2,30 +2,34 @@ package index
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/cells"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
-// A checkpoint is a manifest and four logs: the rows, the cells' centroids, and the graph's two. Integers are uvarints.
+// A checkpoint is a manifest, a log of the rows, and the logs of the graph and the cells. Integers are uvarints.
 //
-//	manifest:   sequence; field list, and each field's first sequence; the rows' log; the centroids' log;
-//	            length-prefixed space of the cells, which may be empty; the graph's manifest
+//	manifest:   sequence; field list, and each field's first sequence; the rows' log;
+//	            the cells' length-prefixed manifest, which may be empty; the graph's manifest
 //	field list: count, then for each field: ID, type, length-prefixed name
 //	row:        nothing if it is free; key, version byte, length-prefixed record.Fields, slot+1 or 0,
-//	            and with a slot its generation byte and the little-endian uint32 label of its cell
+//	            and with a slot its generation byte
 //
 // The enclosing file gives the manifest a version and a checksum.
 const rowRefreshFactor = 1
 
-// savedIndex describes the last committed checkpoint.
+var errCellsDropped = errors.New("the cells were dropped during the checkpoint, for lack of memory")
+
+// savedIndex describes the last committed checkpoint, apart from the graph.
 type savedIndex struct {
-	rows, centroids itemlog.Log
-	// cellLabels identifies the saved centroid of each cell.
-	cellLabels []uint32
+	rows itemlog.Log
+	// cells may be nil.
+	cells *cells.Logs
 }
 
 // Checkpoint saves what has changed since the previous one, while the index keeps changing. After Load, applying
@@ -36,9 +40,10 @@ type Checkpoint struct {
 	sequence uint32
 	rows     itemlog.Source
 	graph    *hnsw.Checkpoint
-	// cellLabels replaces that of savedIndex.
-	cellLabels []uint32
-	rowFields  record.Fields
+	// partition and its checkpoint are nil if the index had no cells.
+	partition *cells.Partition
+	cells     *cells.Checkpoint
+	rowFields record.Fields
 }
 
 // BeginCheckpoint starts a checkpoint. It covers the fields that are indexed from now until its logs are
@@ -50,7 +55,10 @@ func (x *Index) BeginCheckpoint() *Checkpoint {
 	changedCount := x.links.changedRows.Seal(rowLimit)
 	c.rows = itemlog.Source{
 		ItemCount: rowLimit, Changes: &x.links.changedRows, ChangedCount: changedCount, AppendItem: c.appendRow,
-		GarbageCount: changedCount - (rowLimit - x.saved.rows.GetItemCount()), RefreshFactor: rowRefreshFactor,
+		GarbageCount: x.links.changedRows.CountSealed(x.saved.rows.GetItemCount()), RefreshFactor: rowRefreshFactor,
+	}
+	if x.cells.partition != nil {
+		c.partition, c.cells = x.cells.partition, x.cells.partition.BeginCheckpoint(x.getEmbeddingID)
 	}
 	return c
 }
@@ -59,7 +67,7 @@ func (x *Index) BeginCheckpoint() *Checkpoint {
 // each within a call of takeTurn, which must run its argument as a writer method.
 func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func() error) error) (manifest []byte, err error) {
 	x, writer := c.index, &itemlog.Writer{Directory: directory, Sequence: c.sequence, TakeTurn: takeTurn}
-	space, err := c.writeCentroids(writer)
+	cellManifest, err := c.writeCells(*writer)
 	if err != nil {
 		return nil, err
 	}
@@ -74,23 +82,54 @@ func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func()
 		manifest = c.appendFields(wire.AppendUvarints(nil, uint64(c.sequence)))
 		return nil
 	})
-	manifest = x.saved.centroids.AppendPending(x.saved.rows.AppendPending(manifest))
-	return append(wire.AppendBytes(manifest, space), graphManifest...), err
+	manifest = x.saved.rows.AppendPending(manifest)
+	return append(wire.AppendBytes(manifest, cellManifest), graphManifest...), err
 }
 
-// Commit reports that the manifest is durable.
+func (c *Checkpoint) writeCells(writer itemlog.Writer) (manifest []byte, err error) {
+	if c.cells == nil {
+		return nil, nil
+	}
+	takeTurn := writer.TakeTurn
+	writer.TakeTurn = func(work func() error) error {
+		return takeTurn(func() error {
+			if c.index.cells.partition != c.partition {
+				return errCellsDropped
+			}
+			return work()
+		})
+	}
+	return c.cells.WriteLogs(&writer)
+}
+
+// Commit reports that the manifest is durable. It is a writer method.
 func (c *Checkpoint) Commit() {
 	saved := &c.index.saved
 	saved.rows.Commit()
-	saved.centroids.Commit()
-	saved.cellLabels = c.cellLabels
 	c.rows.Changes.RemoveSealed()
 	c.graph.Commit()
+	saved.cells = nil
+	if c.cells != nil {
+		saved.cells = c.cells.Commit()
+	}
 }
 
 // ListLogs returns the logs of the index's checkpoints. Their use must not overlap a method of a Checkpoint.
 func (x *Index) ListLogs() []*itemlog.Log {
-	return append(x.graph.ListLogs(), &x.saved.rows, &x.saved.centroids)
+	logs := append(x.graph.ListLogs(), &x.saved.rows)
+	if x.saved.cells != nil {
+		logs = append(logs, &x.saved.cells.Centroids, &x.saved.cells.Rows)
+	}
+	return logs
+}
+
+// getEmbeddingID combines the slot of row and its generation. It is 0 without a slot.
+func (x *Index) getEmbeddingID(row uint32) uint64 {
+	if !x.table.IsLive(row) {
+		return 0
+	}
+	slot := x.links.getSlot(row)
+	return uint64(slot+1)<<8 | uint64(x.graph.GetGeneration(slot))
 }
 
 func (c *Checkpoint) appendRow(buffer []byte, row uint32) []byte {
@@ -105,11 +144,7 @@ func (c *Checkpoint) appendRow(buffer []byte, row uint32) []byte {
 	if slot == noSlot {
 		return buffer
 	}
-	var label uint32
-	if partition := x.cells.partition; partition != nil {
-		label = partition.GetCellLabel(partition.GetCell(row))
-	}
-	return binary.LittleEndian.AppendUint32(append(buffer, x.graph.GetGeneration(slot)), label)
+	return append(buffer, x.graph.GetGeneration(slot))
 }
 
 func (c *Checkpoint) appendFields(buffer []byte) []byte {

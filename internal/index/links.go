@@ -28,7 +28,7 @@ func (a *linkArray) setTarget(index, target uint32) { a.Set(index, target+1) }
 type slotLinks struct {
 	slots, previousRows, nextRows linkArray // by row
 	firstRows                     linkArray // by slot
-	// changedRows holds the rows whose key, version, values, slot or cell the checkpoint lacks.
+	// changedRows holds the rows whose key, version, values or slot the checkpoint lacks.
 	changedRows itemlog.ChangeSet
 	// slotLimit is the accessible length of firstRows.
 	slotLimit               int

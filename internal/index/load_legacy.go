@@ -2,7 +2,6 @@ package index
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,7 +11,7 @@ import (
 )
 
 // Up to release 0.3.0, a checkpoint is a sequence of blocks and then the graph's checkpoint. A block
-// is a little-endian uint32 length and that many bytes. Field lists and rows are as in checkpoint.go, without labels.
+// is a little-endian uint32 length and that many bytes. Field lists and rows are as in checkpoint.go.
 //
 //	header block:  uvarint version, field list
 //	row blocks:    whole rows; an empty block ends them
@@ -75,8 +74,9 @@ func (x *Index) readLegacyTable(reader *blockReader) error {
 	if err := cmp.Or(header.Finish(), x.SetFields(fields)); err != nil {
 		return fmt.Errorf("header: %w", err)
 	}
+	parser := x.newRowParser(1)
 	for block := reader.readBlock(); block.HasMore(); block = reader.readBlock() {
-		if err := x.readLegacyRows(block); err != nil {
+		if err := parser.readLegacyRows(block); err != nil {
 			return fmt.Errorf("after %d rows: %w", x.table.GetRowLimit(), err)
 		}
 	}
@@ -93,17 +93,17 @@ func (x *Index) readLegacyTable(reader *blockReader) error {
 	return x.SetFields(retained)
 }
 
-func (x *Index) readLegacyRows(block *wire.Decoder) error {
-	for block.HasMore() {
-		row := x.table.GetRowLimit()
-		if err := errors.Join(x.table.GrowUnindexed(row+1), x.links.growRows(row+1)); err != nil {
-			return err
-		}
-		loaded, _ := x.parseRow(block, uint32(row))
-		if err := cmp.Or(block.Err(), x.table.SetUnindexed(uint32(row), &loaded)); err != nil {
-			return err
-		}
-		x.links.changedRows.Add(uint32(row))
+func (p *rowParser) readLegacyRows(block *wire.Decoder) error {
+	firstRow := p.index.table.GetRowLimit()
+	rowLimit := firstRow
+	for ; block.HasMore(); rowLimit++ {
+		p.batches[0].parseRow(block, uint32(rowLimit))
 	}
-	return nil
+	if err := cmp.Or(block.Err(), p.growRows(rowLimit)); err != nil {
+		return err
+	}
+	for row := firstRow; row < rowLimit; row++ {
+		p.index.links.changedRows.Add(uint32(row))
+	}
+	return p.storeBatch(0)
 }

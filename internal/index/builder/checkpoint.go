@@ -127,8 +127,8 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	checkpoint.Commit()
 	r.turn.Lock()
+	checkpoint.Commit()
 	r.busyTime -= savedBusyTime
 	r.turn.Unlock()
 	removeErr := r.removeUnlistedSegments()

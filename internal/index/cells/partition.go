@@ -16,6 +16,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
 const (
@@ -57,7 +58,7 @@ type Config struct {
 type cell struct {
 	centroid
 	// label identifies the cell and its centroid in the stored form.
-	label uint32
+	label uint64
 	// blocks holds the cell's rows without gaps.
 	blocks   []uint32
 	rowCount int32
@@ -96,6 +97,10 @@ type Partition struct {
 	blockCount int
 	freeBlock  uint32
 
+	// changedRows holds the rows whose cells or codes differ from those in saved.
+	changedRows itemlog.ChangeSet
+	saved       *Logs
+
 	// queue holds the cells that Maintain must examine.
 	queue   []uint32
 	workers []*worker
@@ -121,7 +126,7 @@ func (c *Config) EstimateBytes(rowCount int, columns []Column) int64 {
 	positionCount := rowCount + cellCount*blockRows/3
 	size := memory.EstimateArrayBytes(int64(cellCount*vector.GetPaddedLength(c.Dimensions))) +
 		memory.EstimateArrayBytes(int64(cellCount*recordBytes)) +
-		memory.EstimatePackedBytes(rowCount, uint32(c.getMaxPositions())) +
+		memory.EstimatePackedBytes(rowCount, uint32(c.getMaxPositions())) + itemlog.EstimateChangeSetBytes(rowCount) +
 		memory.EstimatePackedBytes(positionCount, uint32(c.MaxRows)) +
 		memory.EstimateArrayBytes(int64(positionCount*recordBytes)) +
 		memory.EstimateArrayBytes(int64(4*positionCount/blockRows))
@@ -142,15 +147,16 @@ func New(config Config, sampleRows []uint32) (*Partition, error) {
 }
 
 func newInSpace(config Config, space *space) (*Partition, error) {
-	p := &Partition{config: config, space: space, recordBytes: getRecordBytes(config.Dimensions), freeBlock: noBlock}
+	p := &Partition{config: config, space: space, recordBytes: getRecordBytes(config.Dimensions), freeBlock: noBlock, saved: &Logs{}}
 	budget, maxCells, maxPositions := config.Budget, computeMaxCells(config.MaxRows), config.getMaxPositions()
-	var errs [6]error
+	var errs [7]error
 	p.centroidComponents, errs[0] = memory.NewArray[byte](budget, maxCells*space.getLength())
 	p.centroidRecords, errs[1] = memory.NewArray[byte](budget, maxCells*p.recordBytes)
 	p.positions, errs[2] = memory.NewPackedArray(budget, config.MaxRows, uint32(maxPositions))
 	p.rows, errs[3] = memory.NewPackedArray(budget, maxPositions, uint32(config.MaxRows))
 	p.records, errs[4] = memory.NewArray[byte](budget, maxPositions*p.recordBytes)
 	p.owners, errs[5] = memory.NewArray[uint32](budget, maxPositions/blockRows)
+	errs[6] = p.changedRows.Initialize(budget, config.MaxRows)
 	if err := errors.Join(errs[:]...); err != nil {
 		p.Close()
 		return nil, err
@@ -170,6 +176,7 @@ func (p *Partition) Close() {
 	p.rows.Close()
 	p.records.Close()
 	p.owners.Close()
+	p.changedRows.Close()
 	for _, c := range p.columns {
 		c.close()
 	}
@@ -180,6 +187,9 @@ func (p *Partition) GetRowCount() int { return p.rowCount }
 
 // GetCellCount returns the number of cells in use.
 func (p *Partition) GetCellCount() int { return len(p.cells) - len(p.freeCells) }
+
+// GetCellLimit returns a number above that of every cell.
+func (p *Partition) GetCellLimit() int { return len(p.cells) }
 
 // GetCell returns the cell of row, or NoCell.
 func (p *Partition) GetCell(row uint32) uint32 {
@@ -252,7 +262,7 @@ func (p *Partition) openCell(id uint32, center *point) {
 	}
 	center.isOutOfRange = false
 	p.cells[id] = cell{centroid: centroid{center.step, center.squaredNorm, sumComponents(center.components)}, isOpen: true}
-	p.cells[id].label = computeLabel(id, center.components)
+	p.cells[id].label = computeLabel(id, center)
 	copy(p.getCentroidComponents(id), center.components)
 	center.encode(p.centroidRecords.Items[int(id)*p.recordBytes:][:p.recordBytes], centroid{}, center.components)
 	p.summarizeTags(id)
@@ -293,7 +303,7 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 		panic(fmt.Sprintf("row %d is assigned to cell %d, which is not open", row, id))
 	}
 	if int(row) >= p.rowLimit {
-		if err := p.positions.Grow(int(row) + 1); err != nil {
+		if err := errors.Join(p.positions.Grow(int(row)+1), p.changedRows.Grow(int(row)+1)); err != nil {
 			return err
 		}
 		p.rowLimit = int(row) + 1
@@ -312,6 +322,7 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 	_, scale := readFactors(record[len(record)-factorBytes:])
 	c.rowCount, c.scaleSum, p.rowCount = c.rowCount+1, c.scaleSum+float64(scale), p.rowCount+1
 	p.storeRow(position, row, record)
+	p.changedRows.Add(row)
 	return nil
 }
 
@@ -334,6 +345,7 @@ func (p *Partition) Remove(row uint32) bool {
 	last := c.getPosition(c.rowCount)
 	p.storeRow(position, p.rows.Get(last), p.getRecord(last))
 	p.positions.Set(row, 0)
+	p.changedRows.Add(row)
 	for _, column := range p.columns {
 		column.tags.Items[position] = column.tags.Items[last]
 	}

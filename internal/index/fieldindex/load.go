@@ -10,7 +10,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -20,41 +19,6 @@ const (
 	// plus 8 per cell of the dictionaries that are being sorted.
 	maxConcurrentSorts = 2
 )
-
-// LoadedRow is the input of SetUnindexed.
-type LoadedRow struct {
-	Key         record.Key
-	VersionByte uint8
-	Fields      record.Fields
-}
-
-// GrowUnindexed raises the row limit during a bulk load into an empty table. Until BuildIndexes returns, no
-// method may look up, change or delete a row. After an error of the load, the table can only be closed.
-func (t *Table) GrowUnindexed(rowLimit int) error {
-	err := t.growHeaders(rowLimit - t.GetRowLimit())
-	for _, c := range t.columns {
-		err = cmp.Or(err, c.grow(rowLimit))
-	}
-	if err == nil {
-		t.rows.blockCount = rowLimit
-	}
-	return err
-}
-
-// SetUnindexed fills the columns of a row below the row limit, once, and no ordered index.
-func (t *Table) SetUnindexed(row uint32, loaded *LoadedRow) error {
-	t.setHeader(row, loaded.Key, loaded.VersionByte)
-	defer clear(t.values)
-	t.decodeValues(loaded.Fields, t.values)
-	for i, c := range t.columns {
-		stored, err := c.acquireValue(&t.values[i])
-		if err != nil {
-			return err
-		}
-		c.store(row, stored)
-	}
-	return nil
-}
 
 // BuildIndexes ends a bulk load, on at most workerCount goroutines. The rows that were not set are free. Of several
 // rows with one key it keeps the first, and passes the others to reportDuplicate.

@@ -21,13 +21,14 @@ func BenchmarkCount(b *testing.B) {
 	require.NoError(b, table.SetFields(loadedFields))
 	random, rows := rand.New(rand.NewPCG(1, 2)), make([]LoadedRow, 4096)
 	newKeyword := func(number int) record.Value { return record.NewKeyword(fmt.Sprint("category-", number)) }
-	require.NoError(b, table.GrowUnindexed(rowCount))
+	loader := table.NewRowLoader(1)
+	require.NoError(b, loader.Grow(rowCount))
 	for first := 0; first < rowCount; first += len(rows) {
 		for i := range rows {
 			fields := record.Fields{}.Append(1, record.NewInt64(random.Int64N(1000))).Append(2, newKeyword(random.IntN(keywordCount)))
-			rows[i] = LoadedRow{Key: record.NewKey(fmt.Sprint(first + i)), Fields: fields}
-			require.NoError(b, table.SetUnindexed(uint32(first+i), &rows[i]))
+			rows[i] = LoadedRow{Row: uint32(first + i), Key: record.NewKey(fmt.Sprint(first + i)), Fields: fields}
 		}
+		require.NoError(b, loader.SetRows(0, rows))
 	}
 	require.NoError(b, table.BuildIndexes(2, nil))
 

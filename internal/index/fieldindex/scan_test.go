@@ -36,17 +36,16 @@ func loadTable(t *testing.T, random *rand.Rand, rowCount int) (*Table, []LoadedR
 	rows := make([]LoadedRow, rowCount)
 	for i := range rows {
 		// Many keys differ only in their last byte.
-		rows[i].Key = record.Key{byte(random.Uint32()), 15: byte(random.Uint32())}
+		rows[i].Row, rows[i].Key = uint32(i), record.Key{byte(random.Uint32()), 15: byte(random.Uint32())}
 		for _, field := range loadedFields {
 			if value := drawValue(random, field.Type); value.Type != record.Null {
 				rows[i].Fields = rows[i].Fields.Append(field.ID, value)
 			}
 		}
 	}
-	require.NoError(t, table.GrowUnindexed(rowCount))
-	for i := range rows {
-		require.NoError(t, table.SetUnindexed(uint32(i), &rows[i]))
-	}
+	loader := table.NewRowLoader(1)
+	require.NoError(t, loader.Grow(rowCount))
+	require.NoError(t, loader.SetRows(0, rows))
 	require.NoError(t, table.BuildIndexes(2, func(uint32) {}))
 	return table, rows
 }

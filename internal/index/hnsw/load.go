@@ -65,15 +65,15 @@ func (g *Graph) readLogs(directory itemlog.Directory) error {
 	}
 	g.slots.count.Store(int64(slotCount))
 	codes := make([]vector.Code, len(g.workers))
-	ages, err := directory.Read(&g.saved.codes, len(codes), func(workerIndex int, slot, _ uint32, item []byte) error {
-		return g.parseCodeItem(slot, item, &codes[workerIndex])
+	ages, err := directory.Read(&g.saved.codes, len(codes), func(workerIndex int, item itemlog.Item) error {
+		return g.parseCodeItem(item.Number, item.Content, &codes[workerIndex])
 	})
 	if err != nil {
 		return err
 	}
 	ages.Close()
-	ages, err = directory.Read(&g.saved.edges, len(g.workers), func(_ int, slot, _ uint32, item []byte) error {
-		return g.parseEdgeItem(slot, item)
+	ages, err = directory.Read(&g.saved.edges, len(g.workers), func(_ int, item itemlog.Item) error {
+		return g.parseEdgeItem(item.Number, item.Content)
 	})
 	if err != nil {
 		return err

@@ -39,7 +39,10 @@ func (s *ChangeSet) Initialize(budget *memory.Budget, maxItems int) (err error) 
 func (s *ChangeSet) Grow(itemCount int) error { return s.words.Grow(countWords(itemCount)) }
 
 // Close releases the set's memory.
-func (s *ChangeSet) Close() { s.words.Close() }
+func (s *ChangeSet) Close() {
+	s.words.Close()
+	s.sealedWordCount = 0
+}
 
 // Add records a change of an item. Several goroutines may call it at a time.
 func (s *ChangeSet) Add(number uint32) {
@@ -47,16 +50,23 @@ func (s *ChangeSet) Add(number uint32) {
 }
 
 // Seal seals all members, which are below itemCount, and returns their count.
-func (s *ChangeSet) Seal(itemCount int) (sealedCount int) {
+func (s *ChangeSet) Seal(itemCount int) int {
 	s.sealedWordCount = countWords(itemCount)
 	for i := range s.sealedWordCount {
 		word := &s.words.Items[i]
 		if word.added.Load() != 0 {
 			word.sealed |= word.added.Swap(0)
 		}
-		sealedCount += bits.OnesCount64(word.sealed)
 	}
-	return sealedCount
+	return s.CountSealed(itemCount)
+}
+
+// CountSealed returns the number of sealed members below limit, which is at most the last argument of Seal.
+func (s *ChangeSet) CountSealed(limit int) (count int) {
+	for i := range countWords(limit) {
+		count += bits.OnesCount64(s.words.Items[i].sealed << max(0, (i+1)*itemsPerWord-limit))
+	}
+	return count
 }
 
 // getSealedBits returns a bit for each item from number to the end of its word.

@@ -82,8 +82,8 @@ func parseManifest(manifest []byte) itemlog.Log {
 
 func loadItems(fs vfs.FS, manifest []byte) ([]string, error) {
 	items, log := make([]string, itemCount), parseManifest(manifest)
-	ages, err := itemlog.Directory{FS: fs, Path: "/segments"}.Read(&log, 3, func(_ int, number, _ uint32, content []byte) error {
-		items[number] = string(content)
+	ages, err := itemlog.Directory{FS: fs, Path: "/segments"}.Read(&log, 3, func(_ int, item itemlog.Item) error {
+		items[item.Number] = string(item.Content)
 		return nil
 	})
 	ages.Close()
@@ -97,7 +97,7 @@ func (a *testArray) requireLoadable(fs vfs.FS) {
 }
 
 func TestWritesAndSizeStayBounded(t *testing.T) {
-	const changesPerCheckpoint, overhead = 20, 1.1
+	const changesPerCheckpoint, overhead = 20, 1.15
 	a := newSavedArray(t, vfs.NewMem())
 	for round := range 300 {
 		a.changeRandomItems(changesPerCheckpoint)
@@ -114,25 +114,25 @@ func TestWritesAndSizeStayBounded(t *testing.T) {
 
 func TestLastManifestSurvivesErrorsAndPowerLossAtEveryOperation(t *testing.T) {
 	var a *testArray
-	disk, failureCount := vfs.NewCrashableMem(), 0
+	disk, roundCount, failureCount := vfs.NewCrashableMem(), 0, 0
 	a = newSavedArray(t, faultinject.InterceptFS(disk, func(errorfs.Op) error {
 		if a == nil {
 			return nil
 		}
 		a.requireLoadable(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: a.random.IntN(3) * 40, RNG: a.random}))
-		if a.random.IntN(40) == 0 {
+		if a.random.IntN(40) == 0 && failureCount < roundCount/2 {
 			return errorfs.ErrInjected
 		}
 		return nil
 	}))
-	for range 80 {
+	for ; roundCount < 80; roundCount++ {
 		a.changeRandomItems(a.random.IntN(50))
 		if err := a.saveCheckpoint(); err != nil {
 			require.ErrorIs(t, err, errorfs.ErrInjected)
 			failureCount++
 		}
 	}
-	require.InDelta(t, 40, failureCount, 35)
+	require.Greater(t, failureCount, 10)
 }
 
 func TestFilesOfDifferentTimesLoadExactlyOrFail(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +16,10 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
-const lockCount = 1024
+const (
+	lockCount, itemsPerLock = 4096, 64
+	itemsPerBatch           = 512
+)
 
 // Age holds checkpoint sequences of an item, each of which is 0 if the log has no such version.
 type Age struct {
@@ -24,51 +27,98 @@ type Age struct {
 	Saved, Changed uint32
 }
 
-// Visitor receives a version of an item. content is valid only during the call.
-type Visitor func(workerIndex int, number uint32, sequence uint32, content []byte) error
-
-type reader struct {
-	directory Directory
-	visit     Visitor
-	ages      []Age
-	locks     [lockCount]struct {
-		sync.Mutex
-		_ [56]byte // Each has its own cache line.
-	}
+// Item is a saved version of an item. Its Content is valid only during the call that receives it.
+type Item struct {
+	Number uint32
+	// Sequence is that of the checkpoint that wrote it.
+	Sequence uint32
+	// IsChanged is false for a refresh.
+	IsChanged bool
+	Content   []byte
 }
 
-// Read calls visit with the newest version of each item, on up to workerCount goroutines. With more than one, older
-// versions may precede it. Calls never overlap if their numbers have the same quotient by 64.
+// Read returns the age of each item. Unless visit is nil, it calls it with the newest version of each, on up to
+// workerCount goroutines. With more than one, older versions may precede it. Calls for one item never overlap.
 // The caller closes the result, which is outside any memory budget.
-func (d Directory) Read(log *Log, workerCount int, visit Visitor) (*memory.Array[Age], error) {
-	itemCount, segments := log.committed.itemCount, log.committed.segments
-	ages, err := memory.NewScratchArray[Age](itemCount)
+func (d Directory) Read(log *Log, workerCount int, visit func(workerIndex int, item Item) error) (*memory.Array[Age], error) {
+	ages, err := memory.NewScratchArray[Age](log.GetItemCount())
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{directory: d, visit: visit, ages: ages.Items[:itemCount]}
-	var remainingCount atomic.Int64
-	remainingCount.Store(int64(len(segments)))
-	errs := make([]error, max(1, min(workerCount, len(segments))))
-	concurrent.RunParallel(len(errs), func(workerIndex int) {
-		buffer := make([]byte, maxFrameBytes+trailerBytes)
-		for index := remainingCount.Add(-1); index >= 0; index = remainingCount.Add(-1) {
-			err := concurrent.CatchPanic(func() error { return r.readSegment(workerIndex, &segments[index], buffer) })
-			if err != nil {
-				errs[workerIndex] = fmt.Errorf("read %s: %w", d.getPath(&segments[index]), err)
-				remainingCount.Store(0)
+	var locks [lockCount]sync.Mutex
+	// visitRun handles the first of items and those after it that have the same lock, and returns the rest.
+	visitRun := func(workerIndex int, items []Item) (_ []Item, err error) {
+		group := items[0].Number / itemsPerLock
+		locks[group%lockCount].Lock()
+		defer locks[group%lockCount].Unlock()
+		for ; err == nil && len(items) > 0 && items[0].Number/itemsPerLock == group; items = items[1:] {
+			if ages.Items[items[0].Number].addVersion(&items[0]) && visit != nil {
+				err = visit(workerIndex, items[0])
 			}
 		}
+		return items, err
+	}
+	err = d.readFrames(log, workerCount, func(workerIndex int, items []Item) (err error) {
+		for err == nil && len(items) > 0 {
+			items, err = visitRun(workerIndex, items)
+		}
+		return err
 	})
-	if err := cmp.Or(errs...); err != nil {
+	if err != nil {
 		ages.Close()
 		return nil, err
 	}
 	return ages, nil
 }
 
+// addVersion reports whether item is the newest version so far.
+func (a *Age) addVersion(item *Item) bool {
+	isNewest := item.Sequence > a.Saved
+	a.Saved = max(a.Saved, item.Sequence)
+	if item.IsChanged {
+		a.Changed = max(a.Changed, item.Sequence)
+	}
+	return isNewest
+}
+
+// ReadNewest takes the result of Read, and passes only the newest version of each item to visit, in batches.
+func (d Directory) ReadNewest(log *Log, ages []Age, workerCount int, visit func(workerIndex int, items []Item) error) error {
+	return d.readFrames(log, workerCount, func(workerIndex int, items []Item) error {
+		return visit(workerIndex, slices.DeleteFunc(items, func(item Item) bool { return item.Sequence != ages[item.Number].Saved }))
+	})
+}
+
+// readFrames passes all versions to visit, in batches. Each worker reads whole segments, newest first.
+func (d Directory) readFrames(log *Log, workerCount int, visit func(workerIndex int, items []Item) error) error {
+	segments := log.committed.segments
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(len(segments)))
+	errs := make([]error, max(1, min(workerCount, len(segments))))
+	concurrent.RunParallel(len(errs), func(workerIndex int) {
+		reader := segmentReader{
+			directory: d, itemCount: log.GetItemCount(), buffer: make([]byte, maxFrameBytes+trailerBytes),
+			visit: func(items []Item) error { return visit(workerIndex, items) },
+		}
+		for index := remainingCount.Add(-1); index >= 0; index = remainingCount.Add(-1) {
+			if err := concurrent.CatchPanic(func() error { return reader.readSegment(&segments[index]) }); err != nil {
+				errs[workerIndex] = fmt.Errorf("read %s: %w", d.getPath(&segments[index]), err)
+				remainingCount.Store(0)
+			}
+		}
+	})
+	return cmp.Or(errs...)
+}
+
+type segmentReader struct {
+	directory Directory
+	itemCount int
+	visit     func([]Item) error
+	buffer    []byte
+	batch     [itemsPerBatch]Item
+}
+
 // readSegment visits the frames of a segment, newest first.
-func (r *reader) readSegment(workerIndex int, s *segment, buffer []byte) (err error) {
+func (r *segmentReader) readSegment(s *segment) (err error) {
 	file, err := r.directory.FS.Open(r.directory.getPath(s))
 	if err != nil {
 		return err
@@ -76,7 +126,7 @@ func (r *reader) readSegment(workerIndex int, s *segment, buffer []byte) (err er
 	defer func() { err = errors.Join(err, file.Close()) }()
 	safefile.Prefetch(file, 0, s.size)
 	for end := s.size; end > 0; {
-		frame, err := readFrame(file, end, buffer)
+		frame, err := readFrame(file, end, r.buffer)
 		if err != nil {
 			return err
 		}
@@ -85,7 +135,7 @@ func (r *reader) readSegment(workerIndex int, s *segment, buffer []byte) (err er
 		if s.computeChecksum(end, frame[:len(frame)-4]) != binary.LittleEndian.Uint32(trailer[8:]) {
 			return fmt.Errorf("%w: the frame at offset %d has a wrong checksum", safefile.ErrCorrupt, end)
 		}
-		if err := r.visitItems(workerIndex, binary.LittleEndian.Uint32(trailer), items); err != nil {
+		if err := r.visitItems(binary.LittleEndian.Uint32(trailer), items); err != nil {
 			return fmt.Errorf("frame at offset %d: %w", end, err)
 		}
 	}
@@ -110,35 +160,23 @@ func readFrame(file io.ReaderAt, end int64, buffer []byte) ([]byte, error) {
 	return readTail(int64(binary.LittleEndian.Uint32(trailer[4:])) + trailerBytes)
 }
 
-func (r *reader) visitItems(workerIndex int, sequence uint32, items []byte) error {
-	decoder := wire.NewDecoder(items)
-	for number := int64(0); decoder.HasMore(); {
-		number += decoder.ReadVarint()
-		header := decoder.ReadUvarint()
-		content := decoder.ReadFixed(header >> 1)
-		if decoder.Err() != nil || number < 0 || number > math.MaxInt32 {
-			return wire.ErrMalformed
+func (r *segmentReader) visitItems(sequence uint32, data []byte) (err error) {
+	decoder, number := wire.NewDecoder(data), int64(0)
+	for err == nil && decoder.HasMore() {
+		batch := r.batch[:0]
+		for decoder.HasMore() && len(batch) < itemsPerBatch {
+			number += decoder.ReadVarint()
+			header := decoder.ReadUvarint()
+			content := decoder.ReadFixed(header >> 1)
+			if decoder.Err() != nil || number < 0 {
+				return wire.ErrMalformed
+			}
+			// The array may have shrunk.
+			if number < int64(r.itemCount) {
+				batch = append(batch, Item{Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content})
+			}
 		}
-		// The array may have shrunk.
-		if int(number) >= len(r.ages) {
-			continue
-		}
-		if err := r.visitItem(workerIndex, uint32(number), Age{Saved: sequence, Changed: sequence * uint32(header&1)}, content); err != nil {
-			return fmt.Errorf("item %d: %w", number, err)
-		}
+		err = r.visit(batch)
 	}
-	return nil
-}
-
-func (r *reader) visitItem(workerIndex int, number uint32, age Age, content []byte) error {
-	lock := &r.locks[number/itemsPerWord%lockCount]
-	lock.Lock()
-	defer lock.Unlock()
-	newest := &r.ages[number]
-	newest.Changed = max(newest.Changed, age.Changed)
-	if age.Saved <= newest.Saved {
-		return nil
-	}
-	newest.Saved = age.Saved
-	return r.visit(workerIndex, number, age.Saved, content)
+	return err
 }

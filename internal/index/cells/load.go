@@ -1,0 +1,207 @@
+package cells
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
+)
+
+func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
+
+// Open returns a partition without cells or columns, for Restore. It returns nil if manifest is empty or has
+// another version, because cells can be computed again.
+func Open(config Config, manifest []byte) (*Partition, error) {
+	decoder := wire.NewDecoder(manifest)
+	if decoder.ReadUint8() != storedVersion {
+		return nil, nil
+	}
+	saved := &Logs{Centroids: itemlog.ReadLog(&decoder), Rows: itemlog.ReadLog(&decoder)}
+	data := decoder.ReadFixed(uint64(4 + 4*config.Dimensions))
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("manifest of the cells: %w", err)
+	}
+	origin := make([]float32, config.Dimensions)
+	for i := range origin {
+		origin[i] = readFloat(data[4+4*i:])
+	}
+	p, err := newInSpace(config, newSpace(config.Metric, origin, readFloat(data)))
+	if err == nil {
+		p.saved = saved
+	}
+	return p, err
+}
+
+// Restore reads the logs of a partition from Open, once it has its columns and before any Cursor exists. Several
+// goroutines call getEmbeddingID, as passed to BeginCheckpoint. After an error the partition must be closed.
+func (p *Partition) Restore(directory itemlog.Directory, getEmbeddingID func(row uint32) uint64) error {
+	ages, err := directory.Read(&p.saved.Centroids, 1, func(_ int, item itemlog.Item) error {
+		return p.restoreCentroid(item.Number, item.Content)
+	})
+	if err != nil {
+		return err
+	}
+	ages.Close()
+	p.saved.labels, p.rowLimit = p.listLabels(), p.saved.Rows.GetItemCount()
+	if err := errors.Join(p.positions.Grow(p.rowLimit), p.changedRows.Grow(p.rowLimit)); err != nil {
+		return err
+	}
+	ages, err = p.restorePositions(directory, getEmbeddingID)
+	defer ages.Close()
+	if err != nil {
+		return err
+	}
+	err = directory.ReadNewest(&p.saved.Rows, ages.Items, len(p.workers), func(_ int, items []itemlog.Item) error {
+		for _, item := range items {
+			if position, exists := p.findPosition(item.Number); exists {
+				copy(p.getRecord(position), item.Content[rowHeaderBytes:])
+			}
+		}
+		return nil
+	})
+	concurrent.RunParallelForwardingPanic(len(p.columns)+1, func(task int) {
+		if task < len(p.columns) {
+			p.restoreTags(task)
+		} else {
+			p.restoreScaleSums()
+		}
+	})
+	return err
+}
+
+func (p *Partition) restoreCentroid(id uint32, data []byte) error {
+	center := p.workers[0].point
+	if len(data) != 0 && len(data) != 4+len(center.components) {
+		return fmt.Errorf("centroid %d has %d bytes, expected %d", id, len(data), 4+len(center.components))
+	}
+	// After the memory limit was lowered, there may be room for fewer cells.
+	if int(id) >= computeMaxCells(p.config.MaxRows) {
+		return nil
+	}
+	if err := p.growCells(int(id) + 1); err != nil {
+		return err
+	}
+	p.cells[id].isOpen = false
+	if len(data) == 0 {
+		return nil
+	}
+	center.step = readFloat(data)
+	if !(center.step >= 0 && center.step <= maxMagnitude) {
+		return fmt.Errorf("centroid %d has step %v, expected 0 to %v", id, center.step, maxMagnitude)
+	}
+	copy(center.components, data[4:])
+	center.measureComponents()
+	p.openCell(id, center)
+	return nil
+}
+
+// restorePositions gives a position to each row whose saved code is valid, and closes the cells that stay empty.
+// The caller closes the result, even after an error.
+func (p *Partition) restorePositions(directory itemlog.Directory, getEmbeddingID func(uint32) uint64) (*memory.Array[itemlog.Age], error) {
+	scratch, err := memory.NewScratchArray[uint32](p.rowLimit)
+	if err != nil {
+		return nil, err
+	}
+	defer scratch.Close()
+	// A link is a cell's number plus one, 0 for no cell, or invalidLink.
+	const invalidLink = math.MaxUint32
+	links := scratch.Items[:p.rowLimit]
+	ages, err := directory.Read(&p.saved.Rows, len(p.workers), func(_ int, item itemlog.Item) error {
+		links[item.Number] = 0
+		if len(item.Content) == 0 {
+			return nil
+		}
+		if len(item.Content) != rowHeaderBytes+p.recordBytes {
+			return fmt.Errorf("length is %d, expected %d", len(item.Content), rowHeaderBytes+p.recordBytes)
+		}
+		label, embeddingID := binary.LittleEndian.Uint64(item.Content), binary.LittleEndian.Uint64(item.Content[8:])
+		link := uint32(label % (1 << labelCellBits))
+		if int(link-1) >= len(p.cells) || p.saved.labels[link-1] != label || getEmbeddingID(item.Number) != embeddingID {
+			link = invalidLink
+		}
+		links[item.Number] = link
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for row, link := range links {
+		if link == invalidLink {
+			links[row] = 0
+			p.changedRows.Add(uint32(row))
+		} else if link != 0 {
+			p.cells[link-1].rowCount++
+		}
+	}
+	if err := p.allocateRestoredBlocks(); err != nil {
+		return ages, err
+	}
+	for row, link := range links {
+		if link != 0 {
+			c := &p.cells[link-1]
+			position := c.getPosition(c.rowCount)
+			p.rows.Set(position, uint32(row))
+			p.positions.Set(uint32(row), position+1)
+			c.rowCount++
+			p.rowCount++
+		}
+	}
+	return ages, nil
+}
+
+// allocateRestoredBlocks gives each cell the blocks for its rowCount, and resets that.
+func (p *Partition) allocateRestoredBlocks() error {
+	for id := range p.cells {
+		p.blockCount += int(p.cells[id].rowCount+blockRows-1) / blockRows
+	}
+	if err := p.growBlocks(p.blockCount); err != nil {
+		return err
+	}
+	p.freeCells, p.queue = p.freeCells[:0], p.queue[:0]
+	nextBlock := uint32(0)
+	for id := range uint32(len(p.cells)) {
+		c := &p.cells[id]
+		for ; len(c.blocks)*blockRows < int(c.rowCount); nextBlock++ {
+			c.blocks, p.owners.Items[nextBlock] = append(c.blocks, nextBlock), id
+		}
+		c.isQueued, c.isOpen, c.rowCount = false, c.rowCount > 0, 0
+		if !c.isOpen {
+			p.freeCells = append(p.freeCells, id)
+		}
+	}
+	return nil
+}
+
+func (p *Partition) restoreScaleSums() {
+	for id := range p.cells {
+		c := &p.cells[id]
+		for i := range c.rowCount {
+			_, scale := readFactors(p.getRecord(c.getPosition(i))[p.recordBytes-factorBytes:])
+			c.scaleSum += float64(scale)
+		}
+	}
+}
+
+func (p *Partition) restoreTags(columnIndex int) {
+	var (
+		rows [blockRows]uint32
+		tags [blockRows]uint16
+	)
+	for id := range uint32(len(p.cells)) {
+		for blockIndex, block := range p.cells[id].blocks {
+			count := uint32(min(blockRows, int(p.cells[id].rowCount)-blockIndex*blockRows))
+			for i := range count {
+				rows[i] = p.rows.Get(block*blockRows + i)
+			}
+			p.config.Host.GatherTags(columnIndex, rows[:count], tags[:])
+			for i := range count {
+				p.columns[columnIndex].setTag(id, block*blockRows+i, tags[i])
+			}
+		}
+	}
+}
