@@ -44,7 +44,14 @@ func selectOffset(fraction float64, length int) int { return int(fraction * floa
 func (c *testCluster) corruptCheckpoint() {
 	victim, fraction, isTruncated := c.chooseVictim(), c.random.Float64(), c.random.IntN(3) == 0
 	require.NoError(c.t, victim.stop())
-	c.editFile(victim.getPath("checkpoint"), func(content []byte) []byte {
+	// Half of the faults damage the manifest, and the others a segment. The choice takes further digits of fraction.
+	path := victim.getPath("checkpoint")
+	segments, err := filepath.Glob(victim.getPath("checkpoint-segments/*"))
+	require.NoError(c.t, err)
+	if choice := int(fraction * 1e9); choice%2 == 0 && len(segments) > 0 {
+		path = segments[choice/2%len(segments)]
+	}
+	c.editFile(path, func(content []byte) []byte {
 		if isTruncated {
 			return content[:selectOffset(fraction, len(content))]
 		}

@@ -94,7 +94,7 @@ func (f *fixture) insertEmbeddings(embeddings [][]float32) []uint32 {
 func (f *fixture) insertHinted(embeddings [][]float32, hints []Hint) []uint32 {
 	slots := make([]uint32, len(embeddings))
 	require.NoError(f.t, f.InsertBatch(embeddings, hints, slots))
-	f.embeddings = append(f.embeddings, make([][]float32, f.GetStats().SlotCount-len(f.embeddings))...)
+	f.embeddings = append(f.embeddings, make([][]float32, max(0, f.GetStats().SlotCount-len(f.embeddings)))...)
 	for i, slot := range slots {
 		if f.embeddings[slot] == nil {
 			f.embeddings[slot] = embeddings[i]

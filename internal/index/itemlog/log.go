@@ -2,7 +2,7 @@
 //
 // Each checkpoint appends the items that have changed. It also refreshes some unchanged ones: a cursor cycles through
 // the array, at a speed that is proportional to the garbage that the changes produce. A segment file is obsolete once
-// the cursor has completed a cycle since its last write, so compaction reads nothing and needs no location per item.
+// the cursor has passed all of its items, so compaction reads nothing and needs no location per item.
 //
 // A segment is a sequence of frames, which are read from its end. Fixed-size integers are little-endian.
 //
@@ -41,8 +41,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type segment struct {
 	id   uint64
 	size int64
-	// cursor is that of the log after the segment's last write.
-	cursor uint64
+	// obsoleteAt is the cursor at which all of the segment's items have been written again.
+	obsoleteAt uint64
 }
 
 func (s *segment) getName() string { return fmt.Sprintf("%016x.items", s.id) }
@@ -84,7 +84,7 @@ func (l *Log) AppendPending(buffer []byte) []byte {
 	s := &l.pending
 	buffer = wire.AppendUvarints(buffer, uint64(s.itemCount), s.cursor, uint64(s.refreshDebt), uint64(len(s.segments)))
 	for _, segment := range s.segments {
-		buffer = wire.AppendUvarints(buffer, segment.id, uint64(segment.size), segment.cursor)
+		buffer = wire.AppendUvarints(buffer, segment.id, uint64(segment.size), segment.obsoleteAt)
 	}
 	return buffer
 }
@@ -104,7 +104,7 @@ func ReadLog(decoder *wire.Decoder) Log {
 	}
 	s := state{itemCount: readSize(), cursor: decoder.ReadUvarint(), refreshDebt: readSize()}
 	for range decoder.ReadListLength(3) {
-		s.segments = append(s.segments, segment{id: decoder.ReadUvarint(), size: int64(readSize()), cursor: decoder.ReadUvarint()})
+		s.segments = append(s.segments, segment{id: decoder.ReadUvarint(), size: int64(readSize()), obsoleteAt: decoder.ReadUvarint()})
 	}
 	return Log{committed: s}
 }

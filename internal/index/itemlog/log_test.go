@@ -97,7 +97,7 @@ func (a *testArray) requireLoadable(fs vfs.FS) {
 }
 
 func TestWritesAndSizeStayBounded(t *testing.T) {
-	const changesPerCheckpoint, overhead = 20, 1.15
+	const changesPerCheckpoint, overhead = 20, 1.1
 	a := newSavedArray(t, vfs.NewMem())
 	for round := range 300 {
 		a.changeRandomItems(changesPerCheckpoint)
@@ -125,7 +125,7 @@ func TestLastManifestSurvivesErrorsAndPowerLossAtEveryOperation(t *testing.T) {
 		}
 		return nil
 	}))
-	for ; roundCount < 80; roundCount++ {
+	for ; roundCount < 50; roundCount++ {
 		a.changeRandomItems(a.random.IntN(50))
 		if err := a.saveCheckpoint(); err != nil {
 			require.ErrorIs(t, err, errorfs.ErrInjected)

@@ -168,13 +168,10 @@ func (r *segmentReader) visitItems(sequence uint32, data []byte) (err error) {
 			number += decoder.ReadVarint()
 			header := decoder.ReadUvarint()
 			content := decoder.ReadFixed(header >> 1)
-			if decoder.Err() != nil || number < 0 {
+			if decoder.Err() != nil || number < 0 || number >= int64(r.itemCount) {
 				return wire.ErrMalformed
 			}
-			// The array may have shrunk.
-			if number < int64(r.itemCount) {
-				batch = append(batch, Item{Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content})
-			}
+			batch = append(batch, Item{Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content})
 		}
 		err = r.visit(batch)
 	}

@@ -27,6 +27,7 @@ const (
 
 // Source is an array at the start of a checkpoint.
 type Source struct {
+	// ItemCount never decreases.
 	ItemCount int
 	// Changes has ChangedCount sealed members, which are below ItemCount.
 	Changes      *ChangeSet
@@ -57,7 +58,6 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	// Unless this checkpoint is committed, the next one must not write at the same offsets.
 	log.committed.canExtend = false
 	s.segments, s.itemCount = slices.Clone(s.segments), source.ItemCount
-	s.wrapCursor()
 	debt := min(s.itemCount, s.refreshDebt+source.RefreshFactor*max(0, source.GarbageCount))
 	refreshCount := min(debt, baseRefreshCount+maxGarbagePerChange*source.RefreshFactor*source.ChangedCount)
 	s.refreshDebt = debt - refreshCount
@@ -81,7 +81,7 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 		}
 		failpoint.Reach("checkpoint/after-slice")
 	}
-	s.segments = slices.DeleteFunc(s.segments, func(old segment) bool { return old.cursor+cycleLength <= s.cursor || s.itemCount == 0 })
+	s.segments = slices.DeleteFunc(s.segments, func(old segment) bool { return old.obsoleteAt <= s.cursor })
 	return output.finish()
 }
 
@@ -93,7 +93,7 @@ func (w *Writer) appendFrame(target *segment, items *selection, appendItem func(
 		w.item = appendItem(w.item[:0], number)
 		buffer = binary.AppendVarint(buffer, int64(number)-int64(previous))
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(w.item))<<1|changedBit), w.item...)
-		previous = number
+		previous, target.obsoleteAt = number, max(target.obsoleteAt, items.state.findNextRefresh(number))
 	}
 	length := len(buffer) - start
 	if length > maxFrameBytes {
@@ -103,8 +103,7 @@ func (w *Writer) appendFrame(target *segment, items *selection, appendItem func(
 	w.slice = binary.LittleEndian.AppendUint32(buffer, target.computeChecksum(target.size+int64(start), buffer[start:]))
 }
 
-// selection yields the refreshed items and then the changed ones. The cursor skips a changed item, which is
-// therefore saved no earlier in the log than if it had been refreshed.
+// selection yields the refreshed items and then the changed ones. No item is both.
 type selection struct {
 	state                      *state
 	changes                    *ChangeSet
@@ -131,6 +130,11 @@ func (s *selection) takeNext() (number uint32, changedBit uint64) {
 	s.nextChanged = number + 1
 	s.changedCount--
 	return number, 1
+}
+
+// findNextRefresh returns the least cursor above the present one at which an item has just been refreshed.
+func (s *state) findNextRefresh(number uint32) uint64 {
+	return s.cursor + uint64(number-uint32(s.cursor)) + 1
 }
 
 func (s *state) wrapCursor() {
@@ -173,7 +177,7 @@ func (w *segmentWriter) writeSlice(slice []byte) (err error) {
 	if _, err := w.file.WriteAt(slice, w.segment.size); err != nil {
 		return err
 	}
-	s.segments[len(s.segments)-1] = segment{id: w.segment.id, size: size, cursor: s.cursor}
+	s.segments[len(s.segments)-1] = segment{id: w.segment.id, size: size, obsoleteAt: w.segment.obsoleteAt}
 	// Early writeback keeps the final sync from delaying the Raft log's.
 	_, err = w.file.SyncTo(size)
 	return err
