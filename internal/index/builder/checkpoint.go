@@ -24,7 +24,8 @@ const (
 	checksPerInterval    = 50
 	// A busy builder yields this part of each turn's time to a checkpoint in progress.
 	checkpointShareDivisor = 3
-	maxCheckpointYield     = 40 * time.Millisecond
+	// A checkpoint that shows no activity for sliceTimeout is complete, or waits for the disk.
+	sliceTimeout = 3 * time.Millisecond
 )
 
 var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
@@ -145,10 +146,9 @@ func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint, reset
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return r.takeTurn(func() error {
-			r.hasCopiedSlice.Store(true)
-			return copySlice()
-		})
+		r.isCopying.Store(true)
+		defer r.isCopying.Store(true)
+		return r.takeTurn(copySlice)
 	})
 	if err != nil {
 		return nil, err
@@ -159,6 +159,14 @@ func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint, reset
 	// The checkpoint must not be ahead of what the store keeps in a crash.
 	failpoint.Reach("checkpoint/before-flush")
 	return manifest, r.builder.config.Store.Flush()
+}
+
+// yieldToCheckpoint follows a turn under a backlog, which may change more than one slice can save.
+func (r *run) yieldToCheckpoint(turnDuration time.Duration) {
+	deadline := time.Now().Add(turnDuration / checkpointShareDivisor)
+	for time.Now().Before(deadline) && r.isCopying.Swap(false) {
+		time.Sleep(min(sliceTimeout, time.Until(deadline)))
+	}
 }
 
 func (r *run) removeUnlistedSegments() error {

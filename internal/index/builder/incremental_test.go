@@ -88,8 +88,8 @@ func TestInterruptedRebuildResumes(t *testing.T) {
 			node.apply(entries[5800:])
 			go func() { saved <- node.builder.SaveCheckpoint(t.Context()) }()
 		}
-		// A mutex hands over to a waiter that has waited for a millisecond.
-		time.Sleep(50 * time.Millisecond)
+		// This ends the builder's turn.
+		time.Sleep(350 * time.Millisecond)
 	})
 	node = startNode(t, fs)
 	close(started)

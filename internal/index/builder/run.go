@@ -45,8 +45,8 @@ type run struct {
 	busyTime time.Duration
 
 	checkpointMutex sync.Mutex
-	// hasCopiedSlice says that a checkpoint has taken a turn since the builder's last.
-	hasCopiedSlice atomic.Bool
+	// isCopying is set whenever a checkpoint asks for a turn or ends one.
+	isCopying atomic.Bool
 	// truncation guards savedWatermarks, which are those of the durable checkpoint.
 	truncation      sync.Mutex
 	savedWatermarks []watermark
@@ -146,10 +146,8 @@ func (r *run) build() error {
 		if err != nil {
 			return err
 		}
-		if r.hasCopiedSlice.Swap(false) && hasMoreWork {
-			// One slice per turn would stretch a checkpoint over half a minute under a
-			// backlog, and a restart would have that much more to replay.
-			time.Sleep(min(time.Since(start)/checkpointShareDivisor, maxCheckpointYield))
+		if hasMoreWork {
+			r.yieldToCheckpoint(time.Since(start))
 		}
 		if !hasMoreWork && !r.waitForSignal(timer, batchInterval-time.Since(start), nil) {
 			timeout := concurrent.GetTickDelay(idleInterval)
