@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -57,9 +58,20 @@ type outcome[Response any] struct {
 
 // send makes one gRPC call and updates the health of target.
 func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) outcome[Response] {
+	connection := target.connection
+	if !r.isMutation {
+		connection = target.readConnection
+		defer target.readCount.Add(-1)
+		// gRPC would queue further calls without a limit.
+		if target.readCount.Add(1) > record.MaxCallsPerConnection {
+			failure := newError(Overloaded, "endpoint %s has %d reads of this client in progress, which is the limit", target.address, record.MaxCallsPerConnection)
+			failure.RetryAfter = minBackoff
+			return outcome[Response]{failure: failure}
+		}
+	}
 	// gRPC sets receiver only once it has opened a stream. Before that, nothing was sent.
 	var receiver peer.Peer
-	response, err := r.method(target.service, ctx, r.request, grpc.Peer(&receiver))
+	response, err := r.method(lagboundv1.NewLagboundClient(connection), ctx, r.request, grpc.Peer(&receiver))
 	var failure *Error
 	if err != nil {
 		failure = findServerError(err)

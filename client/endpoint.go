@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
@@ -25,11 +25,14 @@ var clockOrigin = time.Now()
 // readClock returns monotonic nanoseconds, a form of time that fits an atomic integer.
 func readClock() int64 { return int64(time.Since(clockOrigin)) }
 
-// endpoint is the connection to one node, with its health.
+// endpoint is the connections to one node, with its health.
 type endpoint struct {
-	address    string
-	connection *grpc.ClientConn
-	service    lagboundv1.LagboundClient
+	address string
+	// Reads have a connection of their own, so that mutations and probes never wait
+	// behind them. Each connection is opened at its first use.
+	connection, readConnection *grpc.ClientConn
+	// readCount counts the reads in progress.
+	readCount atomic.Int32
 
 	isDown       atomic.Bool
 	isProbing    atomic.Bool
@@ -41,6 +44,8 @@ type endpoint struct {
 	// minProbeDuration estimates the round-trip time. It is 0 until a probe succeeds.
 	minProbeDuration atomic.Int64
 }
+
+func (e *endpoint) close() error { return errors.Join(e.connection.Close(), e.readConnection.Close()) }
 
 func (e *endpoint) markDown() {
 	e.lastFailure.Store(readClock())

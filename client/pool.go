@@ -15,8 +15,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
-
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
 const (
@@ -89,11 +87,15 @@ func (p *endpointPool) dial(address string) (*endpoint, error) {
 	if p.config.exposesToken(address) && !p.config.Insecure {
 		return nil, fmt.Errorf("endpoint %q: %w", address, ErrUnencryptedToken)
 	}
-	connection, err := grpc.NewClient("passthrough:///"+address, p.dialOptions...)
-	if err != nil {
-		return nil, fmt.Errorf("endpoint %q: %w", address, err)
+	var connections [2]*grpc.ClientConn
+	for i := range connections {
+		connection, err := grpc.NewClient("passthrough:///"+address, p.dialOptions...)
+		if err != nil {
+			return nil, fmt.Errorf("endpoint %q: %w", address, err)
+		}
+		connections[i] = connection
 	}
-	return &endpoint{address: address, connection: connection, service: lagboundv1.NewLagboundClient(connection)}, nil
+	return &endpoint{address: address, connection: connections[0], readConnection: connections[1]}, nil
 }
 
 // resolveAddress returns the endpoint at an address from a route, or nil if there
@@ -130,7 +132,7 @@ func (p *endpointPool) removeExpired() {
 	defer p.mutex.Unlock()
 	for address, target := range p.discovered {
 		if readClock()-target.lastRouted.Load() > int64(discoveredEndpointTTL) {
-			_ = target.connection.Close() // Fails only if already closed.
+			_ = target.close() // Fails only if already closed.
 			delete(p.discovered, address)
 		}
 	}
@@ -190,10 +192,10 @@ func (p *endpointPool) close() error {
 	}
 	var err error
 	for _, target := range p.configured {
-		err = errors.Join(err, target.connection.Close())
+		err = errors.Join(err, target.close())
 	}
 	for _, target := range p.discovered {
-		err = errors.Join(err, target.connection.Close())
+		err = errors.Join(err, target.close())
 	}
 	return err
 }

@@ -40,7 +40,7 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 		pool := endpointPool{dialOptions: append(buildDialOptions(Config{}), dialer)}
 		target, err := pool.dial(DefaultEndpoint)
 		require.NoError(t, err)
-		defer target.connection.Close()
+		defer target.close()
 		target.startProbe()
 		synctest.Wait()
 

@@ -16,3 +16,6 @@ const (
 	MaxFilterValues        = 1000
 	MaxIdempotencyKeyBytes = 256
 )
+
+// MaxCallsPerConnection limits the concurrent calls of one gRPC connection.
+const MaxCallsPerConnection = 256
