@@ -48,19 +48,20 @@ type benchDataFlags struct {
 }
 
 type benchTrafficFlags struct {
-	Mix         string         `default:"marketplace" help:"marketplace, churn, create, price-edit or read-dominated."`
-	Duration    *time.Duration `placeholder:"DURATION" help:"Length of the run (default 1m; 0 for fashion-mnist)."`
-	Rate        *float64       `placeholder:"N" xor:"rate" help:"Changes a second (default 18000; 1000 for read-dominated)."`
-	ClosedLoop  bool           `xor:"rate" help:"Write as fast as --concurrency writers can, to find the capacity."`
-	SearchRate  *float64       `placeholder:"N" help:"Searches a second (default 200; 2000 for read-dominated)."`
-	QueryRate   *float64       `placeholder:"N" help:"Field queries a second (default 200; 2000 for read-dominated)."`
-	ReadRate    *float64       `placeholder:"N" help:"Key reads a second (default 1000; 10000 for read-dominated)."`
-	ProbeRate   float64        `default:"2" help:"Lag probes a second."`
-	BatchSize   int            `default:"100" help:"Changes per write."`
-	Concurrency int            `default:"16" help:"Requests in flight in the load, client purges, the search-only phases, the read-back and --closed-loop."`
-	MaxInFlight int            `default:"1024" help:"Limit on scheduled requests of each type in flight. Further ones count as unsent."`
-	K           int            `default:"10" help:"Results per search, except in the recall phase."`
-	EF          uint32         `name:"ef" placeholder:"N" help:"Beam width of searches (default: the cluster's)."`
+	Mix          string         `default:"marketplace" help:"marketplace, churn, create, price-edit or read-dominated."`
+	Duration     *time.Duration `placeholder:"DURATION" help:"Length of the run (default 1m; 0 for fashion-mnist)."`
+	Rate         *float64       `placeholder:"N" xor:"rate" help:"Changes a second (default 18000; 1000 for read-dominated)."`
+	ClosedLoop   bool           `xor:"rate" help:"Write as fast as --concurrency writers can, to find the capacity."`
+	SearchRate   *float64       `placeholder:"N" help:"Searches a second (default 200; 2000 for read-dominated)."`
+	QueryRate    *float64       `placeholder:"N" help:"Field queries a second (default 200; 2000 for read-dominated)."`
+	ReadRate     *float64       `placeholder:"N" help:"Key reads a second (default 1000; 10000 for read-dominated)."`
+	ProbeRate    float64        `default:"2" help:"Lag probes a second."`
+	BatchSize    int            `default:"100" help:"Changes per write."`
+	PayloadBytes int            `placeholder:"N" help:"Size of the payload of each created listing (default: no payload)."`
+	Concurrency  int            `default:"16" help:"Requests in flight in the load, client purges, the search-only phases, the read-back and --closed-loop."`
+	MaxInFlight  int            `default:"1024" help:"Limit on scheduled requests of each type in flight. Further ones count as unsent."`
+	K            int            `default:"10" help:"Results per search, except in the recall phase."`
+	EF           uint32         `name:"ef" placeholder:"N" help:"Beam width of searches (default: the cluster's)."`
 }
 
 type benchEventFlags struct {
@@ -171,7 +172,7 @@ func (f *benchTrafficFlags) buildTraffic(defaultDuration time.Duration) (bench.T
 			Changes: getOrDefault(f.Rate, mix.DefaultRates.Changes), Searches: getOrDefault(f.SearchRate, mix.DefaultRates.Searches),
 			Queries: getOrDefault(f.QueryRate, mix.DefaultRates.Queries), Reads: getOrDefault(f.ReadRate, mix.DefaultRates.Reads),
 		},
-		ClosedLoop: f.ClosedLoop, Concurrency: f.Concurrency, MaxInFlight: f.MaxInFlight, BatchSize: f.BatchSize,
+		ClosedLoop: f.ClosedLoop, Concurrency: f.Concurrency, MaxInFlight: f.MaxInFlight, BatchSize: f.BatchSize, PayloadBytes: f.PayloadBytes,
 		SearchK: f.K, SearchEF: f.EF, ProbeRate: f.ProbeRate,
 	}, err
 }

@@ -65,11 +65,12 @@ type Traffic struct {
 	// Concurrency is the number of requests in flight in every closed-loop phase.
 	Concurrency int `json:"concurrency"`
 	// MaxInFlight bounds the open-loop requests of each type.
-	MaxInFlight int     `json:"max_in_flight"`
-	BatchSize   int     `json:"batch_size"`
-	SearchK     int     `json:"search_k"`
-	SearchEF    uint32  `json:"search_ef"`
-	ProbeRate   float64 `json:"probe_rate"`
+	MaxInFlight  int     `json:"max_in_flight"`
+	BatchSize    int     `json:"batch_size"`
+	PayloadBytes int     `json:"payload_bytes"`
+	SearchK      int     `json:"search_k"`
+	SearchEF     uint32  `json:"search_ef"`
+	ProbeRate    float64 `json:"probe_rate"`
 }
 
 // Burst multiplies the write rate by Factor for Length. A Factor of 0 disables it.
@@ -117,6 +118,7 @@ func (c *Config) Validate() error {
 	require(t.Duration >= 0, "duration", t.Duration, "at least 0")
 	require(t.Concurrency > 0, "concurrency", t.Concurrency, "at least 1")
 	require(t.MaxInFlight > 0, "max-in-flight", t.MaxInFlight, "at least 1")
+	require(t.PayloadBytes >= 0 && t.PayloadBytes <= record.MaxPayloadBytes, "payload-bytes", t.PayloadBytes, fmt.Sprintf("0 to %d", record.MaxPayloadBytes))
 	require(t.BatchSize > 0 && t.BatchSize <= record.MaxBatchSize, "batch-size", t.BatchSize, fmt.Sprintf("1 to %d", record.MaxBatchSize))
 	require(t.SearchK > 0 && t.SearchK <= record.MaxResultCount, "k", t.SearchK, fmt.Sprintf("1 to %d", record.MaxResultCount))
 	require(c.RecallQueryCount >= 0, "recall-queries", c.RecallQueryCount, "at least 0")

@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/cli/bench/model"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 // The delay before a retry doubles between these bounds.
@@ -36,8 +38,13 @@ type writeOutcome struct {
 // writeBatch sends batch and records its results in the model.
 func (r *runner) writeBatch(ctx context.Context, service service, batch *model.Batch, policy refusalPolicy) writeOutcome {
 	write := &batchWrite{policy: policy, results: make([]*lagboundv1.OperationResult, len(batch.Changes))}
+	payload := buildPayload(r.config.Traffic.PayloadBytes)
 	for index, change := range batch.Changes {
-		write.operations = append(write.operations, r.generator.BuildOperation(change.Kind, change.Listing))
+		operation := r.generator.BuildOperation(change.Kind, change.Listing)
+		if change.Kind == workload.Create {
+			operation.Payload = payload
+		}
+		write.operations = append(write.operations, operation)
 		write.remaining = append(write.remaining, index)
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.config.WriteTimeout)
@@ -67,6 +74,14 @@ func (r *runner) writeBatch(ctx context.Context, service service, batch *model.B
 		}
 	}
 	return outcome
+}
+
+// buildPayload returns a JSON string of size bytes, or no payload if size is 0.
+func buildPayload(size int) string {
+	if size == 0 {
+		return ""
+	}
+	return `"` + strings.Repeat("x", max(size-2, 0)) + `"`
 }
 
 // batchWrite is a batch across its attempts.
