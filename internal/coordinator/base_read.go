@@ -62,7 +62,7 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit recordVi
 		recordBytes += 4 * s.schema.Dimensions
 	}
 	roundBytes := int(min(maxRoundBytes, s.memory.budget.Limit()/8/roundCopies))
-	for ; len(pending) > 0; recordBytes = roundBytes {
+	for len(pending) > 0 {
 		if readCount := len(read.keys) - len(pending); readCount > 0 {
 			if err := s.memory.checkRoomForResponse(s.memory.usedBytes * int64(len(read.keys)) / int64(readCount)); err != nil {
 				return err
@@ -88,8 +88,11 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit recordVi
 				}
 			}
 		}
+		requestedBytes, requestedCount := recordBytes*len(pending), len(pending)
 		// A call that lost to a hedge may still be reading pending.
 		pending = slices.DeleteFunc(slices.Clone(pending), func(index int) bool { return isRead[index] })
+		// The next round allows for twice the size at which the records filled this one.
+		recordBytes = 2 * requestedBytes / max(requestedCount-len(pending), 1)
 	}
 	return nil
 }

@@ -19,6 +19,8 @@ const (
 // concurrent use.
 type reservation struct {
 	budget *memory.Budget
+	// class is memory.Reads by default.
+	class memory.Class
 	// usedBytes is what the request holds, and is at most reservedBytes.
 	usedBytes, reservedBytes int64
 }
@@ -46,7 +48,7 @@ func (r *reservation) reserveHeadroom(size int) error {
 	if r.reservedBytes > 0 {
 		shortfall = max(shortfall, reservationStep)
 	}
-	if err := r.budget.TryReserve(shortfall); err != nil {
+	if err := r.budget.GetShare(r.class).TryReserve(shortfall); err != nil {
 		return apierror.NewOverloaded(overloadRetryDelay, "%v", err)
 	}
 	r.reservedBytes += shortfall
@@ -67,6 +69,6 @@ func (r *reservation) checkRoomForResponse(size int64) error {
 }
 
 func (r *reservation) release() {
-	r.budget.Release(r.reservedBytes)
+	r.budget.GetShare(r.class).Release(r.reservedBytes)
 	r.usedBytes, r.reservedBytes = 0, 0
 }

@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
@@ -38,10 +40,10 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		return nil, err
 	}
 	defer stop()
-	memory := reservation{budget: c.budget}
+	memory := reservation{budget: c.budget, class: getMemoryClass(messages)}
 	defer memory.release()
 	// The charge is capped, so that it fits beside the largest request.
-	if err := memory.reserveHeadroom(min(encodedCopies*size+operationBytes*len(messages), int(c.budget.Limit()/4))); err != nil {
+	if err := memory.reserveHeadroom(min(encodedCopies*size+operationBytes*len(messages), int(c.budget.Limit()/6))); err != nil {
 		return nil, err
 	}
 	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)
@@ -57,6 +59,15 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		c.recordAdmission(operations)
 	}
 	return operations, nil
+}
+
+func getMemoryClass(messages []*lagboundv1.Operation) memory.Class {
+	if slices.ContainsFunc(messages, func(message *lagboundv1.Operation) bool {
+		return message.GetOp() != lagboundv1.OperationKind_OPERATION_KIND_DELETE
+	}) {
+		return memory.Writes
+	}
+	return memory.Deletes
 }
 
 func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Operation, idempotencyKey string) (*operation, error) {

@@ -7,11 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/coordinator"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/spill"
 	"github.com/lagbound/lagbound/internal/frontend/dashboard"
 	"github.com/lagbound/lagbound/internal/frontend/grpcapi"
@@ -30,6 +33,7 @@ import (
 type node struct {
 	config      Config
 	plan        memory.Plan
+	descriptors process.DescriptorPlan
 	directory   *dataDirectory
 	credentials credentials
 	requests    *memory.Budget
@@ -65,8 +69,8 @@ func newNode(config Config, plan memory.Plan, directory *dataDirectory, loaded c
 		registry.ObserveCertificate(loaded.identity.GetExpiry)
 	}
 	return &node{
-		config: config, plan: plan, directory: directory, credentials: loaded,
-		requests: registry.NewBudget("request", plan.Requests), metrics: registry, failures: make(chan error, 1),
+		config: config, plan: plan, descriptors: process.NewDescriptorPlan(), directory: directory, credentials: loaded,
+		requests: registry.NewBudget("request", plan.Requests).CreateReserves(), metrics: registry, failures: make(chan error, 1),
 		indexBudget: registry.NewBudget("index", plan.Records), scanBudget: registry.NewBudget("scan", plan.Scans), createdAt: time.Now(),
 	}
 }
@@ -91,7 +95,7 @@ func (n *node) start(sockets listeners) error {
 	n.transport = transport.New(transport.Config{
 		NodeID: nodeID, Listener: sockets.peer, AdvertiseAddress: self.peer, Logger: n.config.Logger, Budget: n.requests,
 		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(),
-		Dial: n.config.DialPeer,
+		Dial: n.config.DialPeer, MaxUnidentifiedCount: n.descriptors.UnidentifiedPeers,
 	})
 	if err := n.checkForCopy(self.peer, sockets.peer); err != nil {
 		return err
@@ -137,20 +141,22 @@ func (n *node) startAPIServers(sockets listeners) {
 		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
 	})}
 	n.metrics.ObserveNode(n.getMetricsState)
+	connections := inflight.NewConnectionSet(n.plan.Connections, n.descriptors.Clients)
 	n.grpcServer = grpcapi.NewServer(grpcapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
-		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(),
+		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Connections: connections,
 	})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
 		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
+		Connections: connections,
 		Spill: &spill.Area{
 			FS: n.config.FS, Path: n.directory.getPath(spillName), Budget: memory.NewBudget("spill", spill.DefaultLimitBytes), IsDiskFull: n.directory.isFull,
 		},
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
 	n.registerCloser("HTTP server", n.httpServer.Close)
-	n.serve("gRPC", func() error { return n.grpcServer.Serve(sockets.grpc) })
+	n.serve("gRPC", func() error { return n.grpcServer.Serve(netutil.LimitListener(sockets.grpc, n.descriptors.Clients)) })
 	n.serve("HTTP", func() error { return httpapi.Serve(n.httpServer, sockets.http) })
 }
 

@@ -3,6 +3,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -43,7 +44,7 @@ func RunCommand(arguments ...string) (status int, stdout, stderr string) {
 // NewCluster returns a cluster in a temporary directory, and starts no node. The
 // nodes are killed when the test ends, and a failed test prints their logs.
 func NewCluster(t *testing.T, config localcluster.Config) *localcluster.Cluster {
-	config.Binary, config.Directory = os.Args[0], t.TempDir()
+	config.Binary, config.Directory = cmp.Or(config.Binary, os.Args[0]), t.TempDir()
 	cluster, err := localcluster.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() {

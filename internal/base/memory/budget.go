@@ -26,11 +26,17 @@ type Budget struct {
 	available *semaphore.Weighted
 	// isGoverned makes a large TryReserve wait while the Go runtime exceeds its limit.
 	isGoverned atomic.Bool
+	input      inputThrottle
+	shares     [ClassCount]Share
 }
 
 // NewBudget returns an empty budget of limit bytes. The name appears in errors.
 func NewBudget(name string, limit int64) *Budget {
-	return &Budget{name: name, limit: limit, available: semaphore.NewWeighted(limit)}
+	budget := &Budget{name: name, limit: limit, available: semaphore.NewWeighted(limit)}
+	for class := range budget.shares {
+		budget.shares[class].budget = budget
+	}
+	return budget
 }
 
 // TryReserve reserves size bytes without waiting for a release, or returns ErrExhausted.
@@ -40,10 +46,14 @@ func (b *Budget) TryReserve(size int64) error {
 		return b.newExhaustedError(size)
 	}
 	b.used.Add(size)
+	b.collectBeforeAllocation(size)
+	return nil
+}
+
+func (b *Budget) collectBeforeAllocation(size int64) {
 	if size >= largeReservationBytes && b.isGoverned.Load() {
 		CollectExcessGarbage()
 	}
-	return nil
 }
 
 // Reserve waits in FIFO order until size bytes are available. It returns

@@ -90,8 +90,9 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 		} else if held > 0 && time.Since(collectedAt) > maxLiveAge {
 			runtime.GC()
 		}
-		interval := farInterval
-		if withheld > 0 || current.resident > p.Limit-4*p.getMargin() {
+		interval, isNearLimit := farInterval, current.resident > p.Limit-4*p.getMargin()
+		requests.input.isActive.Store(isNearLimit)
+		if withheld > 0 || isNearLimit {
 			interval = nearInterval
 		}
 		if !concurrent.Sleep(ctx, interval) {

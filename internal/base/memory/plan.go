@@ -31,6 +31,9 @@ type Plan struct {
 	Raft       int64
 	// Requests holds clients' requests and responses.
 	Requests int64
+	// Connections holds the buffers and goroutines of clients' connections. It overlaps
+	// Requests, from which the governor withholds memory while both are in use.
+	Connections int64
 	// Proposals holds admitted writes until they are applied.
 	Proposals int64
 	// Unindexed holds the fields of changes that the index does not have yet.
@@ -51,17 +54,18 @@ func NewPlan(limit int64) (Plan, error) {
 	overshoot := interpolateBytes(limit, 20, 6)
 	records := limit - runtime - executableBytes - overshoot
 	plan := Plan{
-		Limit:      limit,
-		Records:    records,
-		Directory:  records / 6,
-		GoRuntime:  runtime,
-		Memtable:   min(runtime/80, 64*mebibyte),
-		BlockCache: runtime / 40,
-		Raft:       min(runtime/6, 256*mebibyte),
-		Requests:   runtime / 3,
-		Proposals:  min(runtime/12, 64*mebibyte),
-		Unindexed:  min(runtime/20, 16*mebibyte),
-		Scans:      runtime / 10,
+		Limit:       limit,
+		Records:     records,
+		Directory:   records / 6,
+		GoRuntime:   runtime,
+		Memtable:    min(runtime/80, 64*mebibyte),
+		BlockCache:  runtime / 40,
+		Raft:        min(runtime/6, 256*mebibyte),
+		Requests:    runtime / 3,
+		Connections: runtime / 3,
+		Proposals:   min(runtime/12, 64*mebibyte),
+		Unindexed:   min(runtime/20, 16*mebibyte),
+		Scans:       runtime / 10,
 	}
 	if isPebbleOffHeap {
 		// A third memtable is kept for reuse, and covers the allocator's overhead.

@@ -2,25 +2,32 @@ package inflight
 
 import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/memory"
 )
 
-// Class decides how much of the budget may be in use when a request is admitted.
-type Class int
+// Class selects a request's share of the budget.
+type Class memory.Class
 
 const (
-	// Write is a change to records. It is refused first.
-	Write Class = iota
 	// Read is a request that has no effect, so its response may be refused too.
-	Read
+	Read = Class(memory.Reads)
+	// Write is a change to records. It is refused first.
+	Write = Class(memory.Writes)
+	// Delete is the deletion of one record.
+	Delete = Class(memory.Deletes)
 	// Control is a health, status or administrative request. It is refused last.
-	Control
+	Control = Class(memory.Control)
 )
+
+func (c Class) isMutation() bool { return c == Write || c == Delete }
 
 // GetClass returns the class of an RPC of the public service, such as "Put".
 func GetClass(rpcName string) Class {
 	switch rpcName {
-	case "Put", "Patch", "Delete", "Write", "RestoreRecords":
+	case "Put", "Patch", "Write", "RestoreRecords":
 		return Write
+	case "Delete":
+		return Delete
 	case "Get", "Read", "Query", "Count", "Search", "ReadChanges", "ReadBackup":
 		return Read
 	default:

@@ -22,33 +22,56 @@ const (
 // after a large transfer, as measured in journal/security.md.
 const tlsConnectionBytes = 48 << 10
 
-// GetConnectionLimit returns how many connections of connectionBytes each, before
-// TLS, take as much memory as budgetBytes.
-func GetConnectionLimit(budgetBytes, connectionBytes int64, hasTLS bool) int {
+// GetConnectionBytes returns the memory of a connection that takes plaintextBytes without TLS.
+func GetConnectionBytes(plaintextBytes int64, hasTLS bool) int64 {
 	if hasTLS {
-		connectionBytes += tlsConnectionBytes
+		return plaintextBytes + tlsConnectionBytes
 	}
-	return int(budgetBytes / connectionBytes)
+	return plaintextBytes
 }
 
-type connectionSet struct {
-	maxCount int
+// ConnectionSet bounds the memory and the descriptors of the client connections of all servers.
+type ConnectionSet struct {
+	maxBytes                 int64
+	maxCount, maxWaiterCount int
 
-	mutex       sync.Mutex
-	open        map[*Connection]struct{}
-	waiterCount int
+	mutex     sync.Mutex
+	open      map[*Connection]struct{}
+	openBytes int64
 	// closingCount counts evicted connections that still hold their buffers.
 	closingCount   int
 	lastStarvation time.Time
-	// waitMutex queues the waiters, so that only one polls.
-	waitMutex sync.Mutex
+}
+
+// NewConnectionSet returns a set whose connections take at most maxBytes, and at most
+// descriptorCount sockets together with those that wait for a slot.
+func NewConnectionSet(maxBytes int64, descriptorCount int) *ConnectionSet {
+	// A waiter holds only a goroutine, so this adds about a tenth to maxBytes.
+	const bytesPerWaiter = 64 << 10
+	maxWaiterCount := min(int(maxBytes/bytesPerWaiter), descriptorCount/4)
+	return &ConnectionSet{
+		maxBytes: maxBytes, maxCount: descriptorCount - maxWaiterCount, maxWaiterCount: max(maxWaiterCount, 1),
+		open: map[*Connection]struct{}{},
+	}
+}
+
+func (s *ConnectionSet) hasRoomLocked(size int64) bool {
+	return len(s.open) < s.maxCount && s.openBytes+size <= s.maxBytes
+}
+
+func (s *ConnectionSet) removeLocked(connection *Connection) {
+	if _, isOpen := s.open[connection]; isOpen {
+		delete(s.open, connection)
+		s.openBytes -= connection.size
+	}
 }
 
 // Connection is an open client connection. While it has no request in progress,
 // it may be closed to make room for a new one.
 type Connection struct {
-	set    *connectionSet
+	set    *ConnectionSet
 	closer io.Closer
+	size   int64
 	// set.mutex guards these fields.
 	requestCount int
 	idleSince    time.Time
@@ -58,18 +81,18 @@ type Connection struct {
 // AddConnection registers a connection. At the limit it closes the one that has
 // been idle longest, waiting for one if needed. It returns nil if that fails.
 func (l *Limiter) AddConnection(closer io.Closer) *Connection {
-	set := &l.connections
-	connection := &Connection{set: set, closer: closer}
+	set := l.connections
+	connection := &Connection{set: set, closer: closer, size: l.connectionBytes}
 	if connection.tryAdd() {
 		return connection
 	}
-	defer set.addWaiters(-1)
-	if set.addWaiters(1) > set.maxCount {
+	defer l.connectionWaiterCount.Add(-1)
+	if int(l.connectionWaiterCount.Add(1)) > set.maxWaiterCount {
 		return nil
 	}
 	startedAt := time.Now()
-	set.waitMutex.Lock()
-	defer set.waitMutex.Unlock()
+	l.connectionWaitMutex.Lock()
+	defer l.connectionWaitMutex.Unlock()
 	for !connection.tryAdd() {
 		if waited := time.Since(startedAt); waited > maxConnectionWait {
 			return nil
@@ -85,49 +108,47 @@ func (l *Limiter) AddConnection(closer io.Closer) *Connection {
 // ShouldCloseAfter reports whether a connection should give up its slot after a
 // request of class. Writers do so at the limit, and others only if that is not enough.
 func (l *Limiter) ShouldCloseAfter(class Class) bool {
-	set := &l.connections
+	set := l.connections
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	return len(set.open) >= set.maxCount && (class == Write || time.Since(set.lastStarvation) < starvationDuration)
+	return !set.hasRoomLocked(l.connectionBytes) && (class.isMutation() || time.Since(set.lastStarvation) < starvationDuration)
 }
 
-func (s *connectionSet) recordStarvation() {
+func (s *ConnectionSet) recordStarvation() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastStarvation = time.Now()
 }
 
-func (s *connectionSet) addWaiters(delta int) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.waiterCount += delta
-	return s.waiterCount
-}
-
 func (c *Connection) tryAdd() bool {
-	var evicted *Connection
-	c.set.mutex.Lock()
-	if len(c.set.open) >= c.set.maxCount && c.set.closingCount < maxClosingCount {
-		if evicted = c.set.findEvictableLocked(); evicted != nil {
-			delete(c.set.open, evicted)
-			evicted.isClosing = true
-			c.set.closingCount++
+	var evicted []*Connection
+	set := c.set
+	set.mutex.Lock()
+	for !set.hasRoomLocked(c.size) && set.closingCount < maxClosingCount {
+		oldest := set.findEvictableLocked()
+		if oldest == nil {
+			break
 		}
+		set.removeLocked(oldest)
+		oldest.isClosing = true
+		set.closingCount++
+		evicted = append(evicted, oldest)
 	}
-	hasSlot := len(c.set.open) < c.set.maxCount
+	hasSlot := set.hasRoomLocked(c.size)
 	if hasSlot {
 		c.idleSince = time.Now()
-		c.set.open[c] = struct{}{}
+		set.open[c] = struct{}{}
+		set.openBytes += c.size
 	}
-	c.set.mutex.Unlock()
-	if evicted != nil {
+	set.mutex.Unlock()
+	for _, connection := range evicted {
 		// An error means that the connection is already closed.
-		_ = evicted.closer.Close()
+		_ = connection.closer.Close()
 	}
 	return hasSlot
 }
 
-func (s *connectionSet) findEvictableLocked() (oldest *Connection) {
+func (s *ConnectionSet) findEvictableLocked() (oldest *Connection) {
 	cutoff := time.Now().Add(-minIdleDuration)
 	for connection := range s.open {
 		if connection.requestCount == 0 && connection.idleSince.Before(cutoff) {
@@ -157,7 +178,7 @@ func (c *Connection) EndRequest() {
 func (c *Connection) Remove() {
 	c.set.mutex.Lock()
 	defer c.set.mutex.Unlock()
-	delete(c.set.open, c)
+	c.set.removeLocked(c)
 	if c.isClosing {
 		c.isClosing = false
 		c.set.closingCount--

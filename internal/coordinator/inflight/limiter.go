@@ -4,6 +4,8 @@ package inflight
 
 import (
 	"context"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +13,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 )
 
-// Shares of the budget, in 32nds. A ceiling applies to the budget's total use, so
-// limiters on one budget need no other shared state.
+// Shares of the budget, in 32nds. Beyond its class's reserve, a request is subject to a
+// ceiling on the budget's total use, which leaves room for admitted requests to finish.
 const (
 	shareCount = 32
 	// maxReservationShare caps one reservation. A larger request holds this much,
@@ -20,7 +22,10 @@ const (
 	maxReservationShare = 20
 	largeCeilingShare   = 22
 	writeCeilingShare   = 24
-	readCeilingShare    = 30
+	readCeilingShare    = 28
+	// A large write waits while other writes hold writeBacklogShare. Each is copied twice
+	// more on its way to the log, and more of them would only lengthen its queue.
+	writeBacklogShare = 8
 )
 
 const (
@@ -46,20 +51,29 @@ type Limiter struct {
 	AdmitWrite func() error
 
 	budget       *memory.Budget
-	waiterCounts [Control + 1]atomic.Int32
+	waiterCounts [memory.ClassCount]atomic.Int32
 	lastShortage atomic.Pointer[time.Time]
-	connections  connectionSet
+
+	connections           *ConnectionSet
+	connectionBytes       int64
+	connectionWaiterCount atomic.Int32
+	// connectionWaitMutex queues the waiters, so that only one polls.
+	connectionWaitMutex sync.Mutex
 }
 
-// NewLimiter returns a limiter that reserves from budget and keeps at most
-// maxConnectionCount connections open.
-func NewLimiter(budget *memory.Budget, maxConnectionCount int) *Limiter {
-	limiter := &Limiter{budget: budget}
+// NewLimiter returns a limiter that reserves requests from budget, and connectionBytes
+// for each connection from connections. If that is nil, it has a set of its own.
+func NewLimiter(budget *memory.Budget, connections *ConnectionSet, connectionBytes int64) *Limiter {
+	if connections == nil {
+		connections = NewConnectionSet(budget.Limit(), math.MaxInt)
+	}
+	limiter := &Limiter{budget: budget, connections: connections, connectionBytes: connectionBytes}
 	limiter.lastShortage.Store(&time.Time{})
-	limiter.connections.maxCount = maxConnectionCount
-	limiter.connections.open = map[*Connection]struct{}{}
 	return limiter
 }
+
+// ThrottleInput is memory.Budget.ThrottleInput on the budget of requests.
+func (l *Limiter) ThrottleInput(size int) { l.budget.ThrottleInput(size) }
 
 func (l *Limiter) getShare(share int64) int64 { return l.budget.Limit() / shareCount * share }
 
@@ -74,18 +88,19 @@ type Reservation struct {
 	limiter *Limiter
 	ctx     context.Context
 	class   Class
+	share   *memory.Share
 	// chargedBytes is what the request uses, and reservedBytes what it holds.
 	chargedBytes, reservedBytes int64
 }
 
 // Admit reserves the fixed cost of a request, or returns an Overloaded error.
 func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) {
-	if class == Write && l.AdmitWrite != nil {
+	if class.isMutation() && l.AdmitWrite != nil {
 		if err := l.AdmitWrite(); err != nil {
 			return nil, err
 		}
 	}
-	reservation := &Reservation{limiter: l, ctx: ctx, class: class, chargedBytes: callBytes}
+	reservation := &Reservation{limiter: l, ctx: ctx, class: class, share: l.budget.GetShare(memory.Class(class)), chargedBytes: callBytes}
 	if err := reservation.ReserveHeadroom(initialBytes); err != nil {
 		return nil, err
 	}
@@ -100,8 +115,8 @@ func (r *Reservation) ReserveHeadroom(size int64) error {
 		return nil
 	}
 	budget := r.limiter.budget
-	return apierror.NewOverloaded(retryDelay, "the request needs %d bytes of request memory, and %d of the %d available to it are in use",
-		total, budget.Used(), r.getCeiling(total))
+	return apierror.NewOverloaded(retryDelay, "the request needs %d bytes of request memory, and %d of %d are in use, %d of them by its class",
+		total, budget.Used(), budget.Limit(), r.share.Used())
 }
 
 // Charge records size more bytes in use, and grows the reservation if needed.
@@ -115,7 +130,7 @@ func (r *Reservation) Charge(size int64) error {
 // ReleaseUnused returns what was reserved but not charged.
 func (r *Reservation) ReleaseUnused() {
 	if unusedBytes := r.reservedBytes - r.chargedBytes - initialBytes; unusedBytes > 0 {
-		r.limiter.budget.Release(unusedBytes)
+		r.share.Release(unusedBytes)
 		r.reservedBytes -= unusedBytes
 	}
 }
@@ -138,13 +153,13 @@ func (r *Reservation) SwitchToResponse(size int64) error {
 // HasRoomForResponse reports whether the ceiling on large reservations would admit a
 // response of size bytes, after its request has released heldBytes of budget.
 func HasRoomForResponse(budget *memory.Budget, size, heldBytes int64) bool {
-	return size <= largeBytes || budget.Used()-heldBytes+size <= budget.Limit()/shareCount*largeCeilingShare
+	return size <= largeBytes || budget.GetShare(memory.Reads).HasRoom(size-heldBytes, budget.Limit()/shareCount*largeCeilingShare)
 }
 
 // Release returns all reserved bytes. Further calls do nothing.
 func (r *Reservation) Release() {
 	if r.reservedBytes > 0 {
-		r.limiter.budget.Release(r.reservedBytes)
+		r.share.Release(r.reservedBytes)
 		r.reservedBytes = 0
 	}
 }
@@ -153,7 +168,7 @@ func (r *Reservation) getCeiling(total int64) int64 {
 	switch {
 	case total > largeBytes:
 		return r.limiter.getShare(largeCeilingShare)
-	case r.class == Write:
+	case r.class.isMutation():
 		return r.limiter.getShare(writeCeilingShare)
 	case r.class == Read:
 		return r.limiter.getShare(readCeilingShare)
@@ -163,12 +178,10 @@ func (r *Reservation) getCeiling(total int64) int64 {
 }
 
 func (r *Reservation) tryGrow(total int64) bool {
-	budget, growth, ceiling := r.limiter.budget, total-r.reservedBytes, r.getCeiling(total)
-	if budget.Used()+growth > ceiling || budget.TryReserve(growth) != nil {
+	if r.class == Write && total > largeBytes && r.reservedBytes <= largeBytes && r.share.Used() > r.limiter.getShare(writeBacklogShare) {
 		return false
 	}
-	if budget.Used() > ceiling {
-		budget.Release(growth)
+	if !r.share.TryReserveBelow(total-r.reservedBytes, r.getCeiling(total)) {
 		return false
 	}
 	r.reservedBytes = total

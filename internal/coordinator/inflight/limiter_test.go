@@ -10,7 +10,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 )
 
-func newTestLimiter() *Limiter { return NewLimiter(memory.NewBudget("requests", 32<<20), 2) }
+func newTestLimiter() *Limiter {
+	return NewLimiter(memory.NewBudget("requests", 32<<20).CreateReserves(), nil, 16<<20)
+}
 
 func admitUntilRefused(t *testing.T, limiter *Limiter, class Class) (reservations []*Reservation) {
 	for {
@@ -32,13 +34,43 @@ func TestEachClassLeavesRoomForTheNext(t *testing.T) {
 		writes := admitUntilRefused(t, limiter, Write)
 		require.Len(t, writes, 256)
 		reads := admitUntilRefused(t, limiter, Read)
-		require.Len(t, reads, 384)
-		require.Len(t, admitUntilRefused(t, limiter, Control), 128)
+		require.Len(t, reads, 256)
+		require.Len(t, admitUntilRefused(t, limiter, Control), 224)
+		require.Len(t, admitUntilRefused(t, limiter, Delete), 32)
 
 		require.NoError(t, writes[0].SwitchToResponse(100<<10), "the response of a write is never refused")
 		require.ErrorContains(t, reads[0].SwitchToResponse(100<<10), "OVERLOADED")
 		time.AfterFunc(maxWait/2, large.Release)
 		require.NoError(t, reads[1].Charge(1<<20), "a request waits for memory")
+	})
+}
+
+func TestNoClassStarvesAnother(t *testing.T) {
+	for _, classes := range [][2]Class{{Read, Write}, {Write, Read}} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := newTestLimiter()
+			admitUntilRefused(t, limiter, classes[0])
+			reservation, err := limiter.Admit(t.Context(), classes[1])
+			require.NoError(t, err)
+			require.NoError(t, reservation.Charge(1<<20))
+		})
+	}
+}
+
+func TestLargeWritesLeaveRoomForLargeReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newTestLimiter()
+		reserve := func(class Class, size int64) error {
+			reservation, err := limiter.Admit(t.Context(), class)
+			require.NoError(t, err)
+			return reservation.ReserveHeadroom(size)
+		}
+		writeCount := 0
+		for reserve(Write, 1<<20) == nil {
+			writeCount++
+		}
+		require.Equal(t, 8, writeCount)
+		require.NoError(t, reserve(Read, 12<<20))
 	})
 }
 
@@ -79,5 +111,20 @@ func TestOnlyIdleConnectionsAreEvicted(t *testing.T) {
 		third.Remove()
 		require.NotNil(t, limiter.AddConnection(&fakeSocket{}))
 		require.False(t, busy.isClosed)
+	})
+}
+
+func TestServersShareTheMemoryAndDescriptorsOfConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, connections := memory.NewBudget("requests", 32<<20), NewConnectionSet(4, 3)
+		small, large := NewLimiter(budget, connections, 1), NewLimiter(budget, connections, 3)
+		sockets := make([]fakeSocket, 4)
+		for i := range sockets {
+			require.NotNil(t, small.AddConnection(&sockets[i]))
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, []fakeSocket{{true}, {}, {}, {}}, sockets)
+		require.NotNil(t, large.AddConnection(&fakeSocket{}))
+		require.Equal(t, []fakeSocket{{true}, {true}, {true}, {}}, sockets)
 	})
 }

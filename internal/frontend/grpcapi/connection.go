@@ -77,7 +77,7 @@ func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		slot.Remove()
 		return nil, nil, err
 	}
-	connection := &connection{Conn: securedSocket, AuthInfo: authInfo, socket: socket, slot: slot, endHandshake: endHandshake}
+	connection := &connection{Conn: securedSocket, AuthInfo: authInfo, socket: socket, slot: slot, limiter: c.limiter, endHandshake: endHandshake}
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
 	return connection, connection, nil
 }
@@ -87,8 +87,9 @@ type connection struct {
 	net.Conn
 	credentials.AuthInfo
 	// socket is the connection below TLS. Closing it never blocks.
-	socket net.Conn
-	slot   *inflight.Connection
+	socket  net.Conn
+	slot    *inflight.Connection
+	limiter *inflight.Limiter
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -111,6 +112,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		runtime.Gosched()
 	}
 	count, err := c.Conn.Read(buffer)
+	c.limiter.ThrottleInput(count)
 	c.hasBacklog = count == len(buffer)
 	if c.readBytes < prefaceBytes {
 		if c.readBytes += count; c.readBytes >= prefaceBytes {

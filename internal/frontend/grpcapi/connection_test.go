@@ -37,7 +37,7 @@ func startServer(t *testing.T) (*grpc.Server, *closingListener) {
 	listener := &closingListener{Listener: base}
 	server := NewServer(Config{
 		Service: lagboundv1.UnimplementedLagboundServer{}, Logger: slog.New(slog.DiscardHandler),
-		Budget: memory.NewBudget("requests", testConnectionLimit*budgetBytesPerConnection),
+		Budget: memory.NewBudget("requests", testConnectionLimit*connectionBytes),
 	})
 	go server.Serve(listener) //nolint:errcheck // A failure fails the test's connections.
 	t.Cleanup(server.Stop)

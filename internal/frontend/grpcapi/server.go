@@ -21,14 +21,15 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 )
 
 const (
-	// budgetBytesPerConnection gives 512 connections for a 32 MiB budget, without TLS.
-	budgetBytesPerConnection = 64 << 10
+	// connectionBytes covers the buffers and goroutines of a connection, without TLS.
+	connectionBytes = 64 << 10
 	// budgetBytesPerStream gives 64 streaming calls for a 32 MiB budget.
 	budgetBytesPerStream = 512 << 10
 	// streamWindowBytes is what a client can send before its call is admitted. It
@@ -36,9 +37,8 @@ const (
 	streamWindowBytes = 64 << 10
 	// The connection window is replenished on receipt, so it holds no memory.
 	connectionWindowBytes = 4 << 20
-	readBufferBytes       = 16 << 10
+	readBufferBytes       = 8 << 10
 	writeBufferBytes      = 16 << 10
-	maxCallsPerConnection = 256
 	maxHeaderBytes        = 8 << 10
 	// maxStreamMessageBytes limits every message that readRequest does not read.
 	maxStreamMessageBytes = 16 << 10
@@ -48,10 +48,11 @@ const (
 // Config describes a server. Service, Budget and Logger are required.
 type Config struct {
 	Service lagboundv1.LagboundServer
-	// Budget bounds requests and responses in progress. Its size also sets the
-	// connection limit.
+	// Budget bounds requests and responses in progress.
 	Budget *memory.Budget
-	Logger *slog.Logger
+	// Connections may be shared with other servers. If it is nil, connections get as much memory as Budget.
+	Connections *inflight.ConnectionSet
+	Logger      *slog.Logger
 	// AdmitWrite, if not nil, may refuse a write before its body is read.
 	AdmitWrite func() error
 	// CheckReady returns why the health service should report NOT_SERVING, or nil.
@@ -72,7 +73,8 @@ type server struct {
 
 // NewServer returns a server with all its services registered. The caller must stop it.
 func NewServer(config Config) *grpc.Server {
-	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, inflight.GetConnectionLimit(config.Budget.Limit(), budgetBytesPerConnection, config.TLS != nil))}
+	size := inflight.GetConnectionBytes(connectionBytes, config.TLS != nil)
+	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, config.Connections, size)}
 	s.limiter.AdmitWrite = config.AdmitWrite
 	ctx, cancel := context.WithCancel(context.Background())
 	grpcServer := grpc.NewServer(
@@ -83,7 +85,7 @@ func NewServer(config Config) *grpc.Server {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(readBufferBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
-		grpc.MaxConcurrentStreams(maxCallsPerConnection),
+		grpc.MaxConcurrentStreams(record.MaxCallsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxRecvMsgSize(maxStreamMessageBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),

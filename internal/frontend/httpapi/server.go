@@ -21,10 +21,10 @@ import (
 )
 
 const (
-	// budgetBytesPerConnection gives 1,024 connections for a 32 MiB budget, without TLS.
-	budgetBytesPerConnection = 32 << 10
-	maxHeaderBytes           = 8 << 10
-	readHeaderTimeout        = 10 * time.Second
+	// connectionBytes covers the buffers and goroutines of a connection, without TLS.
+	connectionBytes   = 32 << 10
+	maxHeaderBytes    = 8 << 10
+	readHeaderTimeout = 10 * time.Second
 	// readTimeout is a backstop behind the minimum transfer rate.
 	readTimeout = 5 * time.Minute
 	idleTimeout = 5 * time.Minute
@@ -33,10 +33,11 @@ const (
 // Config describes a server. Service, Budget and Logger are required.
 type Config struct {
 	Service lagboundv1.LagboundServer
-	// Budget bounds requests and responses in progress. Its size also sets the
-	// connection limit.
+	// Budget bounds requests and responses in progress.
 	Budget *memory.Budget
-	Logger *slog.Logger
+	// Connections may be shared with other servers. If it is nil, connections get as much memory as Budget.
+	Connections *inflight.ConnectionSet
+	Logger      *slog.Logger
 	// Spill, if not nil, holds the records of responses that are large for Budget.
 	Spill *spill.Area
 	// AdmitWrite, if not nil, may refuse a write before its body is read.
@@ -59,7 +60,8 @@ type Config struct {
 
 // NewServer returns a server to pass to Serve.
 func NewServer(config Config) *http.Server {
-	limiter := inflight.NewLimiter(config.Budget, inflight.GetConnectionLimit(config.Budget.Limit(), budgetBytesPerConnection, config.TLS != nil))
+	size := inflight.GetConnectionBytes(connectionBytes, config.TLS != nil)
+	limiter := inflight.NewLimiter(config.Budget, config.Connections, size)
 	limiter.AdmitWrite = config.AdmitWrite
 	tracker := &connectionTracker{limiter: limiter}
 	// HTTP/2 would buffer request bodies before they are admitted.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -55,11 +56,14 @@ func (t *Transport) Serve() error {
 	t.tasks.Start(func(context.Context) {
 		_ = t.server.Serve(listener) // Fails only once the transport is closed.
 	})
+	var unidentified unidentifiedSet
+	maxCount := min(cmp.Or(t.config.MaxUnidentifiedCount, maxUnidentifiedCount), maxUnidentifiedCount)
 	for {
 		connection, err := t.config.Listener.Accept()
 		switch {
 		case err == nil:
-			if !t.tasks.Start(func(context.Context) { t.serveConnection(connection, listener) }) {
+			onPreface := unidentified.add(connection, maxCount)
+			if !t.tasks.Start(func(context.Context) { t.serveConnection(connection, listener, onPreface) }) {
 				_ = connection.Close() // Nothing was sent on it.
 			}
 		case t.isClosed():
@@ -73,7 +77,7 @@ func (t *Transport) Serve() error {
 	}
 }
 
-func (t *Transport) serveConnection(connection net.Conn, listener grpcListener) {
+func (t *Transport) serveConnection(connection net.Conn, listener grpcListener, onPreface func()) {
 	closeConnection := func() { _ = connection.Close() } // Fails only if already closed.
 	// This also covers a gRPC connection, since Server.Stop would wait for its handshake.
 	ctx, cancel := context.WithCancel(t.ctx)
@@ -82,6 +86,7 @@ func (t *Transport) serveConnection(connection net.Conn, listener grpcListener) 
 	defer timeout.Stop()
 	preface := make([]byte, len(streamPreface))
 	_, err := io.ReadFull(connection, preface)
+	onPreface()
 	switch err = errors.Join(err, setUserTimeout(connection)); {
 	case err != nil:
 	case string(preface) == streamPreface:

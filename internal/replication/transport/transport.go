@@ -63,6 +63,8 @@ type Config struct {
 	// Budget is charged for the requests of all peers, and for the requests and
 	// responses that wait for a slow one. Nil means 32 MiB.
 	Budget *memory.Budget
+	// MaxUnidentifiedCount, if not 0, lowers the limit on accepted connections that have sent no preface.
+	MaxUnidentifiedCount int
 	// Dial replaces the TCP dialer, so that tests can inject network faults.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }

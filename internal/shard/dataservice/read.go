@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -36,7 +37,7 @@ func (s *Service) Read(ctx context.Context, request *peerpb.ReadRequest) (*peerp
 	reader := &recordReader{service: s, request: request, response: &peerpb.ReadResponse{}, metric: data.Metric}
 	reader.query = record.Embedding(request.GetDistanceFrom()).Decode(nil)
 	reader.passBarriers(ctx, data.Replicas.List())
-	defer func() { s.config.Requests.Release(reader.reservedBytes) }()
+	defer func() { s.config.Requests.GetShare(memory.Reads).Release(reader.reservedBytes) }()
 	if err := s.config.Store.WithView(reader.readRecords); err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
@@ -112,7 +113,7 @@ func (r *recordReader) readRecords(view *store.View) error {
 
 func (r *recordReader) reserveUpTo(size int64) bool {
 	for ; size > r.reservedBytes+responseStepBytes; r.reservedBytes += responseStepBytes {
-		if r.service.config.Requests.TryReserve(responseStepBytes) != nil {
+		if r.service.config.Requests.GetShare(memory.Reads).TryReserve(responseStepBytes) != nil {
 			return false
 		}
 	}

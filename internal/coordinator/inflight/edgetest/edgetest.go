@@ -35,7 +35,7 @@ type Servers struct {
 // that its Config shares with config. Budget and Logger have defaults.
 func Start(t testing.TB, config httpapi.Config) Servers {
 	if config.Budget == nil {
-		config.Budget = memory.NewBudget("requests", BudgetBytes)
+		config.Budget = memory.NewBudget("requests", BudgetBytes).CreateReserves()
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
 	httpListener, grpcListener := listenOnLoopback(t), listenOnLoopback(t)
