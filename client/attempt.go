@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -71,13 +72,15 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	}
 	// gRPC sets receiver only once it has opened a stream. Before that, nothing was sent.
 	var receiver peer.Peer
-	response, err := r.method(lagboundv1.NewLagboundClient(connection), ctx, r.request, grpc.Peer(&receiver))
+	var trailer metadata.MD
+	service := lagboundv1.NewLagboundClient(connection)
+	response, err := r.method(service, ctx, r.request, grpc.Peer(&receiver), grpc.Trailer(&trailer))
 	var failure *Error
 	if err != nil {
 		failure = findServerError(err)
 	}
 	if err == nil || failure != nil {
-		target.lastResponse.Store(readClock())
+		target.recordResponse(trailer)
 		if failure != nil && failure.Code == Unavailable {
 			target.lastUnavailable.Store(readClock())
 		}

@@ -9,8 +9,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
@@ -41,11 +43,18 @@ type endpoint struct {
 	lastRouted   atomic.Int64
 	// lastUnavailable is the time of the last Unavailable response. Unlike lastFailure, it delays no probe.
 	lastUnavailable atomic.Int64
+	// isSlow means that the last response had lagboundv1.SlowHeader.
+	isSlow atomic.Bool
 	// minProbeDuration estimates the round-trip time. It is 0 until a probe succeeds.
 	minProbeDuration atomic.Int64
 }
 
 func (e *endpoint) close() error { return errors.Join(e.connection.Close(), e.readConnection.Close()) }
+
+func (e *endpoint) recordResponse(trailer metadata.MD) {
+	e.lastResponse.Store(readClock())
+	e.isSlow.Store(len(trailer[lagboundv1.SlowHeader]) > 0)
+}
 
 func (e *endpoint) markDown() {
 	e.lastFailure.Store(readClock())
@@ -58,12 +67,16 @@ func (e *endpoint) checkResponsive() bool {
 	return e.checkHealth() || e.lastResponse.Load() > max(e.lastFailure.Load(), e.lastUnavailable.Load())
 }
 
-// checkHealth reports whether e should receive requests, and probes it if it is down.
+// checkHealth reports whether e should receive requests, and probes it if it is down or slow.
 func (e *endpoint) checkHealth() bool {
+	avoidedSince := e.lastFailure.Load()
 	if !e.isDown.Load() {
-		return true
+		if !e.isSlow.Load() {
+			return true
+		}
+		avoidedSince = e.lastResponse.Load()
 	}
-	if readClock()-e.lastFailure.Load() >= int64(quarantineDuration) {
+	if readClock()-avoidedSince >= int64(quarantineDuration) {
 		e.startProbe()
 	}
 	return false
@@ -80,7 +93,8 @@ func (e *endpoint) startProbe() {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
 		start := readClock()
-		_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		var trailer metadata.MD
+		_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Trailer(&trailer))
 		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
 			e.markDown()
 			return
@@ -89,7 +103,7 @@ func (e *endpoint) startProbe() {
 		if shortest := e.minProbeDuration.Load(); shortest == 0 || end-start < shortest {
 			e.minProbeDuration.Store(end - start)
 		}
-		e.lastResponse.Store(end)
+		e.recordResponse(trailer)
 		e.isDown.Store(false)
 	}()
 }

@@ -139,7 +139,7 @@ func (p *endpointPool) removeExpired() {
 }
 
 // findHealthy returns a healthy endpoint other than excluded, or nil. It rotates
-// over the configured endpoints, and falls back to the discovered ones.
+// over the configured endpoints, and falls back to the discovered ones, and then to a slow one.
 func (p *endpointPool) findHealthy(excluded *endpoint) *endpoint {
 	start := p.rotation.Add(1)
 	for offset := range uint64(len(p.configured)) {
@@ -152,6 +152,11 @@ func (p *endpointPool) findHealthy(excluded *endpoint) *endpoint {
 	defer p.mutex.Unlock()
 	for _, target := range p.discovered {
 		if target != excluded && target.checkHealth() {
+			return target
+		}
+	}
+	for _, target := range p.configured {
+		if target != excluded && !target.isDown.Load() {
 			return target
 		}
 	}

@@ -58,6 +58,9 @@ func (s *laggardSet) update(now time.Time, admittedWeight uint64, reports []Repo
 	previous := s.members
 	*s = laggardSet{limit: math.MaxUint64}
 	for _, report := range reports {
+		if report.IsSlowMachine {
+			continue // Writes would otherwise run at its pace. It catches up once the machine recovers.
+		}
 		member := laggard{node: report.Node, since: now}
 		if i := slices.IndexFunc(previous, func(other laggard) bool { return other.node == report.Node }); i >= 0 {
 			member = previous[i]

@@ -32,6 +32,8 @@ type Report struct {
 	KeywordBytes  uint64
 	// IndexFull means that the replica cannot serve until records are deleted.
 	IndexFull bool
+	// IsSlowMachine means that the network, disk or processor of its node is much slower than the others'.
+	IsSlowMachine bool
 }
 
 func (r Report) isServing() bool { return r.Serving && r.Age < ReportLifetime }
@@ -117,7 +119,7 @@ func newPolicy(reports []Report, voterCount int) Policy {
 	for _, report := range serving {
 		policy.KeywordWindow = min(policy.KeywordWindow, report.KeywordWindow)
 		policy.KeywordBytes = min(policy.KeywordBytes, report.KeywordBytes)
-		if report.Age < minorityReportLifetime {
+		if report.Age < minorityReportLifetime && !report.IsSlowMachine {
 			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
 		}
 	}

@@ -140,15 +140,18 @@ func (n *node) startAPIServers(sockets listeners) {
 	service := coordinator.Service{Coordinator: coordinator.New(coordinator.Config{
 		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
 	})}
+	service.WatchSlowNodes(n.listSlowNodes)
 	n.metrics.ObserveNode(n.getMetricsState)
 	connections := inflight.NewConnectionSet(n.plan.Connections, n.descriptors.Clients)
 	n.grpcServer = grpcapi.NewServer(grpcapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
-		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Connections: connections,
+		GetSlowCause: n.getSlowCause,
+		Tokens:       n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Connections: connections,
 	})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
-		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
+		GetSlowCause: n.getSlowCause,
+		Tokens:       n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
 		Connections: connections,
 		Spill: &spill.Area{
 			FS: n.config.FS, Path: n.directory.getPath(spillName), Budget: memory.NewBudget("spill", spill.DefaultLimitBytes), IsDiskFull: n.directory.isFull,

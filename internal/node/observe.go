@@ -21,6 +21,7 @@ type diskSample struct {
 // completeReport adds what only the whole node knows.
 func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.RefusalCounts = n.metrics.GetRefusalCounts()
+	report.SlowCause = n.getSlowCause()
 	sample := n.diskSample.Load()
 	if sample == nil || time.Since(sample.time) > diskSampleLifetime {
 		sample = &diskSample{time.Now(), n.directory.measureLogAndCheckpoint()}

@@ -48,6 +48,8 @@ class FaultHandler(BaseHTTPRequestHandler):
             status, data = 502, b"<html>"
         self.send_response(status)
         self.send_header("Content-Length", str(len(data)))
+        if fault == "slow":
+            self.send_header("Lagbound-Slow", "disk")
         self.end_headers()
         self.wfile.write(data)
         if fault == "close_when_idle":
@@ -101,6 +103,14 @@ def test_reads_are_retried_and_reuse_connection(proxy: FaultProxy) -> None:
         for _ in range(3):
             assert proxied.read(["absent"]) == [None]
     assert len(set(proxy.client_ports)) == 2
+
+
+def test_slow_endpoint_is_avoided(cluster: Cluster, proxy: FaultProxy) -> None:
+    proxy.faults = ["slow"]
+    with Client([proxy.address, cluster.http_addresses[1]]) as proxied:
+        for _ in range(20):
+            assert proxied.read(["absent"]) == [None]
+    assert 1 <= len(proxy.client_ports) < 5
 
 
 def test_closed_idle_connection_is_not_unknown_outcome(proxy: FaultProxy) -> None:

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -99,6 +100,10 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
 		warnings = append(warnings, fmt.Sprintf(
 			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.GetRecordCapacity()))
+	}
+	if cause := slowness.Cause(report.GetSlowCause()); cause.IsMachine() {
+		warnings = append(warnings, fmt.Sprintf(
+			"node %s has a much slower %s than its peers, which lead and read in its place", name, cause))
 	}
 	if report.GetDiskFull() {
 		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))

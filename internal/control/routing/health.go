@@ -34,6 +34,8 @@ func (t *timestamp) getAge() time.Duration {
 type nodeHealth struct {
 	// suspect nodes get reads only if no other node can serve them.
 	suspect atomic.Bool
+	// isSlow keeps a node a suspect although it answers probes.
+	isSlow atomic.Bool
 	// failedProbe says that the last probe to finish got no report.
 	failedProbe atomic.Bool
 	// lastBarrier is the time of the last reply that passed a read barrier.
@@ -62,7 +64,7 @@ func (r *Router) getHealth(node transport.NodeID) *nodeHealth {
 
 func (r *Router) isSuspect(node transport.NodeID) bool { return r.getHealth(node).suspect.Load() }
 
-// markSuspect steers reads away from node until it answers a probe.
+// markSuspect steers reads away from node until it answers a probe, and is not slow.
 func (r *Router) markSuspect(node transport.NodeID) {
 	health := r.getHealth(node)
 	if !health.suspect.CompareAndSwap(false, true) {
@@ -71,7 +73,7 @@ func (r *Router) markSuspect(node transport.NodeID) {
 	r.healthVersion.Add(1)
 	r.probes.Start(func(ctx context.Context) {
 		for concurrent.Sleep(ctx, suspectInterval) {
-			if r.GetTable().State.FindNode(node) == nil || r.fetchReport(ctx, node) {
+			if r.GetTable().State.FindNode(node) == nil || (r.fetchReport(ctx, node) && !health.isSlow.Load()) {
 				break
 			}
 		}

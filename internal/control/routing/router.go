@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -99,8 +100,11 @@ func (r *Router) ApplyHints(hints ...*peerpb.ShardInfo) {
 	r.table.Store(table)
 }
 
-// ApplyReport merges the shards of a node's report into the table.
+// ApplyReport merges the shards of a node's report into the table, and notes whether it is slow.
 func (r *Router) ApplyReport(report *peerpb.NodeReport) {
+	if report != nil {
+		r.setSlowCause(transport.NodeID(report.Node), slowness.Cause(report.SlowCause))
+	}
 	for _, replica := range report.GetReplicas() {
 		r.ApplyHints(replica.GetShard())
 	}

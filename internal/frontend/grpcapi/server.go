@@ -57,6 +57,8 @@ type Config struct {
 	AdmitWrite func() error
 	// CheckReady returns why the health service should report NOT_SERVING, or nil.
 	CheckReady func() error
+	// GetSlowCause, if not nil, returns the value of lagboundv1.SlowHeader, or "".
+	GetSlowCause func() string
 	// Metrics, if not nil, records the unary calls of Service.
 	Metrics *metrics.Metrics
 	// Tokens authorizes calls. If it is nil, every call is allowed.

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
@@ -39,6 +41,11 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 	err := m.dispatch(service, stream)
 	if err != nil {
 		failure = m.class.ConvertError(err)
+	}
+	if getCause := m.server.config.GetSlowCause; getCause != nil {
+		if cause := getCause(); cause != "" {
+			stream.SetTrailer(metadata.Pairs(lagboundv1.SlowHeader, cause))
+		}
 	}
 	m.requests.Record(start, failure)
 	return err

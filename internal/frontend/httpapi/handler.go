@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
@@ -67,6 +68,11 @@ func newHandler(config Config, limiter *inflight.Limiter) *handler {
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if h.config.GetSlowCause != nil {
+		if cause := h.config.GetSlowCause(); cause != "" {
+			writer.Header().Set(lagboundv1.SlowHeader, cause)
+		}
+	}
 	e := &exchange{writer: writer, request: request, limiter: h.limiter, spillArea: h.config.Spill}
 	start := time.Now()
 	var failure *apierror.Error

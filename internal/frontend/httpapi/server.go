@@ -44,6 +44,8 @@ type Config struct {
 	AdmitWrite func() error
 	// CheckReady returns why /readyz should fail, or nil.
 	CheckReady func() error
+	// GetSlowCause, if not nil, returns the value of lagboundv1.SlowHeader, or "".
+	GetSlowCause func() string
 	// Metrics, if not nil, records the requests to Service, and is served at /metrics.
 	Metrics *metrics.Metrics
 	// Dashboard serves "/" and the paths under /assets/, without a token.

@@ -88,6 +88,7 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitGauge("memory_limit_bytes", "The value of --memory-limit.", float64(report.GetMemoryLimitBytes()))
 	e.emitGauge("disk_bytes", "Size of the base store, the Raft log and the index checkpoint.", float64(report.GetDiskBytes()))
 	e.emitFlag("disk_full", "1 while too little disk is left for anything but deletes.", report.GetDiskFull())
+	e.emitFlag("slow", "1 while the node is much slower than its peers.", report.GetSlowCause() != "")
 	e.emitFlag("keywords_full", "1 while too little index memory is left for new keyword values.", report.GetKeywordsFull())
 	e.emitGauge("records", "Records in the node's replicas.", float64(recordCount))
 	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.GetRecordCapacity()))

@@ -119,7 +119,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsDiverged:       g.isDiverged.Load(),
 		IsRecovering:     h.isRecovering.Load(),
 		IsUnreachable:    h.isUnreachable(),
-		IsSlow:           h.slowness.isSlow.Load(),
+		IsSlow:           h.GetSlowCause() != slowness.NotSlow,
 		LongestSyncTicks: h.slowness.longestSyncTicks.Load(),
 		IsLogNew:         h.startup.isLogNew,
 		IsLogCopy:        h.startup.isUnconfirmedCopy.Load(),

@@ -25,7 +25,8 @@ type slownessMonitor struct {
 	mutex    sync.Mutex
 	detector *slowness.Detector
 
-	isSlow           atomic.Bool
+	// cause holds a slowness.Cause.
+	cause            atomic.Value
 	longestSyncTicks atomic.Int64
 	// scheduling belongs to the ticker's goroutine.
 	scheduling slowness.Meter
@@ -33,9 +34,8 @@ type slownessMonitor struct {
 
 // GetSlowCause returns why this node is much slower than its peers, if it is.
 func (h *Host) GetSlowCause() slowness.Cause {
-	h.slowness.mutex.Lock()
-	defer h.slowness.mutex.Unlock()
-	return h.slowness.detector.GetCause()
+	cause, _ := h.slowness.cause.Load().(slowness.Cause)
+	return cause
 }
 
 // readClock returns a positive monotonic time.
@@ -65,10 +65,11 @@ func (h *Host) exchangeProbes() {
 	now := h.readClock()
 	monitor.detector.Update(now, delays, members)
 	monitor.longestSyncTicks.Store(int64(monitor.detector.GetLongestSync(now) / h.config.TickInterval))
-	cause := monitor.detector.GetCause()
-	switch isSlow := cause != slowness.NotSlow; {
-	case monitor.isSlow.Swap(isSlow) == isSlow:
-	case isSlow:
+	previous, cause := h.GetSlowCause(), monitor.detector.GetCause()
+	monitor.cause.Store(cause)
+	switch {
+	case cause == previous:
+	case cause != slowness.NotSlow:
 		h.config.Logger.Warn("this node is much slower than its peers, which take over its leaderships and reads", "cause", cause)
 	default:
 		h.config.Logger.Info("this node is no longer slow")

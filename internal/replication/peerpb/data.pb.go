@@ -2078,6 +2078,8 @@ type NodeReport struct {
 	FencedGroups []uint64 `protobuf:"varint,17,rep,packed,name=fenced_groups,json=fencedGroups,proto3" json:"fenced_groups,omitempty"`
 	// The voters that have yet to confirm this node's copied data directory.
 	AwaitedVoters []uint64 `protobuf:"fixed64,40,rep,packed,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
+	// Why the node is much slower than its peers, or empty.
+	SlowCause string `protobuf:"bytes,50,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// The node's wall clock.
 	UnixSeconds   int64 `protobuf:"varint,18,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2217,6 +2219,13 @@ func (x *NodeReport) GetAwaitedVoters() []uint64 {
 		return x.AwaitedVoters
 	}
 	return nil
+}
+
+func (x *NodeReport) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
 }
 
 func (x *NodeReport) GetUnixSeconds() int64 {
@@ -2390,7 +2399,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\xe2\x05\n" +
+	"\f_disk_window\"\x81\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2410,7 +2419,9 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
 	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12%\n" +
-	"\x0eawaited_voters\x18( \x03(\x06R\rawaitedVoters\x12!\n" +
+	"\x0eawaited_voters\x18( \x03(\x06R\rawaitedVoters\x12\x1d\n" +
+	"\n" +
+	"slow_cause\x182 \x01(\tR\tslowCause\x12!\n" +
 	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

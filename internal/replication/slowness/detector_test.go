@@ -192,6 +192,7 @@ func TestMeanIncludesAStall(t *testing.T) {
 	meter.Finish(100, 110)
 	meter.Finish(100, 130)
 	require.EqualValues(t, 20, collect(135))
+	require.EqualValues(t, 30, collect(140))
 	require.EqualValues(t, 70, collect(200))
 	meter.Finish(100, 300)
 	require.EqualValues(t, 200, collect(300))

@@ -7,7 +7,8 @@ type Meter struct {
 	finished     Mean
 	pendingCount int
 	// progressAt is when an operation last finished, or began with none pending.
-	progressAt time.Duration
+	progressAt   time.Duration
+	lastDuration time.Duration
 }
 
 // Begin starts an operation.
@@ -20,7 +21,8 @@ func (m *Meter) Begin(now time.Duration) {
 
 // Finish ends the operation that began at start.
 func (m *Meter) Finish(start, now time.Duration) {
-	m.finished.total += now - start
+	m.lastDuration = now - start
+	m.finished.total += m.lastDuration
 	m.finished.count++
 	m.pendingCount--
 	m.progressAt = now
@@ -36,10 +38,15 @@ type Mean struct {
 func (m *Mean) Collect(meter *Meter, now time.Duration) {
 	m.total += meter.finished.total
 	m.count += meter.finished.count
-	meter.finished = Mean{}
 	if meter.pendingCount > 0 {
 		m.longestStall = max(m.longestStall, now-meter.progressAt)
+		// Operations that outlast the interval would otherwise seem quick whenever one has just begun.
+		if meter.finished.count == 0 {
+			m.total += meter.lastDuration
+			m.count++
+		}
 	}
+	meter.finished = Mean{}
 }
 
 // GetDuration returns the mean duration, or the longest time without progress if that is more.

@@ -6,8 +6,8 @@ const (
 	// A sample is slow if it exceeds the reference by the reference plus minExcess,
 	// and healthy if it does by less than half of that.
 	minExcess = 10 * time.Millisecond
-	// A slow sample adds 1 to the score, and 1 for each interval of excess, up to maxSampleScore.
-	// Any other subtracts 1. So a node is slow after 10 intervals, or 4 of a stall.
+	// A slow sample adds 1 to the score, and about 1 for each interval of excess, up to maxSampleScore.
+	// Any other subtracts 1. So a node is slow after 10 intervals, or 3 to 5 of a stall.
 	slowScore      = 10
 	maxSampleScore = 4
 	// A node recovers after a number of healthy samples, from which any other takes unhealthyPenalty.
@@ -36,7 +36,7 @@ func (v *verdict) addSample(own, reference, interval time.Duration) bool {
 	case v.isSlow:
 		v.score -= unhealthyPenalty
 	case excess > limit:
-		v.score += int(min(1+excess/interval, maxSampleScore))
+		v.score += int(min(1+excess/(interval+limit), maxSampleScore))
 	default:
 		v.score--
 	}

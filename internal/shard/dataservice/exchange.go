@@ -152,8 +152,8 @@ func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member me
 		diskWindow = math.MaxUint64
 	}
 	return admission.Report{
-		Node: uint64(member.Node),
-		Age:  time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
+		Node: uint64(member.Node), IsSlowMachine: p.getSlowCause().IsMachine(),
+		Age: time.Since(p.receivedAt), Learner: member.Learner, Serving: replica.GetServing(), IndexFull: replica.GetIndexFull(),
 		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
 		RecordLimit: replica.GetRecordLimit(), DiskWindow: diskWindow,
 		KeywordWindow: replica.GetKeywordWindow(), KeywordBytes: replica.GetKeywordBytes(),

@@ -6,6 +6,7 @@ import math
 import os
 import selectors
 import ssl
+import time
 from collections import deque
 from collections.abc import Mapping
 from http.client import HTTPConnection, HTTPSConnection
@@ -88,6 +89,8 @@ class Endpoint:
                 is_sent = True
             with connection.getresponse() as response:
                 data = response.read()
+            if response.getheader("Lagbound-Slow"):
+                self.failed_at = time.monotonic()
             is_reusable = is_sent and not response.will_close
             return response.status, data
         finally:

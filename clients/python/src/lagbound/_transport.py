@@ -28,7 +28,7 @@ _MIN_BACKOFF = 0.01
 _MAX_BACKOFF = 0.15
 # An attempt with less time than this would turn a definite refusal into an unknown outcome.
 _MIN_ATTEMPT_TIMEOUT = 0.25
-# Other endpoints are preferred for this many seconds after one has failed.
+# Other endpoints are preferred for this many seconds after one has failed or said that it is slow.
 _DOWN_INTERVAL = 5.0
 _PROXY_ERRORS = {401: UnauthenticatedError, 403: PermissionDeniedError}
 

@@ -1,0 +1,5 @@
+package lagboundv1
+
+// SlowHeader is an HTTP header and a gRPC trailer. A node that is much slower than its peers adds
+// it to its responses, so that clients prefer other nodes. Its value names the cause.
+const SlowHeader = "lagbound-slow"

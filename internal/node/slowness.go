@@ -1,0 +1,17 @@
+package node
+
+import (
+	"github.com/lagbound/lagbound/internal/replication/slowness"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+func (n *node) getSlowCause() string { return string(n.host.GetSlowCause()) }
+
+// listSlowNodes returns the slow ones among this node and those that share a shard with it.
+func (n *node) listSlowNodes() map[transport.NodeID]slowness.Cause {
+	causes := n.service.ListSlowPeers()
+	if cause := n.host.GetSlowCause(); cause != slowness.NotSlow {
+		causes[n.transport.NodeID()] = cause
+	}
+	return causes
+}
