@@ -20,7 +20,7 @@ fixes' new arguments.
 | 1 | With `--replicas 1`, damage found during the start set the only copy aside: the check used a cluster state that was not loaded yet. A missing identity file skipped the check altogether. | The check reads the state from disk, from either of its two files. | `TestOnlyCopyIsNeverSetAside` |
 | 2 | Any healthy cluster pruned `retired-*`. After fault 1, or damage to every node, a repeated `init` **deleted all data**. | Only a cluster in which that node ID has departed prunes it. | `TestRetiredDataIsDeletedOnlyByItsOwnCluster` |
 | 3 | A restored disk forgot a vote, and gave one term a second leader. Raft cannot tell their entries apart, so the returning witness **diverged for good, with no error**. | Before its first election with an unconfirmed voter, a replica skips a random number of terms. | `TestReturningWitnessOfAForgottenVoteIsFenced` |
-| 4 | The fence compared only applied entries while a log write was pending. A restarted witness always has one (the leader's term), so with real processes it missed the contradiction in 1 of 3 shards and reported that replica as serving. | It compares up to the stored commit index. | `TestContradictionIsFoundWhileAWriteIsPending`, `TestReturningWitnessOfARestoredDiskIsFenced` |
+| 4 | The fence compared only applied entries while a log write was pending. A restarted witness always has one (the leader's term), so with real processes it missed the contradiction in 1 of 3 shards and reported that replica as serving. | It compares up to the stored commit index. | `TestRestoredLogs`, `TestReturningWitnessOfARestoredDiskIsFenced` |
 | 5 | The commit index was stored only with the next entry, so a witness let its last acknowledged write be overwritten, however long ago that was. | An idle replica stores it after two ticks. | `TestReturningWitnessKeepsItsLastCommittedEntry` |
 | 6 | The vote floor ended 3 s after the process started, so it never applied to a voter that came up later. | It runs from the first handshake with each voter. | `TestVoteFloorStartsAtTheFirstHandshake` |
 | 7 | Expiry used the metadata leader's clock, and the docs said that a clock that is ahead deletes records early. | It uses a time that a majority of the metadata voters has reached. | `TestClockOfAMinorityExpiresNoRecordEarly` |

@@ -8,7 +8,7 @@ signer 1.49.0 and the SDK's `PutObject` (`service/s3` 1.119.8). Source locations
 | | source | fault | fix | test |
 |---|---|---|---|---|
 | 1 | raft `campaign`, `stepCandidate` | With asynchronous writes, the other votes elect a candidate before its term is durable. After a crash it won the same term again, and **replicas diverged at an acknowledged write**. | Votes are counted only after the pending writes. | `TestCandidateLeadsOnlyAfterItsTermIsStored` |
-| 2 | raft `send` | A vote request named entries that a crash could still discard. No wrong answer was shown. | It waits for them. | `TestVoteIsRequestedOnlyForStoredEntries` |
+| 2 | raft `send` | A vote request named entries that a crash could still discard. No wrong answer was shown. | It waits for them. | `TestEffectsFollowTheirSync` |
 | 3 | Pebble `versionSet.load` | An invalid manifest record ends the manifest without an error. **Flushed results were lost**, so that one replica would apply a retry again. | Each flush saves the manifest's checksum in `manifest-checksum`. | `TestDamageIsReportedAsCorruption` |
 | 4 | Pebble `findOrCreateBlob` | A damaged blob footer or a missing blob file **panicked** at each read of it. | Both are checked before Pebble reads them. | The same |
 | 5 | Pebble `checkConsistency`, `getInternal` | A truncated table, or a damaged blob value in a snapshot, gave an error that started no repair. | Both are corruption. | The same |
@@ -155,7 +155,7 @@ A model that wrote neither fix found no fault in them.
 |---|---|---|
 | The sender's term overwrites a queued vote | The install suspends Raft and syncs the log before it reads the stored state. | `TestVoteQueuedBeforeInstallIsKept`, which fails without that sync |
 | A group that starts during `Install` loses the term or its vote | The term is stored first, under the creation mutex, and an equal term changes nothing. | `TestVoteOfAGroupStartedDuringInstallIsKept` |
-| A fenced replica stops its node, or accepts a snapshot after a restart | The applier does not report `errFenced`, and the fence is stored. | `TestFencedReplicaDiscardsAQueuedSnapshot` |
+| A fenced replica stops its node, or accepts a snapshot after a restart | The applier does not report `ErrFenced`, and the fence is stored. | `TestFencedReplicaDiscardsAQueuedSnapshot` |
 | Storing the term hides a restored disk | It raises only the counter of the new epoch, and a witnessed stamp names its own epoch. | Judged by reading |
 
 ## A timeout of `TestRefusedSnapshotIsRetried`
