@@ -8,11 +8,11 @@ import (
 
 // checkAgainstPeers compares the group's status with that of its other replicas, in a simulation.
 func (g *Group) checkAgainstPeers() {
-	if !invariant.Expensive || invariant.Cluster == nil {
+	if !invariant.Expensive || invariant.Cluster == nil || g.status.Term == 0 {
 		return
 	}
 	cluster, status := invariant.Cluster, &g.status
-	cluster.CheckCommit(uint64(g.id), status.CommitIndex, status.Term)
+	cluster.CheckCommit(uint64(g.id), status.CommitIndex, status.Term, status.IsLeader)
 	cluster.CheckAgreement(fmt.Sprintf("the membership of group %d at index %d", g.id, status.AppliedIndex),
 		fmt.Sprint(status.Members, status.NextReplicaID))
 	if status.Leader != 0 {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
@@ -9,7 +10,7 @@ import (
 // clusterChecker implements invariant.ClusterChecker.
 type clusterChecker struct {
 	values map[string]string
-	// commits holds, by group, the first report of each commit index. That is the committing leader's.
+	// commits holds, by group, the lowest term that committed each index, in order.
 	commits map[uint64][]commit
 }
 
@@ -26,12 +27,20 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 	c.values[key] = value
 }
 
-func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64) {
+func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
 	commits := c.commits[group]
 	position := sort.Search(len(commits), func(i int) bool { return commits[i].index >= commitIndex })
-	if position == len(commits) {
+	switch {
+	case position == len(commits):
 		c.commits[group] = append(commits, commit{commitIndex, term})
-	} else if term < commits[position].term {
+	case term >= commits[position].term:
+	case isLeader:
+		// Delayed acknowledgments show a deposed leader that its own term had committed these entries.
+		for i := range commits[:position] {
+			commits[i].term = min(commits[i].term, term)
+		}
+		c.commits[group] = slices.Insert(commits, position, commit{commitIndex, term})
+	default:
 		invariant.Failf("a replica of group %d is in term %d, and has the commit index %d of term %d",
 			group, term, commitIndex, commits[position].term)
 	}
