@@ -110,6 +110,11 @@ func (s *search) makePlans() error {
 			MatchCount: matchCount, ListingNanoseconds: s.collection.cost * walkRowNanoseconds,
 			Limit: s.request.Limit, Ef: s.request.Ef, HasCells: s.index.cells.isComplete,
 		}
+		for _, value := range s.request.Embedding {
+			if value != 0 {
+				s.plan.NonzeroCount++
+			}
+		}
 		return nil
 	})
 }

@@ -57,6 +57,9 @@ func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor,
 	if len(neighbors) > 0 {
 		s.measureBeam(&beam, searcher, neighbors)
 	}
+	if beam.ResultEnd > 0 {
+		beam.SingleLinkCount = searcher.CountSingleLinks(neighbors, beam.ResultEnd)
+	}
 	step := s.plan.PlanAfterTraversal(beam)
 	if step.Method == planner.Done && !s.offerNeighbors(matches) {
 		return s.plan.PlanWithoutGraph()

@@ -60,6 +60,12 @@ func scaleNorm(random *rand.Rand, _ float64, point []float64) {
 	}
 }
 
+func makeIsotropic(random *rand.Rand, _ float64, point []float64) {
+	for i := range point {
+		point[i] = random.NormFloat64()
+	}
+}
+
 func makeSparse(random *rand.Rand, _ float64, point []float64) {
 	clear(point)
 	for range 5 {
@@ -82,10 +88,11 @@ var distributions = []distribution{
 	{"offsets", vector.Dot, 64, addOffsets},
 	{"norms", vector.Dot, 64, scaleNorm},
 	{"norms", vector.L2, 64, scaleNorm},
+	{"isotropic", vector.Cosine, 64, makeIsotropic},
+	{"isotropic", vector.Cosine, 384, makeIsotropic},
+	{"isotropic", vector.L2, 24, makeIsotropic},
 	{"isotropic_norms", vector.Dot, 64, func(random *rand.Rand, progress float64, point []float64) {
-		for i := range point {
-			point[i] = random.NormFloat64()
-		}
+		makeIsotropic(random, progress, point)
 		scaleNorm(random, progress, point)
 	}},
 	{"sparse", vector.Cosine, 64, makeSparse},

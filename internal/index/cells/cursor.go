@@ -22,8 +22,7 @@ const candidateErrors = 2.3
 type Progress struct {
 	// CellCount cells have been scanned. They had RowCount rows, and the tags of MatchCount of those matched.
 	CellCount, RowCount, MatchCount int
-	// IsUnresolved says that the last cell's centroid equals the query within their rounding errors,
-	// so that the order of the cells has been arbitrary so far.
+	// IsUnresolved says that rounding errors have decided the order of the cells so far.
 	IsUnresolved bool
 }
 
@@ -38,9 +37,10 @@ type Cursor struct {
 	scoreFactor, distanceOrigin float64
 
 	// preferred holds the cells that precede the ranking.
-	preferred entryHeap
-	visited   []uint64
-	progress  Progress
+	preferred   entryHeap
+	visited     []uint64
+	progress    Progress
+	lowestScore float32
 
 	step                     []entry
 	blocks, masks, positions []uint32
@@ -64,7 +64,7 @@ func (c *Config) EstimateCursorBytes(rowCount int) int {
 // It returns nil if query is too far from the rows to be represented.
 func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
 	c := cursors.Get().(*Cursor)
-	c.partition, c.conditions, c.progress = p, conditions, Progress{}
+	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
 	c.setQuery(query)
 	if c.query.isOutOfRange {
@@ -176,17 +176,28 @@ func (c *Cursor) selectStep() {
 			return
 		}
 		selected := &c.partition.cells[scored.getNumber()]
-		if penalty := c.ranking.computePenalty(selected); penalty > 0 {
-			scored = newEntry(max(0, scored.getScore()-penalty), scored.getNumber())
-		}
+		scored = newEntry(c.examineScore(selected, scored.getScore()), scored.getNumber())
 		c.step, c.blocks = append(c.step, scored), append(c.blocks, selected.blocks...)
 		for remaining := selected.rowCount; remaining > 0; remaining -= blockRows {
 			c.masks = append(c.masks, math.MaxUint32>>max(0, blockRows-remaining))
 		}
 		c.progress.CellCount++
 		c.progress.RowCount += int(selected.rowCount)
-		c.progress.IsUnresolved = !c.ranking.isProduct && scored.getScore() < 4*c.getSquaredRoundingError()
 	}
+}
+
+// examineScore sets IsUnresolved from the score by which a cell was ranked, and returns the score of its centroid.
+func (c *Cursor) examineScore(selected *cell, score float32) float32 {
+	if !c.ranking.isProduct {
+		score = max(0, score-c.ranking.computePenalty(selected))
+		c.progress.IsUnresolved = score < 4*c.getSquaredRoundingError()
+		return score
+	}
+	// This is 3.5 standard errors of the product, from the rounding of the query. That of the centroid is as large.
+	margin := c.query.step * computeRoot(selected.squaredNorm)
+	c.lowestScore = min(c.lowestScore, score)
+	c.progress.IsUnresolved = score < c.lowestScore+3*margin
+	return score - c.ranking.computePenalty(selected) - margin
 }
 
 // listPositions converts the step's masks.

@@ -54,6 +54,9 @@ func (r *ranking) begin(p *Partition, query *point, conditions []Condition, isEl
 		originScore = 0
 	}
 	estimateScores(query.components, p.centroidRecords.Items, r.ids, r.bounds, r.newEstimator(originScore, rankingErrors))
+	for i := 0; r.isProduct && i < len(r.ids); i++ {
+		r.bounds[i] += r.computePenalty(&p.cells[r.ids[i]])
+	}
 	r.cutoffs = r.cutoffs[:0]
 	for i := 0; i < len(r.bounds); i += len(r.bounds)/cutoffCount + 4 {
 		r.cutoffs = append(r.cutoffs, r.bounds[i])
@@ -94,21 +97,22 @@ func (r *ranking) measureCells(p *Partition, ids []uint32, visit func(entry)) {
 	vector.MultiplyComponents(r.query.components, p.centroidComponents.Items, ids, r.sums)
 	for i, id := range ids {
 		c := &p.cells[id]
-		if r.isProduct {
-			visit(newEntry(-r.query.step*c.step*float32(r.sums[i]), id))
-		} else {
-			visit(newEntry(c.computeSquaredDistance(r.query, r.sums[i])+r.computePenalty(c), id))
+		score := -r.query.step * c.step * float32(r.sums[i])
+		if !r.isProduct {
+			score = c.computeSquaredDistance(r.query, r.sums[i])
 		}
+		visit(newEntry(score+r.computePenalty(c), id))
 	}
 }
 
-// computePenalty defers a diffuse cell: in many dimensions, its centroid is nearer to every query than its rows are.
+// computePenalty is added to the score of a cell's centroid. In many dimensions, the centroid of a diffuse cell is
+// nearer to every query than its rows are. The largest product, however, is some deviations above the centroid's.
 func (r *ranking) computePenalty(c *cell) float32 {
-	const squaredRadiusWeight = 0.35
-	if r.isProduct {
-		return 0
-	}
+	const squaredRadiusWeight, productDeviations = 0.35, 2.5
 	deviation := lengthPerScale * float32(c.scaleSum) / float32(c.rowCount+1)
+	if r.isProduct {
+		return -productDeviations * deviation
+	}
 	return squaredRadiusWeight * deviation * deviation * float32(len(r.query.values))
 }
 

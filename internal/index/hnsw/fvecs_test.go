@@ -2,10 +2,7 @@ package hnsw
 
 import (
 	"cmp"
-	"encoding/binary"
 	"flag"
-	"math"
-	"os"
 	"slices"
 	"testing"
 
@@ -13,6 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 var (
@@ -21,21 +19,9 @@ var (
 	skipsRerank = flag.Bool("graph.skip-rerank", false, "take the nearest codes as the results, as a quantized index without a rerank does")
 )
 
-// readFvecs reads vectors that are each a little-endian int32 length and that many float32 values.
-func readFvecs(b *testing.B, path string) (vectors [][]float32) {
-	data, err := os.ReadFile(path)
+func readFvecs(b *testing.B, path string) [][]float32 {
+	vectors, err := workload.ReadFvecs(path)
 	require.NoError(b, err)
-	for len(data) > 0 {
-		require.GreaterOrEqual(b, len(data), 4, "%s is truncated", path)
-		length := int(binary.LittleEndian.Uint32(data))
-		require.GreaterOrEqual(b, len(data), 4+4*length, "%s is truncated", path)
-		values := make([]float32, length)
-		for i := range values {
-			values[i] = math.Float32frombits(binary.LittleEndian.Uint32(data[4+4*i:]))
-		}
-		vectors, data = append(vectors, values), data[4+4*length:]
-	}
-	require.NotEmpty(b, vectors, "%s has no vector", path)
 	return vectors
 }
 

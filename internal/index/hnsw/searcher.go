@@ -75,6 +75,28 @@ func (s *Searcher) Search(results []Neighbor, width, maxTombstones int) (neighbo
 	return results, t.isComplete()
 }
 
+// CountSingleLinks returns how many of the first count slots of beam are the target of at most one edge from
+// beam. A search misses about as many slots as it finds by only one way.
+func (s *Searcher) CountSingleLinks(beam []Neighbor, count int) (singleCount int) {
+	t := &s.traversal
+	targets := &t.filtered
+	targets.reset(16 * count)
+	for _, neighbor := range beam[:count] {
+		targets.add(neighbor.Slot)
+	}
+	linkCounts := make([]uint16, len(targets.keys))
+	var buffer edgeBuffer
+	for _, neighbor := range beam {
+		for _, target := range t.graph.edges.getRow(neighbor.Slot, 0).loadTargets(&buffer) {
+			linkCounts[targets.findIndex(target)]++
+		}
+	}
+	for _, neighbor := range beam[:count] {
+		singleCount += convertToInt(linkCounts[targets.findIndex(neighbor.Slot)] <= 1)
+	}
+	return singleCount
+}
+
 // SampleFarDistance returns the largest distance to a few live slots.
 func (s *Searcher) SampleFarDistance() float32 {
 	t := &s.traversal

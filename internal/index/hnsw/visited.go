@@ -78,13 +78,20 @@ type slotSet struct{ slotHashTable }
 
 const minSetLength = 256
 
+// findIndex returns the index of the key of slot, or the free one where it belongs.
+func (s *slotSet) findIndex(slot uint32) int {
+	index := hashKey(slot+1, len(s.keys))
+	for s.keys[index] != 0 && s.keys[index] != slot+1 {
+		index = (index + 1) & (len(s.keys) - 1)
+	}
+	return index
+}
+
 // add inserts slot and reports whether it was absent.
 func (s *slotSet) add(slot uint32) bool {
-	index := hashKey(slot+1, len(s.keys))
-	for ; s.keys[index] != 0; index = (index + 1) & (len(s.keys) - 1) {
-		if s.keys[index] == slot+1 {
-			return false
-		}
+	index := s.findIndex(slot)
+	if s.keys[index] != 0 {
+		return false
 	}
 	s.keys[index] = slot + 1
 	if s.count++; 2*s.count > len(s.keys) {

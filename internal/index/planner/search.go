@@ -14,11 +14,19 @@ const MaxBeamWidth = 2048
 
 // The error model of a traversal: it misses about 2% of its nearest slots if its beam exceeds their number by
 // beamMargin, in data of referenceDimension. The margin grows with the square of the local intrinsic dimension.
-const beamMargin, referenceDimension, maxLocalRatio = 42, 17, 0.75
+const beamMargin, referenceDimension, maxLocalRatio = 42, 17, 0.6
+
+// The share of its results that a traversal reached by a single edge bounds the share that it missed, by the
+// Good-Turing estimate.
+const maxSingleLinkShare = 0.075
+
+// In a query with one nonzero component in sparseDivisor or fewer, each has its own neighbors, which neither
+// the graph nor the cells keep together.
+const sparseDivisor = 16
 
 // The error model of a scan of cells: it misses about as many if at most toleratedShare of its nearest
 // minFindings rows came from the second half of its work. minCellWork, in nanoseconds, precedes both halves.
-const toleratedShare, minFindings, minCellWork = 0.085, 48, 30_000
+const toleratedShare, minFindings, minCellWork = 0.07, 48, 30_000
 
 // Method is a way to find candidates.
 type Method uint8
@@ -43,7 +51,9 @@ type Step struct {
 
 // Search describes one search of one index.
 type Search struct {
-	Dimensions, RowCount int
+	// NonzeroCount of the query's Dimensions are not 0.
+	Dimensions, NonzeroCount int
+	RowCount                 int
 	// MatchCount is an estimate, and ListingNanoseconds the cost of enumerating the matches.
 	MatchCount, ListingNanoseconds int
 	// Limit is the number of results. Ef scales the effort, and 0 means DefaultEf.
@@ -59,7 +69,8 @@ type Beam struct {
 	// FarDistance is the largest in a sample of all slots.
 	LastDistance, EighthDistance, FarDistance float64
 	// MatchCount slots match. If those are at least Limit, the nearest Limit are among the first ResultEnd slots.
-	MatchCount, ResultEnd int
+	// Of these, SingleLinkCount are the target of at most one edge from the beam.
+	MatchCount, ResultEnd, SingleLinkCount int
 }
 
 func (s *Search) getEffort() float64 {
@@ -128,6 +139,9 @@ func (s *Search) computeWidth(count, dimension float64) float64 {
 // PlanFirstStep starts with a traversal, unless the matches are few. A filter may correlate with the embeddings,
 // so only the query's neighborhood shows what share of it matches. It also shows the cells where to start.
 func (s *Search) PlanFirstStep() Step {
+	if s.NonzeroCount > 0 && s.NonzeroCount*sparseDivisor <= s.Dimensions && s.getEffort() >= 1 {
+		return Step{Method: Collect}
+	}
 	width := s.computeWidth(float64(s.Limit), 1.1*referenceDimension)
 	if width > MaxBeamWidth {
 		return s.PlanWithoutGraph()
@@ -164,6 +178,9 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 		dimension = math.Log(float64(beam.Length)/float64(beam.Length/8+1)) / math.Log(beam.LastDistance/beam.EighthDistance)
 	}
 	width := s.computeWidth(count, dimension)
+	if s.getEffort()*float64(beam.SingleLinkCount) > maxSingleLinkShare*count {
+		width = max(width, 1.5*float64(beam.Width))
+	}
 	if beam.MatchCount >= s.Limit && width <= float64(beam.Width) {
 		return Step{Method: Done}
 	}
