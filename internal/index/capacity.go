@@ -102,10 +102,14 @@ func (x *Index) countFittingRecords(graph hnsw.Stats, reserveBytes int64) int {
 	keywordBytes, _ := x.table.GetKeywordBytes()
 	available := x.config.Budget.Limit() - keywordBytes - reserveBytes
 	maxCount := x.getMaxSlots() * 100 / (100 + tombstonePercent)
-	count := sort.Search(maxCount, func(count int) bool { return x.estimateBytes(count+1, graph) > available })
-	// The cells get their share even if rows and slots that are no longer used have taken it.
-	size := x.estimateBytes(count, graph) + x.estimateCellBytes(count)
-	return int(float64(count) * min(1, float64(max(0, available))/float64(size)))
+	estimateTotal := func(count int) int64 { return x.estimateBytes(count, graph) + x.estimateCellBytes(count) }
+	count := sort.Search(maxCount, func(count int) bool { return estimateTotal(count+1) > available })
+	if count >= x.table.GetRowLimit() {
+		return count
+	}
+	// Rows and slots have taken memory of the cells. The capacity is then about that of a new index.
+	count = sort.Search(maxCount, func(count int) bool { return x.estimateBytes(count+1, graph) > available })
+	return int(float64(count) * min(1, float64(max(0, available))/float64(estimateTotal(count))))
 }
 
 func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {

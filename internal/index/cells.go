@@ -20,8 +20,9 @@ const (
 // cellIndex is the index's partition into cells. The record capacity leaves room for it. It can be computed again,
 // so an index that holds more records than that gives it up, and searches cost more until there is room.
 type cellIndex struct {
-	// Index.mutex guards the next three fields. partition may be nil.
+	// Index.mutex guards the next four fields. partition may be nil.
 	partition *cells.Partition
+	columns   []cells.Column
 	// isComplete says that every row with an embedding is in a cell, apart from those of the running Apply.
 	isComplete bool
 	// moves holds the rows that went from one cell to another.
@@ -79,8 +80,8 @@ func (x *Index) getCellConfig() cells.Config {
 	}
 }
 
-func (x *Index) listCellColumns() (columns []cells.Column) {
-	for _, field := range x.table.GetFields() {
+func listCellColumns(fields []record.Field) (columns []cells.Column) {
+	for _, field := range fields {
 		columns = append(columns, cells.Column{ID: uint32(field.ID), IsSummarized: field.Type != record.Int64})
 	}
 	return columns
@@ -88,7 +89,7 @@ func (x *Index) listCellColumns() (columns []cells.Column) {
 
 func (x *Index) estimateCellBytes(rowCount int) int64 {
 	config := x.getCellConfig()
-	return config.EstimateBytes(rowCount, x.listCellColumns())
+	return config.EstimateBytes(rowCount, x.cells.columns)
 }
 
 // hasRoomForCells reports whether rowCount records with cells leave reserveBytes of the budget.
@@ -101,7 +102,7 @@ func (x *Index) hasRoomForCells(rowCount int, reserveBytes int64) bool {
 // closeCells runs under the lock.
 func (x *Index) closeCells() {
 	x.cells.partition.Close()
-	x.cells = cellIndex{moves: x.cells.moves}
+	x.cells = cellIndex{moves: x.cells.moves, columns: x.cells.columns}
 }
 
 // dropCellsIfExhausted turns a lack of memory for the cells into their loss.
@@ -217,7 +218,7 @@ func (x *Index) installCells(partition *cells.Partition) error {
 	partition.SetWorkerCount(x.config.Workers)
 	return x.runExclusive(func() error {
 		x.cells.partition = partition
-		return partition.SetColumns(x.listCellColumns())
+		return partition.SetColumns(x.cells.columns)
 	})
 }
 

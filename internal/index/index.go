@@ -201,7 +201,8 @@ func (x *Index) SetFields(fields []record.Field) error {
 			sequences[field.ID] = cmp.Or(x.fieldSequences[field.ID], x.checkpointSequence+1)
 		}
 		x.fieldSequences = sequences
-		if x.cells.partition != nil && x.cells.partition.SetColumns(x.listCellColumns()) != nil {
+		x.cells.columns = listCellColumns(x.table.GetFields())
+		if x.cells.partition != nil && x.cells.partition.SetColumns(x.cells.columns) != nil {
 			x.closeCells()
 		}
 		return nil

@@ -15,6 +15,8 @@ const (
 	scanRowsPerSlice = 32768
 	// walkRowNanoseconds converts the cost of a scan to rows of a walk, which are scattered in memory.
 	walkRowNanoseconds = 6
+	// A read becomes long at this slice. Unlike its duration, the count does not depend on the load.
+	longReadSlice = 128
 	// maxRetainedRows bounds a pooled row buffer.
 	maxRetainedRows = 2 * walkRowsPerSlice
 )
@@ -23,6 +25,9 @@ const (
 type Scope struct {
 	Ranges []record.Range
 	Filter record.Filter
+	// OnLongRead, if not nil, is called between slices once a read has taken some milliseconds, perhaps by
+	// several goroutines. Its error ends the read.
+	OnLongRead func() error
 }
 
 var rowBuffers = sync.Pool{New: func() any { return new([]uint32) }}
@@ -41,6 +46,8 @@ type reader struct {
 	rows               *[]uint32
 	// reservedBytes is what close releases to Config.ScanBudget.
 	reservedBytes int64
+	sliceCount    int
+	onLongRead    func() error
 }
 
 // rowConsumer receives matching rows under the lock. It may overwrite them.
@@ -82,6 +89,7 @@ func (r *reader) begin(scope Scope, plan func() error) error {
 		return err
 	}
 	x := r.index
+	r.onLongRead = scope.OnLongRead
 	return x.runShared(func() (err error) {
 		r.rowLimit, r.editPosition = x.table.GetRowLimit(), x.edits.position
 		if r.matcher, err = x.table.NewMatcher(scope.Ranges, scope.Filter); err != nil {
@@ -95,6 +103,12 @@ func (r *reader) begin(scope Scope, plan func() error) error {
 func (r *reader) runSlice(step func()) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
+	}
+	r.sliceCount++
+	if r.sliceCount == longReadSlice && r.onLongRead != nil {
+		if err := r.onLongRead(); err != nil {
+			return err
+		}
 	}
 	return r.index.runShared(func() error {
 		err := r.matcher.Refresh()

@@ -149,3 +149,13 @@ func TestMaintenanceQueryIgnoresAFullScanBudget(t *testing.T) {
 	require.Len(t, positions, 10)
 	require.Equal(t, budget.Limit(), budget.Used())
 }
+
+func TestOnlyLongReadsAreReported(t *testing.T) {
+	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(longReadSlice*walkRowsPerSlice/2+10_000, 4)
+	c.fillIndex(t, x, false)
+	scope := Scope{Ranges: fullScope.Ranges, OnLongRead: func() error { return context.DeadlineExceeded }}
+	_, err := x.Query(t.Context(), QueryRequest{Scope: scope, Limit: 1000})
+	require.NoError(t, err)
+	_, err = x.Query(t.Context(), QueryRequest{Scope: scope, Limit: c.rowCount})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}

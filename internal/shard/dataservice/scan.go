@@ -3,10 +3,8 @@ package dataservice
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
@@ -14,9 +12,6 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 )
-
-// scanQueueTimeout is how long a query waits for Service.scans before it is refused.
-const scanQueueTimeout = 500 * time.Millisecond
 
 // scopePart is one replica's share of a requested range.
 type scopePart struct {
@@ -151,27 +146,16 @@ func (p *scopePart) waitForIndex(ctx context.Context, unindexed *builder.Unindex
 	return err
 }
 
-// canStartScan reports whether a scan would start without waiting for another.
-func (s *Service) canStartScan() bool {
-	if !s.scans.TryAcquire(1) {
-		return false
-	}
-	s.scans.Release(1)
-	return true
-}
-
 // runScan decodes the filter only after its wait, because a decoded value is up to 20 times as large.
 func (s *Service) runScan(ctx context.Context, ranges []record.Range, encodedFilter []byte, scan func(*index.Index, index.Scope) error) error {
-	if !concurrent.AcquireWithin(ctx, s.scans, 1, scanQueueTimeout) {
-		return apierror.NewOverloaded(overloadRetryDelay, "index queries have waited more than %s on this node", scanQueueTimeout)
-	}
-	defer s.scans.Release(1)
-	filter, err := record.DecodeFilter(encodedFilter)
-	if err != nil {
-		return newMalformedError("filter", err)
-	}
-	err = s.data.Load().Builder.ReadIndex(filter.GetFieldSet(), func(current *index.Index) error {
-		return scan(current, index.Scope{Ranges: ranges, Filter: filter})
+	err := s.scans.runRead(ctx, func(onLongRead func() error) error {
+		filter, err := record.DecodeFilter(encodedFilter)
+		if err != nil {
+			return newMalformedError("filter", err)
+		}
+		return s.data.Load().Builder.ReadIndex(filter.GetFieldSet(), func(current *index.Index) error {
+			return scan(current, index.Scope{Ranges: ranges, Filter: filter, OnLongRead: onLongRead})
+		})
 	})
 	if errors.Is(err, memory.ErrExhausted) {
 		return apierror.NewOverloaded(overloadRetryDelay, "%v", err)

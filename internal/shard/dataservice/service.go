@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -54,11 +52,9 @@ type Data struct {
 // Service is safe for concurrent use.
 type Service struct {
 	peerpb.UnimplementedDataServer
-	config Config
-	data   atomic.Pointer[Data]
-	// scans bounds the concurrent index queries. It leaves
-	// processors to Raft, whose heartbeats must not queue behind scans.
-	scans     *semaphore.Weighted
+	config    Config
+	data      atomic.Pointer[Data]
+	scans     *scanQueue
 	sample    atomic.Pointer[nodeSample]
 	exchange  *reportExchange
 	unindexed *builder.UnindexedCache
@@ -67,7 +63,7 @@ type Service struct {
 
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
-	s := &Service{config: config, scans: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)*3/4, 2), 32))), tasks: concurrent.NewGroup()}
+	s := &Service{config: config, scans: newScanQueue(runtime.GOMAXPROCS(0)), tasks: concurrent.NewGroup()}
 	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes), runtime.GOMAXPROCS(0))
 	s.exchange = newReportExchange(s)
 	return s

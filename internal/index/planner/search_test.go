@@ -1,0 +1,81 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newSearch(matchCount int) *Search {
+	return &Search{
+		Dimensions: 768, NonzeroCount: 768, RowCount: 20_000_000,
+		MatchCount: matchCount, ListingNanoseconds: 6 * matchCount, Limit: 14, HasCells: true,
+	}
+}
+
+// newBeam returns a beam of 64 matches in data of the given intrinsic dimension.
+func newBeam(dimension float64) Beam {
+	return Beam{
+		Width: 64, Length: 64, MatchCount: 64, ResultEnd: 14,
+		EighthDistance: math.Pow(9.0/64, 1/dimension), LastDistance: 1, FarDistance: 3,
+	}
+}
+
+func TestFirstStep(t *testing.T) {
+	require.Equal(t, Step{Method: Collect}, newSearch(500).PlanFirstStep())
+	for _, matchCount := range []int{200_000, 2_000_000, 20_000_000} {
+		require.Equal(t, Step{Method: Traverse, BeamWidth: DefaultEf}, newSearch(matchCount).PlanFirstStep())
+	}
+	s := newSearch(20_000_000)
+	s.Ef = 4 * DefaultEf
+	require.InEpsilon(t, s.Ef, s.PlanFirstStep().BeamWidth, 0.2)
+	s.Ef = 100 * DefaultEf
+	require.Equal(t, ScanCells, s.PlanFirstStep().Method)
+	s.Ef, s.NonzeroCount = 0, 5
+	require.Equal(t, Collect, s.PlanFirstStep().Method)
+}
+
+func TestStepAfterTraversal(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*Beam)
+		expected Method
+	}{
+		"low dimension":         {func(*Beam) {}, Done},
+		"whole graph":           {func(b *Beam) { b.Length, b.FarDistance = 20, 1 }, Done},
+		"moderate dimension":    {func(b *Beam) { *b = newBeam(24) }, Traverse},
+		"many single links":     {func(b *Beam) { b.SingleLinkCount = 3 }, Traverse},
+		"half of the beam":      {func(b *Beam) { b.MatchCount, b.ResultEnd = 25, 45 }, Traverse},
+		"outside the data":      {func(b *Beam) { *b = newBeam(200) }, ScanCells},
+		"equal distances":       {func(b *Beam) { b.EighthDistance = 1 }, ScanCells},
+		"no neighborhood":       {func(b *Beam) { b.FarDistance = 1.2 }, ScanCells},
+		"excluded neighborhood": {func(b *Beam) { b.MatchCount, b.ResultEnd = 0, 0 }, ScanCells},
+	} {
+		beam := newBeam(14)
+		test.change(&beam)
+		step := newSearch(2_000_000).PlanAfterTraversal(beam)
+		require.Equal(t, test.expected, step.Method, name)
+		require.True(t, step.Method != Traverse || step.BeamWidth > beam.Width, name)
+	}
+}
+
+func TestSearchWithoutCellsEndsInCollection(t *testing.T) {
+	s, beam := newSearch(2_000_000), newBeam(14)
+	s.HasCells, beam.MatchCount, beam.ResultEnd = false, 1, 0
+	step := s.PlanAfterTraversal(beam)
+	require.Equal(t, Traverse, step.Method)
+	beam.Width, beam.Length = step.BeamWidth, step.BeamWidth
+	require.Equal(t, Collect, s.PlanAfterTraversal(beam).Method)
+}
+
+func TestCellScanEndsOnceFindingsAreRare(t *testing.T) {
+	s := newSearch(2_000_000)
+	findings := slices.Repeat([]Finding{{Work: 100_000}}, s.CountFindings())
+	require.False(t, s.IsCellWorkSufficient(minCellWork, nil))
+	require.False(t, s.IsCellWorkSufficient(200_000, findings))
+	findings[0].Work = 300_000
+	require.True(t, s.IsCellWorkSufficient(300_000, findings))
+	s.Ef = 2 * DefaultEf
+	require.False(t, s.IsCellWorkSufficient(300_000, findings))
+}

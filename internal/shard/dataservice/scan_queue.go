@@ -1,0 +1,66 @@
+package dataservice
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+)
+
+// scanQueueTimeout is how long a read waits for a slot before it is refused.
+const scanQueueTimeout = 500 * time.Millisecond
+
+var errNoLongSlot = errors.New("no slot is free for a long read")
+
+// scanQueue bounds the concurrent reads of the index, which leaves processors to Raft. Every read starts in a short
+// slot, and changes to a long one after some milliseconds, so a cheap read never waits for a long scan.
+type scanQueue struct{ short, long *semaphore.Weighted }
+
+func newScanQueue(processorCount int) *scanQueue {
+	return &scanQueue{
+		short: semaphore.NewWeighted(int64(min(max(processorCount*3/4, 2), 32))),
+		long:  semaphore.NewWeighted(int64(min(max(processorCount/2, 2), 16))),
+	}
+}
+
+// hasFreeSlot reports whether a read would start without waiting for another.
+func (q *scanQueue) hasFreeSlot() bool {
+	if !q.short.TryAcquire(1) {
+		return false
+	}
+	q.short.Release(1)
+	return true
+}
+
+// runRead calls read with the value for index.Scope.OnLongRead. A long read that must wait is ended and
+// then repeated, so that it holds no scratch memory meanwhile.
+func (q *scanQueue) runRead(ctx context.Context, read func(onLongRead func() error) error) error {
+	err := q.runInSlot(ctx, q.short, "index queries", read)
+	if errors.Is(err, errNoLongSlot) {
+		return q.runInSlot(ctx, q.long, "long index scans", read)
+	}
+	return err
+}
+
+func (q *scanQueue) runInSlot(ctx context.Context, slots *semaphore.Weighted, name string, read func(func() error) error) error {
+	if !concurrent.AcquireWithin(ctx, slots, 1, scanQueueTimeout) {
+		return apierror.NewOverloaded(overloadRetryDelay, "%s have waited more than %s on this node", name, scanQueueTimeout)
+	}
+	defer func() { slots.Release(1) }()
+	return read(sync.OnceValue(func() error {
+		if slots == q.long {
+			return nil
+		}
+		if !q.long.TryAcquire(1) {
+			return errNoLongSlot
+		}
+		slots.Release(1)
+		slots = q.long
+		return nil
+	}))
+}
