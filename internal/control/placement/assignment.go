@@ -35,13 +35,14 @@ func (p *planner) assignShards() {
 		// A shard that has not left the nodes of some copyset starts from there,
 		// so that an assignment made obsolete by later changes costs no move.
 		if len(shard.Target) > 0 && p.isEligible(shard.Target[0]) {
-			if set := p.copysets[p.nodesByID[shard.Target[0]].Copyset]; set.countReplicas(shard) == len(shard.Target) {
+			set := p.copysets[p.nodesByID[shard.Target[0]].Copyset]
+			if set != nil && set.countReplicas(shard) == len(shard.Target) {
 				shard.Copyset = set.label
 			}
 		}
 		if set := p.copysets[shard.Copyset]; set != nil {
 			set.addShard(shard)
-		} else {
+		} else if !p.isVacant[shard.Copyset] {
 			unassigned = append(unassigned, shard)
 		}
 	}

@@ -39,6 +39,7 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 // on the others, for each shard and in total. It returns the first comparison
 // that fails, or else the totals. Shards split as needed, so they are divisible.
 func (p *planner) findShortage(isLeaving func(NodeID) bool) (required, available float64) {
+	var total Shard
 	for i := range p.Shards {
 		shard := &p.Shards[i]
 		shardRequired := float64(countMatches(shard.Target, isLeaving)) * float64(shard.RecordCount)
@@ -47,12 +48,14 @@ func (p *planner) findShortage(isLeaving func(NodeID) bool) (required, available
 		}
 		// The source of a move in progress can take the shard again.
 		isTarget := func(id NodeID) bool { return slices.Contains(shard.Target, id) }
-		if shardAvailable := p.sumFreeRecords(isTarget); shardRequired > shardAvailable {
+		if shardAvailable := p.sumRoom(shard, isTarget); shardRequired > shardAvailable {
 			return shardRequired, shardAvailable
 		}
 		required += shardRequired
+		total.RecordCount += shard.RecordCount
+		total.LiveBytes += shard.LiveBytes
 	}
-	return required, p.sumFreeRecords(isLeaving)
+	return required, p.sumRoom(&total, isLeaving)
 }
 
 // GetWarnings describes the conditions that need an operator's attention.

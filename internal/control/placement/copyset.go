@@ -39,14 +39,16 @@ func countUsableNodes(nodes []*Node, zoneLimit int) (usableCount int) {
 // formCopysets partitions the eligible nodes into as many copysets as can each
 // place a shard within zoneLimit. It keeps a partition that already does so.
 func (p *planner) formCopysets() {
-	expectedCount := len(p.eligible) / p.ReplicaCount
-	for countUsableNodes(p.eligible, expectedCount*p.zoneLimit) < expectedCount*p.ReplicaCount {
+	nodes := p.markVacancies()
+	expectedCount := len(nodes) / p.ReplicaCount
+	for countUsableNodes(nodes, expectedCount*p.zoneLimit) < expectedCount*p.ReplicaCount {
 		expectedCount--
 	}
 	p.copysets = map[int]*copyset{}
 	var unassigned []*Node
 	for i := range p.Nodes {
 		switch node := &p.Nodes[i]; {
+		case p.isVacant[node.Copyset]:
 		case !p.isEligible(node.ID):
 			node.Copyset = 0
 		case node.Copyset == 0:
@@ -98,7 +100,7 @@ func (p *planner) trimCopysets(expectedCount int) (removed []*Node) {
 		delete(p.copysets, set.label)
 	}
 	for label := 1; len(p.copysets) < expectedCount; label++ {
-		if p.copysets[label] == nil {
+		if p.copysets[label] == nil && !p.isVacant[label] {
 			p.copysets[label] = &copyset{label: label}
 		}
 	}

@@ -1,59 +1,12 @@
 package placement
 
-import (
-	"cmp"
-	"slices"
-)
-
-// repairShards replaces target nodes that are gone, down for ReplaceAfter or
-// decommissioning, in that order. It returns the shards that no node has room for.
-func (p *planner) repairShards() (blocked []*Shard) {
-	for _, isDraining := range []bool{false, true} {
-		for i := range p.Shards {
-			shard := &p.Shards[i]
-			index := slices.IndexFunc(shard.Target, func(id NodeID) bool {
-				return !p.isEligible(id) && p.nodesByID[id].isLive() == isDraining
-			})
-			if index < 0 || !p.hasQuorum(shard) {
-				continue
-			}
-			source := shard.Target[index]
-			if isDraining && !shard.isSettled(source) {
-				continue
-			}
-			switch destination := p.findReplacement(shard, source); {
-			case destination == nil:
-				blocked = append(blocked, shard)
-			case p.canStartMove(shard, destination):
-				p.moveReplica(shard, source, destination)
-			}
-		}
-	}
-	return blocked
-}
-
-// findReplacement returns the best node with room for source's replica, or nil.
-func (p *planner) findReplacement(shard *Shard, source NodeID) *Node {
-	candidates := listMatches(p.eligible, func(node *Node) bool { return p.canReceive(node, shard, repairFillLimit) })
-	if len(candidates) == 0 {
-		return nil
-	}
-	remaining := excludeNode(shard.Target, source)
-	exceedsZoneLimit := func(node *Node) bool { return p.countInZone(remaining, node.Zone) >= p.zoneLimit }
-	return slices.MinFunc(candidates, func(a, b *Node) int {
-		return cmp.Or(
-			compareBools(exceedsZoneLimit(a), exceedsZoneLimit(b)),
-			compareBools(!shard.hasReplica(a.ID), !shard.hasReplica(b.ID)),
-			compareBools(a.Copyset != shard.Copyset, b.Copyset != shard.Copyset),
-			compareLoads(p.getLoad(a, shard.Fraction), p.getLoad(b, shard.Fraction)))
-	})
-}
+import "slices"
 
 func (p *planner) canReceive(node *Node, shard *Shard, fillLimit float64) bool {
 	if !node.isLive() || slices.Contains(shard.Target, node.ID) {
 		return false
 	}
-	return shard.hasReplica(node.ID) || (!node.Full && float64(shard.RecordCount) <= p.getFreeRecordCount(node, fillLimit))
+	return shard.hasReplica(node.ID) || (!node.Full && float64(shard.RecordCount) <= p.getRoom(node, shard, fillLimit))
 }
 
 // canStartMove reports whether destination and the live nodes of shard, one of
@@ -67,6 +20,9 @@ func (p *planner) canStartMove(shard *Shard, destination *Node) bool {
 func (p *planner) moveReplica(shard *Shard, source NodeID, destination *Node) {
 	if !shard.hasReplica(destination.ID) {
 		p.usage[destination.ID].recordCount += shard.RecordCount
+	}
+	if !slices.Contains(shard.Voters, destination.ID) {
+		p.usage[destination.ID].addTransfer(shard)
 	}
 	p.usage[destination.ID].fraction += shard.Fraction
 	if sourceUsage := p.usage[source]; sourceUsage != nil {
@@ -89,6 +45,9 @@ func (p *planner) balanceReplicas() {
 		for i := range p.Shards {
 			shard := &p.Shards[i]
 			if shard.Splitting || !shard.isSettled(0) || slices.ContainsFunc(shard.Target, func(id NodeID) bool { return !p.isEligible(id) }) {
+				continue
+			}
+			if p.isVacant[shard.Copyset] {
 				continue
 			}
 			insideCount := p.copysets[shard.Copyset].countReplicas(shard)
@@ -140,7 +99,7 @@ func (p *planner) balanceLeaders() {
 		hasChanged = false
 		for i := range p.Shards {
 			shard := &p.Shards[i]
-			candidates := listMatches(shard.Target, func(id NodeID) bool { return p.isEligible(id) && p.nodesByID[id].isLive() })
+			candidates := p.listLeaderCandidates(shard)
 			if len(candidates) == 0 {
 				continue
 			}
@@ -153,4 +112,14 @@ func (p *planner) balanceLeaders() {
 			}
 		}
 	}
+}
+
+// listLeaderCandidates omits the nodes that do not serve shard, unless none does. The
+// leaders send the snapshots, so this also spreads a repair over its sources.
+func (p *planner) listLeaderCandidates(shard *Shard) []NodeID {
+	live := listMatches(shard.Target, func(id NodeID) bool { return p.isEligible(id) && p.nodesByID[id].isLive() })
+	if serving := listMatches(live, func(id NodeID) bool { return slices.Contains(shard.Serving, id) }); len(serving) > 0 {
+		return serving
+	}
+	return live
 }

@@ -7,7 +7,7 @@
 // leftover nodes), and each shard converges to the nodes of one copyset.
 //
 // Keys are hashed, so a shard's share of the key space measures its load without
-// noise. Balancing uses that share; record counts only decide what fits.
+// noise. Balancing uses that share; record counts and sizes only decide what fits.
 package placement
 
 import (
@@ -18,7 +18,8 @@ import (
 const (
 	// MaxShardCount bounds the shards of a cluster.
 	MaxShardCount = 1024
-	// maxMovesPerNode bounds the unfinished moves among a node's shards.
+	// maxMovesPerNode bounds the unfinished moves among a node's shards. A repair
+	// counts only the snapshots that its destination awaits.
 	maxMovesPerNode = 2
 	// A move may fill its destination to this share of its record capacity.
 	balanceFillLimit = 0.92
@@ -41,6 +42,9 @@ type Node struct {
 	Capacity uint64
 	// Downtime is how long the node has been unreachable, or 0 if it is live.
 	Downtime time.Duration
+	// SpareDiskBytes is the free disk space above the node's reserve, if HasDiskReport.
+	SpareDiskBytes uint64
+	HasDiskReport  bool
 	// Full nodes receive no replica, whatever their record count.
 	Full            bool
 	Decommissioning bool
@@ -56,6 +60,8 @@ type Shard struct {
 	// Fraction is the shard's share of the key space.
 	Fraction    float64
 	RecordCount uint64
+	// LiveBytes is the size of one replica's records, or 0 if it is unknown.
+	LiveBytes uint64
 	// Voters and Learners are the observed configuration. Serving lists the
 	// nodes whose replica answers index queries.
 	Voters, Learners, Serving []NodeID
@@ -69,6 +75,10 @@ type Shard struct {
 	// Splitting stays set until the caller replaces the shard with its halves.
 	Splitting bool
 }
+
+// getDiskBytes returns the disk space that a replica takes in the long run, with
+// garbage in its data log and with its index.
+func (s *Shard) getDiskBytes() uint64 { return 2 * s.LiveBytes }
 
 // hasReplica reports whether node holds the shard or is about to.
 func (s *Shard) hasReplica(node NodeID) bool {
@@ -108,7 +118,7 @@ func (c *Cluster) Plan() {
 		p.formCopysets()
 		p.assignShards()
 	}
-	blocked := p.repairShards()
+	blocked := slices.Concat(p.repairShards(), p.drainNodes())
 	if hasEnoughNodes {
 		p.splitOversizedShards(blocked)
 		if c.Stable && !slices.ContainsFunc(p.eligible, func(node *Node) bool { return !node.isLive() }) && !p.splitForGrowth() {

@@ -85,7 +85,8 @@ func TestLostNodeIsReplacedAfterReplaceAfter(t *testing.T) {
 		require.Zero(t, s.moveCount)
 		require.Contains(t, strings.Join(s.GetWarnings(), "\n"), "under-replicated shards")
 		s.logSummary("loss", s.converge())
-		require.LessOrEqual(t, s.movedFraction, (9+2*3.0)/60, "the broken copyset has 9 replicas, and its 2 survivors take 3 each")
+		require.InDelta(t, 3.0/60, s.movedFraction, 1e-9, "each lost replica moves once, and no other")
+		require.Equal(t, 20, s.countCoveringNodes())
 		for _, shard := range s.Shards {
 			require.NotContains(t, shard.Voters, s.Nodes[7].ID)
 			require.True(t, shard.isSettled(0))

@@ -12,6 +12,16 @@ type usage struct {
 	// recordCount also includes the replicas that are still leaving.
 	recordCount uint64
 	moveCount   int
+	// The node is in the Target of transferCount shards whose voter it is not yet.
+	// They will take transferBytes of its disk.
+	transferCount int
+	transferBytes uint64
+}
+
+// addTransfer counts a replica of shard that the node has yet to receive.
+func (u *usage) addTransfer(shard *Shard) {
+	u.transferCount++
+	u.transferBytes += shard.getDiskBytes()
 }
 
 // planner holds the indexes that one decision derives from a Cluster.
@@ -24,6 +34,9 @@ type planner struct {
 	// zoneLimit is the fewest replicas of a shard that some zone must hold.
 	zoneLimit int
 	copysets  map[int]*copyset
+	// isVacant marks the labels of the copysets that wait for a lost node's successor.
+	// They are not in copysets.
+	isVacant map[int]bool
 	// hasMoved marks the shards whose Target this decision has changed.
 	hasMoved map[*Shard]bool
 }
@@ -56,6 +69,9 @@ func (p *planner) addUsage(shard *Shard) {
 		nodeUsage.recordCount += shard.RecordCount
 		if slices.Contains(shard.Target, id) {
 			nodeUsage.fraction += shard.Fraction
+			if !slices.Contains(shard.Voters, id) && p.hasQuorum(shard) {
+				nodeUsage.addTransfer(shard)
+			}
 		}
 		if isMoving {
 			nodeUsage.moveCount++
@@ -101,6 +117,17 @@ func (p *planner) getLoad(node *Node, extraFraction float64) float64 {
 // getFreeRecordCount returns how many more records a move may bring to node.
 func (p *planner) getFreeRecordCount(node *Node, fillLimit float64) float64 {
 	return fillLimit*float64(node.Capacity) - float64(p.usage[node.ID].recordCount)
+}
+
+// getRoom returns how many records of shard's mean size a move may bring to node,
+// given its memory and its disk.
+func (p *planner) getRoom(node *Node, shard *Shard, fillLimit float64) float64 {
+	room := p.getFreeRecordCount(node, fillLimit)
+	if !node.HasDiskReport || shard.LiveBytes == 0 {
+		return room
+	}
+	spareBytes := float64(node.SpareDiskBytes) - float64(p.usage[node.ID].transferBytes)
+	return min(room, fillLimit*spareBytes/float64(shard.getDiskBytes())*float64(shard.RecordCount))
 }
 
 // compareLoads treats loads that differ only by rounding as equal.

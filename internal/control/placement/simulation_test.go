@@ -157,8 +157,9 @@ func (s *simulation) checkDecisions(before *Cluster) {
 		removed := listMatches(previous.Target, func(id NodeID) bool { return !slices.Contains(shard.Target, id) })[0]
 		if p.nodesByID[removed].isLive() {
 			require.True(s.t, previous.isSettled(removed), "shard %d gives up a live replica while another does not serve", shard.ID)
+			require.LessOrEqual(s.t, p.usage[destination.ID].moveCount, maxMovesPerNode)
 		}
-		require.LessOrEqual(s.t, p.usage[destination.ID].moveCount, maxMovesPerNode)
+		require.LessOrEqual(s.t, p.usage[destination.ID].transferCount, maxMovesPerNode)
 	}
 }
 

@@ -35,7 +35,7 @@ func (p *planner) startSplit(shard *Shard) {
 func (p *planner) splitOversizedShards(blocked []*Shard) {
 	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int { return cmp.Compare(a.Capacity, b.Capacity) }).Capacity)
 	for _, shard := range blocked {
-		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity && p.sumFreeRecords(shard.hasReplica) >= float64(shard.RecordCount) {
+		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity && p.sumRoom(shard, shard.hasReplica) >= float64(shard.RecordCount) {
 			p.startSplit(shard)
 		}
 	}
@@ -49,12 +49,12 @@ func (p *planner) splitOversizedShards(blocked []*Shard) {
 	}
 }
 
-// sumFreeRecords returns the room on the nodes that are not excluded, less what
-// the smallest shards could leave unused.
-func (p *planner) sumFreeRecords(isExcluded func(NodeID) bool) (freeRecordCount float64) {
+// sumRoom returns the room for records like shard's on the nodes that are not excluded,
+// less what the smallest shards could leave unused.
+func (p *planner) sumRoom(shard *Shard, isExcluded func(NodeID) bool) (freeRecordCount float64) {
 	for _, node := range p.eligible {
 		if node.isLive() && !node.Full && !isExcluded(node.ID) {
-			freeRecordCount += max(0, p.getFreeRecordCount(node, repairFillLimit-blockedShardSizeLimit))
+			freeRecordCount += max(0, p.getRoom(node, shard, repairFillLimit-blockedShardSizeLimit))
 		}
 	}
 	return freeRecordCount
@@ -85,7 +85,7 @@ func (p *planner) findGrowthSplits() []*Shard {
 		shards = append(shards, set.shards...)
 		totalCapacity += set.capacity
 	}
-	splitCount := len(p.eligible) - len(shards)
+	splitCount := len(p.eligible) - len(p.Shards)
 	if splitCount <= 0 {
 		busiest := slices.MaxFunc(sets, func(a, b *copyset) int { return compareLoads(a.getLoad(0), b.getLoad(0)) })
 		if len(shards) >= maxShardsPerNode*len(p.eligible) || busiest.getLoad(0) <= imbalanceLimit/totalCapacity {

@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxRepairRecordCount is the size down to which a shard splits before its lost replica
+// is re-created, so that more nodes index the records. See journal/repair.md.
+const maxRepairRecordCount = 2 << 20
+
+// findLeavingNode returns a node of shard's Target that is not eligible and whose
+// liveness is isLive. It returns 0 if there is none, or if shard cannot change its members.
+func (p *planner) findLeavingNode(shard *Shard, isLive bool) NodeID {
+	for _, id := range shard.Target {
+		if !p.isEligible(id) && p.nodesByID[id].isLive() == isLive && p.hasQuorum(shard) {
+			return id
+		}
+	}
+	return 0
+}
+
+// repairShards replaces the target nodes that are gone, or down and no longer eligible. A repair
+// waits for no index and for no other move. It returns the shards that no node has room for.
+func (p *planner) repairShards() (blocked []*Shard) {
+	for i := range p.Shards {
+		shard := &p.Shards[i]
+		source := p.findLeavingNode(shard, false)
+		if source == 0 {
+			continue
+		}
+		switch destination := p.findReplacement(shard, source); {
+		case destination == nil:
+			blocked = append(blocked, shard)
+		case shard.Splitting || p.shouldSplitForRepair(shard, source, destination):
+			p.startSplit(shard)
+		case p.usage[destination.ID].transferCount < maxMovesPerNode:
+			p.moveReplica(shard, source, destination)
+		}
+	}
+	return blocked
+}
+
+// shouldSplitForRepair reports whether the halves of shard would go to two idle nodes.
+func (p *planner) shouldSplitForRepair(shard *Shard, source NodeID, destination *Node) bool {
+	if shard.RecordCount <= maxRepairRecordCount || len(p.Shards)+p.countPendingSplits() >= MaxShardCount ||
+		destination.Copyset == shard.Copyset || shard.hasReplica(destination.ID) {
+		return false
+	}
+	lostCount := p.countPendingSplits()
+	for i := range p.Shards {
+		if p.findLeavingNode(&p.Shards[i], false) != 0 {
+			lostCount++
+		}
+	}
+	remaining := excludeNode(shard.Target, source)
+	return lostCount < countMatches(p.eligible, func(node *Node) bool {
+		return p.usage[node.ID].moveCount == 0 && p.canReceive(node, shard, repairFillLimit) &&
+			p.countInZone(remaining, node.Zone) < p.zoneLimit
+	})
+}
+
+// drainNodes replaces the live target nodes that are decommissioning. It returns the
+// shards that no node has room for.
+func (p *planner) drainNodes() (blocked []*Shard) {
+	for i := range p.Shards {
+		shard := &p.Shards[i]
+		source := p.findLeavingNode(shard, true)
+		if source == 0 || !shard.isSettled(source) {
+			continue
+		}
+		switch destination := p.findReplacement(shard, source); {
+		case destination == nil:
+			blocked = append(blocked, shard)
+		case p.canStartMove(shard, destination):
+			p.moveReplica(shard, source, destination)
+		}
+	}
+	return blocked
+}
+
+// findReplacement returns the best node with room for source's replica, or nil.
+func (p *planner) findReplacement(shard *Shard, source NodeID) *Node {
+	candidates := listMatches(p.eligible, func(node *Node) bool { return p.canReceive(node, shard, repairFillLimit) })
+	if len(candidates) == 0 {
+		return nil
+	}
+	remaining := excludeNode(shard.Target, source)
+	exceedsZoneLimit := func(node *Node) bool { return p.countInZone(remaining, node.Zone) >= p.zoneLimit }
+	return slices.MinFunc(candidates, func(a, b *Node) int {
+		return cmp.Or(
+			compareBools(exceedsZoneLimit(a), exceedsZoneLimit(b)),
+			compareBools(!shard.hasReplica(a.ID), !shard.hasReplica(b.ID)),
+			compareBools(a.Copyset != shard.Copyset, b.Copyset != shard.Copyset),
+			compareLoads(p.getLoad(a, shard.Fraction), p.getLoad(b, shard.Fraction)),
+			// Reads can avoid one busy node of a copyset, and its writes need only a majority.
+			cmp.Compare(p.countMovesInCopyset(a), p.countMovesInCopyset(b)))
+	})
+}
+
+func (p *planner) countMovesInCopyset(member *Node) (moveCount int) {
+	if set := p.copysets[member.Copyset]; set != nil {
+		for _, node := range set.nodes {
+			moveCount += p.usage[node.ID].moveCount
+		}
+	}
+	return moveCount
+}

@@ -1,0 +1,120 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newLargeSimulation has 20,000,000 records on each node.
+func newLargeSimulation(t *testing.T, zones []string, nodeCount int) *simulation {
+	s := newSimulation(t, 1, zones, nodeCount, 3)
+	for i := range s.Nodes {
+		s.Nodes[i].Capacity = 36_000_000
+	}
+	return s.initialize(nodeCount, float64(nodeCount)*20_000_000/3)
+}
+
+func (s *simulation) listShardsOn(id NodeID) []Shard {
+	return listMatches(s.Shards, func(shard Shard) bool { return slices.Contains(shard.Voters, id) })
+}
+
+// countSharingPairs returns the number of pairs of nodes whose loss leaves a shard without a majority.
+func (s *simulation) countSharingPairs() int {
+	pairs := map[[2]NodeID]bool{}
+	for _, shard := range s.Shards {
+		for _, id := range shard.Voters {
+			pairs[[2]NodeID(slices.Sorted(slices.Values(excludeNode(shard.Voters, id))))] = true
+		}
+	}
+	return len(pairs)
+}
+
+func TestLargeLostNodeIsSpreadOverManyNodesAndMovedOnce(t *testing.T) {
+	for _, zones := range [][]string{nil, threeZones} {
+		s := newLargeSimulation(t, zones, 60)
+		lost := s.Nodes[7]
+		s.Nodes[7].Downtime = time.Hour
+		require.Equal(t, 12, s.converge())
+		s.logSummary("loss", s.moveCount)
+		require.InDelta(t, 3.0/60, s.movedFraction, 1e-9)
+		require.Empty(t, s.listShardsOn(lost.ID))
+		require.Less(t, s.getImbalance(), 1.07)
+		require.Equal(t, 20, s.countCoveringNodes())
+		require.Equal(t, 57+1+2*12, s.countSharingPairs())
+
+		s.addNodes(1, nil)
+		successor := &s.Nodes[60]
+		successor.Zone, successor.Capacity = lost.Zone, lost.Capacity
+		require.Equal(t, 12, s.converge())
+		require.Len(t, s.listShardsOn(successor.ID), 12)
+		s.requireCopysets()
+		require.Equal(t, 60, s.countSharingPairs())
+	}
+}
+
+func TestRepairWaitsForNoIndex(t *testing.T) {
+	s := newSimulation(t, 1, nil, 3, 3).initialize(6, 1000)
+	s.Nodes[0].Downtime = time.Hour
+	s.addNodes(1, nil)
+	for range 3 {
+		s.Plan()
+		for i := range s.Shards {
+			s.Shards[i].Voters = s.Shards[i].Target
+		}
+	}
+	require.Len(t, s.listShardsOn(s.Nodes[3].ID), 6)
+}
+
+func TestRepairSplitsOnlyForMoreDestinations(t *testing.T) {
+	s := newLargeSimulation(t, nil, 6)
+	s.Nodes[0].Downtime = time.Hour
+	require.Equal(t, 3, s.converge())
+	require.Len(t, s.Shards, 6)
+
+	s = newLargeSimulation(t, nil, 60)
+	s.Nodes[0].Downtime = time.Hour
+	s.addNodes(1, nil)
+	s.Nodes[60].Capacity = s.Nodes[0].Capacity
+	require.Equal(t, 3, s.converge())
+	require.Len(t, s.listShardsOn(s.Nodes[60].ID), 3)
+}
+
+func TestNodeThatJoinsBeforeReplaceAfterBecomesTheSuccessor(t *testing.T) {
+	s := newSimulation(t, 1, nil, 12, 3).initialize(12, 1000)
+	s.Nodes[7].Downtime = time.Second
+	s.addNodes(1, nil)
+	require.Equal(t, 3, s.converge())
+	require.Len(t, s.listShardsOn(s.Nodes[12].ID), 3)
+	s.requireCopysets()
+}
+
+func TestRemovalOfALostNodeDissolvesItsCopyset(t *testing.T) {
+	s := newSimulation(t, 1, nil, 12, 3).initialize(12, 1000)
+	s.Nodes[0].Downtime, s.Nodes[0].Decommissioning = time.Second, true
+	require.Equal(t, 3, s.converge())
+	s.Nodes = s.Nodes[1:]
+	require.Positive(t, s.converge())
+	s.requireCopysets()
+}
+
+func TestMovesRespectDiskSpace(t *testing.T) {
+	s := newSimulation(t, 1, nil, 6, 3).initialize(6, 6000)
+	for i := range s.Shards {
+		s.Shards[i].LiveBytes = 1 << 30
+	}
+	for i := range s.Nodes {
+		s.Nodes[i].HasDiskReport, s.Nodes[i].SpareDiskBytes = true, 1<<29
+	}
+	lost := &s.Nodes[0]
+	require.ErrorContains(t, s.CheckDecommission(lost.ID), "needs room for")
+	lost.Downtime = time.Hour
+	require.Zero(t, s.converge())
+
+	destination := &s.Nodes[slices.IndexFunc(s.Nodes, func(node Node) bool { return node.Copyset != lost.Copyset })]
+	destination.SpareDiskBytes = 3 << 30
+	s.Plan()
+	require.Equal(t, 1, newPlanner(&s.Cluster).usage[destination.ID].transferCount, "a pending transfer takes space")
+}
