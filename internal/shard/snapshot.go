@@ -36,10 +36,19 @@ func (m *raftMachine) OpenSnapshot() (snapshot.Source, error) {
 
 func (s *outgoingSnapshot) GetState() membership.AppliedState { return s.applied }
 
-// WriteTo ends with a comparison of digests. After an error, the recipient discards the stream.
 func (s *outgoingSnapshot) WriteTo(destination io.Writer) (int64, error) {
+	return s.writeInOrder(destination, store.LogOrder)
+}
+
+// WriteLegacyTo implements snapshot.LegacySource.
+func (s *outgoingSnapshot) WriteLegacyTo(destination io.Writer) (int64, error) {
+	return s.writeInOrder(destination, store.KeyOrder)
+}
+
+// writeInOrder ends with a comparison of digests. After an error, the recipient discards the stream.
+func (s *outgoingSnapshot) writeInOrder(destination io.Writer, order store.RecordOrder) (int64, error) {
 	counter := &countingWriter{destination: destination}
-	if err := s.Encode(counter); err != nil {
+	if err := s.Encode(counter, order); err != nil {
 		return counter.byteCount, err
 	}
 	s.replica.waitForVerdict()
@@ -72,7 +81,7 @@ type stagedSnapshot struct {
 func (s *Set) StageSnapshot(group membership.GroupID, stream io.Reader) (host.StagedSnapshot, error) {
 	staged := &stagedSnapshot{set: s}
 	var err error
-	staged.tables, err = s.config.Store.StageSnapshot(stream, func(state *store.ShardState) error {
+	staged.tables, err = s.config.Store.StageSnapshot(stream, func(state *store.ShardState, _ uint64) error {
 		if state.ID != uint64(group) {
 			return fmt.Errorf("the snapshot for shard %d holds shard %d", group, state.ID)
 		}

@@ -129,7 +129,7 @@ func TestCheckpointOlderThanAnInstalledSnapshot(t *testing.T) {
 	snapshot, err := leader.store.OpenSnapshot(1)
 	require.NoError(t, err)
 	var stream bytes.Buffer
-	require.NoError(t, snapshot.Encode(&stream))
+	require.NoError(t, snapshot.Encode(&stream, store.LogOrder))
 	require.NoError(t, snapshot.Close())
 
 	fs := vfs.NewMem()
@@ -137,7 +137,7 @@ func TestCheckpointOlderThanAnInstalledSnapshot(t *testing.T) {
 	follower.apply(entries[:50])
 	follower.waitUntilIndexed()
 	require.NoError(t, follower.builder.SaveCheckpoint(t.Context()))
-	staged, err := follower.store.StageSnapshot(&stream, func(*store.ShardState) error { return nil })
+	staged, err := follower.store.StageSnapshot(&stream, func(*store.ShardState, uint64) error { return nil })
 	require.NoError(t, err)
 	require.NoError(t, staged.Install())
 	follower.close()

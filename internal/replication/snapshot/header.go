@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -11,7 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
-// Header is the first message of a transfer.
+// Header describes a transfer.
 type Header struct {
 	Group membership.GroupID
 	// ReplicaID is the recipient's.
@@ -32,6 +33,24 @@ func (h *Header) decode(data []byte) error {
 		return err
 	}
 	return h.State.Validate()
+}
+
+// request is the first message of a stream.
+type request struct {
+	// transferID is random, and 0 in the legacy method.
+	transferID uint64
+	isResumed  bool
+	header     Header
+}
+
+func (r request) encode() []byte {
+	return append(wire.AppendBool(wire.AppendUvarints(nil, r.transferID), r.isResumed), r.header.encode()...)
+}
+
+func (r *request) decode(data []byte) error {
+	reader := wire.NewDecoder(data)
+	r.transferID, r.isResumed = reader.ReadUvarint(), reader.ReadBool()
+	return cmp.Or(reader.Err(), r.header.decode(reader.Remaining()))
 }
 
 // senderTermHeader is the gRPC metadata key of a snapshot sender's Raft term, in decimal.

@@ -1,36 +1,42 @@
 // Package snapshot transfers a replica's state from one node to another. It makes no
 // Raft decision: its caller chooses what to send, and its Recipient what to keep.
+//
+// The sender opens a stream with a request, and the recipient replies with the number of chunks
+// that it has. The sender then sends the remaining chunks and half-closes the stream, and the
+// recipient replies again once the snapshot is durable. An empty chunk aborts the transfer.
+//
+// Releases up to 0.3.0 have only the legacy method. Its request is the Header alone, it
+// has no first reply, and it cannot resume.
 package snapshot
 
 import (
-	"cmp"
-	"context"
-	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
-	// serviceName carries the version of the stream's format.
-	serviceName = "lagbound.raft.v1.Raft"
-	methodName  = "Snapshot"
+	serviceName      = "lagbound.raft.v1.Raft"
+	methodName       = "SnapshotV2"
+	legacyMethodName = "Snapshot"
 
 	maxConcurrentTransfers = 2 // In each direction.
-	installTimeout         = 5 * time.Minute
-)
+	defaultBytesPerSecond  = 256 << 20
+	maxChunkBytes          = 128 << 10
 
-var (
-	streamDescription = grpc.StreamDesc{StreamName: methodName, ClientStreams: true, ServerStreams: true}
-	errAborted        = status.Error(codes.Unavailable, "the stream was aborted, or Raft has stopped on this node")
+	// A stream ends after stallTimeout without a message, and a transfer after
+	// resumeTimeout without a stream.
+	stallTimeout   = 20 * time.Second
+	resumeTimeout  = time.Minute
+	installTimeout = 5 * time.Minute
 )
 
 // Source is a consistent copy of a state machine.
@@ -38,6 +44,11 @@ type Source interface {
 	GetState() membership.AppliedState
 	io.WriterTo
 	io.Closer
+}
+
+// LegacySource is a Source whose WriteTo has a format that releases up to 0.3.0 refuse.
+type LegacySource interface {
+	WriteLegacyTo(destination io.Writer) (int64, error)
 }
 
 // Recipient stores the snapshots that a node receives.
@@ -60,19 +71,39 @@ type Service struct {
 	transport *transport.Transport
 	tasks     *concurrent.Group
 	recipient Recipient
+	// limiter paces the bytes of all outgoing transfers together.
+	limiter    *rate.Limiter
+	chunkBytes int
 
 	mutex     sync.Mutex
 	sendCount int
-	receiving map[membership.GroupID]bool
+	receiving map[membership.GroupID]*incomingTransfer
 }
 
 // NewService registers the service with peers. It receives on goroutines of tasks.
 func NewService(peers *transport.Transport, tasks *concurrent.Group, recipient Recipient) *Service {
-	s := &Service{transport: peers, tasks: tasks, recipient: recipient, receiving: map[membership.GroupID]bool{}}
-	description := streamDescription
-	description.Handler = s.serveStream
-	peers.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, HandlerType: (*any)(nil), Streams: []grpc.StreamDesc{description}}, s)
+	s := &Service{
+		transport: peers, tasks: tasks, recipient: recipient, receiving: map[membership.GroupID]*incomingTransfer{},
+		limiter: rate.NewLimiter(defaultBytesPerSecond, 8*maxChunkBytes), chunkBytes: failpoint.Vary(maxChunkBytes, 4<<10),
+	}
+	peers.RegisterService(s.describeService(methodName, legacyMethodName), s)
 	return s
+}
+
+func (s *Service) describeService(methods ...string) *grpc.ServiceDesc {
+	service := &grpc.ServiceDesc{ServiceName: serviceName, HandlerType: (*any)(nil)}
+	for _, method := range methods {
+		description := describeStream(method)
+		description.Handler = func(_ any, stream grpc.ServerStream) error {
+			return s.serveStream(stream, method == legacyMethodName)
+		}
+		service.Streams = append(service.Streams, *description)
+	}
+	return service
+}
+
+func describeStream(method string) *grpc.StreamDesc {
+	return &grpc.StreamDesc{StreamName: method, ClientStreams: true, ServerStreams: true}
 }
 
 // TryReserveSend takes one of the slots for outgoing transfers, without waiting.
@@ -88,91 +119,4 @@ func (s *Service) TryReserveSend() (release func(), isReserved bool) {
 		defer s.mutex.Unlock()
 		s.sendCount--
 	}, true
-}
-
-// Send returns nil once node has durably stored header.State.Index.
-func (s *Service) Send(ctx context.Context, node transport.NodeID, header Header, source Source) error {
-	ctx, cancel := context.WithCancel(appendSenderTerm(ctx, header.SenderTerm))
-	defer cancel()
-	timeout := time.AfterFunc(stallTimeout, cancel)
-	defer timeout.Stop()
-	stream, err := s.transport.GetConnection(node).NewStream(ctx, &streamDescription, "/"+serviceName+"/"+methodName, grpc.CallContentSubtype(codecName))
-	if err != nil {
-		return err
-	}
-	writer := &chunkWriter{stream: stream, timeout: timeout}
-	// When the recipient ends the stream, only RecvMsg returns the reason.
-	if err := writer.writeSnapshot(header, source); err != nil && !writer.isRefused {
-		return err
-	}
-	timeout.Reset(installTimeout)
-	return stream.RecvMsg(consumer(discardData))
-}
-
-// serveStream returns early when tasks stop or the stream stalls, since only that interrupts RecvMsg.
-func (s *Service) serveStream(_ any, stream grpc.ServerStream) error {
-	ctx, abort := context.WithCancel(s.tasks.Context())
-	defer abort()
-	result := make(chan error, 1)
-	if !s.tasks.Start(func(context.Context) { result <- s.receive(stream, abort) }) {
-		return errAborted
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return errAborted
-	}
-}
-
-// receive replies once the replica durably holds the snapshot's index.
-func (s *Service) receive(stream grpc.ServerStream, abort func()) error {
-	reader := &chunkReader{stream: stream, timeout: time.AfterFunc(stallTimeout, abort)}
-	defer reader.timeout.Stop()
-	senderTerm, err := readSenderTerm(stream.Context())
-	if err != nil {
-		return err
-	}
-	sender, header := transport.GetStreamSender(stream), Header{SenderTerm: senderTerm}
-	if err := stream.RecvMsg(consumer(header.decode)); err != nil {
-		return err
-	}
-	if err := s.recipient.Check(sender, header); err != nil {
-		return err
-	}
-	if err := s.reserveReceive(header.Group); err != nil {
-		return err
-	}
-	defer s.releaseReceive(header.Group)
-	reader.timeout.Stop()
-	staged, err := s.recipient.Stage(header, reader)
-	if err != nil {
-		return err
-	}
-	// Only a cleanly ended stream is complete.
-	_, err = io.Copy(io.Discard, reader)
-	if err := cmp.Or(err, s.recipient.Check(sender, header)); err != nil {
-		staged.Discard()
-		return err
-	}
-	if err := staged.Deliver(); err != nil {
-		return err
-	}
-	return stream.SendMsg([]byte{})
-}
-
-func (s *Service) reserveReceive(id membership.GroupID) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.receiving[id] || len(s.receiving) >= maxConcurrentTransfers {
-		return fmt.Errorf("the node is receiving %d snapshots; the limit is %d, and one per group", len(s.receiving), maxConcurrentTransfers)
-	}
-	s.receiving[id] = true
-	return nil
-}
-
-func (s *Service) releaseReceive(id membership.GroupID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.receiving, id)
 }

@@ -32,11 +32,11 @@ func encodeSnapshot(t *testing.T, source *store.Store, shardID uint64) []byte {
 	require.NoError(t, err)
 	defer snapshot.Close()
 	var stream bytes.Buffer
-	require.NoError(t, snapshot.Encode(&stream))
+	require.NoError(t, snapshot.Encode(&stream, store.LogOrder))
 	return stream.Bytes()
 }
 
-func acceptAll(*store.ShardState) error { return nil }
+func acceptAll(*store.ShardState, uint64) error { return nil }
 
 func TestReplicasAgreeForAnyBatching(t *testing.T) {
 	for seed := range uint64(5) {

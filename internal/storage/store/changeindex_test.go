@@ -63,5 +63,5 @@ func TestRecoveryKeepsNoRunInADeletedSegment(t *testing.T) {
 	}))
 	snapshot, err := opened.OpenSnapshot(state.ID)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(snapshot.Encode(io.Discard), snapshot.Close()))
+	require.NoError(t, errors.Join(snapshot.Encode(io.Discard, LogOrder), snapshot.Close()))
 }

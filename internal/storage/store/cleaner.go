@@ -48,6 +48,7 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists bool) {
 	for _, start := range s.writer.stagingStarts {
 		limit = min(limit, start)
 	}
+	recordCount := s.directory.GetCount()
 	s.writer.mutex.Unlock()
 
 	hasChanges := listChangeSlots(logs)
@@ -61,6 +62,7 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists bool) {
 			}
 		}
 	}
+	s.maintenance.recordBytes.Store(uint64(live) / uint64(max(recordCount, 1)))
 	if now := time.Now(); garbage > behindRatio*live+float64(behindSegmentCount*s.config.SegmentBytes) {
 		s.maintenance.behindSince.CompareAndSwap(nil, &now)
 	} else {

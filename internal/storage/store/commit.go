@@ -56,7 +56,7 @@ func (s *Store) commit(b *Batch, replaced *replacement) error {
 	s.publishEdit(&b.edit, end, replaced)
 	s.countAppended(len(frame.Data))
 	if b.staged != nil {
-		return b.staged.addEdit(&b.edit)
+		b.staged.addEdit(&b.edit)
 	}
 	return nil
 }

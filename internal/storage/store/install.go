@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/internal/storage/resultstore"
@@ -33,24 +35,22 @@ type StagedSnapshot struct {
 	logs      map[uint64]changeLog
 	// digestSum is Digest.Sum of the records received.
 	digestSum uint64
+	// committed holds the entries of the last batch of records.
+	committed []keydir.Entry
 }
 
-// StageSnapshot reads a stream written by Snapshot.Encode. It calls accept with
-// the shard's state before it stores anything. The caller must install or
-// discard the result.
-func (s *Store) StageSnapshot(source io.Reader, accept func(*ShardState) error) (*StagedSnapshot, error) {
+// StageSnapshot reads a stream written by Snapshot.Encode. Before it stores anything,
+// it calls accept with the shard's state and the estimated bytes of its records.
+// The caller must install or discard the result.
+func (s *Store) StageSnapshot(source io.Reader, accept func(*ShardState, uint64) error) (*StagedSnapshot, error) {
 	staged := &StagedSnapshot{store: s, tableID: s.tableCount.Add(1), blobBytes: map[datalog.Slot]int64{}}
-	err := safefile.Decode(source, snapshotFormat, func(reader io.Reader) (err error) {
+	err := safefile.Decode(source, snapshotFormat, func(reader io.Reader) error {
 		stream := &messageReader{reader: reader}
-		if err := stream.advance(); err != nil {
-			return err
-		} else if stream.kind != stateMessage {
-			return fmt.Errorf("a snapshot starts with a message of kind %d, expected %d", stream.kind, stateMessage)
-		}
-		if staged.State, err = decodeShardState(stream.fields[0]); err != nil {
+		liveBytes, err := staged.readHeader(stream)
+		if err != nil {
 			return err
 		}
-		if err := accept(staged.State); err != nil {
+		if err := accept(staged.State, liveBytes); err != nil {
 			return err
 		}
 		if err := staged.checkCapacity(); err != nil {
@@ -69,6 +69,27 @@ func (s *Store) StageSnapshot(source io.Reader, accept func(*ShardState) error) 
 		return nil, err
 	}
 	return staged, nil
+}
+
+// readHeader sets State, and leaves stream at the message that follows the size. Without
+// a size, it assumes that the records are like this store's.
+func (s *StagedSnapshot) readHeader(stream *messageReader) (liveBytes uint64, err error) {
+	if err := stream.advance(); err != nil {
+		return 0, err
+	}
+	if stream.kind != stateMessage {
+		return 0, fmt.Errorf("a snapshot starts with a message of kind %d, expected %d", stream.kind, stateMessage)
+	}
+	s.State, err = decodeShardState(bytes.Clone(stream.fields[0]))
+	if err != nil {
+		return 0, err
+	}
+	if err := stream.advance(); err != nil || stream.kind != sizeMessage {
+		return s.store.EstimateLiveBytes(s.State.RecordCount), err
+	}
+	decoder := wire.NewDecoder(stream.fields[0])
+	liveBytes = decoder.ReadUvarint()
+	return liveBytes, errors.Join(decoder.Finish(), stream.advance())
 }
 
 func (s *StagedSnapshot) checkCapacity() error {
@@ -96,44 +117,87 @@ func (s *StagedSnapshot) stageRecords(stream *messageReader) (err error) {
 	s.store.writer.mutex.Lock()
 	s.store.writer.stagingStarts[s.tableID] = s.store.current.end.Segment
 	s.store.writer.mutex.Unlock()
-	var previous record.Key
-	for err = stream.advance(); err == nil && stream.kind == recordMessage; {
-		batch := s.store.NewBatch()
-		for batch.staged = s; err == nil && stream.kind == recordMessage && batch.GetSize() < stagedBatchBytes; err = stream.advance() {
-			key := stream.fields[0]
-			if len(key) != record.KeySize || record.Key(key).Compare(previous) <= 0 || !s.State.Range.Contains(record.Key(key).Hash()) {
-				return fmt.Errorf("snapshot key %x is out of order or outside shard %d", key, s.State.ID)
-			}
-			if _, err := record.DecodeRecord(stream.fields[1]); err != nil {
-				return fmt.Errorf("snapshot record %x: %w", key, err)
-			}
-			previous = record.Key(key)
-			target := batch.getWrite(previous)
-			target.record, target.hasRecord = batch.copyValue(stream.fields[1]), true
-			batch.SetEmbedding(previous, stream.fields[2])
-			batch.SetPayload(previous, stream.fields[3])
+	sorter := s.store.newSorter()
+	defer func() { err = errors.Join(err, sorter.Close()) }()
+	for stream.kind == recordMessage {
+		if err := s.stageBatch(stream); err != nil {
+			return err
 		}
-		if err == nil {
-			err = batch.Commit()
+		for _, entry := range s.committed {
+			if err := sorter.Add(entry); err != nil {
+				return err
+			}
 		}
 	}
-	if err != nil {
+	failpoint.Reach("snapshot/before-sort")
+	if err := s.fillTable(sorter); err != nil {
 		return err
 	}
 	return errors.Join(s.table.Finish(), s.table.Sync())
 }
 
-func (s *StagedSnapshot) addEdit(e *edit) error {
+func (s *StagedSnapshot) stageBatch(stream *messageReader) error {
+	batch := s.store.NewBatch()
+	batch.staged = s
+	for stream.kind == recordMessage && batch.GetSize() < stagedBatchBytes {
+		key := stream.fields[0]
+		if len(key) != record.KeySize || !s.State.Range.Contains(record.Key(key).Hash()) {
+			return fmt.Errorf("snapshot key %x is outside shard %d", key, s.State.ID)
+		}
+		if _, err := record.DecodeRecord(stream.fields[1]); err != nil {
+			return fmt.Errorf("snapshot record %x: %w", key, err)
+		}
+		target := batch.getWrite(record.Key(key))
+		if target.hasRecord {
+			return newRepeatedKeyError(record.Key(key))
+		}
+		target.record, target.hasRecord = batch.copyValue(stream.fields[1]), true
+		batch.SetEmbedding(record.Key(key), stream.fields[2])
+		batch.SetPayload(record.Key(key), stream.fields[3])
+		if err := stream.advance(); err != nil {
+			return err
+		}
+	}
+	return batch.Commit()
+}
+
+func newRepeatedKeyError(key record.Key) error { return fmt.Errorf("snapshot key %x is repeated", key) }
+
+func (s *StagedSnapshot) fillTable(sorter *keydir.Sorter) error {
+	var colliding []keydir.Entry
+	return sorter.VisitSorted(func(entry keydir.Entry) error {
+		if len(colliding) == 0 || colliding[0].Hash != entry.Hash {
+			colliding = colliding[:0]
+		} else if err := s.checkDistinct(entry, colliding); err != nil {
+			return err
+		}
+		colliding = append(colliding, entry)
+		return s.table.Add(entry)
+	})
+}
+
+// checkDistinct returns an error if entry has the key of one of others, which have its hash.
+func (s *StagedSnapshot) checkDistinct(entry keydir.Entry, others []keydir.Entry) error {
+	var buffer []byte
+	var stored item
+	if err := s.store.readItem(&buffer, entry.Location, &stored); err != nil {
+		return err
+	}
+	if err := s.store.findItem(&buffer, stored.key, others, &stored); err != nil || stored.location == 0 {
+		return err
+	}
+	return newRepeatedKeyError(stored.key)
+}
+
+func (s *StagedSnapshot) addEdit(e *edit) {
 	s.logs = editChangeLogs(s.logs, e)
 	for slot, size := range e.blobBytes {
 		s.blobBytes[slot] += size
 	}
+	s.committed = s.committed[:0]
 	for _, change := range e.updates {
-		if err := s.table.Add(keydir.Entry{Hash: change.hash, Location: change.next}); err != nil {
-			return err
-		}
+		s.committed = append(s.committed, keydir.Entry{Hash: change.hash, Location: change.next})
 	}
-	return nil
 }
 
 // stageResults first makes the name of the table durable.

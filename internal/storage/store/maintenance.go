@@ -18,7 +18,9 @@ type maintenance struct {
 	// replayStart is the position of the checkpoint on disk.
 	replayStart     datalog.Position
 	checkpointBytes atomic.Uint64
-	behindSince     atomic.Pointer[time.Time]
+	// recordBytes is the mean live size of a record, as of the last step.
+	recordBytes atomic.Uint64
+	behindSince atomic.Pointer[time.Time]
 }
 
 func (m *maintenance) getDebt() float64 {

@@ -240,12 +240,12 @@ func (h *shardHistory) encodeSnapshot(t testing.TB, index uint64) []byte {
 	require.NoError(t, err)
 	defer snapshot.Close()
 	var stream bytes.Buffer
-	require.NoError(t, snapshot.Encode(&stream))
+	require.NoError(t, snapshot.Encode(&stream, []RecordOrder{KeyOrder, LogOrder, LogOrder}[index%3]))
 	return stream.Bytes()
 }
 
 func stageSnapshot(t testing.TB, destination *Store, stream []byte) *StagedSnapshot {
-	staged, err := destination.StageSnapshot(bytes.NewReader(stream), func(*ShardState) error { return nil })
+	staged, err := destination.StageSnapshot(bytes.NewReader(stream), func(*ShardState, uint64) error { return nil })
 	require.NoError(t, err)
 	return staged
 }

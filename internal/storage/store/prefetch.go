@@ -27,6 +27,10 @@ var clockOrigin = time.Now()
 // Parts selects the values that are read besides a record.
 type Parts struct{ Embedding, Payload bool }
 
+func (p Parts) getFlags() [partCount]bool {
+	return [partCount]bool{embeddingPart: p.Embedding, payloadPart: p.Payload}
+}
+
 // pendingReads are the reads that a view expects and has not prefetched: the keys
 // of Prefetch, or the entries of a scan.
 type pendingReads struct {
@@ -88,7 +92,7 @@ func (s *Store) prefetchItems(entries []keydir.Entry, parts Parts) error {
 		if err := s.readItem(&buffer, entry.Location, &stored); err != nil {
 			return err
 		}
-		for index, isSelected := range [partCount]bool{embeddingPart: parts.Embedding, payloadPart: parts.Payload} {
+		for index, isSelected := range parts.getFlags() {
 			if blob := &stored.parts[index]; isSelected && blob.isBlob() {
 				s.log.Prefetch(blob.pointer.Slot, blob.pointer.Offset, int(blob.pointer.Size))
 			}

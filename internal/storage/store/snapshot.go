@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -85,8 +86,20 @@ func (s *Snapshot) Close() error {
 	return s.results.Close()
 }
 
+// RecordOrder is the order of the records in a snapshot stream, and the version of its format.
+type RecordOrder uint32
+
+const (
+	// KeyOrder takes a random read for each record. Releases up to 0.3.0 accept no other.
+	KeyOrder RecordOrder = 1
+	// LogOrder reads the data log sequentially.
+	LogOrder RecordOrder = 2
+)
+
 // Encode writes the stream that StageSnapshot reads.
-func (s *Snapshot) Encode(destination io.Writer) error { return s.encode(destination, s.State, true) }
+func (s *Snapshot) Encode(destination io.Writer, order RecordOrder) error {
+	return s.encode(destination, s.State, order, true)
+}
 
 // ComputeChecksum returns a digest that is equal on replicas with equal content.
 // It omits the changes, because each node truncates them at its own time.
@@ -94,17 +107,24 @@ func (s *Snapshot) ComputeChecksum() ([]byte, error) {
 	state := s.State.Clone()
 	state.Raft = nil
 	digest := sha256.New()
-	err := s.encode(digest, state, false)
+	err := s.encode(digest, state, KeyOrder, false)
 	return digest.Sum(nil), err
 }
 
-func (s *Snapshot) encode(destination io.Writer, state *ShardState, withChanges bool) error {
-	return safefile.Encode(destination, snapshotFormat, func(writer io.Writer) error {
+func (s *Snapshot) encode(destination io.Writer, state *ShardState, order RecordOrder, withChanges bool) error {
+	format := safefile.Format{Name: snapshotFormat.Name, Version: uint32(order)}
+	return safefile.Encode(destination, format, func(writer io.Writer) error {
 		stream := &messageWriter{writer: writer}
 		if err := stream.write(stateMessage, state.encode()); err != nil {
 			return err
 		}
-		if err := s.WithView(func(view *View) error { return s.encodeRecords(view, stream) }); err != nil {
+		if order == LogOrder {
+			size := s.store.EstimateLiveBytes(state.RecordCount)
+			if err := stream.write(sizeMessage, binary.AppendUvarint(nil, size)); err != nil {
+				return err
+			}
+		}
+		if err := s.WithView(func(view *View) error { return s.encodeRecords(view, order, stream) }); err != nil {
 			return err
 		}
 		if withChanges {
@@ -121,9 +141,16 @@ func (s *Snapshot) encode(destination io.Writer, state *ShardState, withChanges 
 	})
 }
 
-func (s *Snapshot) encodeRecords(view *View, stream *messageWriter) error {
+func (s *Snapshot) scanItems(view *View, order RecordOrder, parts Parts, visit func(*item) error) error {
+	if order == LogOrder {
+		return s.scanSequentially(view, parts, visit)
+	}
+	return view.scanItems(s.State.Range, parts, func(stored *item) (bool, error) { return true, visit(stored) })
+}
+
+func (s *Snapshot) encodeRecords(view *View, order RecordOrder, stream *messageWriter) error {
 	var buffer []byte
-	return s.scanAndCorrectDigest(view, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
+	return s.scanAndCorrectDigest(view, order, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
 		buffer = buffer[:0]
 		var values [partCount][]byte
 		for index := range values {

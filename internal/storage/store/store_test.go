@@ -247,7 +247,7 @@ func TestSnapshotBeyondTheBudgetIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	defer opened.Close()
 	stream := newShardHistory(1, 1, record.FullRange).encodeSnapshot(t, 50)
-	_, err = opened.StageSnapshot(bytes.NewReader(stream), func(*ShardState) error { return nil })
+	_, err = opened.StageSnapshot(bytes.NewReader(stream), func(*ShardState, uint64) error { return nil })
 	require.ErrorIs(t, err, memory.ErrExhausted)
 }
 
@@ -282,11 +282,11 @@ func FuzzStageSnapshot(f *testing.F) {
 		}))
 		opened := openTestStore(t, vfs.NewMem())
 		defer opened.Close()
-		if staged, err := opened.StageSnapshot(&stream, func(*ShardState) error { return nil }); err == nil {
+		if staged, err := opened.StageSnapshot(&stream, func(*ShardState, uint64) error { return nil }); err == nil {
 			require.NoError(t, staged.Install())
 			snapshot, err := opened.OpenSnapshot(staged.State.ID)
 			require.NoError(t, err)
-			require.NoError(t, errors.Join(snapshot.Encode(io.Discard), snapshot.Close()))
+			require.NoError(t, errors.Join(snapshot.Encode(io.Discard, LogOrder), snapshot.Close()))
 		}
 	})
 }

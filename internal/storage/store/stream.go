@@ -11,10 +11,10 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
-// A snapshot stream is a state message, the record messages in key order, the
-// change messages in sequence order, and the result messages. A message is a
-// big-endian uint32 size, its kind, and length-prefixed fields.
-var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: 1}
+// A snapshot stream is a state message, a size message from version 2 on, the record
+// messages in their RecordOrder, the change messages in sequence order, and the result
+// messages. A message is a big-endian uint32 size, its kind, and length-prefixed fields.
+var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: uint32(LogOrder), OldestVersion: uint32(KeyOrder)}
 
 const (
 	// endOfStream is the kind that messageReader has after the last message.
@@ -27,11 +27,13 @@ const (
 	resultMessage
 	// changesMessage holds a chunk of the change log, without its pointer.
 	changesMessage
+	// sizeMessage holds the estimated bytes of the records on disk, as a uvarint.
+	sizeMessage
 
 	maxMessageBytes = 16 << 20
 )
 
-var fieldCounts = map[uint8]int{stateMessage: 1, recordMessage: 4, resultMessage: 2, changesMessage: 1}
+var fieldCounts = map[uint8]int{stateMessage: 1, recordMessage: 4, resultMessage: 2, changesMessage: 1, sizeMessage: 1}
 
 type messageWriter struct {
 	writer io.Writer

@@ -5,18 +5,25 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/storage/keydir"
 )
 
-// The tables directory holds the entries of open and staged snapshots, and the
-// saved results of the staged ones.
+// The tables directory holds the entries of open and staged snapshots, the
+// saved results of the staged ones, and the runs of sorts.
 const (
 	tablesName    = "tables"
 	entriesSuffix = ".entries"
 	resultsSuffix = ".results"
+	runsSuffix    = ".runs"
 )
 
 func (s *Store) getTablePath(id uint64, suffix string) string {
 	return s.config.FS.PathJoin(s.getPath(tablesName), fmt.Sprint(id, suffix))
+}
+
+func (s *Store) newSorter() *keydir.Sorter {
+	return keydir.NewSorter(s.config.FS, s.getTablePath(s.tableCount.Add(1), runsSuffix))
 }
 
 func (s *Store) removeTableFiles(id uint64) {

@@ -54,3 +54,8 @@ func (u segmentUsages) estimateRemovedBlobs(removedBytes map[datalog.Slot]int64)
 		}
 	}
 }
+
+// EstimateLiveBytes returns the disk space that recordCount of the store's records take without garbage.
+func (s *Store) EstimateLiveBytes(recordCount uint64) uint64 {
+	return recordCount * s.maintenance.recordBytes.Load()
+}

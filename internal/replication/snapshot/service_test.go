@@ -1,0 +1,191 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+var testHeader = Header{Group: 1, ReplicaID: 2, State: membership.AppliedState{
+	Index: 5, Term: 1, NextReplicaID: 3, Members: []membership.Member{{ReplicaID: 1, Node: 1}, {ReplicaID: 2, Node: 2}},
+}}
+
+// testSource writes content, and then fails with err if that is not nil.
+type testSource struct {
+	content []byte
+	err     error
+}
+
+func newTestSource(byteCount int) testSource {
+	content := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return testSource{content: content}
+}
+
+func (s testSource) GetState() membership.AppliedState { return testHeader.State }
+func (s testSource) Close() error                      { return nil }
+
+func (s testSource) WriteTo(destination io.Writer) (int64, error) {
+	size, err := destination.Write(s.content)
+	return int64(size), errors.Join(err, s.err)
+}
+
+func (s testSource) WriteLegacyTo(destination io.Writer) (int64, error) {
+	return testSource{append([]byte("legacy"), s.content...), s.err}.WriteTo(destination)
+}
+
+// testPair is a sender and its Recipient. A connection between them breaks after connectionBytes, if that is positive.
+type testPair struct {
+	sender, receiver *Service
+	connectionBytes  int64
+	sentBytes        atomic.Int64
+	stageError       error
+	delivered        chan []byte
+}
+
+type testStaged struct {
+	pair    *testPair
+	content []byte
+}
+
+func (s testStaged) Discard() {}
+
+func (s testStaged) Deliver() error {
+	s.pair.delivered <- s.content
+	return nil
+}
+
+func (p *testPair) Check(transport.NodeID, Header) error { return nil }
+
+func (p *testPair) Stage(_ Header, stream io.Reader) (Staged, error) {
+	if p.stageError != nil {
+		return nil, p.stageError
+	}
+	content, err := io.ReadAll(stream)
+	return testStaged{p, content}, err
+}
+
+type breakingConnection struct {
+	net.Conn
+	pair         *testPair
+	writtenBytes int64
+}
+
+// Write drops all data for 100 ms before it breaks the connection.
+func (c *breakingConnection) Write(data []byte) (int, error) {
+	c.pair.sentBytes.Add(int64(len(data)))
+	c.writtenBytes += int64(len(data))
+	switch limit := c.pair.connectionBytes; {
+	case limit == 0 || c.writtenBytes <= limit:
+		return c.Conn.Write(data)
+	case c.writtenBytes-int64(len(data)) <= limit:
+		time.AfterFunc(100*time.Millisecond, func() { _ = c.Close() })
+	}
+	return len(data), nil
+}
+
+// startPair starts a recipient that has only the given methods.
+func startPair(t *testing.T, methods ...string) *testPair {
+	p, tasks := &testPair{delivered: make(chan []byte, 1)}, concurrent.NewGroup()
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return &breakingConnection{Conn: connection, pair: p}, err
+	}
+	var transports [3]*transport.Transport
+	for i := range transports {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		transports[i] = transport.New(transport.Config{NodeID: transport.NodeID(i + 1), Listener: listener, Dial: dial})
+		transports[0].SetAddress(transport.NodeID(i+1), listener.Addr().String())
+		t.Cleanup(transports[i].Close)
+	}
+	t.Cleanup(tasks.Stop)
+	p.sender, p.receiver = NewService(transports[0], tasks, nil), NewService(transports[2], tasks, p)
+	transports[1].RegisterService(p.receiver.describeService(methods...), p.receiver)
+	go func() { _ = transports[1].Serve() }()
+	return p
+}
+
+func (p *testPair) send(t *testing.T, source Source) error {
+	return p.sender.Send(t.Context(), 2, testHeader, source)
+}
+
+func TestTransferResumesAfterBrokenConnections(t *testing.T) {
+	p, source := startPair(t, methodName), newTestSource(20<<20+5)
+	p.connectionBytes = 5 << 20
+	require.NoError(t, p.send(t, source))
+	require.True(t, bytes.Equal(source.content, <-p.delivered))
+	require.Less(t, p.sentBytes.Load(), int64(28<<20))
+}
+
+func TestContentOfAnySizeArrives(t *testing.T) {
+	p := startPair(t, methodName)
+	for _, byteCount := range []int{0, 1, maxChunkBytes, maxChunkBytes + 1} {
+		source := newTestSource(byteCount)
+		require.NoError(t, p.send(t, source))
+		require.Equal(t, source.content, <-p.delivered)
+	}
+}
+
+func TestLegacyRecipientGetsTheLegacyFormat(t *testing.T) {
+	p := startPair(t, legacyMethodName)
+	require.NoError(t, p.send(t, testSource{content: []byte(" content")}))
+	require.Equal(t, "legacy content", string(<-p.delivered))
+}
+
+func TestFailedSourceDeliversNothingAndFreesTheRecipient(t *testing.T) {
+	p, source := startPair(t, methodName), newTestSource(1<<20)
+	source.err = errors.New("wrong digest")
+	require.ErrorIs(t, p.send(t, source), source.err)
+	require.Eventually(t, func() bool {
+		p.receiver.mutex.Lock()
+		defer p.receiver.mutex.Unlock()
+		return len(p.receiver.receiving) == 0
+	}, resumeTimeout/2, time.Millisecond)
+	require.Empty(t, p.delivered)
+}
+
+func TestSenderLearnsWhyItWasRefused(t *testing.T) {
+	for _, method := range []string{methodName, legacyMethodName} {
+		p := startPair(t, method)
+		p.stageError = errors.New("no disk space")
+		require.ErrorContains(t, p.send(t, newTestSource(8<<20)), "no disk space")
+	}
+}
+
+func TestNewTransferReplacesOneThatLostItsSender(t *testing.T) {
+	p := startPair(t, methodName)
+	lost := &outgoingTransfer{
+		service: p.sender, ctx: t.Context(), node: 2, request: request{transferID: 7, header: testHeader},
+		recentChunks: make([][]byte, 2),
+	}
+	require.NoError(t, lost.openStream())
+	require.NoError(t, lost.sendMessage([]byte("partial")))
+	source := newTestSource(10)
+	require.ErrorContains(t, p.send(t, source), "one per group")
+	lost.closeStream()
+	require.Eventually(t, func() bool { return p.send(t, source) == nil }, resumeTimeout/2, time.Millisecond)
+	require.Equal(t, source.content, <-p.delivered)
+	lost.request.isResumed = true
+	require.ErrorContains(t, lost.openStream(), "has ended")
+	lost.closeStream()
+}
+
+func TestTransferIsThrottled(t *testing.T) {
+	p, start := startPair(t, methodName), time.Now()
+	p.sender.limiter.SetLimit(10 << 20)
+	require.NoError(t, p.send(t, newTestSource(3<<20)))
+	require.Greater(t, time.Since(start), 190*time.Millisecond, "all but a burst of 1 MiB is paced")
+}
