@@ -24,7 +24,8 @@ type nodeCommand struct {
 	AdvertisePeerAddr   string        `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default: --peer-addr)."`
 	Join                []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
 	Zone                string        `help:"Failure domain. A shard's replicas are spread over zones."`
-	ReplaceAfter        time.Duration `default:"60s" help:"How long a node stays down before its replicas are re-created elsewhere."`
+	ReplaceAfter        time.Duration `default:"15m" help:"How long the changes that a down node misses are kept for it, before its replicas are re-created elsewhere."`
+	SnapshotRate        byteSize      `default:"256MiB" help:"Bytes per second that this node sends to new replicas."`
 	ShutdownDelay       time.Duration `default:"0s" help:"How long to keep serving after a signal while /readyz fails, so that load balancers notice."`
 	ChangeRetention     time.Duration `default:"10m" help:"How long the change feed keeps changes for consumers."`
 	ChangeRetentionSize byteSize      `default:"2GiB" help:"Limit on the disk space that retained changes keep in use. At most a quarter of the disk applies."`
@@ -41,6 +42,9 @@ type nodeCommand struct {
 func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	if c.ReplaceAfter <= 0 {
 		return newInvalidArgument("--replace-after is %s, expected a positive duration", c.ReplaceAfter)
+	}
+	if c.SnapshotRate < 1<<20 {
+		return newInvalidArgument("--snapshot-rate is %d bytes, expected at least 1MiB", int64(c.SnapshotRate))
 	}
 	if c.ShutdownDelay < 0 {
 		return newInvalidArgument("--shutdown-delay is %s, expected a duration that is not negative", c.ShutdownDelay)
@@ -61,7 +65,8 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	err := node.Run(ctx, node.Config{
 		Name: c.Name, Zone: c.Zone, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
 		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
-		HTTPAddress: c.HTTPAddr, GRPCAddress: c.GRPCAddr, PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
+		SnapshotBytesPerSecond: int64(c.SnapshotRate),
+		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr, PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
 		Join: c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: version, Logger: logger,
 		TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey}, TokensPath: c.TokensFile,
 	})

@@ -28,7 +28,10 @@ type Config struct {
 	// Insecure allows addresses other than loopback without credentials.
 	Insecure bool
 	// ReplaceAfter is how long a node stays down before its replicas are re-created.
+	// The Raft log is kept for it that long.
 	ReplaceAfter time.Duration
+	// SnapshotBytesPerSecond limits the snapshots that the node sends. Zero means 256 MiB.
+	SnapshotBytesPerSecond int64
 	// The change feed keeps changes for ChangeRetention, up to about ChangeRetentionBytes.
 	ChangeRetention      time.Duration
 	ChangeRetentionBytes int64

@@ -28,12 +28,18 @@ func (d *dataDirectory) limitRetention(maxBytes int64) int64 {
 }
 
 // getBytesAboveReserve returns no limit on a file system that does not report its usage.
-func (d *dataDirectory) getBytesAboveReserve(factor uint64) int64 {
+func (d *dataDirectory) getBytesAboveReserve(factor float64) int64 {
 	usage, err := d.fs.GetDiskUsage(d.root)
 	if err != nil {
 		return math.MaxInt64
 	}
-	return int64(usage.AvailBytes) - int64(factor*min(minFreeBytes, usage.TotalBytes/minFreeDivisor))
+	return int64(usage.AvailBytes) - int64(factor*float64(min(minFreeBytes, usage.TotalBytes/minFreeDivisor)))
+}
+
+// isLogTooLarge bounds the Raft log that is kept for other nodes at a quarter of the disk.
+// On a disk that fills, it gives way after the change feed's retention and before writes fail.
+func (d *dataDirectory) isLogTooLarge(byteCount int64) bool {
+	return d.limitRetention(byteCount) < byteCount || d.getBytesAboveReserve(1.5) < 0
 }
 
 // measureLogAndCheckpoint returns their size in bytes. It skips the files that

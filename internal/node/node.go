@@ -44,9 +44,10 @@ type node struct {
 	// failures holds the first failure of any part.
 	failures chan error
 	// closers are called in reverse order.
-	closers    []func()
-	isDraining atomic.Bool
-	diskSample atomic.Pointer[diskSample]
+	closers       []func()
+	isDraining    atomic.Bool
+	snapshotSpace snapshotSpace
+	diskSample    atomic.Pointer[diskSample]
 	// appliedState is the latest argument of applyClusterState, which can run before cluster is set.
 	appliedState atomic.Pointer[cluster.State]
 

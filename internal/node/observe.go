@@ -14,8 +14,9 @@ const diskSampleLifetime = time.Second
 
 // diskSample is the size of the files outside the base store.
 type diskSample struct {
-	time      time.Time
-	byteCount uint64
+	time       time.Time
+	byteCount  uint64
+	spareBytes int64
 }
 
 // completeReport adds what only the whole node knows.
@@ -24,10 +25,11 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.SlowCause = n.getSlowCause()
 	sample := n.diskSample.Load()
 	if sample == nil || time.Since(sample.time) > diskSampleLifetime {
-		sample = &diskSample{time.Now(), n.directory.measureLogAndCheckpoint()}
+		sample = &diskSample{time.Now(), n.directory.measureLogAndCheckpoint(), n.directory.getBytesAboveReserve(1)}
 		n.diskSample.Store(sample)
 	}
 	report.DiskBytes += sample.byteCount
+	report.SpareDiskBytes, report.RecordBytes = new(uint64(max(sample.spareBytes, 0))), n.store.EstimateLiveBytes(1)
 	groups := []membership.GroupID{cluster.MetadataGroup}
 	for _, replica := range report.Replicas {
 		groups = append(groups, membership.GroupID(replica.GetShard().GetId()))

@@ -54,7 +54,7 @@ func (n *node) checkLineage() error {
 func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
-		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.directory.isFull,
+		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.snapshotSpace.extendCondition(n.directory.isFull),
 		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
 	})
 	return err
@@ -64,6 +64,8 @@ func (n *node) openRaftHost() (err error) {
 	n.host, err = host.Open(host.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
 		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
+		MaxAbsence: n.config.ReplaceAfter, IsLogTooLarge: n.directory.isLogTooLarge,
+		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond,
 	})
 	return err
 }

@@ -50,18 +50,18 @@ func (s *Set) compareDigests(replicas ...*Replica) (isConclusive bool) {
 		}
 		digests[replicaKey{own.ShardId, own.ReplicaId}] = own
 		voters := map[uint64]*peerpb.ReplicaDigests{}
-		var divergedIDs []uint64
+		var replacedIDs []uint64
 		for _, member := range group.GetStatus().Members {
 			reported := digests[replicaKey{replica.id, member.ReplicaID}]
 			if !member.Learner {
 				voters[member.ReplicaID] = reported
 			}
-			if reported.GetDiverged() {
-				divergedIDs = append(divergedIDs, member.ReplicaID)
+			if reported.GetDiverged() || reported.GetLacksDiskSpace() {
+				replacedIDs = append(replacedIDs, member.ReplicaID)
 			}
 		}
 		isConclusive = replica.updateVerdict(voters) && isConclusive
-		group.ReplaceReplicas(divergedIDs)
+		group.ReplaceReplicas(replacedIDs)
 	}
 	return isConclusive
 }

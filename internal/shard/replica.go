@@ -34,6 +34,7 @@ type Replica struct {
 	freshness  freshness
 	checksums  checksumSnapshots
 	digest     digestState
+	shortage   spaceShortage
 }
 
 func newReplica(set *Set, state *store.ShardState, feed *builder.Feed) *Replica {

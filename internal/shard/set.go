@@ -33,6 +33,8 @@ type Config struct {
 	Proposals *memory.Budget
 	// CheckWritable returns an error while the cluster refuses clients' writes.
 	CheckWritable func() error
+	// RequestDiskSpace, unless nil, returns an error if the disk has no room for byteCount more bytes of snapshots.
+	RequestDiskSpace func(byteCount int64) error
 	// OnRefusal is called with a short label for each write that is OVERLOADED.
 	OnRefusal func(reason string)
 	Logger    *slog.Logger
@@ -52,6 +54,8 @@ type Set struct {
 	// mutex serializes changes to replicas, and guards staged.
 	mutex  sync.Mutex
 	staged []*stagedSnapshot
+	// awaitedBytes sums that field of the snapshots that are being received.
+	awaitedBytes atomic.Int64
 	// isOpen is false while Open adds the stored replicas.
 	isOpen atomic.Bool
 	// divergedAt is the Unix time at which a replica was last found to have diverged.

@@ -74,18 +74,27 @@ type stagedSnapshot struct {
 	set      *Set
 	keyRange record.Range
 	tables   *store.StagedSnapshot
+	shardID  uint64
+	// awaitedBytes estimates the records that have yet to arrive.
+	awaitedBytes int64
 }
 
 // StageSnapshot receives a snapshot of a data shard. It refuses one that
 // overlaps another shard's replica, which has yet to apply a split or be removed.
 func (s *Set) StageSnapshot(group membership.GroupID, stream io.Reader) (host.StagedSnapshot, error) {
-	staged := &stagedSnapshot{set: s}
+	staged := &stagedSnapshot{set: s, shardID: uint64(group)}
+	defer staged.setAwaitedBytes(0)
+	stream = &spaceCheckingReader{source: stream, staged: staged}
 	var err error
-	staged.tables, err = s.config.Store.StageSnapshot(stream, func(state *store.ShardState, _ uint64) error {
+	staged.tables, err = s.config.Store.StageSnapshot(stream, func(state *store.ShardState, liveBytes uint64) error {
 		if state.ID != uint64(group) {
 			return fmt.Errorf("the snapshot for shard %d holds shard %d", group, state.ID)
 		}
-		return staged.reserveRange(state)
+		if err := staged.reserveRange(state); err != nil {
+			return err
+		}
+		staged.setAwaitedBytes(int64(liveBytes))
+		return staged.requestSpace()
 	})
 	if err != nil {
 		staged.releaseRange()

@@ -13,7 +13,7 @@ import (
 // frequentCleaning makes a node do every few seconds what it otherwise does only after
 // minutes or many megabytes: checkpoint, truncate both logs, and clean segments.
 var frequentCleaning = []patch{
-	shortRaftLog,
+	shortRaftLog, shortAbsence,
 	{"internal/storage/datalog/address.go", "MaxSegmentBytes = 32 << 20", "MaxSegmentBytes = 256 << 10"},
 	{"internal/index/builder/checkpoint.go", "idleCheckpointFactor = 6", "idleCheckpointFactor = 0"},
 }

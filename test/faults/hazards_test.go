@@ -97,11 +97,13 @@ func (c *testCluster) crashInTruncation() {
 
 var shortRaftLog = patch{"internal/replication/host/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"}
 
+var shortAbsence = patch{"internal/node/storage.go", "MaxAbsence: n.config.ReplaceAfter", "MaxAbsence: 0"}
+
 // TestTruncatedRaftLog retains so little log that the workload truncates it continually.
 func TestTruncatedRaftLog(t *testing.T) {
 	requireLong(t)
 	t.Parallel()
-	binary := buildPatched(t, "short-log", []patch{shortRaftLog})
+	binary := buildPatched(t, "short-log", []patch{shortRaftLog, shortAbsence})
 	for seed := uint64(4000); seed < 4012; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c, _ := startScenario(t, clusterConfig{seed: seed, binary: binary, lagBound: 2 * time.Second})

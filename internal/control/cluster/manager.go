@@ -32,7 +32,7 @@ import (
 const MetadataGroup membership.GroupID = 0
 
 const (
-	defaultReplaceAfter = time.Minute
+	defaultReplaceAfter = 15 * time.Minute
 	defaultPollInterval = time.Second
 	// callTimeout bounds one attempt of a call to another node.
 	callTimeout = time.Second
@@ -74,7 +74,7 @@ type Config struct {
 	// or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)
 	// ReplaceAfter is how long a node stays down before its replicas are
-	// re-created. 0 means one minute.
+	// re-created. 0 means 15 minutes.
 	ReplaceAfter time.Duration
 	// PollInterval is how often the metadata leader polls an idle cluster. 0
 	// means one second.

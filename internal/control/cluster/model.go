@@ -25,6 +25,7 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 		modelNode := placement.Node{
 			ID: placement.NodeID(node.ID), Name: node.Name, Zone: node.Zone, Capacity: getCapacity(state, reports, node),
 			Full: report.GetDiskFull() || report.GetKeywordsFull(), Decommissioning: node.Decommissioning, Copyset: node.Copyset,
+			SpareDiskBytes: report.GetSpareDiskBytes(), HasDiskReport: report != nil && report.SpareDiskBytes != nil,
 		}
 		if report == nil && getDowntime != nil {
 			modelNode.Downtime = max(1, getDowntime(node.ID))
@@ -42,6 +43,7 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 		}
 		if len(replicas) > 0 {
 			modelShard.RecordCount = replicas[0].RecordCount
+			modelShard.LiveBytes = modelShard.RecordCount * reports[replicas[0].node].GetRecordBytes()
 		}
 		model.Shards = append(model.Shards, modelShard)
 	}

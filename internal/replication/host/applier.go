@@ -156,7 +156,8 @@ func (a *applier) truncateLog() {
 		a.machine.RequestFlush()
 	}
 	failpoint.Reach("host/before-truncate")
-	a.group.step(replica.Truncate{Index: min(expiredIndex, durableIndex)})
+	a.group.step(replica.Truncate{Index: min(expiredIndex, durableIndex), ExcessIndex: a.group.log.GetExcessIndex()})
+	a.group.host.log.RequestTrim()
 }
 
 // destroyReplica writes the tombstone before it deletes the data, so that StartGroup

@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 const (
@@ -39,9 +40,22 @@ type Config struct {
 	// TickInterval scales heartbeats (2 ticks) and the election timeout (10 ticks).
 	// Zero means 50 ms.
 	TickInterval time.Duration
-	// RetainedLogBytes is how much log stays on disk for followers that are
-	// behind. Zero means 320 MiB.
+	// RetainedLogBytes is how much log stays on disk although no member needs it.
+	// Zero means 320 MiB.
 	RetainedLogBytes int64
+	// Older entries stay for a member until it has been silent for MaxAbsence, or until
+	// IsLogTooLarge, which may be nil, returns true for the size of the log.
+	MaxAbsence    time.Duration
+	IsLogTooLarge func(byteCount int64) bool
+	// SnapshotBytesPerSecond limits all outgoing snapshots together. Zero means 256 MiB.
+	SnapshotBytesPerSecond int64
+}
+
+// isLogTooLarge also bounds the memory of the entries' positions.
+func (c *Config) isLogTooLarge(byteCount int64, entryCount int) bool {
+	const minPositionBytes = 4 << 20
+	return int64(entryCount)*wal.PositionBytes > max(c.Budget.Limit()/4, minPositionBytes) ||
+		c.IsLogTooLarge != nil && c.IsLogTooLarge(byteCount)
 }
 
 func (c *Config) setDefaults() {

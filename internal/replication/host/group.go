@@ -55,6 +55,7 @@ func newGroup(h *Host, id membership.GroupID, machine StateMachine, state member
 	created, effects, err := replica.New(replica.Config{
 		Node: h.config.Transport.NodeID(), Log: g.log, Logger: g.logger,
 		MaxUncommittedBytes: uint64(h.config.Budget.Limit() / 2), Seed: rand.Uint64(),
+		MaxAbsenceTicks: int64(h.config.MaxAbsence / h.config.TickInterval),
 	}, state)
 	if err != nil {
 		return nil, err

@@ -95,7 +95,7 @@ func Open(config Config) (*Host, error) {
 	var err error
 	h.log, err = wal.Open(wal.Config{
 		FS: config.FS, Directory: config.Directory, OnFailure: h.fail, OnCommit: h.flushPeers,
-		RetainedBytes: config.RetainedLogBytes, CacheBytes: h.cacheQuota.limit,
+		RetainedBytes: config.RetainedLogBytes, CacheBytes: h.cacheQuota.limit, IsTooLarge: config.isLogTooLarge,
 	})
 	if err != nil {
 		h.releaseQuotas()
@@ -107,7 +107,7 @@ func Open(config Config) (*Host, error) {
 	h.tasks = concurrent.NewGroup()
 	h.ctx = h.tasks.Context()
 	h.closeOnce = sync.OnceValue(h.close)
-	h.snapshots = snapshot.NewService(config.Transport, h.tasks, snapshotRecipient{h})
+	h.snapshots = snapshot.NewService(config.Transport, h.tasks, snapshotRecipient{h}, config.SnapshotBytesPerSecond)
 	config.Transport.RegisterStream(messageStreamName, h.serveMessageStream)
 	return h, nil
 }

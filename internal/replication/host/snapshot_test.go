@@ -79,18 +79,17 @@ func TestLogIsKeptForSnapshotInTransfer(t *testing.T) {
 	})
 	c.setTarget(threeNodes, nil, 1)
 	c.waitUntil("the transfer begins", isStaging.Load)
-	sender, other := c.getGroup(1), c.getGroup(2)
+	sender := c.getGroup(1)
 	sender.mutex.Lock()
 	isSending := len(sender.transfers.cancels) > 0
 	sender.mutex.Unlock()
 	if !isSending {
-		sender, other = other, sender
+		sender = c.getGroup(2)
 	}
 	index := sender.GetStatus().AppliedIndex
-	c.waitUntil("the other replica truncates its log", func() bool {
+	c.waitUntil("later entries have expired", func() bool {
 		c.write(fmt.Sprintf("filler %2000s", ""))
-		base, _ := other.log.GetBounds()
-		return base.Index > index+200
+		return sender.log.GetExpiredIndex() > index+200
 	})
 	base, _ := sender.log.GetBounds()
 	require.LessOrEqual(t, base.Index, index)

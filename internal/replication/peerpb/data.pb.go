@@ -2072,6 +2072,10 @@ type NodeReport struct {
 	DiskFull bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Too little index memory is left for new keyword values.
 	KeywordsFull bool `protobuf:"varint,11,opt,name=keywords_full,json=keywordsFull,proto3" json:"keywords_full,omitempty"`
+	// The free disk space that new replicas may take.
+	SpareDiskBytes *uint64 `protobuf:"varint,60,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"`
+	// The mean size of a record on disk, without garbage.
+	RecordBytes uint64 `protobuf:"varint,61,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	// Writes refused as a shard leader since the process started, by reason.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,16,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The Raft groups whose replica on this node is fenced.
@@ -2198,6 +2202,20 @@ func (x *NodeReport) GetKeywordsFull() bool {
 		return x.KeywordsFull
 	}
 	return false
+}
+
+func (x *NodeReport) GetSpareDiskBytes() uint64 {
+	if x != nil && x.SpareDiskBytes != nil {
+		return *x.SpareDiskBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetRecordBytes() uint64 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
 }
 
 func (x *NodeReport) GetRefusalCounts() map[string]uint64 {
@@ -2399,7 +2417,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\x81\x06\n" +
+	"\f_disk_window\"\xe8\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2416,7 +2434,9 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12#\n" +
-	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12V\n" +
+	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12-\n" +
+	"\x10spare_disk_bytes\x18< \x01(\x04H\x00R\x0espareDiskBytes\x88\x01\x01\x12!\n" +
+	"\frecord_bytes\x18= \x01(\x04R\vrecordBytes\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
 	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12%\n" +
 	"\x0eawaited_voters\x18( \x03(\x06R\rawaitedVoters\x12\x1d\n" +
@@ -2425,7 +2445,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x13\x10\x142\x96\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x13\n" +
+	"\x11_spare_disk_bytesJ\x04\b\x13\x10\x142\x96\x06\n" +
 	"\x04Data\x12H\n" +
 	"\x05Write\x12\x1e.lagbound.peer.v1.WriteRequest\x1a\x1f.lagbound.peer.v1.WriteResponse\x12E\n" +
 	"\x04Read\x12\x1d.lagbound.peer.v1.ReadRequest\x1a\x1e.lagbound.peer.v1.ReadResponse\x12K\n" +
@@ -2555,6 +2576,7 @@ func file_lagbound_peer_v1_data_proto_init() {
 	}
 	file_lagbound_peer_v1_data_proto_msgTypes[16].OneofWrappers = []any{}
 	file_lagbound_peer_v1_data_proto_msgTypes[30].OneofWrappers = []any{}
+	file_lagbound_peer_v1_data_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -116,9 +116,11 @@ type ReplicaDigests struct {
 	// In order of index.
 	Samples []*DigestSample `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
 	// The replica has found that it differs from the majority, and asks to be replaced.
-	Diverged      bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Diverged bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The replica needs a snapshot that does not fit on its disk beside it, and asks to be replaced.
+	LacksDiskSpace bool `protobuf:"varint,5,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaDigests) Reset() {
@@ -175,6 +177,13 @@ func (x *ReplicaDigests) GetSamples() []*DigestSample {
 func (x *ReplicaDigests) GetDiverged() bool {
 	if x != nil {
 		return x.Diverged
+	}
+	return false
+}
+
+func (x *ReplicaDigests) GetLacksDiskSpace() bool {
+	if x != nil {
+		return x.LacksDiskSpace
 	}
 	return false
 }
@@ -259,13 +268,14 @@ const file_lagbound_peer_v1_digests_proto_rawDesc = "" +
 	"\x11GetDigestsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\"R\n" +
 	"\x12GetDigestsResponse\x12<\n" +
-	"\breplicas\x18\x01 \x03(\v2 .lagbound.peer.v1.ReplicaDigestsR\breplicas\"\xa0\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2 .lagbound.peer.v1.ReplicaDigestsR\breplicas\"\xca\x01\n" +
 	"\x0eReplicaDigests\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x128\n" +
 	"\asamples\x18\x03 \x03(\v2\x1e.lagbound.peer.v1.DigestSampleR\asamples\x12\x1a\n" +
-	"\bdiverged\x18\x04 \x01(\bR\bdiverged\"\x80\x01\n" +
+	"\bdiverged\x18\x04 \x01(\bR\bdiverged\x12(\n" +
+	"\x10lacks_disk_space\x18\x05 \x01(\bR\x0elacksDiskSpace\"\x80\x01\n" +
 	"\fDigestSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +

@@ -107,9 +107,10 @@ type (
 		Command   []byte
 	}
 	// Truncate offers to discard the log through Index, which the state machine holds durably.
+	// The entries after ExcessIndex stay while another member needs them.
 	Truncate struct {
 		event
-		Index uint64
+		Index, ExcessIndex uint64
 	}
 )
 

@@ -13,9 +13,11 @@ import (
 // follower is what a replica knows about another member. It outlives a term, because a snapshot transfer does.
 type follower struct {
 	// match and next mirror Raft's progress as of the last refreshProgress.
-	match, next  uint64
-	responseTick int64
-	flags        Flags
+	match, next uint64
+	// unneededIndex is the last entry that the follower is assumed to have, or to get from a snapshot.
+	unneededIndex uint64
+	responseTick  int64
+	flags         Flags
 	// behindTick is when the follower last sent FlagApplyBehind.
 	behindTick int64
 	// The node answered KindNoReplica from firstMissingTick to lastMissingTick.

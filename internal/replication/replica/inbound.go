@@ -63,6 +63,8 @@ func (r *Replica) handleRaftMessage(e Received) {
 		// After a crash, it could lead that term again and write different entries.
 		r.outbox.releaseAfterTerm(m)
 		return
+	case m.GetType() == raftpb.MsgHeartbeat && m.GetTerm() >= r.hardState.Term:
+		r.readRetention(m)
 	case m.GetType() == raftpb.MsgAppResp && !m.GetReject():
 		r.cause = causeAcknowledgment
 	case e.Message.Kind == KindCommitNotice:

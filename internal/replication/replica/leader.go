@@ -31,6 +31,7 @@ func (r *Replica) isLeader() bool { return r.softState.RaftState == raft.StateLe
 
 func (r *Replica) beginLeadership() {
 	r.failProposals()
+	r.beginRetention()
 	state := &r.leadership
 	state.firstIndex, state.membershipIndex, state.lastReadSequence = r.lastIndex, r.lastIndex, 0
 	state.earlierCommits = [2]uint64{r.lastIndex, r.lastIndex}
@@ -50,6 +51,7 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.refreshProgress()
+	r.updateRetention()
 	r.requestTransfers()
 	switch next := r.chooseStep(); {
 	case r.avoidsLeadership():

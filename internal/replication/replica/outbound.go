@@ -18,6 +18,7 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 			outgoing.Kind, outgoing.IsDeferrable = KindCommitNotice, true
 		}
 	case raftpb.MsgHeartbeat:
+		r.addRetention(m)
 		// Periodic heartbeats leave together at the end of the tick.
 		outgoing.IsDeferrable = len(m.GetContext()) == 0
 		if !outgoing.IsDeferrable {

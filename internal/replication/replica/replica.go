@@ -19,6 +19,8 @@ type Config struct {
 	Logger *slog.Logger
 	// MaxUncommittedBytes bounds a leader's uncommitted entries.
 	MaxUncommittedBytes uint64
+	// MaxAbsenceTicks is how long the log is kept for a member that is silent.
+	MaxAbsenceTicks int64
 	// Seed must differ between processes. It determines the terms that the replica skips to.
 	Seed uint64
 }
@@ -37,6 +39,8 @@ type Replica struct {
 	hardState wal.State
 	softState raft.SoftState
 	lastIndex uint64
+	// unneededIndex is the last entry that no member needs, according to the latest leader.
+	unneededIndex uint64
 	// routes holds the nodes of senders that are not applied members yet.
 	routes map[uint64]transport.NodeID
 
@@ -160,7 +164,7 @@ func (r *Replica) handleWhileRunning(input Event) {
 	case Force:
 		r.handleForce(e)
 	case Truncate:
-		r.effects.TruncateIndex = r.limitTruncation(min(e.Index, r.applied.Index))
+		r.effects.TruncateIndex = r.limitTruncation(e)
 	}
 }
 

@@ -339,9 +339,12 @@ func TestLeaderActions(t *testing.T) {
 			}
 			require.Equal(d, d.state.Members[2:], d.pending.Transfers)
 			d.step(TransferStarted{ReplicaID: 3})
-			require.Zero(d, d.step(Truncate{Index: 100}).TruncateIndex)
-			d.step(TransferFinished{ReplicaID: 3, Index: firstEntry.Index})
-			require.Equal(d, firstEntry.Index, d.step(Truncate{Index: 100}).TruncateIndex)
+			snapshotIndex := d.replica.applied.Index
+			d.commitWithSecondVoter()
+			require.Equal(d, snapshotIndex, d.offerTruncation(0))
+			d.step(TransferFinished{ReplicaID: 3, Index: snapshotIndex})
+			d.commitWithSecondVoter()
+			require.Equal(d, snapshotIndex, d.offerTruncation(0))
 		},
 		"draining voter is no successor": func(d *driver) {
 			d.becomeLeader()

@@ -7,17 +7,12 @@ const (
 	MissingVoterTicks       = 20
 	minSnapshotBackoffTicks = 4
 	maxSnapshotBackoffTicks = 60
-	// minCatchUpTicks, plus twice the transfer's duration, is how long the log is
-	// kept for a follower after its snapshot.
-	minCatchUpTicks = 600
 )
 
 // transferState tracks the snapshots for one follower.
 type transferState struct {
-	isRunning                         bool
-	startTick, nextTick, backoffTicks int64
-	// Until catchUpTick the log is not truncated past the follower's match.
-	catchUpTick int64
+	isRunning              bool
+	nextTick, backoffTicks int64
 }
 
 // requestTransfers asks for a snapshot for each responsive follower that has no
@@ -56,8 +51,8 @@ func (r *Replica) createMissingVoters() {
 }
 
 func (r *Replica) handleTransferStarted(replicaID uint64) {
-	transfer := &r.getFollower(replicaID).transfer
-	transfer.isRunning, transfer.startTick = true, r.environment.Tick
+	f := r.getFollower(replicaID)
+	f.transfer.isRunning, f.unneededIndex = true, r.applied.Index
 }
 
 func (r *Replica) handleTransferFinished(replicaID, index uint64) {
@@ -68,29 +63,15 @@ func (r *Replica) handleTransferFinished(replicaID, index uint64) {
 	transfer := &f.transfer
 	transfer.isRunning = false
 	if index == 0 {
+		f.unneededIndex = 0
 		transfer.backoffTicks = min(max(2*transfer.backoffTicks, minSnapshotBackoffTicks), maxSnapshotBackoffTicks)
 		transfer.nextTick = tick + transfer.backoffTicks
 		return
 	}
 	transfer.backoffTicks, transfer.nextTick = 0, tick+ResponsiveTicks
-	transfer.catchUpTick = tick + minCatchUpTicks + 2*(tick-transfer.startTick)
 	f.match, f.responseTick, f.lastMissingTick = index, tick, 0
 	if r.isLeader() {
 		// The follower has stored a committed index, which holds in any term.
 		r.stepResponse(raftpb.MsgAppResp, replicaID, r.hardState.Term, index)
 	}
-}
-
-// limitTruncation lowers index to keep the entries that follow a snapshot which
-// is in transfer, or whose recipient is still catching up.
-func (r *Replica) limitTruncation(index uint64) uint64 {
-	for _, f := range r.followers {
-		switch {
-		case f.transfer.isRunning:
-			return 0
-		case r.environment.Tick < f.transfer.catchUpTick && r.countTicksSince(f.responseTick) <= 4*ElectionTicks:
-			index = min(index, f.match)
-		}
-	}
-	return index
 }

@@ -10,6 +10,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"io"
 	"sync"
 	"time"
@@ -80,11 +81,13 @@ type Service struct {
 	receiving map[membership.GroupID]*incomingTransfer
 }
 
-// NewService registers the service with peers. It receives on goroutines of tasks.
-func NewService(peers *transport.Transport, tasks *concurrent.Group, recipient Recipient) *Service {
+// NewService registers the service with peers. It receives on goroutines of tasks, and
+// sends at most bytesPerSecond, or 256 MiB if that is zero.
+func NewService(peers *transport.Transport, tasks *concurrent.Group, recipient Recipient, bytesPerSecond int64) *Service {
 	s := &Service{
 		transport: peers, tasks: tasks, recipient: recipient, receiving: map[membership.GroupID]*incomingTransfer{},
-		limiter: rate.NewLimiter(defaultBytesPerSecond, 8*maxChunkBytes), chunkBytes: failpoint.Vary(maxChunkBytes, 4<<10),
+		limiter:    rate.NewLimiter(rate.Limit(cmp.Or(bytesPerSecond, defaultBytesPerSecond)), 8*maxChunkBytes),
+		chunkBytes: failpoint.Vary(maxChunkBytes, 4<<10),
 	}
 	peers.RegisterService(s.describeService(methodName, legacyMethodName), s)
 	return s

@@ -112,7 +112,7 @@ func startPair(t *testing.T, methods ...string) *testPair {
 		t.Cleanup(transports[i].Close)
 	}
 	t.Cleanup(tasks.Stop)
-	p.sender, p.receiver = NewService(transports[0], tasks, nil), NewService(transports[2], tasks, p)
+	p.sender, p.receiver = NewService(transports[0], tasks, nil, 0), NewService(transports[2], tasks, p, 0)
 	transports[1].RegisterService(p.receiver.describeService(methods...), p.receiver)
 	go func() { _ = transports[1].Serve() }()
 	return p

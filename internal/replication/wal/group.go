@@ -30,6 +30,9 @@ type State struct {
 	IsFenced bool
 }
 
+// PositionBytes is the memory that each entry of the log takes.
+const PositionBytes = 12
+
 // position locates an entry's record.
 type position struct{ segment, offset, size uint32 }
 
@@ -206,18 +209,6 @@ func (g *GroupLog) readEntry(id EntryID) (*raftpb.Entry, error) {
 	return NewEntry(stored.id, stored.entryType, stored.data), nil
 }
 
-// GetExpiredIndex returns the last index that lies outside the retained
-// segments, or zero if there is none.
-func (g *GroupLog) GetExpiredIndex() uint64 {
-	current := g.log.GetSegmentNumber()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if count := g.searchPositions(current - min(current, retainedSegmentCount)); count > 0 {
-		return g.base.Index + uint64(count)
-	}
-	return 0
-}
-
 // Truncate discards the entries through index. Their disk space is reclaimed
 // when the next segment starts, and until then they return after a restart.
 func (g *GroupLog) Truncate(index uint64) {
@@ -226,7 +217,12 @@ func (g *GroupLog) Truncate(index uint64) {
 	if index <= g.base.Index || index > g.getLastIndex() {
 		return
 	}
-	g.positions = slices.Clone(g.positions[index-g.base.Index:])
+	discardedCount := int(index - g.base.Index)
+	g.positions = g.positions[discardedCount:]
+	// A long table is not copied for each of its many truncations.
+	if len(g.positions) <= max(discardedCount, retainedSegmentCount*maxSegmentEntries) {
+		g.positions = slices.Clone(g.positions)
+	}
 	g.base = EntryID{index, g.getTerm(index)}
 	g.termStarts = slices.DeleteFunc(g.termStarts, func(start EntryID) bool { return start.Index <= index })
 	g.evictRange(0, g.searchCache(index+1))

@@ -41,6 +41,9 @@ type Config struct {
 	Directory string
 	// RetainedBytes is how much recent log GetExpiredIndex leaves on disk.
 	RetainedBytes int64
+	// IsTooLarge, if not nil, is asked after RequestTrim about the entries of all groups and the
+	// bytes of their segments. Each true result raises GetExcessIndex by one segment.
+	IsTooLarge func(byteCount int64, entryCount int) bool
 	// CacheBytes bounds the entries cached for all groups together.
 	CacheBytes int64
 	// OnFailure is called once if a write fails. No Done is called afterwards.
@@ -69,6 +72,9 @@ type Log struct {
 	config      Config
 	cachedBytes atomic.Int64
 	stamps      stampBook
+	// The entries of the segments below firstAllowedNumber are excess.
+	firstAllowedNumber atomic.Uint32
+	isTrimDue          atomic.Bool
 
 	// readMutex keeps a segment open while an entry is read from it. It is taken first.
 	readMutex sync.RWMutex

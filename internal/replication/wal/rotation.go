@@ -117,13 +117,18 @@ func (l *Log) appendCheckpoint(frame []byte, number uint32) ([]byte, []*segment)
 func (g *GroupLog) appendCheckpoint(frame []byte, isNeeded map[uint32]bool) []byte {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for i := 0; i < len(g.positions); i = g.searchPositions(g.positions[i].segment + 1) {
-		isNeeded[g.positions[i].segment] = true
-	}
+	g.markSegmentsLocked(isNeeded)
 	frame = g.state.appendTo(wire.AppendUvarints(frame, g.id))
 	frame = wire.AppendUvarints(frame, g.base.Index, g.base.Term, uint64(len(g.positions)), uint64(len(g.termStarts)))
 	for _, start := range g.termStarts {
 		frame = wire.AppendUvarints(frame, start.Index, start.Term)
 	}
 	return frame
+}
+
+// markSegmentsLocked marks the segments that hold the group's entries.
+func (g *GroupLog) markSegmentsLocked(isNeeded map[uint32]bool) {
+	for i := 0; i < len(g.positions); i = g.searchPositions(g.positions[i].segment + 1) {
+		isNeeded[g.positions[i].segment] = true
+	}
 }

@@ -71,5 +71,8 @@ func (l *Log) commitWrites(writes []Write) error {
 	if l.writer.segment.size >= l.getSegmentBytes() || l.writer.entryCount >= maxSegmentEntries {
 		return l.rotateSegment()
 	}
+	if l.isTrimDue.Swap(false) {
+		return l.trimSegments()
+	}
 	return nil
 }

@@ -59,10 +59,7 @@ func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 			return err
 		}
 		if writer.GetSize() >= stagedBatchBytes || stream.kind != changesMessage {
-			batch := s.store.NewBatch()
-			batch.staged = s
-			batch.AppendChanges(s.State.ID, &writer)
-			if err := batch.Commit(); err != nil {
+			if err := s.commitChanges(&writer); err != nil {
 				return err
 			}
 			writer.Reset()
@@ -72,6 +69,18 @@ func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 		return fmt.Errorf("a snapshot's changes end at sequence %d, expected %d", lastSequence, s.State.Sequence)
 	}
 	return nil
+}
+
+// commitChanges drops these and all earlier changes if the disk is full, as the retention of the change feed would.
+func (s *StagedSnapshot) commitChanges(writer *ChangeWriter) error {
+	if isDiskFull := s.store.config.IsDiskFull; isDiskFull != nil && isDiskFull() {
+		s.logs = nil
+		return nil
+	}
+	batch := s.store.NewBatch()
+	batch.staged = s
+	batch.AppendChanges(s.State.ID, writer)
+	return batch.Commit()
 }
 
 // listChunks returns the staged changes for the edit that installs them.

@@ -1,0 +1,71 @@
+package wal
+
+// trimSegmentCount obsolete segments are worth starting another segment, which removes them.
+const trimSegmentCount = 4
+
+// GetExpiredIndex returns the last index that lies outside the retained
+// segments, or zero if there is none.
+func (g *GroupLog) GetExpiredIndex() uint64 {
+	return g.findLastIndexBefore(g.log.getFirstRetainedNumber())
+}
+
+// GetExcessIndex returns the last index that must be discarded even if another
+// replica needs it, or zero. It never exceeds GetExpiredIndex.
+func (g *GroupLog) GetExcessIndex() uint64 {
+	return g.findLastIndexBefore(g.log.firstAllowedNumber.Load())
+}
+
+func (g *GroupLog) findLastIndexBefore(segmentNumber uint32) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if count := g.searchPositions(segmentNumber); count > 0 {
+		return g.base.Index + uint64(count)
+	}
+	return 0
+}
+
+func (l *Log) getFirstRetainedNumber() uint32 {
+	current := l.GetSegmentNumber()
+	return current - min(current, retainedSegmentCount)
+}
+
+// RequestTrim makes a log that has outgrown Config.RetainedBytes check Config.IsTooLarge,
+// and remove the segments that truncations have freed. It does not block.
+func (l *Log) RequestTrim() {
+	l.mutex.Lock()
+	isOversized := len(l.segments) > retainedSegmentCount+trimSegmentCount
+	l.mutex.Unlock()
+	if isOversized {
+		l.isTrimDue.Store(true)
+		l.wakeWriter()
+	}
+}
+
+// trimSegments runs on the writer goroutine.
+func (l *Log) trimSegments() error {
+	isNeeded, entryCount := map[uint32]bool{}, 0
+	for _, group := range l.listGroups() {
+		group.mutex.Lock()
+		group.markSegmentsLocked(isNeeded)
+		entryCount += len(group.positions)
+		group.mutex.Unlock()
+	}
+	var byteCount int64
+	firstAllowed := l.getFirstRetainedNumber()
+	for _, segment := range l.segments {
+		if !isNeeded[segment.number] {
+			continue
+		}
+		byteCount += segment.size
+		if segment.number >= l.firstAllowedNumber.Load() {
+			firstAllowed = min(firstAllowed, segment.number+1)
+		}
+	}
+	if l.config.IsTooLarge != nil && l.config.IsTooLarge(byteCount, entryCount) {
+		l.firstAllowedNumber.Store(firstAllowed)
+	}
+	if len(l.segments)-len(isNeeded) > trimSegmentCount {
+		return l.rotateSegment()
+	}
+	return nil
+}

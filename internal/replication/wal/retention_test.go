@@ -1,0 +1,48 @@
+package wal
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// trimAndCountFiles waits for two group commits, because a trim follows the first.
+func trimAndCountFiles(t *testing.T, log *Log) int {
+	log.RequestTrim()
+	require.NoError(t, log.Sync())
+	require.NoError(t, log.Sync())
+	names, err := log.config.FS.List("/wal")
+	require.NoError(t, err)
+	return len(names)
+}
+
+func TestTruncationOfALongLogFreesItsFilesWithoutWrites(t *testing.T) {
+	log := openLog(t, vfs.NewMem(), 1<<10)
+	defer log.Close()
+	group := log.GetGroup(1)
+	appendEntries(t, group, 200, 500)
+	require.Greater(t, trimAndCountFiles(t, log), 90)
+	require.Zero(t, group.GetExcessIndex())
+	group.Truncate(group.GetExpiredIndex())
+	require.LessOrEqual(t, trimAndCountFiles(t, log), retainedSegmentCount+3)
+	number := log.GetSegmentNumber()
+	trimAndCountFiles(t, log)
+	require.Equal(t, number, log.GetSegmentNumber())
+}
+
+func TestExcessIndexBoundsTheLog(t *testing.T) {
+	const maxSegmentCount = 40
+	config := newConfig(vfs.NewMem(), 1<<10)
+	config.IsTooLarge = func(byteCount int64, _ int) bool { return byteCount > maxSegmentCount*1200 }
+	log, err := Open(config)
+	require.NoError(t, err)
+	defer log.Close()
+	group := log.GetGroup(1)
+	for range 300 {
+		appendEntries(t, group, 1, 500)
+		group.Truncate(group.GetExcessIndex())
+		require.LessOrEqual(t, trimAndCountFiles(t, log), maxSegmentCount+2*trimSegmentCount)
+	}
+	require.Greater(t, trimAndCountFiles(t, log), maxSegmentCount-trimSegmentCount)
+}
