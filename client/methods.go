@@ -7,7 +7,7 @@ import (
 )
 
 // readPolicy hedges and retries freely.
-var readPolicy, indexQueryPolicy = callPolicy{}, callPolicy{isIndexQuery: true}
+var readPolicy, indexQueryPolicy = callPolicy{}, callPolicy{findEndpoint: (*router).findCoordinator}
 
 // Get reads one record, linearizably. It fails with NotFound if the record is absent.
 func (c *Client) Get(ctx context.Context, request *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {

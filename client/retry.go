@@ -62,14 +62,14 @@ type callPolicy struct {
 	isMutation bool
 	// isAtMostOnce turns off retries after OutcomeUnknown.
 	isAtMostOnce bool
-	// isIndexQuery sends the first attempt to the node that batches such calls, if there is one.
-	isIndexQuery bool
+	// findEndpoint, unless it is nil or returns nil, selects the endpoint of the first attempt.
+	findEndpoint func(*router) *endpoint
 }
 
 func (c *Client) selectEndpoint(policy callPolicy, previous *endpoint) *endpoint {
-	if policy.isIndexQuery && previous == nil {
-		if coordinator := c.router.findCoordinator(time.Now()); coordinator != nil {
-			return coordinator
+	if policy.findEndpoint != nil && previous == nil {
+		if preferred := policy.findEndpoint(c.router); preferred != nil {
+			return preferred
 		}
 	}
 	return c.pool.selectEndpoint(previous)

@@ -12,8 +12,6 @@ import (
 
 const (
 	routeTTL = 2 * time.Second
-	// queryRouteTTL is longer, because any node coordinates a query equally well.
-	queryRouteTTL = 10 * time.Second
 	// minRouteAge limits the refreshes that failures cause.
 	minRouteAge         = 100 * time.Millisecond
 	routeRefreshTimeout = 3 * time.Second
@@ -40,12 +38,11 @@ func (t routeTable) findLeader(id string) *endpoint {
 // router caches the shard leaders. Routes only save a network hop, because any
 // node accepts any write, so no request waits for them.
 type router struct {
-	client *Client
-	table  atomic.Pointer[routeTable]
-	// turnMicroseconds is GetRoutesResponse.QueryTurnUs.
-	turnMicroseconds atomic.Uint32
-	lastRefresh      atomic.Int64
-	isRefreshing     atomic.Bool
+	client       *Client
+	table        atomic.Pointer[routeTable]
+	clock        atomic.Pointer[turnClock]
+	lastRefresh  atomic.Int64
+	isRefreshing atomic.Bool
 }
 
 // getTable returns the cached routes, and refreshes them in the background if
@@ -64,26 +61,45 @@ func (r *router) getTable(maxAge time.Duration) routeTable {
 	return nil
 }
 
-// findCoordinator returns the healthy node whose turn it is to batch index queries, or nil. A wrong clock only
-// makes batches smaller.
-func (r *router) findCoordinator(now time.Time) *endpoint {
-	table, turnMicroseconds := r.getTable(queryRouteTTL), uint64(r.turnMicroseconds.Load())
-	if turnMicroseconds == 0 || len(table) == 0 {
-		return nil
+func (r *router) getClock() turnClock {
+	if clock := r.clock.Load(); clock != nil {
+		return *clock
 	}
-	leader := table[uint64(now.UnixMicro())/turnMicroseconds%uint64(len(table))].leader
-	if leader == nil || !leader.checkHealth() {
-		return nil
+	return turnClock{}
+}
+
+// findCoordinator returns the healthy node whose turn it is to batch index queries, or nil.
+func (r *router) findCoordinator() *endpoint {
+	clock := r.getClock()
+	table := r.getTable(clock.getRefreshInterval())
+	if turn, isKnown := clock.getTurn(readClock()); isKnown && len(table) > 0 {
+		if leader := table[turn%uint64(len(table))].leader; leader != nil && leader.checkHealth() {
+			return leader
+		}
 	}
-	return leader
+	return nil
+}
+
+// findClockSource returns the first healthy leader, or nil if the cluster has no turns.
+func (r *router) findClockSource() *endpoint {
+	if table := r.table.Load(); table != nil && r.getClock().turnDuration > 0 {
+		for _, route := range *table {
+			if route.leader != nil && route.leader.checkHealth() {
+				return route.leader
+			}
+		}
+	}
+	return nil
 }
 
 func (r *router) refreshTable() {
 	defer r.isRefreshing.Store(false)
 	ctx, cancel := context.WithTimeout(context.Background(), routeRefreshTimeout)
 	defer cancel()
-	response, err := r.client.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
-	r.lastRefresh.Store(readClock())
+	policy := callPolicy{findEndpoint: (*router).findClockSource}
+	response, err := call(ctx, r.client, policy, lagboundv1.LagboundClient.GetRoutes, &lagboundv1.GetRoutesRequest{})
+	now := readClock()
+	r.lastRefresh.Store(now)
 	if err != nil {
 		return // Writes work with stale routes or none, and report their own failures.
 	}
@@ -93,6 +109,11 @@ func (r *router) refreshTable() {
 	}
 	sort.Slice(table, func(i, j int) bool { return table[i].firstHash < table[j].firstHash })
 	r.table.Store(&table)
-	r.turnMicroseconds.Store(response.GetQueryTurnUs())
+	clock := r.getClock()
+	if clock.turnDuration > 0 { // Otherwise any node has responded.
+		clock = clock.withOffset(time.UnixMicro(response.GetUnixUs()).UnixNano() - now)
+	}
+	clock.turnDuration = time.Duration(response.GetQueryTurnUs()) * time.Microsecond
+	r.clock.Store(&clock)
 	r.client.pool.removeExpired()
 }

@@ -9,19 +9,26 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
-func TestCoordinatorsTakeTurnsInTheOrderOfTheRoutes(t *testing.T) {
+func TestTurnsFollowTheClockOfTheFirstRoute(t *testing.T) {
+	const turnDuration = time.Hour
 	store := newFakeStore()
-	a, b := (&fakeNode{store: store}).start(t), (&fakeNode{store: store}).start(t)
-	store.routes = []*lagboundv1.Route{{GrpcAddress: a.address}, {FirstHash: 1 << 63, GrpcAddress: b.address}}
-	client := newTestClient(t, Config{}, b.address, a.address)
-	client.router.refreshTable()
-	require.Nil(t, client.router.findCoordinator(time.Now()))
+	first := (&fakeNode{store: store, clock: 2*turnDuration + time.Minute}).start(t)
+	second := (&fakeNode{store: store, clock: 3*turnDuration + time.Minute}).start(t)
+	store.routes = []*lagboundv1.Route{{GrpcAddress: first.address}, {FirstHash: 1 << 63, GrpcAddress: second.address}}
+	store.turnDuration = turnDuration
+	client := newTestClient(t, Config{}, second.address, first.address)
+	require.Eventually(t, func() bool { return client.router.findCoordinator() != nil }, time.Minute, time.Millisecond)
+	require.Equal(t, first.address, client.router.findCoordinator().address)
 
-	client.router.turnMicroseconds.Store(4000)
-	for milliseconds, expected := range map[int64]string{0: a.address, 3: a.address, 4: b.address, 8: a.address} {
-		require.Equal(t, expected, client.router.findCoordinator(time.UnixMilli(milliseconds)).address)
-	}
 	client.pool.configured[1].markDown()
-	require.Nil(t, client.router.findCoordinator(time.UnixMilli(0)))
-	require.Equal(t, b.address, client.selectEndpoint(indexQueryPolicy, nil).address)
+	require.Equal(t, second.address, client.selectEndpoint(indexQueryPolicy, nil).address)
+}
+
+func TestTurnClockIgnoresDelayedAndOldReadings(t *testing.T) {
+	clock := turnClock{turnDuration: 10}.withOffset(50)
+	for _, expected := range []uint64{6, 6, 6, 3} {
+		clock = clock.withOffset(20)
+		turn, _ := clock.getTurn(10)
+		require.Equal(t, expected, turn)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -22,9 +23,10 @@ import (
 type fakeStore struct {
 	mutex sync.Mutex
 	// payloads lists the applied payloads of each id, in order.
-	payloads map[string][]string
-	versions map[string]uint64
-	routes   []*lagboundv1.Route
+	payloads     map[string][]string
+	versions     map[string]uint64
+	routes       []*lagboundv1.Route
+	turnDuration time.Duration
 }
 
 func newFakeStore() *fakeStore {
@@ -68,7 +70,9 @@ type writeHandler func(ctx context.Context, attempt int64, request *lagboundv1.W
 // fakeNode is a gRPC server. Its handlers are optional.
 type fakeNode struct {
 	lagboundv1.UnimplementedLagboundServer
-	store    *fakeStore
+	store *fakeStore
+	// clock is the Unix time that GetRoutes reports.
+	clock    time.Duration
 	onWrite  writeHandler
 	onVerify func(context.Context) error
 
@@ -100,7 +104,9 @@ func (n *fakeNode) Write(ctx context.Context, request *lagboundv1.WriteRequest) 
 func (n *fakeNode) GetRoutes(context.Context, *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
 	n.store.mutex.Lock()
 	defer n.store.mutex.Unlock()
-	return &lagboundv1.GetRoutesResponse{Routes: n.store.routes}, nil
+	return &lagboundv1.GetRoutesResponse{
+		Routes: n.store.routes, QueryTurnUs: uint32(n.store.turnDuration.Microseconds()), UnixUs: n.clock.Microseconds(),
+	}, nil
 }
 
 func (n *fakeNode) Get(_ context.Context, request *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {

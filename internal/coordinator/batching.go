@@ -35,7 +35,7 @@ type queryBatch struct {
 	runningCount atomic.Int32
 }
 
-// queryBatcher groups the index queries of a coordinator. Clients take turns among coordinators by the wall clock,
+// queryBatcher groups the index queries of a coordinator. Clients take turns among coordinators by one node's clock,
 // so a node gets the whole cluster's queries for one batch duration, and then none until its next turn.
 type queryBatcher struct {
 	mutex   sync.Mutex

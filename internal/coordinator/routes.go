@@ -20,7 +20,9 @@ func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequ
 	if (last == nil || time.Since(*last) > routeRefreshInterval) && c.lastRouteRefresh.CompareAndSwap(last, new(time.Now())) {
 		_, table = c.collectReports(ctx)
 	}
-	response := &lagboundv1.GetRoutesResponse{QueryTurnUs: uint32(computeBatchDuration(table.State).Microseconds())}
+	response := &lagboundv1.GetRoutesResponse{
+		QueryTurnUs: uint32(computeBatchDuration(table.State).Microseconds()), UnixUs: time.Now().UnixMicro(),
+	}
 	for _, shard := range table.Shards {
 		route := &lagboundv1.Route{FirstHash: shard.Range.First}
 		// Until a moved node has recorded its addresses, the old ones may lead to the original of a copied cluster.

@@ -3296,8 +3296,10 @@ type GetRoutesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// If not 0, searches, queries and counts cost less when every client sends them to the route at index
-	// (Unix time in microseconds / query_turn_us) modulo the number of routes, whose node batches them.
-	QueryTurnUs   uint32 `protobuf:"varint,2,opt,name=query_turn_us,json=queryTurnUs,proto3" json:"query_turn_us,omitempty"`
+	// (time in microseconds / query_turn_us) modulo the number of routes, whose node batches them.
+	QueryTurnUs uint32 `protobuf:"varint,2,opt,name=query_turn_us,json=queryTurnUs,proto3" json:"query_turn_us,omitempty"`
+	// The responding node's clock. Turns follow that of the first route's node.
+	UnixUs        int64 `protobuf:"varint,3,opt,name=unix_us,json=unixUs,proto3" json:"unix_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3342,6 +3344,13 @@ func (x *GetRoutesResponse) GetRoutes() []*Route {
 func (x *GetRoutesResponse) GetQueryTurnUs() uint32 {
 	if x != nil {
 		return x.QueryTurnUs
+	}
+	return 0
+}
+
+func (x *GetRoutesResponse) GetUnixUs() int64 {
+	if x != nil {
+		return x.UnixUs
 	}
 	return 0
 }
@@ -5148,10 +5157,11 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12!\n" +
-	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"c\n" +
+	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"|\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.lagbound.v1.RouteR\x06routes\x12\"\n" +
-	"\rquery_turn_us\x18\x02 \x01(\rR\vqueryTurnUs\"\xb3\x01\n" +
+	"\rquery_turn_us\x18\x02 \x01(\rR\vqueryTurnUs\x12\x17\n" +
+	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\xb3\x01\n" +
 	"\vInitRequest\x12+\n" +
 	"\x06schema\x18\x01 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +

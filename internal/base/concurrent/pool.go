@@ -7,7 +7,7 @@ import (
 )
 
 // maxIdleWorkers is how many goroutines a Pool keeps.
-const maxIdleWorkers = 32
+const maxIdleWorkers = 256
 
 // Pool runs tasks on idle goroutines, whose stacks have already grown, or else on
 // new ones. It never delays a task, and is safe for concurrent use.
