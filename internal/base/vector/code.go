@@ -47,9 +47,20 @@ func (t *CodeTable) ComputeHash(code *Code) uint32 {
 	return hash
 }
 
-// ComputeSlotHash returns the hash of the code of slot. It reads only what
-// Prefetch loads.
+// PrefetchHashes starts loading what ComputeSlotHash reads.
+func (t *CodeTable) PrefetchHashes(slots []uint32) {
+	if t.stride >= minLongStride {
+		PrefetchRows(t.hashes.Items, 1, slots)
+	} else {
+		t.Prefetch(slots)
+	}
+}
+
+// ComputeSlotHash returns the hash of the code of slot.
 func (t *CodeTable) ComputeSlotHash(slot uint32) uint32 {
+	if t.stride >= minLongStride {
+		return t.hashes.Items[slot]
+	}
 	code := Code{components: t.getRow(slot)}
 	if t.metric != Cosine {
 		code.scale = t.scales.Items[slot]

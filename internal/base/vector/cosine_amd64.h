@@ -1,4 +1,4 @@
-// Macros of both cosine kernels. X9 holds zeros, and X10 holds float ones.
+// Macros that several kernels share. In the cosine kernels, X9 holds zeros, and X10 holds float ones.
 
 // COMPUTE_SCALES turns int32 squared norms into 1/sqrt(max(1, squaredNorm)).
 #define COMPUTE_SCALES(lanes) \
@@ -18,3 +18,18 @@
 	VMULPS    X5, X4, X4 \
 	VSUBPS    X4, X10, X4 \
 	VMAXPS    X9, X4, X4
+
+#define STORE_LANE(lane) \
+	LEAQ    (4*lane)(R9), AX \
+	CMPQ    AX, R10 \
+	CMOVQHI R10, AX \
+	VPEXTRD $lane, X4, (AX)
+
+// STORE_LAST_LANES stores CX lanes of X4 at R9. The other lanes repeat the last of those, so they are stored at its
+// address, in R10. That needs no branch, and no masked store, which is slow on AMD.
+#define STORE_LAST_LANES \
+	LEAQ -4(R9)(CX*4), R10 \
+	STORE_LANE(0) \
+	STORE_LANE(1) \
+	STORE_LANE(2) \
+	STORE_LANE(3)

@@ -83,20 +83,8 @@ nextFour:
 	SUBQ    $4, CX
 	JMP     nextFour
 
-	// The lanes past the last slot repeat its distance, so they are stored at its
-	// address, in R10. That needs no branch, and no masked store, which is slow on AMD.
-#define STORE_LANE(lane) \
-	LEAQ    (4*lane)(R9), AX \
-	CMPQ    AX, R10 \
-	CMOVQHI R10, AX \
-	VPEXTRD $lane, X4, (AX)
-
 storeLast:
-	LEAQ -4(R9)(CX*4), R10
-	STORE_LANE(0)
-	STORE_LANE(1)
-	STORE_LANE(2)
-	STORE_LANE(3)
+	STORE_LAST_LANES
 	VZEROUPPER
 
 done:

@@ -42,14 +42,33 @@
 	IMULQ DX, row \
 	ADDQ  DI, row
 
+// Both kernels read four rows at a time, so that their cache misses overlap, and prefetch
+// the next four. X10 and X11 hold R9 and CX while those point to such rows.
+#define LOCATE_EIGHT_ROWS \
+	LOCATE_ROW(0, AX) \
+	LOCATE_ROW(4, R11) \
+	LOCATE_ROW(8, R12) \
+	LOCATE_ROW(12, R13) \
+	VMOVQ R9, X10 \
+	VMOVQ CX, X11 \
+	LOCATE_ROW(16, R14) \
+	LOCATE_ROW(20, R15) \
+	LOCATE_ROW(24, R9) \
+	LOCATE_ROW(28, CX) \
+	XORQ  BX, BX
+
+#define PREFETCH_BLOCKS \
+	PREFETCHT0 (R14)(BX*1) \
+	PREFETCHT0 (R15)(BX*1) \
+	PREFETCHT0 (R9)(BX*1) \
+	PREFETCHT0 (CX)(BX*1)
+
 #define MULTIPLY_BLOCK(row, sums) \
 	VPXORD   (row)(BX*1), Z13, Z4 \
 	VPDPBUSD Z12, Z4, sums
 
 // VPDPBUSD multiplies unsigned by signed bytes. The kernel adds 128 to each
 // table byte, and starts each sum at -128 times the sum of the query (Z14).
-// It reads four rows at a time, so that their cache misses overlap, and prefetches
-// the next four. X10 and X11 hold R9 and CX while those point to such rows.
 TEXT ·multiplyCodesVNNI(SB), NOSPLIT, $0-96
 	MOVQ  query_base+0(FP), SI
 	MOVQ  query_len+8(FP), DX
@@ -74,28 +93,15 @@ sumQuery:
 	VPSUBD   Z0, Z14, Z14
 
 nextFour:
-	LOCATE_ROW(0, AX)
-	LOCATE_ROW(4, R11)
-	LOCATE_ROW(8, R12)
-	LOCATE_ROW(12, R13)
-	VMOVQ R9, X10
-	VMOVQ CX, X11
-	LOCATE_ROW(16, R14)
-	LOCATE_ROW(20, R15)
-	LOCATE_ROW(24, R9)
-	LOCATE_ROW(28, CX)
+	LOCATE_EIGHT_ROWS
 	VMOVDQA64 Z14, Z0
 	VMOVDQA64 Z14, Z1
 	VMOVDQA64 Z14, Z2
 	VMOVDQA64 Z14, Z3
-	XORQ      BX, BX
 
 nextBlock:
-	VMOVDQU64  (SI)(BX*1), Z12
-	PREFETCHT0 (R14)(BX*1)
-	PREFETCHT0 (R15)(BX*1)
-	PREFETCHT0 (R9)(BX*1)
-	PREFETCHT0 (CX)(BX*1)
+	VMOVDQU64 (SI)(BX*1), Z12
+	PREFETCH_BLOCKS
 	MULTIPLY_BLOCK(AX, Z0)
 	MULTIPLY_BLOCK(R11, Z1)
 	MULTIPLY_BLOCK(R12, Z2)
@@ -120,28 +126,22 @@ nextBlock:
 done:
 	RET
 
-// STORE_SUM stores the sum of the eight int32 lanes of Y0 and advances to the next slot.
-#define STORE_SUM \
-	VEXTRACTI128 $1, Y0, X1 \
-	VPADDD  X1, X0, X0 \
-	VPSHUFD $0x4e, X0, X1 \
-	VPADDD  X1, X0, X0 \
-	VPSHUFD $0xb1, X0, X1 \
-	VPADDD  X1, X0, X0 \
-	VMOVD   X0, (R9) \
-	ADDQ    $4, R8 \
-	ADDQ    $4, R9
+// MULTIPLY_HALF adds 32 products to sums. Y12 holds the query, and Y14 its magnitudes. Moving its signs to
+// the row keeps each pair of products below 2*127*127, so VPMADDUBSW cannot saturate.
+#define MULTIPLY_HALF(offset, row, sums) \
+	VMOVDQU    offset(row)(BX*1), Y4 \
+	VPSIGNB    Y12, Y4, Y4 \
+	VPMADDUBSW Y4, Y14, Y4 \
+	VPMADDWD   Y13, Y4, Y4 \
+	VPADDD     Y4, sums, sums
 
-// MULTIPLY_HALF adds 32 products to Y0. Moving the query's signs to the row
-// keeps each pair of products below 2*127*127, so VPMADDUBSW cannot saturate.
-#define MULTIPLY_HALF(offset) \
-	VMOVDQU    offset(SI)(BX*1), Y1 \
-	VMOVDQU    offset(AX)(BX*1), Y2 \
-	VPSIGNB    Y1, Y2, Y2 \
-	VPABSB     Y1, Y1 \
-	VPMADDUBSW Y2, Y1, Y1 \
-	VPMADDWD   Y13, Y1, Y1 \
-	VPADDD     Y1, Y0, Y0
+#define MULTIPLY_HALVES(offset) \
+	VMOVDQU offset(SI)(BX*1), Y12 \
+	VPABSB  Y12, Y14 \
+	MULTIPLY_HALF(offset, AX, Y0) \
+	MULTIPLY_HALF(offset, R11, Y1) \
+	MULTIPLY_HALF(offset, R12, Y2) \
+	MULTIPLY_HALF(offset, R13, Y3)
 
 TEXT ·multiplyCodesAVX2(SB), NOSPLIT, $0-96
 	MOVQ     query_base+0(FP), SI
@@ -152,25 +152,42 @@ TEXT ·multiplyCodesAVX2(SB), NOSPLIT, $0-96
 	MOVQ     products_base+72(FP), R9
 	TESTQ    CX, CX
 	JZ       done
+	LEAQ     -4(R8)(CX*4), R10
 	VPCMPEQW Y13, Y13, Y13
 	VPSRLW   $15, Y13, Y13
 
-nextSlot:
-	MOVL  (R8), AX
-	IMULQ DX, AX
-	ADDQ  DI, AX
+nextFour:
+	LOCATE_EIGHT_ROWS
 	VPXOR Y0, Y0, Y0
-	XORQ  BX, BX
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
 
 nextBlock:
-	MULTIPLY_HALF(0)
-	MULTIPLY_HALF(32)
+	PREFETCH_BLOCKS
+	MULTIPLY_HALVES(0)
+	MULTIPLY_HALVES(32)
 	ADDQ $64, BX
 	CMPQ BX, DX
 	JB   nextBlock
-	STORE_SUM
-	DECQ CX
-	JNZ  nextSlot
+
+	VMOVQ        X10, R9
+	VMOVQ        X11, CX
+	VPHADDD      Y1, Y0, Y0
+	VPHADDD      Y3, Y2, Y2
+	VPHADDD      Y2, Y0, Y0
+	VEXTRACTI128 $1, Y0, X4
+	VPADDD       X0, X4, X4
+	CMPQ         CX, $4
+	JLE          storeLast
+	VMOVDQU      X4, (R9)
+	ADDQ         $16, R8
+	ADDQ         $16, R9
+	SUBQ         $4, CX
+	JMP          nextFour
+
+storeLast:
+	STORE_LAST_LANES
 	VZEROUPPER
 
 done:

@@ -15,6 +15,9 @@ import (
 // minLinkNorm keeps the link distances of Dot defined for zero vectors.
 const minLinkNorm = math.SmallestNonzeroFloat32
 
+// minLongStride is the length from which a code's hash is stored, at under 1% of its size.
+const minLongStride = 8 * blockBytes
+
 // CodeTable is an off-heap array of codes, indexed by slot. Any number of
 // goroutines may read slots that no goroutine is writing.
 type CodeTable struct {
@@ -27,6 +30,7 @@ type CodeTable struct {
 	components   *memory.Array[byte]
 	scales       *memory.Array[float32]
 	squaredNorms *memory.Array[uint32] // empty for Cosine
+	hashes       *memory.Array[uint32] // empty below minLongStride
 
 	// hasExtendedCodes is set before the first extended code is stored.
 	hasExtendedCodes atomic.Bool
@@ -38,9 +42,13 @@ type CodeTable struct {
 
 // EstimateTableBytes returns the bytes that a table charges for slotCount codes.
 func EstimateTableBytes(metric Metric, dimensions, slotCount int) int64 {
-	factorBytes := memory.EstimateArrayBytes(4 * int64(slotCount))
+	arrayBytes := memory.EstimateArrayBytes(4 * int64(slotCount))
+	factorBytes := arrayBytes
 	if metric != Cosine {
-		factorBytes *= 2
+		factorBytes += arrayBytes
+	}
+	if getStride(dimensions) >= minLongStride {
+		factorBytes += arrayBytes
 	}
 	return memory.EstimateArrayBytes(int64(slotCount)*int64(getStride(dimensions))) + factorBytes +
 		memory.EstimateArrayBytes(int64(4*dimensions*getCenterLimit(dimensions)))
@@ -60,11 +68,12 @@ func NewCodeTable(budget *memory.Budget, metric Metric, dimensions, maxSlots int
 	}
 	t := &CodeTable{metric: metric, dimensions: dimensions, stride: getStride(dimensions)}
 	t.derivesScales = hasAVX2 && metric == Cosine && t.stride == blockBytes
-	var errs [4]error
+	var errs [5]error
 	t.components, errs[0] = memory.NewArray[byte](budget, maxSlots*t.stride)
 	t.scales, errs[1] = memory.NewArray[float32](budget, maxSlots)
 	t.squaredNorms, errs[2] = memory.NewArray[uint32](budget, maxSlots)
 	t.centers, errs[3] = memory.NewArray[float32](budget, dimensions*getCenterLimit(dimensions))
+	t.hashes, errs[4] = memory.NewArray[uint32](budget, maxSlots)
 	if err := errors.Join(errs[:]...); err != nil {
 		t.Close()
 		return nil, err
@@ -82,6 +91,11 @@ func (t *CodeTable) Grow(slotCount int) error {
 			return err
 		}
 	}
+	if t.stride >= minLongStride {
+		if err := t.hashes.Grow(slotCount); err != nil {
+			return err
+		}
+	}
 	return t.components.Grow(slotCount * t.stride)
 }
 
@@ -90,6 +104,7 @@ func (t *CodeTable) Close() {
 	t.components.Close()
 	t.scales.Close()
 	t.squaredNorms.Close()
+	t.hashes.Close()
 	t.centers.Close()
 }
 
@@ -116,16 +131,18 @@ func (t *CodeTable) SetCode(slot uint32, code *Code) {
 	if t.metric != Cosine {
 		t.squaredNorms.Items[slot] = code.squaredNorm
 	}
+	if t.stride >= minLongStride {
+		t.hashes.Items[slot] = t.ComputeHash(code)
+	}
 }
 
 // Prefetch starts loading the codes of slots into the CPU cache.
 func (t *CodeTable) Prefetch(slots []uint32) { t.PrefetchPrefixes(slots, t.stride) }
 
 // PrefetchForImmediateUse is Prefetch for slots whose distances are computed next.
-// The VNNI kernel loads long codes faster by itself than after a burst of prefetches.
+// The kernels load long codes faster by themselves than after a burst of prefetches.
 func (t *CodeTable) PrefetchForImmediateUse(slots []uint32) {
-	const minLongStride = 8 * blockBytes
-	if hasVNNI && t.stride >= minLongStride {
+	if t.stride >= minLongStride {
 		t.prefetchFactors(slots)
 	} else {
 		t.Prefetch(slots)

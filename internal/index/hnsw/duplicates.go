@@ -68,6 +68,9 @@ func (d *duplicateIndex) getBucket(hash uint32) uint32 {
 // find returns a slot that has code, or NoSlot.
 func (d *duplicateIndex) find(code *vector.Code, hash uint32) uint32 {
 	for link := d.buckets.Get(d.getBucket(hash)); link != 0; link = d.links.Get(link - 1) {
+		if d.codes.ComputeSlotHash(link-1) != hash {
+			continue
+		}
 		if stored := d.codes.GetCode(link - 1); stored.Equal(code) {
 			return link - 1
 		}
@@ -90,7 +93,7 @@ func (d *duplicateIndex) appendFound(found, hashes []uint32) []uint32 {
 			remainingCount += convertToInt(link != 0)
 		}
 		count = remainingCount
-		d.codes.Prefetch(slots[:count])
+		d.codes.PrefetchHashes(slots[:count])
 		for i, slot := range slots[:count] {
 			links[i] = d.links.Get(slot)
 		}

@@ -33,8 +33,12 @@ func (h Hint) MarkPartial() {
 
 // PrefetchHints starts loading what AppendHint reads for slots.
 func (g *Graph) PrefetchHints(slots []uint32) {
-	g.codes.Prefetch(slots)
-	g.prefetchNeighborhoods(slots, g.codes.GetCodeLength(), false)
+	g.codes.PrefetchHashes(slots)
+	g.edges.prefetch(slots, 0)
+	var buffer edgeBuffer
+	for _, slot := range slots {
+		g.codes.PrefetchHashes(g.edges.getRow(slot, 0).loadTargets(&buffer))
+	}
 }
 
 // AppendHint appends the hint of a live slot. Calls may overlap each other.

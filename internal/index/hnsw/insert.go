@@ -219,9 +219,7 @@ func (w *worker) insertGroup(slots []uint32, hints []Hint, start, windowSize int
 	linkers := w.linkers[:min(groupSize, len(slots)-start)]
 	for i := range linkers {
 		linkers[i].prepareLink(slots[start+i], admitLive, slots[max(0, start+i-windowSize):start+i])
-		if linkers[i].targetLayer == 0 {
-			linkers[i].prefixLength = w.prefix.getLength()
-		}
+		linkers[i].prefixLength = w.prefix.getLength()
 		if hints != nil {
 			linkers[i].applyHint(hints[start+i])
 		}

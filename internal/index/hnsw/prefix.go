@@ -57,7 +57,7 @@ func (w *worker) rankByWholeCodes(l *linker) (isEstimated bool) {
 	if isCounted {
 		w.prefix.searchCount.Add(1)
 	}
-	if l.prefixLength == w.codes.GetCodeLength() {
+	if l.getPrefixLength() == w.codes.GetCodeLength() {
 		return false
 	}
 	var buffer [maxRankedCount]uint32

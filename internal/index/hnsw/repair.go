@@ -26,7 +26,7 @@ type repairQueue struct {
 func (w *worker) detachWord(wordIndex int) {
 	var buffer [slotsPerWord]uint32
 	retiredSlots := slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, w.slots.retired.words[wordIndex].Load()))
-	w.prefetchNeighborhoods(retiredSlots, w.prefix.getLength(), true)
+	w.prefetchNeighborhoods(retiredSlots, true)
 	root, _ := w.getEntries()
 	for _, retiredSlot := range retiredSlots {
 		w.neighborhood.collectMembers(retiredSlot, 0)
@@ -62,7 +62,7 @@ func (w *worker) scanSlots(slots []uint32) {
 		w.repairUpperLayers(slot)
 	}
 	w.codes.PrefetchPrefixes(queue.sources, w.prefix.getLength())
-	w.prefetchNeighborhoods(queue.targets, w.prefix.getLength(), false)
+	w.prefetchNeighborhoods(queue.targets, false)
 	for i, source := range queue.sources {
 		w.neighborhood.collectMembers(queue.targets[i], 0)
 		w.repairEdge(source)
@@ -71,12 +71,12 @@ func (w *worker) scanSlots(slots []uint32) {
 
 // prefetchNeighborhoods loads the code prefixes of the out-neighbors of slots, and
 // optionally their rows.
-func (g *Graph) prefetchNeighborhoods(slots []uint32, prefixLength int, includeRows bool) {
+func (g *Graph) prefetchNeighborhoods(slots []uint32, includeRows bool) {
 	g.edges.prefetch(slots, 0)
 	var buffer edgeBuffer
 	for _, slot := range slots {
 		neighbors := g.edges.getRow(slot, 0).loadTargets(&buffer)
-		g.codes.PrefetchPrefixes(neighbors, prefixLength)
+		g.codes.PrefetchPrefixes(neighbors, g.prefix.getLength())
 		if includeRows {
 			g.edges.prefetch(neighbors, 0)
 		}

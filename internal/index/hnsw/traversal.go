@@ -243,8 +243,9 @@ func (t *traversal) gatherNeighbors(slots []uint32) []uint32 {
 	return slots
 }
 
+// getPrefixLength uses whole codes for the edges of upper layers, which decide whether a query finds its cluster.
 func (t *traversal) getPrefixLength() int {
-	if t.query != nil || t.layer > maxPrefixLayer {
+	if t.query != nil || t.layer > maxPrefixLayer || min(t.layer, t.targetLayer) > 0 {
 		return t.graph.codes.GetCodeLength()
 	}
 	return t.prefixLength
