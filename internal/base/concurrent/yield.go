@@ -4,6 +4,9 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -45,11 +48,39 @@ func (y *Yielder) YieldIfDue() {
 	}
 	start := time.Now()
 	// A longer gap between calls was probably idle time.
-	if y.credit = min(y.credit+min(worked, 4*yieldInterval), maxYieldCredit); y.credit > 0 && waitInPoller() != nil {
+	y.credit = min(y.credit+min(worked, 4*yieldInterval), maxYieldCredit)
+	if y.credit > 0 && !schedulerLoad.hasIdleProcessor(start) && waitInPoller() != nil {
 		runtime.Gosched()
 	}
 	y.resumedAt = time.Now()
 	y.credit = max(y.credit-y.resumedAt.Sub(start), -maxYieldCredit)
+}
+
+// loadSampler shares one reading of the scheduler's state among all yielders, because it takes the scheduler's lock.
+type loadSampler struct {
+	isIdle atomic.Bool
+
+	mutex     sync.Mutex
+	sampledAt time.Time
+	samples   []metrics.Sample
+}
+
+var schedulerLoad = loadSampler{samples: []metrics.Sample{
+	{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
+	{Name: "/sched/gomaxprocs:threads"},
+}}
+
+// hasIdleProcessor reports whether requests need no yield, because a processor polls the network anyway.
+func (s *loadSampler) hasIdleProcessor(now time.Time) bool {
+	if s.mutex.TryLock() {
+		defer s.mutex.Unlock()
+		if now.Sub(s.sampledAt) >= yieldInterval {
+			metrics.Read(s.samples)
+			s.sampledAt = now
+			s.isIdle.Store(s.samples[0].Value.Uint64()+s.samples[1].Value.Uint64() < s.samples[2].Value.Uint64())
+		}
+	}
+	return s.isIdle.Load()
 }
 
 // pollerPipe is an empty pipe. Its files close when it is garbage collected.
