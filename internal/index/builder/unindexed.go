@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -14,7 +16,7 @@ import (
 
 const (
 	// unindexedChunkOverheadBytes is the size of an unindexedChunk beside its data.
-	unindexedChunkOverheadBytes = 64
+	unindexedChunkOverheadBytes = 96
 	// Each processor lets queries filter this much a second, which takes up to a
 	// tenth of its time. Beyond that they wait for the builder, which costs no CPU.
 	unindexedBytesPerProcessorSecond = 80 << 20
@@ -26,12 +28,45 @@ const (
 type unindexedChunk struct {
 	after, last uint64
 	data        []byte
+	// entries has an element for each change in data.
+	entries []unindexedEntry
 	// referenceCount counts the cache and the queries that hold the chunk. The
 	// cache's mutex guards it.
 	referenceCount int
 }
 
-func (c *unindexedChunk) getSize() int { return cap(c.data) + unindexedChunkOverheadBytes }
+// unindexedEntry locates a change in its chunk. signature is a Bloom filter of its field values, with which
+// a query skips most changes without decoding them.
+type unindexedEntry struct{ offset, signature uint32 }
+
+func (c *unindexedChunk) getSize() int {
+	const entryBytes = 8
+	return cap(c.data) + entryBytes*cap(c.entries) + unindexedChunkOverheadBytes
+}
+
+// computeSignature returns two bits that depend on value.
+func computeSignature(value record.Value) uint32 {
+	hash := uint64(value.Int64) * 0x9e3779b97f4a7c15
+	if value.Type == record.Keyword {
+		hash = xxhash.Sum64(value.Keyword)
+	}
+	return 1<<(hash>>59) | 1<<(hash>>54%32)
+}
+
+// listSignatures returns signatures of which every change that matches filter includes one.
+func listSignatures(filter record.Filter) []uint32 {
+	const maxValueCount = 16
+	for _, condition := range filter {
+		if condition.HasIn && len(condition.In) <= maxValueCount {
+			signatures := make([]uint32, len(condition.In))
+			for i, value := range condition.In {
+				signatures[i] = computeSignature(value)
+			}
+			return signatures
+		}
+	}
+	return []uint32{0}
+}
 
 // UnindexedCache holds the fields of changes that are logged but not yet indexed, so
 // that a field query can merge them instead of waiting for the builder. Queries fill
@@ -47,7 +82,9 @@ type UnindexedCache struct {
 	size int
 	// paidUntil is when bytesPerSecond will have covered all that queries have read.
 	paidUntil time.Time
-	buffer    []byte
+	// buffer and entries hold the chunk that is being loaded.
+	buffer  []byte
+	entries []unindexedEntry
 }
 
 // NewUnindexedCache returns a cache of maxBytes for a node with processorCount processors.
@@ -142,17 +179,19 @@ func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) 
 	}
 	err := feed.builder.config.Store.WithView(func(view *store.View) error {
 		for after < sequence && c.size < c.maxBytes {
-			c.buffer = c.buffer[:0]
+			c.buffer, c.entries = c.buffer[:0], c.entries[:0]
 			last, err := view.ScanChanges(from.state, after, func(change *store.Change) bool {
 				if !change.Deleted {
-					c.buffer = wire.AppendBytes(append(c.buffer, change.Key[:]...), change.Fields)
+					c.appendChangeLocked(change)
 				}
 				return len(c.buffer) < maxChunkBytes
 			})
 			if err != nil {
 				return err
 			}
-			chunk := &unindexedChunk{after: after, last: last, data: slices.Clone(c.buffer), referenceCount: 1}
+			chunk := &unindexedChunk{
+				after: after, last: last, data: slices.Clone(c.buffer), entries: slices.Clone(c.entries), referenceCount: 1,
+			}
 			c.chunks[feed], c.size, after = append(c.chunks[feed], chunk), c.size+chunk.getSize(), last
 		}
 		return nil
@@ -164,12 +203,25 @@ func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) 
 	return err == nil && after >= sequence, err
 }
 
-// All yields the key and fields of each change. They may include changes that are
-// already indexed or were superseded, and keys that a split has moved to another shard.
-func (u *UnindexedChanges) All() iter.Seq2[record.Key, record.Fields] {
+func (c *UnindexedCache) appendChangeLocked(change *store.Change) {
+	entry := unindexedEntry{offset: uint32(len(c.buffer))}
+	for _, value := range change.Fields.All() {
+		entry.signature |= computeSignature(value)
+	}
+	c.buffer, c.entries = wire.AppendBytes(append(c.buffer, change.Key[:]...), change.Fields), append(c.entries, entry)
+}
+
+// IterateCandidates yields the key and fields of each change that may match filter. They may include changes that
+// are already indexed or were superseded, and keys that a split has moved to another shard.
+func (u *UnindexedChanges) IterateCandidates(filter record.Filter) iter.Seq2[record.Key, record.Fields] {
 	return func(yield func(record.Key, record.Fields) bool) {
+		signatures := listSignatures(filter)
 		for _, chunk := range u.chunks {
-			for decoder := wire.NewDecoder(chunk.data); decoder.HasMore(); {
+			for _, entry := range chunk.entries {
+				if !slices.ContainsFunc(signatures, func(signature uint32) bool { return signature&^entry.signature == 0 }) {
+					continue
+				}
+				decoder := wire.NewDecoder(chunk.data[entry.offset:])
 				if !yield(record.ReadKey(&decoder), decoder.ReadBytes()) {
 					return
 				}

@@ -32,7 +32,7 @@ func pauseBuilder() (resume func()) {
 
 // requireMergedQueryIsComplete checks that every matching record is proposed no
 // later than at its current position, and that no other key range is proposed.
-func (n *testNode) requireMergedQueryIsComplete(cache *builder.UnindexedCache) {
+func (n *testNode) requireMergedQueryIsComplete(cache *builder.UnindexedCache, filter record.Filter) {
 	changes := cache.NewChanges()
 	defer changes.Release()
 	isIncluded, err := changes.Include(n.feeds[0], n.state.Sequence)
@@ -41,9 +41,8 @@ func (n *testNode) requireMergedQueryIsComplete(cache *builder.UnindexedCache) {
 	current, err := n.builder.GetIndex()
 	require.NoError(n.t, err)
 	keyRange, order := record.Range{Last: 1 << 63}, record.Order{HasField: true}
-	filter := record.Filter{{Upper: record.Bound{Value: record.NewInt64(50)}}}
 	positions, err := current.Query(n.t.Context(), index.QueryRequest{
-		Scope: index.Scope{Ranges: []record.Range{keyRange}, Filter: filter}, Order: order, Limit: 1000, Unindexed: changes.All(),
+		Scope: index.Scope{Ranges: []record.Range{keyRange}, Filter: filter}, Order: order, Limit: 1000, Unindexed: changes.IterateCandidates(filter),
 	})
 	require.NoError(n.t, err)
 	require.True(n.t, slices.IsSortedFunc(positions, order.Compare))
@@ -69,13 +68,21 @@ func TestQueryMergesUnindexedChanges(t *testing.T) {
 	defer node.close()
 	// The cache holds one round's changes, so each round must evict the previous one's.
 	cache := builder.NewUnindexedCache(32<<10, 1)
+	filters := []record.Filter{
+		{{Upper: record.Bound{Value: record.NewInt64(50)}}},
+		{{HasIn: true, In: []record.Value{record.NewInt64(7), record.NewInt64(8), record.NewInt64(90)}}},
+		{{Field: 1, HasIn: true, In: []record.Value{record.NewKeyword("s1"), record.NewKeyword("s2")}}},
+		{{Field: 1, NotIn: []record.Value{record.NewKeyword("s1")}}},
+	}
 	for round := range slices.Chunk(machinetest.GenerateLog(t, 1, 400, 500), 40) {
 		node.waitUntilIndexed()
 		func() {
 			defer pauseBuilder()()
 			for entries := range slices.Chunk(round, 10) {
 				node.apply(entries)
-				node.requireMergedQueryIsComplete(cache)
+				for _, filter := range filters {
+					node.requireMergedQueryIsComplete(cache, filter)
+				}
 			}
 		}()
 	}

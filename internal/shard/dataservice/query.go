@@ -59,11 +59,13 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 	if query.Order.HasField && s.scans.hasFreeSlot() {
 		unindexed = s.unindexed.NewChanges()
 		defer unindexed.Release()
-		query.Unindexed = unindexed.All()
 	}
 	response := &peerpb.QueryResponse{StartToken: peerpb.NewStartToken()}
 	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), unindexed, func(current *index.Index, scope index.Scope) error {
 		query.Scope = scope
+		if unindexed != nil {
+			query.Unindexed = unindexed.IterateCandidates(scope.Filter)
+		}
 		return s.data.Load().Builder.ReadIndex(query.Order.GetFieldSet(), func(*index.Index) error {
 			positions, err := current.Query(ctx, query)
 			for _, position := range positions {
