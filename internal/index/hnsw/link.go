@@ -46,11 +46,12 @@ func (l *linker) needsSearch(layer int) bool {
 // chooseNeighbors sets the linker's neighbors on layer, after the search of that layer.
 func (w *worker) chooseNeighbors(l *linker, layer int) {
 	if layer == 0 && l.isHintFinal {
-		l.beam.items = append(l.beam.items[:0], w.rankTargets(l.source, l.hintSeeds)...)
-		// A hint may name a slot twice.
-		l.beam.items, l.neighbors[0] = slices.Compact(l.beam.items), l.neighbors[0][:0]
-		for _, item := range l.beam.items {
-			l.neighbors[0] = append(l.neighbors[0], item.getSlot())
+		// A hint is nearly in order of distance, so no code is read. It may name a slot twice.
+		l.beam.items, l.neighbors[0] = l.beam.items[:0], l.neighbors[0][:0]
+		for _, slot := range l.hintSeeds {
+			if !slices.Contains(l.neighbors[0], slot) {
+				l.beam.items, l.neighbors[0] = append(l.beam.items, newCandidate(0, slot)), append(l.neighbors[0], slot)
+			}
 		}
 		return
 	}

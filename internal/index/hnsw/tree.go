@@ -12,10 +12,10 @@ import "slices"
 func (r edgeRow) getMaxChildren() int { return r.getCapacity() / 2 }
 
 // attachToTree gives child, which is not the root, a parent: the first suitable
-// one of candidates if there is any, otherwise a near slot of a higher layer.
+// one of candidates if there is any, otherwise a neighbor's neighbor or a near slot of a higher layer.
 // It overwrites the worker's first linker after reading candidates.
 func (w *worker) attachToTree(child uint32, candidates []candidate) {
-	if w.attachToFirst(child, candidates) {
+	if w.attachToFirst(child, candidates) || w.attachToSecondNeighbor(child) {
 		return
 	}
 	l := &w.linkers[0]
@@ -25,6 +25,28 @@ func (w *worker) attachToTree(child uint32, candidates []candidate) {
 		root, _ := w.getEntries()
 		w.attachBelow(root, child)
 	}
+}
+
+func (w *worker) attachToSecondNeighbor(child uint32) bool {
+	var (
+		neighborBuffer, targetBuffer edgeBuffer
+		rankedBuffer                 [maxDegree]candidate
+	)
+	layer := w.edges.getLevel(child)
+	for _, neighbor := range w.edges.getRow(child, layer).loadTargets(&neighborBuffer) {
+		targets := w.edges.getRow(neighbor, layer).loadTargets(&targetBuffer)
+		if w.attachToFirst(child, w.appendRankedParents(rankedBuffer[:0], child, targets)) {
+			return true
+		}
+	}
+	return false
+}
+
+// appendRankedParents appends those of slots that can adopt child, nearest first, and overwrites slots.
+// The copy outlives the pruning of a full parent, which also ranks slots.
+func (w *worker) appendRankedParents(ranked []candidate, child uint32, slots []uint32) []candidate {
+	slots = slices.DeleteFunc(slots, func(slot uint32) bool { return !w.canAdopt(slot, child) })
+	return append(ranked, w.rankTargets(child, slots)...)
 }
 
 // reattachToTree gives child a parent among its own neighbors, if possible.
@@ -37,10 +59,8 @@ func (w *worker) reattachToTree(child uint32) {
 	if level := w.edges.getLevel(child); level > 0 {
 		targets = append(targets, w.edges.getRow(child, level).loadTargets(&decoded)...)
 	}
-	candidates := slices.DeleteFunc(targets, func(target uint32) bool { return !w.canAdopt(target, child) })
-	// The copy outlives the pruning of a full parent, which also ranks slots.
 	var rankedBuffer [len(buffer)]candidate
-	w.attachToTree(child, append(rankedBuffer[:0], w.rankTargets(child, candidates)...))
+	w.attachToTree(child, w.appendRankedParents(rankedBuffer[:0], child, targets))
 }
 
 func (w *worker) canAdopt(parent, child uint32) bool {
