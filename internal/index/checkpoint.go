@@ -30,6 +30,8 @@ type savedIndex struct {
 	rows itemlog.Log
 	// cells may be nil.
 	cells *cells.Logs
+	// slice is the scratch memory of checkpoints.
+	slice []byte
 }
 
 // Checkpoint saves what has changed since the previous one, while the index keeps changing. After Load, applying
@@ -67,6 +69,7 @@ func (x *Index) BeginCheckpoint() *Checkpoint {
 // each within a call of takeTurn, which must run its argument as a writer method.
 func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func() error) error) (manifest []byte, err error) {
 	x, writer := c.index, &itemlog.Writer{Directory: directory, Sequence: c.sequence, TakeTurn: takeTurn}
+	writer.Slice = x.getCheckpointSlice()
 	cellManifest, err := c.writeCells(*writer)
 	if err != nil {
 		return nil, err
@@ -84,6 +87,17 @@ func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func()
 	})
 	manifest = x.saved.rows.AppendPending(manifest)
 	return append(wire.AppendBytes(manifest, cellManifest), graphManifest...), err
+}
+
+// getCheckpointSlice returns nil if the budget is small. A slice that holds several turns' changes is
+// written to its file while the writer continues.
+func (x *Index) getCheckpointSlice() []byte {
+	const budgetDivisor, maxSliceBytes = 256, 16 << 20
+	size := min(x.config.Budget.Limit()/budgetDivisor, maxSliceBytes)
+	if x.saved.slice == nil && size >= 2*itemlog.MinSliceBytes {
+		x.saved.slice = make([]byte, size)
+	}
+	return x.saved.slice
 }
 
 func (c *Checkpoint) writeCells(writer itemlog.Writer) (manifest []byte, err error) {

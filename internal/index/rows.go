@@ -29,7 +29,10 @@ func (x *Index) writeOtherRows() error {
 // writeRows applies changes to the table and the links, a slice at a time.
 func (x *Index) writeRows(changes []netChange) error {
 	for slice := range slices.Chunk(changes, changesPerSlice) {
-		x.yielder.YieldIfDue()
+		// With several workers, this goroutine limits the batch, and they yield instead.
+		if x.config.Workers <= 1 {
+			x.yielder.YieldIfDue()
+		}
 		x.prefetchWrites(slice)
 		err := x.runExclusive(func() error {
 			for _, net := range slice {

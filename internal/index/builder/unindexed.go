@@ -44,6 +44,11 @@ func (c *unindexedChunk) getSize() int {
 	return cap(c.data) + entryBytes*cap(c.entries) + unindexedChunkOverheadBytes
 }
 
+func (c *unindexedChunk) readChange(entry unindexedEntry) (record.Key, record.Fields) {
+	decoder := wire.NewDecoder(c.data[entry.offset:])
+	return record.ReadKey(&decoder), decoder.ReadBytes()
+}
+
 // computeSignature returns two bits that depend on value.
 func computeSignature(value record.Value) uint32 {
 	hash := uint64(value.Int64) * 0x9e3779b97f4a7c15
@@ -221,8 +226,7 @@ func (u *UnindexedChanges) IterateCandidates(filter record.Filter) iter.Seq2[rec
 				if !slices.ContainsFunc(signatures, func(signature uint32) bool { return signature&^entry.signature == 0 }) {
 					continue
 				}
-				decoder := wire.NewDecoder(chunk.data[entry.offset:])
-				if !yield(record.ReadKey(&decoder), decoder.ReadBytes()) {
+				if !yield(chunk.readChange(entry)) {
 					return
 				}
 			}

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	sliceBytes = 1 << 20
+	// MinSliceBytes is what one call of Writer.TakeTurn copies, unless Writer.Slice is larger.
+	MinSliceBytes = 1 << 20
 	// A segment ends with the slice that reaches 1/segmentsPerLog of its log, or one of the bounds.
 	segmentsPerLog                   = 24
 	minSegmentBytes, maxSegmentBytes = 256 << 10, 64 << 20
@@ -46,6 +47,8 @@ type Writer struct {
 	Sequence uint32
 	// TakeTurn calls work while the arrays do not change. No I/O happens within it.
 	TakeTurn func(work func() error) error
+	// Slice is optional scratch memory. One call of TakeTurn copies up to its length.
+	Slice []byte
 
 	slice, item []byte
 }
@@ -65,7 +68,10 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	items := selection{state: s, changes: source.Changes, refreshCount: refreshCount, changedCount: source.ChangedCount}
 	output := segmentWriter{directory: w.Directory, state: s, minBytes: failpoint.Vary[int64](minSegmentBytes, 1)}
 	defer func() { err = errors.Join(err, output.closeFile()) }()
-	for maxBytes := failpoint.Vary(sliceBytes, 1<<10); items.hasMore(); {
+	if w.slice == nil {
+		w.slice = w.Slice
+	}
+	for maxBytes := failpoint.Vary(max(len(w.Slice)-maxFrameBytes, MinSliceBytes), 1<<10); items.hasMore(); {
 		err := w.TakeTurn(func() error {
 			output.selectSegment()
 			for w.slice = w.slice[:0]; len(w.slice) < maxBytes && items.hasMore(); {
