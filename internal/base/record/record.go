@@ -47,7 +47,9 @@ type Embedding []byte
 
 // AppendValues appends the encoding of values to e.
 func (e Embedding) AppendValues(values []float32) Embedding {
-	e = slices.Grow(e, 4*len(values))
+	if !cpu.IsBigEndian {
+		return append(e, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*len(values))...)
+	}
 	for _, value := range values {
 		e = binary.LittleEndian.AppendUint32(e, math.Float32bits(value))
 	}

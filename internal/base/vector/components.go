@@ -5,6 +5,11 @@ import "math"
 // GetPaddedLength returns dimensions, rounded up to the unit of the kernels.
 func GetPaddedLength(dimensions int) int { return getStride(dimensions) }
 
+// FindLargestMagnitude returns the largest magnitude in values, or NaN if they contain one.
+func FindLargestMagnitude(values []float32) float32 {
+	return math.Float32frombits(findLargestBits(values))
+}
+
 // Quantize stores values as int8 components, of which the largest has magnitude 127. It returns the largest
 // magnitude in values. If that is not finite, it stores nothing.
 func Quantize(values []float32, components []byte) (largest float32) {

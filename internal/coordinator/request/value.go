@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
+	"slices"
 	"unicode/utf8"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -89,16 +90,12 @@ func validateEmbedding(schema *record.Schema, values []float32) error {
 	if len(values) != schema.Dimensions {
 		return newInvalidError("embedding has %d dimensions, expected %d", len(values), schema.Dimensions)
 	}
-	const exponentMask, signMask = 0x7f800000, 0x80000000
-	var union uint32
-	for i, value := range values {
-		bits := math.Float32bits(value)
-		if bits&exponentMask == exponentMask {
-			return newInvalidError("embedding[%d] is %v, expected a finite float32", i, value)
-		}
-		union |= bits
+	largest := vector.FindLargestMagnitude(values)
+	if !(largest <= math.MaxFloat32) {
+		index := slices.IndexFunc(values, func(value float32) bool { return !(max(value, -value) <= math.MaxFloat32) })
+		return newInvalidError("embedding[%d] is %v, expected a finite float32", index, values[index])
 	}
-	if union&^signMask == 0 && schema.Metric == vector.Cosine {
+	if largest == 0 && schema.Metric == vector.Cosine {
 		return newInvalidError("embedding is a zero vector, expected a non-zero one under the cosine metric")
 	}
 	return nil
