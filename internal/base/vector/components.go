@@ -32,3 +32,11 @@ func Quantize(values []float32, components []byte) (largest float32) {
 func MultiplyComponents(query, table []byte, rows []uint32, products []int32) {
 	multiplyCodes(query, table, rows, products[:len(rows)])
 }
+
+// AddComponents adds weight times each of the int8 components to sums.
+func AddComponents(sums []float32, components []byte, weight float32) {
+	// The kernel loads bytes past those that it uses.
+	length := max(0, len(sums)-2*laneCount)
+	unpackValues(components[:len(sums)], 8, weight, sums, sums[:length])
+	unpackPortable(components[length:], 8, weight, sums[length:], sums[length:])
+}

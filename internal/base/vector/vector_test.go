@@ -142,3 +142,12 @@ func TestCodeIdentityAndSerialization(t *testing.T) {
 		table.Close()
 	}
 }
+
+func TestAddComponents(t *testing.T) {
+	sums, components, expected := make([]float32, 128), make([]byte, 128), make([]float32, 128)
+	for i := range sums {
+		sums[i], components[i], expected[i] = float32(i), byte(i-64), float32(i)+0.5*float32(i-64)
+	}
+	AddComponents(sums, components, 0.5)
+	require.Equal(t, expected, sums)
+}

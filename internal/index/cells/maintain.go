@@ -117,10 +117,7 @@ func (p *Partition) drawSample(rows []uint32) *sample {
 
 // addTo adds weight times the point at index to sum.
 func (s *sample) addTo(sum []float32, index int, weight float32) {
-	weight *= s.steps[index]
-	for i, component := range s.components[index*s.length:][:len(sum)] {
-		sum[i] += weight * float32(int8(component))
-	}
+	vector.AddComponents(sum, s.components[index*s.length:], weight*s.steps[index])
 }
 
 // computeCenters returns the means of count clusters of rows, for a count of at most 2.
