@@ -39,3 +39,16 @@ func TestExcessReadsAreRefusedAndDoNotDelayWrites(t *testing.T) {
 	_, err = client.Put(t.Context(), &lagboundv1.PutRequest{Id: "a", Payload: "1"})
 	require.NoError(t, err)
 }
+
+func TestReadsAvoidAnEndpointAtItsLimit(t *testing.T) {
+	store := newFakeStore()
+	stalled, healthy := (&fakeNode{store: store}).start(t), (&fakeNode{store: store}).start(t)
+	client, err := New(Config{Endpoints: []string{stalled.address, healthy.address}, DisableRetries: true})
+	require.NoError(t, err)
+	defer client.Close()
+	client.pool.configured[0].readCount.Store(record.MaxCallsPerConnection)
+	for range 4 {
+		_, err = client.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+		require.Equal(t, NotFound, GetCode(err))
+	}
+}

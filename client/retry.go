@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -90,6 +91,10 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 	mayBeApplied := false
 	for {
 		target = c.selectEndpoint(policy, target)
+		if !policy.isMutation && target.readCount.Load() >= record.MaxCallsPerConnection {
+			// A node that has stalled reaches the limit before it is marked down.
+			target = c.pool.selectEndpoint(target)
+		}
 		var result outcome[Response]
 		if policy.isLongRunning || policy.isMutation || c.config.DisableRetries && !c.config.HedgeReads {
 			attemptStart := time.Now()
