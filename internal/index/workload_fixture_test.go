@@ -69,16 +69,16 @@ func getListing(number int) workload.Listing {
 	return workload.Listing{Identity: workload.Identity{Slot: uint32(number), Generation: uint32(number >> 32)}}
 }
 
-// getListingKey returns a key whose second half is the listing's number.
+// getListingKey returns a key that encodes the listing's number. Both halves are random, as the table expects.
 func getListingKey(listing workload.Listing) record.Key {
 	number := int(listing.Generation)<<32 | int(listing.Slot)
 	key := getKey(number)
-	binary.BigEndian.PutUint64(key[8:], uint64(number))
+	binary.BigEndian.PutUint64(key[8:], key.Hash()^uint64(number))
 	return key
 }
 
 func parseListingKey(key record.Key) workload.Listing {
-	return getListing(int(binary.BigEndian.Uint64(key[8:])))
+	return getListing(int(key.Hash() ^ binary.BigEndian.Uint64(key[8:])))
 }
 
 // buildChange returns the change that results in listing.
