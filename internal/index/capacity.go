@@ -71,8 +71,11 @@ func (x *Index) GetStats() Stats {
 	return stats
 }
 
+// getMaxRows exceeds the record capacity by over half. It is no larger, because the bits that
+// a row number leaves unused hold the fingerprints that make a key's lookup one cache miss.
 func (x *Index) getMaxRows() int {
-	return int(min(x.config.Budget.Limit()/minRowBytes+1, fieldindex.RowLimit))
+	const minMaxRows = 1<<24 - 1
+	return min(int(x.config.Budget.Limit()/minRowBytes+1), max(minMaxRows, x.getMaxSlots()*3/2), fieldindex.RowLimit)
 }
 
 // getMaxSlots stays within the graph's narrow layout for as long as that holds

@@ -10,12 +10,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
-const (
-	// matchCost is the cost of offering one match to a query's results, in rows of a walk.
-	matchCost = 1
-	// maxCountWalkLength bounds a count from an index, which must fit in one slice.
-	maxCountWalkLength = 64 << 10
-)
+// matchCost is the cost of offering one match to a query's results, in rows of a walk.
+const matchCost = 1
 
 // QueryRequest asks for the first Limit rows of a scope that follow After.
 type QueryRequest struct {
@@ -124,42 +120,4 @@ func (q *query) offerRows(rows []uint32) {
 	if last := q.results.getLast(); last != nil && q.orderedWalk != nil {
 		q.orderedWalk.SetEnd(*last)
 	}
-}
-
-// Count returns the number of rows in scope.
-func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
-	r, err := x.openReader(ctx, scope.estimateScratchBytes())
-	if err != nil {
-		return 0, err
-	}
-	defer r.close()
-	count, complete := 0, false
-	err = r.begin(scope, func() error {
-		if count, complete = r.matcher.CountByRank(); !complete {
-			count, complete = r.countByWalk()
-		}
-		return nil
-	})
-	if err == nil && !complete {
-		err = r.scanRows(func(rows []uint32) { count += len(rows) })
-	}
-	if err != nil {
-		return 0, err
-	}
-	return count, nil
-}
-
-// countByWalk counts the matches of a selective condition within one slice, so
-// that no edit can move a row. It reports false if there is no such condition.
-func (r *reader) countByWalk() (count int, ok bool) {
-	r.matcher.Estimate()
-	walk := r.planCollection().walk
-	if walk == nil || walk.Length > maxCountWalkLength {
-		return 0, false
-	}
-	for !walk.IsDone() {
-		*r.rows, _ = walk.AppendLeaf((*r.rows)[:0])
-		count += len(r.matcher.FilterLeaf(walk, *r.rows))
-	}
-	return count, true
 }

@@ -45,9 +45,11 @@ type reader struct {
 	maxMatchesPerSlice int
 	rows               *[]uint32
 	// reservedBytes is what close releases to Config.ScanBudget.
-	reservedBytes int64
-	sliceCount    int
-	onLongRead    func() error
+	reservedBytes              int64
+	conditionCount, sliceCount int
+	// sieve, if not nil, contains every match that has not been edited since the read began.
+	sieve      *rowSieve
+	onLongRead func() error
 }
 
 // rowConsumer receives matching rows under the lock. It may overwrite them.
@@ -89,7 +91,7 @@ func (r *reader) begin(scope Scope, plan func() error) error {
 		return err
 	}
 	x := r.index
-	r.onLongRead = scope.OnLongRead
+	r.onLongRead, r.conditionCount = scope.OnLongRead, len(scope.Filter)
 	return x.runShared(func() (err error) {
 		r.rowLimit, r.editPosition = x.table.GetRowLimit(), x.edits.position
 		if r.matcher, err = x.table.NewMatcher(scope.Ranges, scope.Filter); err != nil {
@@ -173,7 +175,7 @@ func (r *reader) walkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, 
 			for end := length + walkRowsPerSlice; length < end && len(rows) < matchesPerCall && !walk.IsDone(); {
 				first, readCount := len(rows), 0
 				rows, readCount = walk.AppendLeaf(rows)
-				rows = rows[:first+len(r.matcher.FilterLeaf(walk, rows[first:]))]
+				rows = rows[:first+len(r.matcher.FilterLeaf(walk, r.sieve.filterRows(rows[first:])))]
 				length += readCount
 			}
 			*r.rows = rows
@@ -182,31 +184,4 @@ func (r *reader) walkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, 
 		})
 	}
 	return complete, err
-}
-
-// collectionPlan is the cheapest way to enumerate every match.
-type collectionPlan struct {
-	// walk is nil for a scan.
-	walk *fieldindex.Walk
-	// cost is in rows of a walk.
-	cost int
-}
-
-// planCollection runs under the lock, after the matcher's Estimate.
-func (r *reader) planCollection() collectionPlan {
-	scanCost := r.matcher.EstimateScanNanoseconds() / walkRowNanoseconds
-	if walk := r.matcher.NewCandidateWalk(); walk != nil && walk.Length < scanCost {
-		return collectionPlan{walk: walk, cost: walk.Length}
-	}
-	return collectionPlan{cost: scanCost}
-}
-
-// collectRows passes on every match at least once.
-func (r *reader) collectRows(plan collectionPlan, consume rowConsumer) error {
-	if plan.walk != nil {
-		if complete, err := r.walkRows(plan.walk, r.rowLimit, r.maxMatchesPerSlice, consume); complete || err != nil {
-			return err
-		}
-	}
-	return r.scanRows(consume)
 }

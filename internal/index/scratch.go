@@ -31,6 +31,9 @@ const (
 
 func (s *Scope) estimateScratchBytes() int {
 	size := readerBytes
+	if len(s.Filter) > 1 {
+		size += sieveBits / 8
+	}
 	for i := range s.Filter {
 		if valueCount := len(s.Filter[i].In) + len(s.Filter[i].NotIn); valueCount > 1 {
 			size += valueListBytes + valueCount*listedValueBytes

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -107,12 +108,7 @@ func (x *orderedIndex) appendRows(rows []uint32, at location, v *interval) []uin
 	checkLower := x.compareToBound(x.getSeparator(at), &v.lower) < 0
 	checkUpper := next == nil || x.compareToBound(next, &v.upper) > 0
 	if !checkLower && !checkUpper {
-		start := len(rows)
-		rows = append(rows, entries...)
-		for i := start; i < len(rows); i++ {
-			rows[i] &= rowMask
-		}
-		return rows
+		return x.appendAllRows(rows, at)
 	}
 	var keys [leafCapacity]sortKey
 	x.gatherSortKeys(entries, keys[:])
@@ -122,6 +118,16 @@ func (x *orderedIndex) appendRows(rows []uint32, at location, v *interval) []uin
 		}
 	}
 	return rows
+}
+
+func (x *orderedIndex) appendAllRows(rows []uint32, at location) []uint32 {
+	entries, rowMask := x.getEntries(at), x.table.rowMask
+	rows = slices.Grow(rows, len(entries))
+	added := rows[len(rows):][:len(entries)]
+	for i, entry := range entries {
+		added[i] = entry & rowMask
+	}
+	return rows[:len(rows)+len(entries)]
 }
 
 // countRows returns the number of rows in v. It reads at most two leaves.

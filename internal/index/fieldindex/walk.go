@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // segment is the unread part of one interval.
@@ -45,12 +46,14 @@ func (w *Walk) addSegments(index *orderedIndex, intervals []interval, isKeyOrder
 	}
 }
 
-// NewCandidateWalk returns a walk over the rows of the most selective condition,
-// or nil if no index contains all matches and fewer than all rows.
-func (m *Matcher) NewCandidateWalk() *Walk {
+// NewCandidateWalk returns a walk over the rows of the most selective condition apart from that of
+// other, which may be nil. It returns nil if no such index contains all matches and fewer than all rows.
+func (m *Matcher) NewCandidateWalk(other *Walk) *Walk {
 	var best *term
 	for i := range m.terms {
-		if t := &m.terms[i]; t.countMatchingAbsentRows() == 0 && (best == nil || t.getWalkLength() < best.getWalkLength()) {
+		t := &m.terms[i]
+		isEligible := t.countMatchingAbsentRows() == 0 && (other == nil || t.predicate != other.satisfied)
+		if isEligible && (best == nil || t.getWalkLength() < best.getWalkLength()) {
 			best = t
 		}
 	}
@@ -129,8 +132,8 @@ func (w *Walk) SetEnd(end record.Position) {
 // IsDone reports whether the walk has no more rows.
 func (w *Walk) IsDone() bool { return len(w.segments) == 0 }
 
-// AppendLeaf appends the rows of the next leaf in no particular order, and
-// returns the number of entries that it read. The walk must not be done.
+// AppendLeaf appends the rows of the next leaf, or of several unless the walk is ordered, in no particular order.
+// It returns the number of entries that it read. The walk must not be done.
 func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 	s := &w.segments[0]
 	if !w.clipSegment(s) {
@@ -149,6 +152,11 @@ func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 		rows = rows[:first+len(slices.DeleteFunc(rows[first:], func(row uint32) bool { return c.get(row).isPresent }))]
 	}
 	readCount = len(s.index.getEntries(at)) + 1
+	if !w.isOrdered {
+		first = len(rows)
+		rows, at = s.appendFollowingLeaves(rows, at)
+		readCount += len(rows) - first
+	}
 	if w.isDescending {
 		s.upper = w.newCursor(s.index, s.index.getSeparator(at))
 	} else if next := s.index.getNextSeparator(at); next != nil {
@@ -157,6 +165,26 @@ func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 		s.lower = s.upper
 	}
 	return rows, readCount
+}
+
+// appendFollowingLeaves appends some leaves after at that lie wholly in the segment, with overlapping
+// cache misses. It returns the location of the last leaf that has been read.
+func (s *segment) appendFollowingLeaves(rows []uint32, at location) ([]uint32, location) {
+	x, p := s.index, s.index.getPage(at.pageIndex)
+	var buffer [16]uint32
+	leaves := buffer[:0]
+	for next := at.leafIndex + 1; len(leaves) < len(buffer) && next+1 < x.root[at.pageIndex].leafCount; next++ {
+		if x.compareToBound(&p.separators[next+1], &s.upper) > 0 {
+			break
+		}
+		leaves = append(leaves, p.separators[next].payload)
+	}
+	vector.PrefetchRows(x.leaves.array.Items, 1, leaves)
+	for range leaves {
+		at.leafIndex++
+		rows = x.appendAllRows(rows, at)
+	}
+	return rows, at
 }
 
 func (w *Walk) newCursor(index *orderedIndex, separator *sortKey) bound {
