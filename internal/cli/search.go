@@ -14,7 +14,7 @@ type searchCommand struct {
 	Embedding     *string `xor:"target" placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
 	LikeID        string  `once:"one id" xor:"target" placeholder:"ID" help:"Search near this record's embedding, and leave the record out."`
 	K             *uint32 `short:"k" placeholder:"N" help:"Number of results (default 10, at most 1000)."`
-	EF            *uint32 `name:"ef" placeholder:"N" help:"Beam width of the graph search. Larger values raise recall and cost."`
+	EF            *uint32 `name:"ef" placeholder:"N" help:"Effort of the search (default: 64). Larger values raise recall and cost."`
 	Exact         bool    `help:"Return the true nearest records instead of searching the graph."`
 	WithEmbedding bool    `help:"Return embeddings."`
 }

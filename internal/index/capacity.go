@@ -104,15 +104,11 @@ func (x *Index) getKeywordReserveBytes() int64 {
 func (x *Index) countFittingRecords(graph hnsw.Stats, reserveBytes int64) int {
 	keywordBytes, _ := x.table.GetKeywordBytes()
 	available := x.config.Budget.Limit() - keywordBytes - reserveBytes
-	maxCount := x.getMaxSlots() * 100 / (100 + tombstonePercent)
-	estimateTotal := func(count int) int64 { return x.estimateBytes(count, graph) + x.estimateCellBytes(count) }
-	count := sort.Search(maxCount, func(count int) bool { return estimateTotal(count+1) > available })
-	if count >= x.table.GetRowLimit() {
-		return count
-	}
-	// Rows and slots have taken memory of the cells. The capacity is then about that of a new index.
-	count = sort.Search(maxCount, func(count int) bool { return x.estimateBytes(count+1, graph) > available })
-	return int(float64(count) * min(1, float64(max(0, available))/float64(estimateTotal(count))))
+	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool {
+		// Rows and slots that are no longer used may hold memory of the cells, which a new index would have.
+		newIndexBytes := x.estimateArrayBytes(count+1, addTombstoneSlack(count+1)) + x.estimateCellBytes(count+1)
+		return max(newIndexBytes, x.estimateBytes(count+1, graph)) > available
+	})
 }
 
 func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
@@ -130,11 +126,14 @@ func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
 	return graph.FreeCount + max(0, addTombstoneSlack(max(recordCapacity, x.table.GetRowCount()))-graph.SlotCount)
 }
 
-// estimateBytes returns the bytes charged for recordCount records, apart from keywords.
+// estimateBytes returns the bytes charged for recordCount records, apart from keywords and cells.
 func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
-	rowLimit, slotCount := max(recordCount, x.table.GetRowLimit()), max(addTombstoneSlack(recordCount), graph.SlotCount)
+	return x.estimateArrayBytes(max(recordCount, x.table.GetRowLimit()), max(addTombstoneSlack(recordCount), graph.SlotCount))
+}
+
+func (x *Index) estimateArrayBytes(rowLimit, slotCount int) int64 {
 	graphConfig := x.getGraphConfig()
-	return x.table.EstimateBytes(recordCount) + 2*x.edits.rows.ChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
+	return x.table.EstimateBytes(rowLimit) + 2*x.edits.rows.ChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
 		x.links.estimateBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
 }
 

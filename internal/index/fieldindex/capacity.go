@@ -8,9 +8,8 @@ import (
 )
 
 // EstimateBytes returns an upper bound on the bytes that the table charges for
-// up to rowCount rows under any workload, apart from keyword dictionaries.
-func (t *Table) EstimateBytes(rowCount int) int64 {
-	rowLimit := max(rowCount, t.GetRowLimit())
+// any workload that never exceeds rowLimit rows, apart from keyword dictionaries.
+func (t *Table) EstimateBytes(rowLimit int) int64 {
 	size := estimateArrayBytes[rowHeader](rowLimit) + estimateArrayBytes[uint8](rowLimit) + estimateBitsetBytes(rowLimit) + estimateIndexBytes(rowLimit)
 	for _, c := range t.columns {
 		size += estimateColumnBytes(c.field.Type, rowLimit)

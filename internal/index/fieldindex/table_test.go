@@ -53,7 +53,7 @@ func TestMemoryIsLevelUnderMonotonicChurn(t *testing.T) {
 		if insertRow(t, table, number); number%rowCount == rowCount-1 {
 			requireValidStructure(t, table)
 			keywordBytes, _ := table.GetKeywordBytes()
-			require.LessOrEqual(t, table.budget.Used()-keywordBytes, table.EstimateBytes(rowCount))
+			require.LessOrEqual(t, table.budget.Used()-keywordBytes, table.EstimateBytes(max(rowCount, table.GetRowLimit())))
 			require.LessOrEqual(t, keywordBytes, int64(rowCount*GetKeywordCost(50)))
 		}
 	}
