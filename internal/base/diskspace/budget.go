@@ -1,0 +1,171 @@
+// Package diskspace divides a node's free disk space among its consumers, and keeps
+// the node running when none is left.
+//
+// Each Class of consumer must leave a minimum of available bytes, so the classes stop in a
+// fixed order as the disk fills. The last bytes are held in preallocated files, which no
+// other program can take. A write that fails with ENOSPC deletes one of them and is retried.
+package diskspace
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Class is a consumer of disk space. Its value is the space that it must leave
+// available, in percent of the headroom.
+type Class int64
+
+// The classes, in the order in which they stop. Raft entries, which include deletes, stop
+// after them: see IsExhausted. Checkpoints and the cleaner may use every byte.
+const (
+	ChangeFeed Class = 200
+	// AbsentMemberLog is the Raft log that is kept for other nodes.
+	AbsentMemberLog Class = 150
+	// ClientWrites covers all operations but deletes, and spilled responses.
+	ClientWrites Class = 100
+	// Snapshots covers the incoming snapshots of catch-up and repair.
+	Snapshots Class = 50
+)
+
+const (
+	// The headroom is the smaller of maxHeadroomBytes and 1/headroomDivisor of the disk.
+	maxHeadroomBytes = 2 << 30
+	headroomDivisor  = 10
+	// The reserve files hold minReserveBytes plus 1/reserveDivisor of the node's
+	// files, up to what Snapshots must leave.
+	minReserveBytes = 16 << 20
+	reserveDivisor  = 4
+	// ChangeFeed and AbsentMemberLog may each take 1/retentionDivisor of the disk.
+	retentionDivisor = 4
+	// reclaimDuration is how long garbage and retained changes are freed after a refused snapshot.
+	reclaimDuration = 10 * time.Second
+	// unlimitedBytes is the size of a file system that does not report its usage.
+	unlimitedBytes = math.MaxInt64 / 2
+)
+
+// Budget is safe for concurrent use.
+type Budget struct {
+	fs      vfs.FS
+	root    string
+	logger  *slog.Logger
+	reserve reserve
+
+	// usedBytes is the last argument of AdjustReserve.
+	usedBytes    atomic.Int64
+	writtenBytes atomic.Int64
+	// waiterCount is the number of file operations that wait for space.
+	waiterCount    atomic.Int32
+	exhaustedSince atomic.Pointer[time.Time]
+	lastRefusal    atomic.Pointer[time.Time]
+}
+
+// Open returns the budget of the file system that holds the directory root, which the
+// caller must have locked. It needs no free space.
+func Open(fs vfs.FS, root string, logger *slog.Logger) *Budget {
+	b := &Budget{fs: fs, root: root, logger: logger, reserve: reserve{fs: fs, directory: fs.PathJoin(root, reserveName)}}
+	b.reserve.adoptFiles()
+	return b
+}
+
+// usage counts the reserve files as available.
+type usage struct{ totalBytes, availableBytes int64 }
+
+func (u usage) getMinimumBytes(class Class) int64 {
+	return min(maxHeadroomBytes, u.totalBytes/headroomDivisor) * int64(class) / 100
+}
+
+func (b *Budget) getReserveTarget(current usage) int64 {
+	return min(minReserveBytes+b.usedBytes.Load()/reserveDivisor, current.getMinimumBytes(Snapshots))
+}
+
+// measureUsage also updates the result of IsExhausted.
+func (b *Budget) measureUsage() usage {
+	current := usage{unlimitedBytes, unlimitedBytes}
+	if reported, err := b.fs.GetDiskUsage(b.root); err == nil {
+		current = usage{int64(reported.TotalBytes), int64(reported.AvailBytes) + b.reserve.heldBytes.Load()}
+	}
+	if current.availableBytes >= b.getReserveTarget(current)/2 {
+		if b.exhaustedSince.Swap(nil) != nil {
+			b.logger.Info("the disk has space for Raft entries again", "available_bytes", current.availableBytes)
+		}
+	} else if b.exhaustedSince.CompareAndSwap(nil, new(time.Now())) {
+		b.logger.Warn("the disk has no space for Raft entries", "available_bytes", current.availableBytes)
+	}
+	return current
+}
+
+// GetSpareBytes returns how much more class may write. It is negative if class must free space.
+func (b *Budget) GetSpareBytes(class Class) int64 {
+	current := b.measureUsage()
+	return current.availableBytes - current.getMinimumBytes(class)
+}
+
+// GetHeadroomBytes returns the space that ClientWrites must leave.
+func (b *Budget) GetHeadroomBytes() int64 { return b.measureUsage().getMinimumBytes(ClientWrites) }
+
+// GetRetentionLimit returns the most bytes that ChangeFeed or AbsentMemberLog may hold.
+func (b *Budget) GetRetentionLimit() int64 { return b.measureUsage().totalBytes / retentionDivisor }
+
+// GetCapacity returns the size of the node's files at which ClientWrites stops, given
+// their present size. It is 0 if the file system does not report its usage.
+func (b *Budget) GetCapacity(usedBytes int64) int64 {
+	current := b.measureUsage()
+	if current.totalBytes == unlimitedBytes {
+		return 0
+	}
+	return max(usedBytes+current.availableBytes-current.getMinimumBytes(ClientWrites), 0)
+}
+
+// ShouldReclaim reports whether class has no spare bytes, or a snapshot waits for space.
+func (b *Budget) ShouldReclaim(class Class) bool {
+	refusal := b.lastRefusal.Load()
+	return refusal != nil && time.Since(*refusal) < reclaimDuration || b.GetSpareBytes(class) <= 0
+}
+
+// RequestSnapshotBytes returns an error unless Snapshots may write byteCount more.
+func (b *Budget) RequestSnapshotBytes(byteCount int64) error {
+	if spareBytes := b.GetSpareBytes(Snapshots); spareBytes < byteCount {
+		b.lastRefusal.Store(new(time.Now()))
+		return fmt.Errorf("the disk has %d bytes above its reserve, and snapshots need %d", spareBytes, byteCount)
+	}
+	return nil
+}
+
+// IsExhausted reports whether the node must refuse Raft entries, because only half of the
+// reserve is left, which checkpoints and the cleaner need. It makes no system call.
+func (b *Budget) IsExhausted() bool { return b.exhaustedSince.Load() != nil }
+
+// GetExhaustedDuration returns how long IsExhausted has been true.
+func (b *Budget) GetExhaustedDuration() time.Duration {
+	if since := b.exhaustedSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// AdjustReserve creates or deletes reserve files, given the size of the node's other
+// files. A lack of space is not an error. One goroutine calls it periodically.
+func (b *Budget) AdjustReserve(usedBytes int64) error {
+	b.usedBytes.Store(usedBytes)
+	for {
+		current, heldBytes := b.measureUsage(), b.reserve.heldBytes.Load()
+		switch target := b.getReserveTarget(current); {
+		case heldBytes > target+reserveFileBytes:
+			b.reserve.releaseFile()
+		// The space of one file stays free, or the next write would delete the new file.
+		case heldBytes+reserveFileBytes <= target && current.availableBytes-heldBytes >= 2*reserveFileBytes:
+			if err := b.reserve.addFile(); isOutOfSpace(err) {
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("preallocate a file in %s: %w", b.reserve.directory, err)
+			}
+		default:
+			return nil
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package diskspace
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	mebibyte = 1 << 20
+	// The headroom of this disk is 100 MiB.
+	testDiskBytes = 1000 * mebibyte
+)
+
+// limitedFS charges writes and preallocations to freeBytes, and refunds the latter on removal.
+type limitedFS struct {
+	vfs.FS
+	freeBytes    atomic.Int64
+	preallocated sync.Map
+}
+
+type limitedFile struct {
+	vfs.File
+	fs   *limitedFS
+	path string
+}
+
+func (l *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: uint64(l.freeBytes.Load())}, nil
+}
+
+func (l *limitedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := l.FS.OpenReadWrite(path, category)
+	return limitedFile{file, l, path}, err
+}
+
+func (l *limitedFS) Remove(path string) error {
+	if length, exists := l.preallocated.LoadAndDelete(path); exists {
+		l.freeBytes.Add(length.(int64))
+	}
+	return l.FS.Remove(path)
+}
+
+func (f limitedFile) Preallocate(_, length int64) error {
+	if _, exists := f.fs.preallocated.Load(f.path); exists {
+		return nil
+	}
+	if f.fs.freeBytes.Load() < length {
+		return syscall.ENOSPC
+	}
+	f.fs.preallocated.Store(f.path, length)
+	f.fs.freeBytes.Add(-length)
+	return nil
+}
+
+func (f limitedFile) writePrefix(data []byte, write func([]byte) (int, error)) (int, error) {
+	count, err := write(bytes.Clone(data[:min(int64(len(data)), f.fs.freeBytes.Load())]))
+	f.fs.freeBytes.Add(-int64(count))
+	if err == nil && count < len(data) {
+		err = syscall.ENOSPC
+	}
+	return count, err
+}
+
+func (f limitedFile) Write(data []byte) (int, error) { return f.writePrefix(data, f.File.Write) }
+
+func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.writePrefix(data, io.NewOffsetWriter(f.File, offset).Write)
+}
+
+func openTestBudget(t *testing.T) (*Budget, *limitedFS) {
+	disk := &limitedFS{FS: vfs.NewMem()}
+	disk.freeBytes.Store(testDiskBytes)
+	budget := Open(disk, "", slog.New(slog.DiscardHandler))
+	require.NoError(t, budget.AdjustReserve(0))
+	return budget, disk
+}
+
+func openTestFile(t *testing.T, fs vfs.FS) vfs.File {
+	file, err := fs.OpenReadWrite("file", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	return file
+}
+
+func TestClassesStopInOrder(t *testing.T) {
+	budget, disk := openTestBudget(t)
+	disk.freeBytes.Store(120*mebibyte - minReserveBytes)
+	for class, expected := range map[Class]int64{ChangeFeed: -80, AbsentMemberLog: -30, ClientWrites: 20, Snapshots: 70} {
+		require.Equal(t, expected*mebibyte, budget.GetSpareBytes(class))
+		require.Equal(t, expected < 0, budget.ShouldReclaim(class))
+	}
+	require.EqualValues(t, 320*mebibyte, budget.GetCapacity(300*mebibyte))
+	require.False(t, budget.IsExhausted())
+}
+
+func TestRefusedSnapshotReclaimsSpaceTemporarily(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, _ := openTestBudget(t)
+		require.NoError(t, budget.RequestSnapshotBytes(950*mebibyte))
+		require.False(t, budget.ShouldReclaim(ClientWrites))
+		require.Error(t, budget.RequestSnapshotBytes(951*mebibyte))
+		require.True(t, budget.ShouldReclaim(ClientWrites))
+		time.Sleep(reclaimDuration)
+		require.False(t, budget.ShouldReclaim(ClientWrites))
+	})
+}
+
+func TestReserveFollowsUsedBytes(t *testing.T) {
+	budget, disk := openTestBudget(t)
+	for _, step := range []struct{ used, expected int64 }{{0, 16}, {64, 32}, {800, 48}, {0, 20}} {
+		require.NoError(t, budget.AdjustReserve(step.used*mebibyte))
+		require.Equal(t, step.expected*mebibyte, testDiskBytes-disk.freeBytes.Load())
+	}
+}
+
+func TestWritesUseTheReserveAfterAnotherProgramFillsTheDisk(t *testing.T) {
+	_, disk := openTestBudget(t)
+	disk.freeBytes.Store(0)
+	budget := Open(disk, "", slog.New(slog.DiscardHandler)) // A restart keeps the reserve.
+	file := openTestFile(t, budget.NewFailingFS())
+	for writtenBytes := mebibyte; writtenBytes <= minReserveBytes; writtenBytes += mebibyte {
+		_, err := file.Write(make([]byte, mebibyte))
+		require.NoError(t, err)
+		require.Equal(t, writtenBytes > minReserveBytes/2, budget.IsExhausted())
+		require.NoError(t, budget.AdjustReserve(0))
+	}
+	_, err := file.Write([]byte{0})
+	require.ErrorIs(t, err, syscall.ENOSPC)
+
+	disk.freeBytes.Store(200 * mebibyte)
+	require.NoError(t, budget.AdjustReserve(0))
+	require.False(t, budget.IsExhausted())
+	require.EqualValues(t, 200*mebibyte-minReserveBytes, disk.freeBytes.Load())
+}
+
+func TestCopiedReserveFilesDoNotCountWithoutBlocks(t *testing.T) {
+	_, disk := openTestBudget(t)
+	disk.preallocated.Clear()
+	disk.freeBytes.Store(reserveFileBytes)
+	budget := Open(disk, "", slog.New(slog.DiscardHandler))
+	require.EqualValues(t, reserveFileBytes-100*mebibyte, budget.GetSpareBytes(ClientWrites))
+}
+
+func TestShortWritesContinueAsSpaceReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, disk := openTestBudget(t)
+		disk.freeBytes.Store(0)
+		go func() {
+			for range 4 {
+				time.Sleep(time.Second)
+				disk.freeBytes.Add(1000)
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		file, expected := openTestFile(t, budget.NewWaitingFS(ctx)), make([]byte, minReserveBytes+4000)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+		const offset = minReserveBytes + 1500
+		_, err := file.Write(expected[:offset])
+		require.NoError(t, err)
+		_, err = file.WriteAt(expected[offset:], offset)
+		require.NoError(t, err)
+		actual, err := io.ReadAll(io.NewSectionReader(file, 0, testDiskBytes))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual))
+
+		_, err = file.Write([]byte{0})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestFileSystemWithoutUsageHasNoLimit(t *testing.T) {
+	budget := Open(vfs.NewMem(), "", slog.New(slog.DiscardHandler))
+	require.NoError(t, budget.RequestSnapshotBytes(1<<50))
+	require.False(t, budget.IsExhausted())
+	require.Zero(t, budget.GetCapacity(mebibyte))
+}
