@@ -30,6 +30,8 @@ type Frame struct {
 	// Data is the whole frame. A writer appends the values, calls StartMetadata,
 	// and appends the metadata.
 	Data []byte
+	// stream is set by StartFrame.
+	stream Stream
 	// trailerBytes is set by ScanFrames.
 	trailerBytes int
 }

@@ -3,6 +3,9 @@
 // A manifest lists the segments and their synced sizes. Open ignores everything
 // that it does not list, so a crash leaves a prefix of the frames, and any damage
 // within that prefix is corruption rather than a torn write.
+//
+// Each segment belongs to one Stream. Positions, such as the end of the log, refer to
+// MainStream. The other streams hold blobs, which later frames of MainStream point to.
 package datalog
 
 import (
@@ -29,9 +32,32 @@ type Config struct {
 	SegmentBytes uint64
 }
 
+// Stream identifies a sequence of segments. Values with similar lifetimes share one, so that
+// their segments become sparse together. See journal/blob-streams.md.
+type Stream uint8
+
+// The values are stored in the manifest.
+const (
+	MainStream Stream = iota
+	// CreatedBlobs holds the first blob of a record's embedding or payload.
+	CreatedBlobs
+	// EditedBlobs holds the blobs that replace another, which are often replaced again soon.
+	EditedBlobs
+	// RelocatedBlobs holds the blobs that have outlived a segment.
+	RelocatedBlobs
+	StreamCount
+)
+
 // Segment describes one file of the log.
 type Segment struct {
 	Number, Size uint64
+	Stream       Stream
+	// IsOpen means that the next frame of Stream is appended to this segment.
+	IsOpen bool
+	// CreatedAt is the end of the log when the segment was created, or zero if that was before Open.
+	CreatedAt Position
+	// WrittenAt is the end of the log after the segment's last frame was appended.
+	WrittenAt Position
 	// RetiredAt is the end of the log at the call of Retire, or zero.
 	RetiredAt Position
 	// epoch is the one in which the segment was written.
@@ -53,13 +79,15 @@ type segmentFile struct {
 }
 
 // Log is safe for concurrent use, but only one goroutine at a time may be between
-// StartFrame and AppendFrame.
+// StartFrame and AppendFrame, with at most one frame per stream.
 type Log struct {
 	config Config
 	// files is replaced rather than modified.
 	files atomic.Pointer[map[Slot]vfs.File]
-	// head receives appends. It is nil until the first one after Open.
-	head *segmentFile
+	// heads holds each stream's open segment, or nil.
+	heads [StreamCount]*segmentFile
+	// lastNumber is the highest number that a segment has had.
+	lastNumber uint64
 	// history ends with the epoch that Open began. It does not change afterwards.
 	history lineage.History
 	// manifest is the durable one, and is replaced rather than modified.
@@ -95,43 +123,59 @@ func (l *Log) addSegmentLocked(segment *segmentFile) {
 	l.segments = append(l.segments, segment)
 }
 
-// StartFrame empties frame and sets its position.
-func (l *Log) StartFrame(frame *Frame) error {
-	if l.head == nil || l.head.Size >= l.config.SegmentBytes {
-		number := l.GetEnd().Segment + 1
-		for (*l.files.Load())[GetSlot(number)] != nil {
-			number++
-		}
-		file, err := l.config.FS.Create(l.getSegmentPath(number), vfs.WriteCategoryUnspecified)
-		if err != nil {
+func (l *Log) createHead(stream Stream) error {
+	number := l.lastNumber + 1
+	for (*l.files.Load())[GetSlot(number)] != nil {
+		number++
+	}
+	file, err := l.config.FS.Create(l.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	vfs.RandomReadsOption.Apply(file)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	segment := Segment{Number: number, Stream: stream, IsOpen: true, CreatedAt: l.end, epoch: l.history.GetLast().Epoch}
+	l.heads[stream], l.lastNumber = &segmentFile{Segment: segment, file: file}, number
+	l.addSegmentLocked(l.heads[stream])
+	return nil
+}
+
+// StartFrame empties frame and sets its position in stream.
+func (l *Log) StartFrame(frame *Frame, stream Stream) error {
+	if l.heads[stream] == nil {
+		if err := l.createHead(stream); err != nil {
 			return err
 		}
-		vfs.RandomReadsOption.Apply(file)
-		l.head = &segmentFile{Segment: Segment{Number: number, epoch: l.history.GetLast().Epoch}, file: file}
-		l.mutex.Lock()
-		l.addSegmentLocked(l.head)
-		l.mutex.Unlock()
 	}
-	frame.Position, frame.Data = Position{l.head.Number, l.head.Size}, append(frame.Data[:0], make([]byte, frameHeaderBytes)...)
+	frame.Position, frame.stream = l.heads[stream].getEnd(), stream
+	frame.Data = append(frame.Data[:0], make([]byte, frameHeaderBytes)...)
 	return nil
 }
 
 // AppendFrame writes a frame, and returns the new end of the log. After an error
 // the log is unchanged.
 func (l *Log) AppendFrame(frame *Frame) (Position, error) {
+	head := l.heads[frame.stream]
 	end := Position{frame.Position.Segment, frame.Position.Offset + uint64(len(frame.Data)) + frameTrailerBytes}
 	if end.Offset > maxOffset {
 		return Position{}, fmt.Errorf("a frame has %d bytes, expected at most %d", len(frame.Data), maxOffset-frame.Position.Offset)
 	}
-	frame.Data = appendTrailer(frame.Data, l.head.epoch, end)
+	frame.Data = appendTrailer(frame.Data, head.epoch, end)
 	frame.writeHeader()
-	if _, err := l.head.file.WriteAt(frame.Data, int64(frame.Position.Offset)); err != nil {
+	if _, err := head.file.WriteAt(frame.Data, int64(frame.Position.Offset)); err != nil {
 		return Position{}, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.head.Size, l.end = end.Offset, end
-	return end, nil
+	if frame.stream == MainStream {
+		l.end = end
+	}
+	head.Size, head.WrittenAt = end.Offset, l.end
+	if head.Size >= l.config.SegmentBytes {
+		head.IsOpen, l.heads[frame.stream] = false, nil
+	}
+	return l.end, nil
 }
 
 // GetEnd returns the position after the last frame.

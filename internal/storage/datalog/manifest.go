@@ -12,25 +12,28 @@ import (
 const manifestName = "manifest"
 
 // The manifest's version also covers the frames. Version 1 has only the number and size
-// of each segment.
-var manifestFormat = safefile.Format{Name: "data-log-manifest", Version: 2, OldestVersion: 1}
+// of each segment. Version 2 adds the stamps, and version 3 the streams.
+var manifestFormat = safefile.Format{Name: "data-log-manifest", Version: 3, OldestVersion: 1}
 
 // manifest describes the durable part of the log.
 type manifest struct {
 	// The counter of a stamp in history is the address of the log's end.
 	history      lineage.History
 	witnessStamp lineage.Stamp
-	// lastRetired is the highest number of a segment that was retired, or 0.
+	// lastRetired is the highest number of a segment of MainStream that was retired, or 0.
 	lastRetired uint64
-	segments    []Segment
+	// lastNumber is the highest number that was ever listed or retired.
+	lastNumber uint64
+	segments   []Segment
 }
 
 func (c Config) getManifestPath() string { return c.FS.PathJoin(c.Directory, manifestName) }
 
 func (c Config) writeManifest(m *manifest) error {
-	content := wire.AppendUvarints(m.witnessStamp.Append(m.history.Append(nil)), m.lastRetired)
+	content := wire.AppendUvarints(m.witnessStamp.Append(m.history.Append(nil)), m.lastRetired, m.lastNumber)
 	for _, segment := range m.segments {
-		content = wire.AppendUvarints(content, segment.Number, segment.Size, segment.epoch)
+		content = wire.AppendUvarints(content, segment.Number, segment.Size, segment.epoch,
+			uint64(segment.Stream), segment.WrittenAt.Segment, segment.WrittenAt.Offset)
 	}
 	return safefile.WriteBytes(c.FS, c.getManifestPath(), manifestFormat, content)
 }
@@ -46,7 +49,7 @@ func (c Config) readManifest() (*manifest, error) {
 		if safefile.GetVersion(reader) == 1 {
 			m.decodeVersion1(&decoder)
 		} else {
-			m.decode(&decoder)
+			m.decode(&decoder, safefile.GetVersion(reader))
 		}
 		if err := decoder.Finish(); err != nil {
 			return fmt.Errorf("%w: %w", safefile.ErrCorrupt, err)
@@ -55,12 +58,21 @@ func (c Config) readManifest() (*manifest, error) {
 	})
 }
 
-func (m *manifest) decode(decoder *wire.Decoder) {
+func (m *manifest) decode(decoder *wire.Decoder, version uint32) {
+	hasStreams := version >= 3
 	m.history, m.witnessStamp = lineage.ReadHistory(decoder), lineage.ReadStamp(decoder)
 	m.lastRetired = decoder.ReadUvarint()
+	if hasStreams {
+		m.lastNumber = decoder.ReadUvarint()
+	}
 	for decoder.HasMore() {
 		segment := Segment{Number: decoder.ReadUvarint(), Size: decoder.ReadUvarint(), epoch: decoder.ReadUvarint()}
-		m.segments = append(m.segments, segment)
+		segment.WrittenAt = segment.getEnd()
+		if hasStreams {
+			segment.Stream = Stream(decoder.ReadUvarint())
+			segment.WrittenAt = Position{decoder.ReadUvarint(), decoder.ReadUvarint()}
+		}
+		m.segments, m.lastNumber = append(m.segments, segment), max(m.lastNumber, segment.Number)
 	}
 }
 
@@ -73,8 +85,10 @@ func (m *manifest) decodeVersion1(decoder *wire.Decoder) {
 		if segment.Number > end.Segment+1 && segment.Number < 1<<slotBits {
 			m.lastRetired = segment.Number - 1
 		}
+		segment.WrittenAt = segment.getEnd()
 		m.segments, end = append(m.segments, segment), segment.getEnd()
 	}
+	m.lastNumber = end.Segment
 	m.history = lineage.History{{Counter: end.GetAddress()}}
 }
 

@@ -57,7 +57,10 @@ func (l *Log) openSegments() error {
 			return err
 		}
 		l.segments = append(l.segments, &segmentFile{Segment: segment, file: file, syncedSize: segment.Size})
-		files[GetSlot(segment.Number)], l.end = file, segment.getEnd()
+		files[GetSlot(segment.Number)] = file
+		if segment.Stream == MainStream {
+			l.end = segment.getEnd()
+		}
 		l.Prefetch(GetSlot(segment.Number), uint32(segment.Size-frameTrailerBytes), frameTrailerBytes)
 	}
 	for _, segment := range l.segments {
@@ -66,7 +69,7 @@ func (l *Log) openSegments() error {
 		}
 	}
 	l.manifest.Store(stored)
-	l.synced, l.history = l.end, slices.Clone(stored.history)
+	l.synced, l.lastNumber, l.history = l.end, stored.lastNumber, slices.Clone(stored.history)
 	l.history.BeginEpoch()
 	return nil
 }

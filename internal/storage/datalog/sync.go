@@ -14,7 +14,7 @@ import (
 // the data, so every later Sync fails too.
 var ErrSyncFailed = errors.New("the data log could not be synced")
 
-// Sync makes the frames before end durable, with the retirements that they
+// Sync makes the frames before end durable, with all blobs and the retirements that they
 // allow. Successive calls must not decrease end. witnessStamp is stored with any change.
 func (l *Log) Sync(end Position, witnessStamp lineage.Stamp) error {
 	l.syncMutex.Lock()
@@ -22,7 +22,8 @@ func (l *Log) Sync(end Position, witnessStamp lineage.Stamp) error {
 	if l.syncError != nil {
 		return l.syncError
 	}
-	next := &manifest{witnessStamp: witnessStamp, lastRetired: l.manifest.Load().lastRetired}
+	previous := l.manifest.Load()
+	next := &manifest{witnessStamp: witnessStamp, lastRetired: previous.lastRetired, lastNumber: previous.lastNumber}
 	var unlisted []*segmentFile
 	files, segments := l.copySegments()
 	for i, segment := range segments {
@@ -30,9 +31,12 @@ func (l *Log) Sync(end Position, witnessStamp lineage.Stamp) error {
 			segment.Size = end.Offset
 		}
 		switch file := files[i]; {
-		case segment.Number > end.Segment || file.isUnlisted:
+		case segment.Stream == MainStream && segment.Number > end.Segment || segment.Size == 0 || file.isUnlisted:
 		case segment.IsRetired() && !end.IsBefore(segment.RetiredAt):
-			unlisted, next.lastRetired = append(unlisted, file), max(next.lastRetired, segment.Number)
+			unlisted, next.lastNumber = append(unlisted, file), max(next.lastNumber, segment.Number)
+			if segment.Stream == MainStream {
+				next.lastRetired = max(next.lastRetired, segment.Number)
+			}
 		default:
 			if file.syncedSize < segment.Size {
 				if err := file.file.SyncData(); err != nil {
@@ -40,13 +44,14 @@ func (l *Log) Sync(end Position, witnessStamp lineage.Stamp) error {
 				}
 				file.syncedSize = segment.Size
 			}
-			next.segments = append(next.segments, segment)
+			next.segments, next.lastNumber = append(next.segments, segment), max(next.lastNumber, segment.Number)
 		}
 	}
 	if end == l.synced && len(unlisted) == 0 {
 		return nil
 	}
-	if end.Segment != l.synced.Segment {
+	// Segments are created in order of number, so this also covers those that are listed later.
+	if next.lastNumber != previous.lastNumber {
 		if err := safefile.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
 			return l.failSyncLocked(err)
 		}

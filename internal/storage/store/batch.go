@@ -40,9 +40,8 @@ type write struct {
 	parts     [partCount][]byte
 	hasRecord bool
 	hasParts  [partCount]bool
-	// loggedEmbeddingStart, unless 0, is the index in the frame of the key's last
-	// large embedding in the change log, which the item can share.
-	loggedEmbeddingStart int
+	// logged is the value and the blob of the key's last large embedding in the change log.
+	logged part
 }
 
 func (w *write) isChanged() bool { return w.hasRecord || w.hasParts != [partCount]bool{} }
@@ -57,7 +56,7 @@ func (s *Store) NewBatch() *Batch {
 }
 
 func (b *Batch) release() {
-	const writeBytes = 256
+	const writeBytes = 288
 	if cap(b.arena)+writeBytes*cap(b.writes) > maxRetainedBytes {
 		return
 	}

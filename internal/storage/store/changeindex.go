@@ -9,7 +9,7 @@ import (
 
 const (
 	// After every mergeIntervalCount chunks, the runs before the latest that many
-	// are merged up to maxRunCost. A chunk costs its size, or minChunkCost.
+	// are merged up to maxRunCost. A chunk costs its size with its embeddings, or minChunkCost.
 	mergeIntervalCount = 256
 	maxRunCost         = 512 << 10
 	minChunkCost       = 2 << 10
@@ -21,10 +21,6 @@ type chunkRun struct {
 	firstSequence, lastSequence uint64
 	cost                        uint64
 	last                        datalog.Pointer
-}
-
-func newChunkRun(firstSequence, lastSequence uint64, pointer datalog.Pointer) chunkRun {
-	return chunkRun{firstSequence, lastSequence, max(uint64(pointer.Size), minChunkCost), pointer}
 }
 
 // changeLog is a sparse index of one shard's changes. Versions share its runs, so
@@ -39,6 +35,10 @@ func (l changeLog) getLastRun() chunkRun {
 		return chunkRun{}
 	}
 	return l.runs[len(l.runs)-1]
+}
+
+func (l changeLog) hasChangeUpTo(sequence uint64) bool {
+	return len(l.runs) > 0 && l.runs[0].firstSequence <= sequence
 }
 
 // countRunsBefore returns the number of runs that end before sequence.
@@ -104,4 +104,16 @@ func removeDanglingRuns(logs map[uint64]changeLog, isPresent map[datalog.Slot]bo
 			delete(logs, shardID)
 		}
 	}
+}
+
+// removeChangesUpTo truncates a log that no view shares yet at exactly sequence, even inside a run.
+func removeChangesUpTo(logs map[uint64]changeLog, shardID, sequence uint64) {
+	log := logs[shardID]
+	log.runs = log.runs[log.countRunsBefore(sequence+1):]
+	if len(log.runs) == 0 {
+		delete(logs, shardID)
+		return
+	}
+	log.runs[0].firstSequence = max(log.runs[0].firstSequence, sequence+1)
+	logs[shardID] = log
 }

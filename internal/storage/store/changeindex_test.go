@@ -32,21 +32,14 @@ func TestRecoveryKeepsNoRunInADeletedSegment(t *testing.T) {
 			require.NoError(t, batch.Commit())
 		}
 	}
-	commitFiller := func(size uint64) {
-		batch, key := opened.NewBatch(), record.NewKey("filler")
-		batch.SetRecord(key, &record.Record{HasEmbedding: true})
-		batch.SetEmbedding(key, make([]byte, size))
-		require.NoError(t, batch.Commit())
-	}
 
 	// The checkpoint omits the truncated chunks, so recovery reaches the merge 10 chunks later.
 	commitChanges(1, checkpointSequence)
 	require.NoError(t, opened.DeleteGarbage(func(*ShardState) uint64 { return 10 }))
 	for range minReplaySegmentCount {
-		commitFiller(config.SegmentBytes)
+		fillMainSegment(t, opened)
 	}
 	require.Eventually(t, func() bool { return opened.maintenance.checkpointBytes.Load() > 0 }, waitTimeout, time.Millisecond)
-	commitFiller(1)
 	commitChanges(checkpointSequence+1, 2*mergeIntervalCount+1)
 	commitChanges(repeatedSequence, repeatedSequence)
 	waitUntilLogIsBelow(t, opened, minReplaySegmentCount*config.SegmentBytes)

@@ -17,6 +17,13 @@ import (
 // and consecutive changes.
 const chunkBytes = 32 << 10
 
+// A byte of these flags precedes the embedding of a change.
+const (
+	embeddingChangedFlag = 1 << iota
+	// With embeddingPointerFlag, a pointer to a blob follows. Snapshot streams never have it.
+	embeddingPointerFlag
+)
+
 // ErrChangesMissing reports that the change log does not continue from a
 // sequence, because it was truncated or a snapshot skipped part of it.
 var ErrChangesMissing = errors.New("the change log has a gap")
@@ -47,10 +54,10 @@ type chunk struct {
 	embeddings                  []loggedEmbedding
 }
 
-// loggedEmbedding is a large embedding at offset in its chunk.
+// loggedEmbedding is a large embedding. Its offsets are in its chunk.
 type loggedEmbedding struct {
-	key    record.Key
-	offset int
+	key                     record.Key
+	flagsOffset, start, end int
 }
 
 type pendingChunk struct {
@@ -78,21 +85,28 @@ func (w *ChangeWriter) Append(change *Change) {
 	last := &w.chunks[len(w.chunks)-1]
 	last.end, last.lastSequence = len(w.buffer), change.Sequence
 	if len(change.Embedding) > maxInlinePartBytes {
-		last.embeddings = append(last.embeddings, loggedEmbedding{change.Key, last.end - last.start - len(change.Embedding)})
+		flagsOffset, end := len(buffer)-1-last.start, last.end-last.start
+		last.embeddings = append(last.embeddings, loggedEmbedding{change.Key, flagsOffset, end - len(change.Embedding), end})
 	}
 }
 
-func readChange(decoder *wire.Decoder, sequence uint64) Change {
-	return Change{
-		Sequence:         sequence,
-		Key:              record.ReadKey(decoder),
-		ID:               decoder.ReadBytes(),
-		Version:          decoder.ReadUvarint(),
-		Deleted:          decoder.ReadBool(),
-		Fields:           decoder.ReadBytes(),
-		EmbeddingChanged: decoder.ReadBool(),
-		Embedding:        decoder.ReadBytes(),
+// readChange also returns the blob that holds the change's embedding, or zero.
+func readChange(decoder *wire.Decoder, sequence uint64) (Change, datalog.Pointer) {
+	change := Change{
+		Sequence: sequence,
+		Key:      record.ReadKey(decoder),
+		ID:       decoder.ReadBytes(),
+		Version:  decoder.ReadUvarint(),
+		Deleted:  decoder.ReadBool(),
+		Fields:   decoder.ReadBytes(),
 	}
+	flags := decoder.ReadUint8()
+	change.EmbeddingChanged = flags&embeddingChangedFlag != 0
+	if flags&embeddingPointerFlag != 0 {
+		return change, datalog.ReadPointer(decoder)
+	}
+	change.Embedding = decoder.ReadBytes()
+	return change, datalog.Pointer{}
 }
 
 // AppendChanges adds the writer's changes to a shard's log.
@@ -102,8 +116,9 @@ func (b *Batch) AppendChanges(shardID uint64, writer *ChangeWriter) {
 	}
 }
 
-func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
-	for _, pending := range b.chunks {
+func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) error {
+	for i := range b.chunks {
+		pending := &b.chunks[i]
 		previous := logs[pending.shardID].getLastRun().last
 		for _, earlier := range b.edit.chunks {
 			if earlier.shardID == pending.shardID {
@@ -112,15 +127,32 @@ func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
 		}
 		start := len(frame.Data)
 		frame.Data = previous.Append(frame.Data)
-		for _, embedding := range pending.embeddings {
-			if index, exists := b.writeIndexes[embedding.key]; exists {
-				b.writes[index].loggedEmbeddingStart = len(frame.Data) + embedding.offset
-			}
+		if err := b.encodeChunk(frame, pending); err != nil {
+			return err
 		}
-		frame.Data = append(frame.Data, pending.data...)
-		run := newChunkRun(pending.firstSequence, pending.lastSequence, frame.GetPointer(start, len(frame.Data)))
+		cost := max(uint64(len(pending.data)), minChunkCost)
+		run := chunkRun{pending.firstSequence, pending.lastSequence, cost, frame.GetPointer(start, len(frame.Data))}
 		b.edit.chunks = append(b.edit.chunks, loggedChunk{pending.shardID, run})
 	}
+	return nil
+}
+
+// encodeChunk replaces large embeddings with blobs, except in a snapshot, whose items do not share them.
+func (b *Batch) encodeChunk(frame *datalog.Frame, pending *pendingChunk) error {
+	offset := 0
+	if b.staged == nil {
+		for _, embedding := range pending.embeddings {
+			pointer, err := b.encodeLoggedEmbedding(pending, embedding)
+			if err != nil {
+				return err
+			}
+			frame.Data = append(frame.Data, pending.data[offset:embedding.flagsOffset]...)
+			frame.Data = pointer.Append(append(frame.Data, pending.data[embedding.flagsOffset]|embeddingPointerFlag))
+			offset = embedding.end
+		}
+	}
+	frame.Data = append(frame.Data, pending.data[offset:]...)
+	return nil
 }
 
 // readChunks returns, newest first, the chunks of run that hold the sequences from
@@ -147,6 +179,8 @@ func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) 
 	defer chunkBufferPool.Put(buffer)
 	var chunks [][]byte
 	var change Change
+	var blob datalog.Pointer
+	var embeddingBuffer []byte
 	for logs := state.listLogs(); after < state.Sequence; {
 		run, log, exists := v.pin.findRun(logs, after+1)
 		if !exists {
@@ -159,12 +193,21 @@ func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) 
 		for _, chunk := range slices.Backward(chunks) {
 			decoder := wire.NewDecoder(chunk)
 			for sequence := decoder.ReadUvarint(); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
-				if change = readChange(&decoder, sequence); decoder.Err() != nil || sequence > after+1 {
+				change, blob = readChange(&decoder, sequence)
+				if decoder.Err() != nil || sequence > after+1 {
 					break
 				} else if sequence <= after {
 					continue
 				}
-				if after = sequence; state.Range.Contains(change.Key.Hash()) && !visit(&change) {
+				isInRange := state.Range.Contains(change.Key.Hash())
+				if isInRange && blob.Size > 0 {
+					change.Embedding, err = v.store.readLoggedEmbedding(&embeddingBuffer, blob)
+					if err != nil {
+						return after, err
+					}
+				}
+				after = sequence
+				if isInRange && !visit(&change) {
 					return after, nil
 				}
 			}

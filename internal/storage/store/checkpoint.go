@@ -18,8 +18,8 @@ import (
 
 const (
 	checkpointName = "directory.checkpoint"
-	// A checkpoint is due when the log after it is replayFactor times its size,
-	// and at least minReplaySegmentCount segments.
+	// A checkpoint is due when the main stream after it is replayFactor times its size, and at
+	// least minReplaySegmentCount segments. On a full disk the factor is 1, so that those can be cleaned.
 	replayFactor          = 8
 	minReplaySegmentCount = 2
 )
@@ -27,8 +27,9 @@ const (
 // A checkpoint is a checkpointHeader, an edit that creates the states and change
 // logs at its position, the directory's entries from that position or later, and
 // from version 2 a lineage.Stamp of the log that covers those entries.
-// Its version also covers the edits, items, chunks and tables.
-var checkpointFormat = safefile.Format{Name: "store-checkpoint", Version: 2, OldestVersion: 1}
+// Its version also covers the edits, items, chunks and tables. Version 3 adds blob
+// segments: the samples and uses of an edit, and the pointers of a change.
+var checkpointFormat = safefile.Format{Name: "store-checkpoint", Version: 3, OldestVersion: 1}
 
 type checkpointHeader struct {
 	Position  datalog.Position
@@ -38,13 +39,17 @@ type checkpointHeader struct {
 func (s *Store) isCheckpointDue() bool {
 	start, replayBytes := s.maintenance.replayStart, uint64(0)
 	for _, segment := range s.log.ListSegments() {
-		if segment.Number >= start.Segment {
+		if segment.Number >= start.Segment && segment.Stream == datalog.MainStream {
 			replayBytes += segment.Size
 		}
 	}
+	factor := replayFactor
+	if s.isDiskFull() {
+		factor = 1
+	}
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
-	threshold := max(minReplaySegmentCount*s.config.SegmentBytes, uint64(replayFactor*keydir.EntryBytes*s.directory.GetCount()))
+	threshold := max(minReplaySegmentCount*s.config.SegmentBytes, uint64(factor*keydir.EntryBytes*s.directory.GetCount()))
 	return replayBytes-start.Offset >= threshold || len(s.writer.installedTables) > 0
 }
 
@@ -66,7 +71,7 @@ func (s *Store) describeCurrent() (base *edit, position datalog.Position, tables
 	}
 	for _, segment := range s.log.ListSegments() {
 		if slot := datalog.GetSlot(segment.Number); s.writer.usage[slot] != nil {
-			base.addBlobBytes(slot, s.writer.usage[slot].blobBytes)
+			s.writer.usage[slot].describeBlobs(base, slot)
 		}
 	}
 	return base, s.current.end, slices.Clone(s.writer.installedTables)

@@ -4,75 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 )
 
-const (
-	// relocationBytes bounds what the cleaner copies in one commit.
-	relocationBytes = 128 << 10
-
-	// The cleaner runs while the garbage that it could free exceeds this share of
-	// the live data, and for any segment with less than sparseRatio live.
-	garbageRatio         = 0.7
-	diskFullGarbageRatio = 0.1
-	sparseRatio          = 0.1
-
-	// The cleaner is behind while that garbage exceeds behindRatio times the live
-	// data plus behindSegmentCount segments. Truncating the change logs releases
-	// many segments at once, so the debt rises only after debtDelay.
-	behindRatio        = 2
-	behindSegmentCount = 16
-	debtDelay          = 10 * time.Second
-	debtRiseTime       = 30 * time.Second
-)
+// relocationBytes bounds what the cleaner copies in one commit.
+const relocationBytes = 128 << 10
 
 func (s *Store) isSegmentPinned(segment datalog.Segment) bool {
 	return s.pins.containsFunc(func(pinned *pin) bool {
-		return pinned.end.IsBefore(segment.RetiredAt) && pinned.end.Segment >= segment.Number
+		return segment.CreatedAt.IsBefore(pinned.end) && pinned.end.IsBefore(segment.RetiredAt)
 	})
-}
-
-// selectSegment returns the sparsest segment, if it should be cleaned. Segments
-// that recovery replays, or that hold retained changes or staged records, stay.
-func (s *Store) selectSegment() (selected datalog.Segment, exists bool) {
-	s.writer.mutex.Lock()
-	segments, logs, limit := s.log.ListSegments(), s.current.logs, s.maintenance.replayStart.Segment
-	liveBytes := make([]float64, len(segments))
-	for i, segment := range segments {
-		liveBytes[i] = float64(s.writer.usage.getLiveBytes(datalog.GetSlot(segment.Number)))
-	}
-	for _, start := range s.writer.stagingStarts {
-		limit = min(limit, start)
-	}
-	recordCount := s.directory.GetCount()
-	s.writer.mutex.Unlock()
-
-	hasChanges := listChangeSlots(logs)
-	live, garbage, lowestRatio := 0.0, 0.0, 1.0
-	for i, segment := range segments {
-		live += liveBytes[i]
-		if segment.Number < limit && !segment.IsRetired() && !hasChanges[datalog.GetSlot(segment.Number)] {
-			garbage += max(float64(segment.Size)-liveBytes[i], 0)
-			if ratio := liveBytes[i] / float64(max(segment.Size, 1)); ratio < lowestRatio {
-				selected, lowestRatio = segment, ratio
-			}
-		}
-	}
-	s.maintenance.recordBytes.Store(uint64(live) / uint64(max(recordCount, 1)))
-	if now := time.Now(); garbage > behindRatio*live+float64(behindSegmentCount*s.config.SegmentBytes) {
-		s.maintenance.behindSince.CompareAndSwap(nil, &now)
-	} else {
-		s.maintenance.behindSince.Store(nil)
-	}
-	allowedRatio := garbageRatio
-	if s.config.IsDiskFull != nil && s.config.IsDiskFull() {
-		allowedRatio = diskFullGarbageRatio
-	}
-	return selected, lowestRatio < sparseRatio || garbage > allowedRatio*live && lowestRatio < 1/(1+allowedRatio)
 }
 
 // cleanSegment copies the live items and blobs of a segment, and retires it.

@@ -14,17 +14,34 @@ import (
 
 // writer is the state of commits, which mutex serializes.
 type writer struct {
-	mutex   sync.Mutex
-	frame   datalog.Frame
-	entries []keydir.Entry
-	usage   segmentUsages
+	mutex      sync.Mutex
+	frame      datalog.Frame
+	blobFrames [datalog.StreamCount]blobFrame
+	entries    []keydir.Entry
+	usage      segmentUsages
 	// installedTables are the tables that the frames after the checkpoint need.
 	installedTables []uint64
-	// stagingStarts holds, for each snapshot that is being received, the oldest
-	// segment that may hold its records.
-	stagingStarts map[uint64]uint64
+	// stagingStarts holds, for each snapshot that is being received, the end of the
+	// log before its records.
+	stagingStarts map[uint64]datalog.Position
 	// digestReplacedAt holds, for each shard, the last version whose Digest.Sum does not follow from the one before.
 	digestReplacedAt map[uint64]uint64
+}
+
+// resetFrames keeps at most maxRetainedBytes of the frames' buffers.
+func (w *writer) resetFrames() {
+	retainedBytes := 0
+	retain := func(frame *datalog.Frame) {
+		if retainedBytes+cap(frame.Data) > maxRetainedBytes {
+			frame.Data = nil
+		}
+		retainedBytes += cap(frame.Data)
+	}
+	retain(&w.frame)
+	for i := range w.blobFrames {
+		retain(&w.blobFrames[i].Frame)
+		w.blobFrames[i].hashes = w.blobFrames[i].hashes[:0]
+	}
 }
 
 // commit appends and publishes a batch, and frees it. With a replacement, the
@@ -37,12 +54,11 @@ func (s *Store) commit(b *Batch, replaced *replacement) error {
 		return err
 	}
 	frame := &s.writer.frame
-	defer func() {
-		if cap(frame.Data) > maxRetainedBytes {
-			frame.Data = nil
-		}
-	}()
+	defer s.writer.resetFrames()
 	if err := s.encodeBatch(b, frame); err != nil {
+		return err
+	}
+	if err := s.appendBlobFrames(); err != nil {
 		return err
 	}
 	end, err := s.log.AppendFrame(frame)
@@ -76,14 +92,16 @@ func (s *Store) lockWriter(b *Batch) {
 }
 
 func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
-	if err := s.log.StartFrame(frame); err != nil {
+	if err := s.log.StartFrame(frame, datalog.MainStream); err != nil {
 		return err
 	}
 	logs := s.current.logs
 	if b.staged != nil {
 		logs = b.staged.logs
 	}
-	b.encodeChunks(frame, logs)
+	if err := b.encodeChunks(frame, logs); err != nil {
+		return err
+	}
 	b.edit.isStaged, b.edit.updates = b.staged != nil, make([]update, 0, len(b.writes))
 	for i := range b.writes {
 		if w := &b.writes[i]; w.isChanged() || b.isRelocation {
@@ -133,7 +151,9 @@ func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) (err error
 			w.hasParts[index] = true
 		}
 		if w.hasParts[index] && next.record != nil || w.hasRecord && w.record == nil {
-			b.replacePart(w, index, stored, frame)
+			if err := b.replacePart(w, index, stored); err != nil {
+				return err
+			}
 		}
 	}
 	if next.record != nil {
@@ -151,22 +171,22 @@ func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) (err error
 }
 
 // replacePart sets stored to the write's part, and appends a large one as a blob.
-func (b *Batch) replacePart(w *write, index int, stored *part, frame *datalog.Frame) {
+func (b *Batch) replacePart(w *write, index int, stored *part) (err error) {
 	if stored.isBlob() {
 		b.edit.addBlobBytes(stored.pointer.Slot, -int64(stored.pointer.Size))
 	}
 	value := w.parts[index]
 	if len(value) <= maxInlinePartBytes || w.hasRecord && w.record == nil {
 		*stored = part{value: value}
-		return
+		return nil
 	}
-	start := w.loggedEmbeddingStart
-	if start == 0 || !bytes.HasPrefix(frame.Data[start:], value) {
-		start, frame.Data = len(frame.Data), append(frame.Data, value...)
+	pointer := w.logged.pointer
+	if index != embeddingPart || !bytes.Equal(w.logged.value, value) {
+		pointer, err = b.encodeBlob(b.selectStream(stored), w.previous.key, value)
 	}
-	*stored = part{pointer: frame.GetPointer(start, start+len(value))}
-	b.edit.addBlobBytes(stored.pointer.Slot, int64(len(value)))
-	b.edit.blobHashes = append(b.edit.blobHashes, w.previous.key.Hash())
+	*stored = part{pointer: pointer}
+	b.edit.addBlobBytes(pointer.Slot, int64(len(value)))
+	return err
 }
 
 // publishEdit makes an edit the current version, apart from its saved results.
@@ -182,6 +202,7 @@ func (s *Store) publishEdit(e *edit, end datalog.Position, replaced *replacement
 		}
 	}
 	if len(e.chunks)+len(e.truncations) > 0 && !e.isStaged {
+		s.writer.usage.addBlobUses(next.logs, e)
 		next.logs = editChangeLogs(next.logs, e)
 	}
 	if e.install.tableID != 0 {
@@ -196,7 +217,7 @@ func (s *Store) publishEdit(e *edit, end datalog.Position, replaced *replacement
 		}
 		// An install's blobs are counted after those that it replaces.
 		if e.install.tableID == 0 {
-			s.writer.usage.addBlobBytes(e.blobBytes)
+			s.writer.usage.addBlobs(e.blobBytes, e.blobSamples)
 		}
 		next.undo = &undoNode{updates: e.updates}
 		s.current.undo.next = next.undo

@@ -21,6 +21,9 @@ type edit struct {
 	blobHashes []uint64
 	// blobBytes is the change in each segment's live blob bytes.
 	blobBytes map[datalog.Slot]int64
+	// blobSamples and blobUses end the encoding, and are omitted if both are empty.
+	blobSamples []blobSample
+	blobUses    []blobUse
 
 	chunks      []loggedChunk
 	truncations []truncation
@@ -107,7 +110,16 @@ func (e *edit) appendTo(buffer []byte) []byte {
 	})
 	buffer = appendList(buffer, e.deletedGroups, func(buffer []byte, g resultstore.Group) []byte { return append(buffer, g[:]...) })
 	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte { return wire.AppendUvarints(buffer, r.First, r.Last) })
-	return wire.AppendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
+	buffer = wire.AppendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
+	if len(e.blobSamples)+len(e.blobUses) == 0 {
+		return buffer
+	}
+	buffer = appendList(buffer, e.blobSamples, func(buffer []byte, s blobSample) []byte {
+		return appendUint64(wire.AppendUvarints(buffer, uint64(s.slot)), s.hash)
+	})
+	return appendList(buffer, e.blobUses, func(buffer []byte, u blobUse) []byte {
+		return wire.AppendUvarints(buffer, uint64(u.slot), u.shardID, u.lastSequence)
+	})
 }
 
 // decode reuses the memory of e.updates. The edit aliases data.
@@ -139,6 +151,12 @@ func (e *edit) decode(data []byte) error {
 	})
 	e.replacedRanges = readList(d, nil, func() record.Range { return record.Range{First: d.ReadUvarint(), Last: d.ReadUvarint()} })
 	e.install = install{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
+	if d.HasMore() {
+		e.blobSamples = readList(d, nil, func() blobSample { return blobSample{datalog.Slot(d.ReadUvarint()), d.ReadUint64()} })
+		e.blobUses = readList(d, nil, func() blobUse {
+			return blobUse{datalog.Slot(d.ReadUvarint()), d.ReadUvarint(), d.ReadUvarint()}
+		})
+	}
 	if d.Finish() != nil {
 		return fmt.Errorf("%w: the %d bytes of a frame's metadata are malformed", ErrCorrupt, len(data))
 	}

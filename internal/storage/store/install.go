@@ -30,9 +30,10 @@ type StagedSnapshot struct {
 	store   *Store
 	tableID uint64
 	// table is nil after Install or Discard.
-	table     *keydir.Table
-	blobBytes map[datalog.Slot]int64
-	logs      map[uint64]changeLog
+	table       *keydir.Table
+	blobBytes   map[datalog.Slot]int64
+	blobSamples []blobSample
+	logs        map[uint64]changeLog
 	// digestSum is Digest.Sum of the records received.
 	digestSum uint64
 	// committed holds the entries of the last batch of records.
@@ -115,7 +116,7 @@ func (s *StagedSnapshot) stageRecords(stream *messageReader) (err error) {
 		return err
 	}
 	s.store.writer.mutex.Lock()
-	s.store.writer.stagingStarts[s.tableID] = s.store.current.end.Segment
+	s.store.writer.stagingStarts[s.tableID] = s.store.current.end
 	s.store.writer.mutex.Unlock()
 	sorter := s.store.newSorter()
 	defer func() { err = errors.Join(err, sorter.Close()) }()
@@ -190,7 +191,7 @@ func (s *StagedSnapshot) checkDistinct(entry keydir.Entry, others []keydir.Entry
 }
 
 func (s *StagedSnapshot) addEdit(e *edit) {
-	s.logs = editChangeLogs(s.logs, e)
+	s.logs, s.blobSamples = editChangeLogs(s.logs, e), append(s.blobSamples, e.blobSamples...)
 	for slot, size := range e.blobBytes {
 		s.blobBytes[slot] += size
 	}
@@ -244,6 +245,7 @@ func (s *StagedSnapshot) Install() error {
 	replaced := &replacement{ranges: []record.Range{s.State.Range}, table: s.table, blobBytes: s.blobBytes, onFinish: s.releaseSegments}
 	batch := store.NewBatch()
 	batch.edit = edit{replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes), chunks: s.listChunks()}
+	batch.edit.blobSamples, replaced.blobSamples = s.blobSamples, s.blobSamples
 	batch.SetState(s.State)
 	batch.digest.delta = s.digestSum
 	failpoint.Reach("snapshot/before-ingest")

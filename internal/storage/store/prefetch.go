@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 )
 
@@ -114,20 +113,13 @@ func (v *View) readPart(buffer *[]byte, stored *item, index int) ([]byte, error)
 	return value, v.finishRead(start, stored.key)
 }
 
-// PrefetchChanges starts to read the log into the page cache, from about the change
-// of a shard that follows the sequence after.
+// PrefetchChanges starts to read into the page cache the segments that hold the changes
+// of a shard which follow the sequence after.
 func (s *Store) PrefetchChanges(ctx context.Context, state *ShardState, after uint64) {
-	pinned := s.pinCurrent()
-	run, _, exists := pinned.findRun(state.listLogs(), after+1)
-	s.pins.remove(pinned)
-	segments := s.log.ListSegments()
-	first := slices.IndexFunc(segments, func(segment datalog.Segment) bool { return datalog.GetSlot(segment.Number) == run.last.Slot })
-	if !exists || first < 0 {
-		return
-	}
-	for _, segment := range segments[first:min(first+maxChangePrefetchSegments, len(segments))] {
+	segments := slices.DeleteFunc(s.listChangeSegments(), func(c changeSegment) bool { return c.getLastSequence(state) <= after })
+	for _, segment := range segments[:min(maxChangePrefetchSegments, len(segments))] {
 		if ctx.Err() == nil {
-			s.log.PrefetchSegment(segment, 0)
+			s.log.PrefetchSegment(segment.Segment, 0)
 		}
 	}
 }

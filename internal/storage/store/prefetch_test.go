@@ -14,12 +14,17 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-// coldDisk delays the first read at each offset of one segment, unless it was prefetched.
+// coldDisk delays the first read at each offset of a segment, unless it was prefetched.
 type coldDisk struct {
 	vfs.FS
 	mutex     sync.Mutex
-	isCached  map[int64]bool
+	isCached  map[fileOffset]bool
 	missCount int
+}
+
+type fileOffset struct {
+	file   vfs.File
+	offset int64
 }
 
 type coldFile struct {
@@ -38,15 +43,15 @@ func (d *coldDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 func (f coldFile) Prefetch(offset, _ int64) error {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
-	f.disk.isCached[offset] = true
+	f.disk.isCached[fileOffset{f.File, offset}] = true
 	return nil
 }
 
 func (f coldFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
-	if !f.disk.isCached[offset] {
-		f.disk.isCached[offset], f.disk.missCount = true, f.disk.missCount+1
+	if !f.disk.isCached[fileOffset{f.File, offset}] {
+		f.disk.isCached[fileOffset{f.File, offset}], f.disk.missCount = true, f.disk.missCount+1
 		time.Sleep(2 * slowReadTime)
 	}
 	return f.File.ReadAt(buffer, offset)
@@ -66,7 +71,7 @@ func TestSlowReadPrefetchesTheRest(t *testing.T) {
 	}
 	require.NoError(t, batch.Commit())
 	countMisses := func(read func(*View) error) int {
-		disk.isCached, disk.missCount = map[int64]bool{}, 0
+		disk.isCached, disk.missCount = map[fileOffset]bool{}, 0
 		require.NoError(t, opened.WithView(read))
 		require.Len(t, disk.isCached, 2*keyCount)
 		return disk.missCount

@@ -88,7 +88,7 @@ func (s *Store) replayLog() error {
 	isPresent := map[datalog.Slot]bool{}
 	for _, segment := range s.log.ListSegments() {
 		isPresent[datalog.GetSlot(segment.Number)] = true
-		if segment.Number < start.Segment {
+		if segment.Number < start.Segment || segment.Stream != datalog.MainStream {
 			continue
 		}
 		offset := uint64(0)
@@ -106,6 +106,10 @@ func (s *Store) replayLog() error {
 		if !isPresent[slot] && usage.itemBytes != 0 {
 			return fmt.Errorf("%w: the segment in slot %d has live records, but the manifest omits it", ErrCorrupt, slot)
 		} else if !isPresent[slot] {
+			// Recovery merges runs differently, so a truncation can keep changes whose blobs are deleted.
+			for shardID, sequence := range usage.lastSequences {
+				removeChangesUpTo(s.current.logs, shardID, sequence)
+			}
 			delete(s.writer.usage, slot)
 		}
 	}
@@ -134,7 +138,7 @@ func (s *Store) replayFrame(frame *datalog.Frame, e *edit) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, replaced.table.Close()) }()
-		replaced.blobBytes = e.blobBytes
+		replaced.blobBytes, replaced.blobSamples = e.blobBytes, e.blobSamples
 		if err := s.loadInstalledResults(e.install); err != nil {
 			return err
 		}

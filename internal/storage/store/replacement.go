@@ -23,7 +23,8 @@ type replacement struct {
 	// table holds the new entries of the ranges, or is nil for none.
 	table *keydir.Table
 	// blobBytes holds the sizes of the table's blobs in each segment.
-	blobBytes map[datalog.Slot]int64
+	blobBytes   map[datalog.Slot]int64
+	blobSamples []blobSample
 	// onFinish, unless nil, is called once the directory is up to date.
 	onFinish func()
 	done     chan struct{}
@@ -124,7 +125,7 @@ func (s *Store) applyReplacement(replaced *replacement) (err error) {
 			})
 		}
 	}
-	s.editDirectory(func() { s.writer.usage.estimateRemovedBlobs(removedBytes) })
+	s.editDirectory(func() { s.writer.usage.estimateRemovedBlobs(replaced, removedBytes) })
 	for first, covered := uint64(0), uint64(0); replaced.table != nil && covered != math.MaxUint64; first = covered + 1 {
 		if entries, covered, err = replaced.table.AppendRange(entries[:0], first, math.MaxUint64, scanEntryCount); err != nil {
 			return err
@@ -135,7 +136,7 @@ func (s *Store) applyReplacement(replaced *replacement) (err error) {
 			}
 		})
 	}
-	s.editDirectory(func() { s.writer.usage.addBlobBytes(replaced.blobBytes) })
+	s.editDirectory(func() { s.writer.usage.addBlobs(replaced.blobBytes, replaced.blobSamples) })
 	return nil
 }
 

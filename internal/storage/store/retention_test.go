@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/storage/datalog"
 )
 
 func truncateExcessChanges(t testing.TB, destination *Store, maxBytes uint64) {
@@ -18,13 +17,8 @@ func truncateExcessChanges(t testing.TB, destination *Store, maxBytes uint64) {
 }
 
 func measureChangeSegments(source *Store) (byteCount uint64) {
-	pinned := source.pinCurrent()
-	defer source.pins.remove(pinned)
-	slots := listChangeSlots(pinned.logs)
-	for _, segment := range source.log.ListSegments() {
-		if slots[datalog.GetSlot(segment.Number)] {
-			byteCount += segment.Size
-		}
+	for _, segment := range source.listChangeSegments() {
+		byteCount += segment.Size
 	}
 	return byteCount
 }

@@ -48,8 +48,8 @@ func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 			return fmt.Errorf("a snapshot's chunk at sequence %d is empty or does not follow sequence %d", sequence, lastSequence)
 		}
 		for ; decoder.HasMore(); sequence++ {
-			change := readChange(&decoder, sequence)
-			if decoder.Err() != nil || sequence == 0 {
+			change, blob := readChange(&decoder, sequence)
+			if decoder.Err() != nil || sequence == 0 || blob.Size > 0 {
 				return fmt.Errorf("%w: change %d of a snapshot", wire.ErrMalformed, sequence)
 			}
 			writer.Append(&change)
@@ -73,7 +73,7 @@ func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 
 // commitChanges drops these and all earlier changes if the disk is full, as the retention of the change feed would.
 func (s *StagedSnapshot) commitChanges(writer *ChangeWriter) error {
-	if isDiskFull := s.store.config.IsDiskFull; isDiskFull != nil && isDiskFull() {
+	if s.store.isDiskFull() {
 		s.logs = nil
 		return nil
 	}

@@ -1,10 +1,10 @@
 // Package store keeps a node's base records, change logs, saved results and
 // shard states.
 //
-// Each Batch is one frame of an append-only data log. An in-memory directory maps
-// key hashes to the records in that log, and a cleaner copies live records out of
-// sparse segments. Open loads a checkpoint of the directory and replays the frames
-// after it.
+// Each Batch is one frame of an append-only data log. Its large embeddings and payloads
+// are blobs in separate segments. An in-memory directory maps key hashes to the records
+// in that log, and a cleaner copies live records and blobs out of sparse segments. Open
+// loads a checkpoint of the directory and replays the frames after it, without their blobs.
 //
 // A commit is durable only after a flush. A crash loses a suffix of the commits,
 // which the Raft log then repeats.
@@ -95,7 +95,7 @@ func Open(config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(min(config.SegmentBytes, datalog.MaxSegmentBytes), failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
 	s := &Store{config: config, current: version{undo: &undoNode{}}}
-	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]uint64{}, map[*pin]struct{}{}
+	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]datalog.Position{}, map[*pin]struct{}{}
 	s.flusher.wakeups, s.maintenance.wakeups = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.tableCount.Store(rand.Uint64() >> 1)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -109,6 +109,8 @@ func Open(config Config) (*Store, error) {
 }
 
 func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
+
+func (s *Store) isDiskFull() bool { return s.config.IsDiskFull != nil && s.config.IsDiskFull() }
 
 // fail stops the store, whose memory or files can no longer be trusted.
 func (s *Store) fail(err error) error {

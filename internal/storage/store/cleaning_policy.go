@@ -1,0 +1,105 @@
+package store
+
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+)
+
+const (
+	// The cleaner runs while the garbage that it could free in a segmentPool exceeds a share
+	// of the pool's live data, and for any segment with less than sparseRatio live. Items cost
+	// more CPU time per byte, and blobs take most of the disk: see journal/blob-streams.md.
+	mainGarbageRatio     = 0.7
+	blobGarbageRatio     = 0.25
+	diskFullGarbageRatio = 0.1
+	sparseRatio          = 0.1
+
+	// The cleaner is behind while that garbage exceeds behindFactor times the share
+	// plus behindSegmentCount segments. Truncating the change logs releases
+	// many segments at once, so the debt rises only after debtDelay.
+	behindFactor       = 3
+	behindSegmentCount = 16
+	debtDelay          = 10 * time.Second
+	debtRiseTime       = 30 * time.Second
+)
+
+// segmentPool sums the segments of the main stream, or those of all blob streams.
+type segmentPool struct {
+	garbageRatio float64
+	liveBytes    float64
+	// The other fields cover only the segments that may be cleaned.
+	garbageBytes float64
+	sparsest     datalog.Segment
+	// lowestRatio is the live share of sparsest, or 1 without one.
+	lowestRatio float64
+}
+
+func (p *segmentPool) add(segment datalog.Segment, liveBytes float64, isCleanable bool) {
+	p.liveBytes += liveBytes
+	if !isCleanable {
+		return
+	}
+	p.garbageBytes += max(float64(segment.Size)-liveBytes, 0)
+	if ratio := liveBytes / float64(max(segment.Size, 1)); ratio < p.lowestRatio {
+		p.sparsest, p.lowestRatio = segment, ratio
+	}
+}
+
+func (p *segmentPool) needsCleaning(isDiskFull bool) bool {
+	allowedRatio := p.garbageRatio
+	if isDiskFull {
+		allowedRatio = diskFullGarbageRatio
+	}
+	return p.lowestRatio < sparseRatio || p.garbageBytes > allowedRatio*p.liveBytes && p.lowestRatio < 1/(1+allowedRatio)
+}
+
+func (p *segmentPool) isBehind(segmentBytes uint64) bool {
+	return p.garbageBytes > behindFactor*p.garbageRatio*p.liveBytes+float64(behindSegmentCount*segmentBytes)
+}
+
+// isCleanableLocked excludes the segments that recovery replays, or that hold staged records.
+// It requires writer.mutex.
+func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
+	for _, start := range s.writer.stagingStarts {
+		if !segment.WrittenAt.IsBefore(start) {
+			return false
+		}
+	}
+	isReplayed := segment.Stream == datalog.MainStream && segment.Number >= s.maintenance.replayStart.Segment
+	return !isReplayed && !segment.IsOpen && !segment.IsRetired()
+}
+
+func (s *Store) measurePools() (main, blobs *segmentPool) {
+	main = &segmentPool{garbageRatio: mainGarbageRatio, lowestRatio: 1}
+	blobs = &segmentPool{garbageRatio: blobGarbageRatio, lowestRatio: 1}
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	retained := s.listChangeSlotsLocked()
+	for _, segment := range s.log.ListSegments() {
+		pool, slot := blobs, datalog.GetSlot(segment.Number)
+		if segment.Stream == datalog.MainStream {
+			pool = main
+		}
+		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), retained[slot] == nil && s.isCleanableLocked(segment))
+	}
+	s.maintenance.recordBytes.Store(uint64(main.liveBytes+blobs.liveBytes) / uint64(max(s.directory.GetCount(), 1)))
+	return main, blobs
+}
+
+// selectSegment returns the sparsest segment of the pools that need cleaning.
+func (s *Store) selectSegment() (selected datalog.Segment, exists bool) {
+	main, blobs := s.measurePools()
+	if main.isBehind(s.config.SegmentBytes) || blobs.isBehind(s.config.SegmentBytes) {
+		s.maintenance.behindSince.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		s.maintenance.behindSince.Store(nil)
+	}
+	isDiskFull, lowestRatio := s.isDiskFull(), 1.0
+	for _, pool := range []*segmentPool{main, blobs} {
+		if pool.needsCleaning(isDiskFull) && pool.lowestRatio < lowestRatio {
+			selected, lowestRatio = pool.sparsest, pool.lowestRatio
+		}
+	}
+	return selected, lowestRatio < 1
+}
