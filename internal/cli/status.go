@@ -56,7 +56,7 @@ func formatNodes(nodes []*lagboundv1.NodeStatus) string {
 		if member.GetState() != lagboundv1.NodeState_NODE_STATE_DOWN {
 			records = fmt.Sprintf("%d of %d", member.GetRecordCount(), member.GetRecordCapacity())
 			memory = humanize.IBytes(member.GetMemoryBytes()) + " of " + humanize.IBytes(member.GetMemoryLimitBytes())
-			disk = humanize.IBytes(member.GetDiskBytes())
+			disk = humanize.IBytes(member.GetDiskBytes()) + " of " + humanize.IBytes(member.GetDiskCapacityBytes())
 		}
 		rows.addRow(member.GetName(), formatState(member.GetState()), cmp.Or(member.GetZone(), absentCell),
 			member.GetGrpcAddress(), member.GetReplicaCount(), records, memory, disk)

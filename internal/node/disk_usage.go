@@ -1,45 +1,47 @@
 package node
 
-import "math"
+import (
+	"context"
+	"time"
 
-const (
-	// Below the smaller of minFreeBytes and 1/minFreeDivisor of the disk, only
-	// deletes are accepted, which leaves room for compactions and a checkpoint.
-	minFreeBytes   = 2 << 30
-	minFreeDivisor = 10
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/diskspace"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
-func (d *dataDirectory) isFull() bool { return d.getWindow() <= 0 }
+const (
+	reserveInterval = time.Second
+	// On a small disk, segments shrink until the headroom holds segmentsPerHeadroom of them.
+	segmentsPerHeadroom = 16
+)
 
-// getWindow returns the size of the commands that fit the disk. Each is written to two logs.
-func (d *dataDirectory) getWindow() int64 { return d.getBytesAboveReserve(1) / 2 }
+func (n *node) isDiskFull() bool { return n.disk.ShouldReclaim(diskspace.ClientWrites) }
 
-// isLow reports that the change feed must give up its retention, before writes fail.
-func (d *dataDirectory) isLow() bool { return d.getBytesAboveReserve(2) < 0 }
+func (n *node) isDiskLow() bool { return n.disk.ShouldReclaim(diskspace.ChangeFeed) }
 
-// limitRetention lowers maxBytes to a share of the disk that leaves room for
-// records, checkpoints and the Raft log.
-func (d *dataDirectory) limitRetention(maxBytes int64) int64 {
-	const retentionDivisor = 4
-	if usage, err := d.fs.GetDiskUsage(d.root); err == nil {
-		return min(maxBytes, int64(usage.TotalBytes/retentionDivisor))
-	}
-	return maxBytes
+// getDiskWindow returns the size of the commands that fit the disk. Each is written to two logs.
+func (n *node) getDiskWindow() int64 { return n.disk.GetSpareBytes(diskspace.ClientWrites) / 2 }
+
+func (n *node) isLogTooLarge(byteCount int64) bool {
+	return byteCount > n.disk.GetRetentionLimit() || n.disk.GetSpareBytes(diskspace.AbsentMemberLog) < 0
 }
 
-// getBytesAboveReserve returns no limit on a file system that does not report its usage.
-func (d *dataDirectory) getBytesAboveReserve(factor float64) int64 {
-	usage, err := d.fs.GetDiskUsage(d.root)
-	if err != nil {
-		return math.MaxInt64
-	}
-	return int64(usage.AvailBytes) - int64(factor*float64(min(minFreeBytes, usage.TotalBytes/minFreeDivisor)))
+// lacksDiskSpace exempts the metadata, whose entries are few.
+func (n *node) lacksDiskSpace(group membership.GroupID) bool {
+	return group != cluster.MetadataGroup && n.disk.IsExhausted()
 }
 
-// isLogTooLarge bounds the Raft log that is kept for other nodes at a quarter of the disk.
-// On a disk that fills, it gives way after the change feed's retention and before writes fail.
-func (d *dataDirectory) isLogTooLarge(byteCount int64) bool {
-	return d.limitRetention(byteCount) < byteCount || d.getBytesAboveReserve(1.5) < 0
+// runReserveLoop logs only the first of consecutive errors, since not every file system can preallocate.
+func (n *node) runReserveLoop(ctx context.Context) {
+	hasFailed := false
+	for isRunning := true; isRunning; isRunning = concurrent.WaitForTick(ctx, reserveInterval) {
+		err := n.disk.AdjustReserve(int64(n.store.GetLoad().DiskBytes))
+		if err != nil && !hasFailed {
+			n.config.Logger.Warn("could not reserve disk space", "error", err)
+		}
+		hasFailed = err != nil
+	}
 }
 
 // measureLogAndCheckpoint returns their size in bytes. It skips the files that

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/control/cluster"
@@ -35,6 +37,7 @@ type node struct {
 	plan        memory.Plan
 	descriptors process.DescriptorPlan
 	directory   *dataDirectory
+	disk        *diskspace.Budget
 	credentials credentials
 	requests    *memory.Budget
 	indexBudget *memory.Budget
@@ -44,10 +47,9 @@ type node struct {
 	// failures holds the first failure of any part.
 	failures chan error
 	// closers are called in reverse order.
-	closers       []func()
-	isDraining    atomic.Bool
-	snapshotSpace snapshotSpace
-	diskSample    atomic.Pointer[diskSample]
+	closers    []func()
+	isDraining atomic.Bool
+	diskSample atomic.Pointer[diskSample]
 	// appliedState is the latest argument of applyClusterState, which can run before cluster is set.
 	appliedState atomic.Pointer[cluster.State]
 
@@ -64,13 +66,13 @@ type node struct {
 	data atomic.Pointer[dataservice.Data]
 }
 
-func newNode(config Config, plan memory.Plan, directory *dataDirectory, loaded credentials) *node {
+func newNode(config Config, plan memory.Plan, directory *dataDirectory, disk *diskspace.Budget, loaded credentials) *node {
 	registry := metrics.New(config.Version)
 	if loaded.identity != nil {
 		registry.ObserveCertificate(loaded.identity.GetExpiry)
 	}
 	return &node{
-		config: config, plan: plan, descriptors: process.NewDescriptorPlan(), directory: directory, credentials: loaded,
+		config: config, plan: plan, descriptors: process.NewDescriptorPlan(), directory: directory, disk: disk, credentials: loaded,
 		requests: registry.NewBudget("request", plan.Requests).CreateReserves(), metrics: registry, failures: make(chan error, 1),
 		indexBudget: registry.NewBudget("index", plan.Records), scanBudget: registry.NewBudget("scan", plan.Scans), createdAt: time.Now(),
 	}
@@ -132,6 +134,9 @@ func (n *node) start(sockets listeners) error {
 	monitorContext, stopMonitor := context.WithCancel(context.Background())
 	n.closers = append(n.closers, stopMonitor)
 	go n.runMonitor(monitorContext)
+	tasks := concurrent.NewGroup()
+	tasks.Start(n.runReserveLoop)
+	n.closers = append(n.closers, tasks.Stop)
 	n.config.Logger.Info("started", "version", n.config.Version, "name", n.config.Name, "node_id", nodeID, "memory_limit_bytes", n.plan.Limit,
 		"http", self.http, "grpc", self.grpc, "peer", self.peer, "tls", n.credentials.identity != nil, "tokens", n.credentials.tokens != nil)
 	return nil
@@ -155,7 +160,7 @@ func (n *node) startAPIServers(sockets listeners) {
 		Tokens:       n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
 		Connections: connections,
 		Spill: &spill.Area{
-			FS: n.config.FS, Path: n.directory.getPath(spillName), Budget: memory.NewBudget("spill", spill.DefaultLimitBytes), IsDiskFull: n.directory.isFull,
+			FS: n.disk.NewFailingFS(), Path: n.directory.getPath(spillName), Budget: memory.NewBudget("spill", spill.DefaultLimitBytes), IsDiskFull: n.isDiskFull,
 		},
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -25,10 +26,11 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.SlowCause = n.getSlowCause()
 	sample := n.diskSample.Load()
 	if sample == nil || time.Since(sample.time) > diskSampleLifetime {
-		sample = &diskSample{time.Now(), n.directory.measureLogAndCheckpoint(), n.directory.getBytesAboveReserve(1)}
+		sample = &diskSample{time.Now(), n.directory.measureLogAndCheckpoint(), n.disk.GetSpareBytes(diskspace.ClientWrites)}
 		n.diskSample.Store(sample)
 	}
 	report.DiskBytes += sample.byteCount
+	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))
 	report.SpareDiskBytes, report.RecordBytes = new(uint64(max(sample.spareBytes, 0))), n.store.EstimateLiveBytes(1)
 	groups := []membership.GroupID{cluster.MetadataGroup}
 	for _, replica := range report.Replicas {

@@ -33,10 +33,10 @@ func getIndexWorkerCount() int {
 
 func (n *node) getBuilderConfig(state *cluster.State) builder.Config {
 	return builder.Config{
-		FS: n.config.FS, CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
+		FS: n.disk.NewFailingFS(), CheckpointPath: n.directory.getPath(checkpointName), Store: n.store, Logger: n.config.Logger,
 		Retention: builder.Retention{
-			Duration: n.config.ChangeRetention, MaxBytes: n.directory.limitRetention(n.config.ChangeRetentionBytes),
-			IsDiskLow: n.snapshotSpace.extendCondition(n.directory.isLow),
+			Duration: n.config.ChangeRetention, MaxBytes: min(n.config.ChangeRetentionBytes, n.disk.GetRetentionLimit()),
+			IsDiskLow: n.isDiskLow,
 		},
 		CatchUpWorkers: min(runtime.GOMAXPROCS(0), maxIndexWorkers), IsCaughtUp: n.isCaughtUp, Preload: n.preload,
 		Index: index.Config{
@@ -79,8 +79,8 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	data.Replicas, err = shard.Open(shard.Config{
 		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
 		Transport: n.transport, CheckWritable: func() error { return n.appliedState.Load().CheckWritable() },
-		RequestDiskSpace: func(byteCount int64) error { return n.snapshotSpace.requestBytes(n.directory, byteCount) },
-		Proposals:        n.metrics.NewBudget("proposal", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
+		Disk:      n.disk,
+		Proposals: n.metrics.NewBudget("proposal", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
 	})
 	if err != nil {
 		return err

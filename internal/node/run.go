@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/base/safefile"
@@ -60,7 +61,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.lock.Close()
 
-	n := newNode(config, plan, directory, loaded)
+	disk := diskspace.Open(config.FS, config.DataDirectory, config.Logger)
+	config.FS = disk.NewWaitingFS(ctx)
+	directory.fs = config.FS
+
+	n := newNode(config, plan, directory, disk, loaded)
 	if ownsProcess {
 		governorContext, stopGovernor := context.WithCancel(context.Background())
 		defer stopGovernor()
@@ -127,7 +132,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 			time.Sleep(restartDelay)
 		}
 		return ErrRestart
-	case hasStarted, errors.Is(err, syscall.ENOSPC):
+	case hasStarted, errors.Is(err, syscall.ENOSPC) && !errors.Is(err, context.Canceled):
 		logger.Error("the node failed", "error", err)
 		time.Sleep(restartDelay)
 		return ErrRestart

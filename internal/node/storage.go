@@ -54,7 +54,8 @@ func (n *node) checkLineage() error {
 func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
-		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.snapshotSpace.extendCondition(n.directory.isFull),
+		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.isDiskFull,
+		CheckpointFS: n.disk.NewFailingFS(), SegmentBytes: uint64(n.disk.GetHeadroomBytes() / segmentsPerHeadroom),
 		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
 	})
 	return err
@@ -64,7 +65,8 @@ func (n *node) openRaftHost() (err error) {
 	n.host, err = host.Open(host.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
 		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
-		MaxAbsence: n.config.ReplaceAfter, IsLogTooLarge: n.directory.isLogTooLarge,
+		MaxAbsence: n.config.ReplaceAfter, IsLogTooLarge: n.isLogTooLarge,
+		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace,
 		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond,
 	})
 	return err
@@ -72,7 +74,7 @@ func (n *node) openRaftHost() (err error) {
 
 func (n *node) registerServices() {
 	n.service = dataservice.New(dataservice.Config{
-		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, GetDiskWindow: n.directory.getWindow,
+		Transport: n.transport, Store: n.store, MemoryLimit: n.plan.Limit, Requests: n.requests, GetDiskWindow: n.getDiskWindow,
 		UnindexedBytes: n.plan.Unindexed, CompleteReport: n.completeReport,
 	})
 	peerpb.RegisterDataServer(n.transport, n.service)

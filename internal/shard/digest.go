@@ -86,7 +86,7 @@ func (r *Replica) sampleDigest() {
 func (r *Replica) GetDigests() *peerpb.ReplicaDigests {
 	status := r.GetRaftStatus()
 	digests := &peerpb.ReplicaDigests{ShardId: r.id, Diverged: r.GetVerdict() == divergence.Diverged}
-	digests.LacksDiskSpace = r.shortage.isLasting(time.Now())
+	digests.LacksDiskSpace = r.lacksDiskSpace()
 	for _, member := range status.Members {
 		if member.Node == r.set.config.NodeID {
 			digests.ReplicaId = member.ReplicaID

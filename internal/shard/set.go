@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
@@ -33,8 +34,7 @@ type Config struct {
 	Proposals *memory.Budget
 	// CheckWritable returns an error while the cluster refuses clients' writes.
 	CheckWritable func() error
-	// RequestDiskSpace, unless nil, returns an error if the disk has no room for byteCount more bytes of snapshots.
-	RequestDiskSpace func(byteCount int64) error
+	Disk          *diskspace.Budget
 	// OnRefusal is called with a short label for each write that is OVERLOADED.
 	OnRefusal func(reason string)
 	Logger    *slog.Logger

@@ -14,6 +14,9 @@ const (
 	// replaces. Refusals belong to one shortage if they are at most maxRefusalInterval apart.
 	shortageTimeout    = 10 * time.Second
 	maxRefusalInterval = time.Minute
+	// A node without space for Raft entries gives up one replica per exhaustionTimeout. It
+	// could not otherwise reach the deletes that follow in the logs.
+	exhaustionTimeout = 15 * time.Second
 )
 
 // spaceShortage is the period in which a replica's snapshots have been refused for lack of disk space.
@@ -45,12 +48,18 @@ func (s *spaceShortage) isLasting(now time.Time) bool {
 	return s.end.Sub(s.start) >= shortageTimeout && now.Sub(s.end) < shortageTimeout
 }
 
+// lacksDiskSpace reports whether the replica asks its leader to replace it. The leader does
+// so only while the other voters are a caught-up majority.
+func (r *Replica) lacksDiskSpace() bool {
+	replicas := r.set.List()
+	turn := int(r.set.config.Disk.GetExhaustedDuration() / exhaustionTimeout)
+	isSelected := turn > 0 && len(replicas) > 0 && replicas[(turn-1)%len(replicas)] == r
+	return isSelected || r.shortage.isLasting(time.Now())
+}
+
 // requestSpace returns an error unless the disk has room for the rest of all incoming snapshots.
 func (s *stagedSnapshot) requestSpace() error {
-	if s.set.config.RequestDiskSpace == nil {
-		return nil
-	}
-	err := s.set.config.RequestDiskSpace(s.set.awaitedBytes.Load())
+	err := s.set.config.Disk.RequestSnapshotBytes(s.set.awaitedBytes.Load())
 	if err == nil {
 		return nil
 	}

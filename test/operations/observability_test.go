@@ -113,6 +113,7 @@ func TestStatusReportsPurgesAndWholeDisk(t *testing.T) {
 		status, err := c.client.Status(t.Context(), &lagboundv1.StatusRequest{})
 		require.NoError(collector, err)
 		require.Greater(collector, status.GetNodes()[0].GetDiskBytes(), uint64(logBytes))
+		require.Greater(collector, status.GetNodes()[0].GetDiskCapacityBytes(), status.GetNodes()[0].GetDiskBytes())
 		require.Len(collector, status.GetPurges(), 1)
 		require.Equal(collector, lagboundv1.PurgeState_PURGE_STATE_DONE, status.GetPurges()[0].GetState())
 		require.EqualValues(collector, 100, status.GetPurges()[0].GetDeletedCount())

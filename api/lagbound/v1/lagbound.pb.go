@@ -2623,9 +2623,12 @@ type NodeStatus struct {
 	RecordCapacity uint64 `protobuf:"varint,9,opt,name=record_capacity,json=recordCapacity,proto3" json:"record_capacity,omitempty"`
 	TombstoneCount uint64 `protobuf:"varint,10,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
 	DiskBytes      uint64 `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Zone           string `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
-	GrpcAddress    string `protobuf:"bytes,13,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
-	HttpAddress    string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// The value of disk_bytes at which the disk has space only for deletes. It falls as other
+	// programs fill the disk, and is 0 if the file system does not report its usage.
+	DiskCapacityBytes uint64 `protobuf:"varint,31,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	Zone              string `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
+	GrpcAddress       string `protobuf:"bytes,13,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	HttpAddress       string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// Writes that the node, as a shard leader, refused with OVERLOADED since the
 	// process started, by reason.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,15,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -2738,6 +2741,13 @@ func (x *NodeStatus) GetTombstoneCount() uint64 {
 func (x *NodeStatus) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskCapacityBytes() uint64 {
+	if x != nil {
+		return x.DiskCapacityBytes
 	}
 	return 0
 }
@@ -5089,7 +5099,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"staleCount\x12'\n" +
 	"\x0fduplicate_count\x18\x05 \x01(\x04R\x0eduplicateCount\x12+\n" +
 	"\x11unreachable_count\x18\x06 \x01(\x04R\x10unreachableCount\x124\n" +
-	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\xb9\x05\n" +
+	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\xe9\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -5105,7 +5115,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0ftombstone_count\x18\n" +
 	" \x01(\x04R\x0etombstoneCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12\x12\n" +
+	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12.\n" +
+	"\x13disk_capacity_bytes\x18\x1f \x01(\x04R\x11diskCapacityBytes\x12\x12\n" +
 	"\x04zone\x18\f \x01(\tR\x04zone\x12!\n" +
 	"\fgrpc_address\x18\r \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x12Q\n" +

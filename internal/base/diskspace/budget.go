@@ -36,8 +36,8 @@ const (
 	// The headroom is the smaller of maxHeadroomBytes and 1/headroomDivisor of the disk.
 	maxHeadroomBytes = 2 << 30
 	headroomDivisor  = 10
-	// The reserve files hold minReserveBytes plus 1/reserveDivisor of the node's
-	// files, up to what Snapshots must leave.
+	// The reserve files hold minReserveBytes plus 1/reserveDivisor of the base
+	// store, up to what Snapshots must leave.
 	minReserveBytes = 16 << 20
 	reserveDivisor  = 4
 	// ChangeFeed and AbsentMemberLog may each take 1/retentionDivisor of the disk.
@@ -148,8 +148,8 @@ func (b *Budget) GetExhaustedDuration() time.Duration {
 	return 0
 }
 
-// AdjustReserve creates or deletes reserve files, given the size of the node's other
-// files. A lack of space is not an error. One goroutine calls it periodically.
+// AdjustReserve creates or deletes reserve files, given the size of the base store.
+// A lack of space is not an error. One goroutine calls it periodically.
 func (b *Budget) AdjustReserve(usedBytes int64) error {
 	b.usedBytes.Store(usedBytes)
 	for {

@@ -87,6 +87,7 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitGauge("memory_peak_bytes", "The highest resident memory since the process started.", float64(report.GetPeakMemoryBytes()))
 	e.emitGauge("memory_limit_bytes", "The value of --memory-limit.", float64(report.GetMemoryLimitBytes()))
 	e.emitGauge("disk_bytes", "Size of the base store, the Raft log and the index checkpoint.", float64(report.GetDiskBytes()))
+	e.emitGauge("disk_capacity_bytes", "The value of disk_bytes at which the disk has space only for deletes.", float64(report.GetDiskCapacityBytes()))
 	e.emitFlag("disk_full", "1 while too little disk is left for anything but deletes.", report.GetDiskFull())
 	e.emitFlag("slow", "1 while the node is much slower than its peers.", report.GetSlowCause() != "")
 	e.emitFlag("keywords_full", "1 while too little index memory is left for new keyword values.", report.GetKeywordsFull())

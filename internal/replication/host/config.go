@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,12 +42,15 @@ type Config struct {
 	// Zero means 50 ms.
 	TickInterval time.Duration
 	// RetainedLogBytes is how much log stays on disk although no member needs it.
-	// Zero means 320 MiB.
+	// The default and maximum is 320 MiB.
 	RetainedLogBytes int64
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until
 	// IsLogTooLarge, which may be nil, returns true for the size of the log.
 	MaxAbsence    time.Duration
 	IsLogTooLarge func(byteCount int64) bool
+	// While LacksDiskSpace, which may be nil, returns true for a group, its replica
+	// accepts no entries and avoids leadership. It must not block.
+	LacksDiskSpace func(membership.GroupID) bool
 	// SnapshotBytesPerSecond limits all outgoing snapshots together. Zero means 256 MiB.
 	SnapshotBytesPerSecond int64
 }
@@ -60,7 +64,10 @@ func (c *Config) isLogTooLarge(byteCount int64, entryCount int) bool {
 
 func (c *Config) setDefaults() {
 	c.TickInterval = cmp.Or(c.TickInterval, defaultTickInterval)
-	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, failpoint.Vary[int64](defaultRetainedLogBytes, 32<<10))
+	c.RetainedLogBytes = min(cmp.Or(c.RetainedLogBytes, math.MaxInt64), failpoint.Vary[int64](defaultRetainedLogBytes, 32<<10))
+	if c.LacksDiskSpace == nil {
+		c.LacksDiskSpace = func(membership.GroupID) bool { return false }
+	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -120,7 +120,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsDiverged:       g.isDiverged.Load(),
 		IsRecovering:     h.isRecovering.Load(),
 		IsUnreachable:    h.isUnreachable(),
-		IsSlow:           h.GetSlowCause() != slowness.NotSlow,
+		IsSlow:           h.GetSlowCause() != slowness.NotSlow || h.config.LacksDiskSpace(g.id),
 		LongestSyncTicks: h.slowness.longestSyncTicks.Load(),
 		IsLogNew:         h.startup.isLogNew,
 		IsLogCopy:        h.startup.isUnconfirmedCopy.Load(),

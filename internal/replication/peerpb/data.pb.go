@@ -2057,17 +2057,18 @@ func (x *ReplicaReport) GetDisputed() bool {
 }
 
 type NodeReport struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Node             uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
-	Replicas         []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	MemoryBytes      uint64                 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	PeakMemoryBytes  uint64                 `protobuf:"varint,4,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
-	MemoryLimitBytes uint64                 `protobuf:"varint,5,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
-	CpuSeconds       float64                `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	RecordCapacity   uint64                 `protobuf:"varint,7,opt,name=record_capacity,json=recordCapacity,proto3" json:"record_capacity,omitempty"`
-	TombstoneCount   uint64                 `protobuf:"varint,8,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
-	DiskBytes        uint64                 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	WrittenBytes     uint64                 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Node              uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
+	Replicas          []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	MemoryBytes       uint64                 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	PeakMemoryBytes   uint64                 `protobuf:"varint,4,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	MemoryLimitBytes  uint64                 `protobuf:"varint,5,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	CpuSeconds        float64                `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	RecordCapacity    uint64                 `protobuf:"varint,7,opt,name=record_capacity,json=recordCapacity,proto3" json:"record_capacity,omitempty"`
+	TombstoneCount    uint64                 `protobuf:"varint,8,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
+	DiskBytes         uint64                 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	DiskCapacityBytes uint64                 `protobuf:"varint,31,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	WrittenBytes      uint64                 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	// Too little disk is left for anything but deletes.
 	DiskFull bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Too little index memory is left for new keyword values.
@@ -2179,6 +2180,13 @@ func (x *NodeReport) GetTombstoneCount() uint64 {
 func (x *NodeReport) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetDiskCapacityBytes() uint64 {
+	if x != nil {
+		return x.DiskCapacityBytes
 	}
 	return 0
 }
@@ -2417,7 +2425,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\xe8\x06\n" +
+	"\f_disk_window\"\x98\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2430,7 +2438,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0frecord_capacity\x18\a \x01(\x04R\x0erecordCapacity\x12'\n" +
 	"\x0ftombstone_count\x18\b \x01(\x04R\x0etombstoneCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12#\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12.\n" +
+	"\x13disk_capacity_bytes\x18\x1f \x01(\x04R\x11diskCapacityBytes\x12#\n" +
 	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12#\n" +

@@ -25,7 +25,7 @@ type Environment struct {
 	IsRecovering bool
 	// IsUnreachable means that a peer's calls to the node go unanswered.
 	IsUnreachable bool
-	// IsSlow means that the node is much slower than its peers.
+	// IsSlow means that the node is much slower than its peers, or has no disk space for entries.
 	IsSlow bool
 	// LongestSyncTicks is how long a log write now takes on the slowest of the node and its peers.
 	LongestSyncTicks int64

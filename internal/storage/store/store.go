@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,9 @@ var ErrCorrupt = safefile.ErrCorrupt
 type Config struct {
 	FS        vfs.FS
 	Directory string
+	// CheckpointFS, unless nil, writes the checkpoint. On a full disk it must fail instead
+	// of waiting, because the cleaner runs on the same goroutine.
+	CheckpointFS vfs.FS
 	// MustExist makes a missing store ErrCorrupt instead of a new store.
 	MustExist bool
 	// Budget holds the directory, and determines GetRecordCapacity. The default
@@ -92,7 +96,8 @@ type Store struct {
 
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
-	config.SegmentBytes = cmp.Or(min(config.SegmentBytes, datalog.MaxSegmentBytes), failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
+	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, math.MaxUint64), failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
+	config.CheckpointFS = cmp.Or(config.CheckpointFS, config.FS)
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
 	s := &Store{config: config, current: version{undo: &undoNode{}}}
 	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]datalog.Position{}, map[*pin]struct{}{}

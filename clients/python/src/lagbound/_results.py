@@ -134,6 +134,7 @@ class NodeStatus(TypedDict):
     record_capacity: int
     tombstone_count: int
     disk_bytes: int
+    disk_capacity_bytes: int
     written_bytes: int
     zone: str
     grpc_address: str

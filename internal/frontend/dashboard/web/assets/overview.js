@@ -26,13 +26,14 @@ function assessHealth(status) {
 
 function showSummary(status) {
   const liveNodes = status.nodes.filter((node) => node.state !== "down");
+  const formatTotal = (field) => formatBytes(liveNodes.reduce((sum, node) => sum + node[field], 0));
   const fullest = status.nodes.reduce((a, b) => (b.memory_bytes / b.memory_limit_bytes > a.memory_bytes / a.memory_limit_bytes ? b : a));
   const figures = [
     ["Records", formatCount(status.record_count), `in ${status.shards.length} ${status.shards.length === 1 ? "shard" : "shards"}`],
     ["Index lag", formatDuration(status.max_index_lag_ms), `bound ${formatDuration(status.lag_bound_ms)}`],
     ["Memory", formatBytes(fullest.memory_bytes), `of ${formatBytes(fullest.memory_limit_bytes)} on ${fullest.name}, the fullest`],
     ["Tombstones", formatCount(status.tombstone_count), "over all replicas"],
-    ["Disk", formatBytes(liveNodes.reduce((sum, node) => sum + node.disk_bytes, 0)), "over all live nodes"],
+    ["Disk", formatTotal("disk_bytes"), `of ${formatTotal("disk_capacity_bytes")} over all live nodes`],
     ["Nodes", `${liveNodes.length} of ${status.nodes.length}`, "live"],
   ];
   getElement("summary").replaceChildren(...figures.map(([name, value, detail]) => createElement("div", { class: "card" },
