@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
@@ -27,7 +26,7 @@ func (c *testCluster) exhaustReserve() {
 	require.Positive(c.t, startCount)
 	victim.inject(faultinject.Faults{IsDiskFull: true})
 	c.waitUntilFired(func() bool { return victim.countLogMessages("writes to it wait for space") > 0 })
-	c.RequireProgress(slices.DeleteFunc(c.ListNodes(), func(node *testNode) bool { return node == victim }))
+	c.holdFault(victim)
 	c.Query(victim, driver.ProbeQuery)
 	c.WaitUntil("the node serves metrics", func(ctx context.Context) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+victim.HTTPAddress+"/metrics", nil)

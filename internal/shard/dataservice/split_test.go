@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -70,8 +71,8 @@ func startSplitFixture(t *testing.T) *splitFixture {
 		Index: index.Config{Schema: schema, Budget: memory.NewBudget("index", 32<<20), Workers: 1},
 	})}
 	data.Replicas, err = shard.Open(shard.Config{
-		CheckWritable: func() error { return nil },
-		NodeID:        localNode, Store: base, Builder: data.Builder, Host: host, LagBound: 5 * time.Second,
+		CheckWritable: func() error { return nil }, Disk: diskspace.Open(vfs.NewMem(), "", logger),
+		NodeID: localNode, Store: base, Builder: data.Builder, Host: host, LagBound: 5 * time.Second,
 		Proposals: memory.NewBudget("proposals", 1<<20), OnRefusal: func(string) {}, Logger: logger,
 	})
 	require.NoError(t, err)

@@ -54,7 +54,7 @@ type chunk struct {
 	embeddings                  []loggedEmbedding
 }
 
-// loggedEmbedding is a large embedding. Its offsets are in its chunk.
+// loggedEmbedding is a change's embedding. Its offsets are in its chunk.
 type loggedEmbedding struct {
 	key                     record.Key
 	flagsOffset, start, end int
@@ -84,7 +84,7 @@ func (w *ChangeWriter) Append(change *Change) {
 	w.buffer = wire.AppendBytes(buffer, change.Embedding)
 	last := &w.chunks[len(w.chunks)-1]
 	last.end, last.lastSequence = len(w.buffer), change.Sequence
-	if len(change.Embedding) > maxInlinePartBytes {
+	if len(change.Embedding) > 0 {
 		flagsOffset, end := len(buffer)-1-last.start, last.end-last.start
 		last.embeddings = append(last.embeddings, loggedEmbedding{change.Key, flagsOffset, end - len(change.Embedding), end})
 	}
@@ -140,16 +140,17 @@ func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) er
 // encodeChunk replaces large embeddings with blobs, except in a snapshot, whose items do not share them.
 func (b *Batch) encodeChunk(frame *datalog.Frame, pending *pendingChunk) error {
 	offset := 0
-	if b.staged == nil {
-		for _, embedding := range pending.embeddings {
-			pointer, err := b.encodeLoggedEmbedding(pending, embedding)
-			if err != nil {
-				return err
-			}
-			frame.Data = append(frame.Data, pending.data[offset:embedding.flagsOffset]...)
-			frame.Data = pointer.Append(append(frame.Data, pending.data[embedding.flagsOffset]|embeddingPointerFlag))
-			offset = embedding.end
+	for _, embedding := range pending.embeddings {
+		if b.staged != nil || embedding.end-embedding.start <= b.store.maxInlineBytes {
+			continue
 		}
+		pointer, err := b.encodeLoggedEmbedding(pending, embedding)
+		if err != nil {
+			return err
+		}
+		frame.Data = append(frame.Data, pending.data[offset:embedding.flagsOffset]...)
+		frame.Data = pointer.Append(append(frame.Data, pending.data[embedding.flagsOffset]|embeddingPointerFlag))
+		offset = embedding.end
 	}
 	frame.Data = append(frame.Data, pending.data[offset:]...)
 	return nil

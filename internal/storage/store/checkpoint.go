@@ -18,8 +18,9 @@ import (
 
 const (
 	checkpointName = "directory.checkpoint"
-	// A checkpoint is due when the main stream after it is replayFactor times its size, and at
-	// least minReplaySegmentCount segments. On a full disk the factor is 1, so that those can be cleaned.
+	// A checkpoint is due when the main stream after it is replayFactor times its size, and all
+	// streams have grown by minReplaySegmentCount segments. On a full disk the factor is 1,
+	// because the segments that recovery replays cannot be cleaned.
 	replayFactor          = 8
 	minReplaySegmentCount = 2
 )
@@ -37,20 +38,25 @@ type checkpointHeader struct {
 }
 
 func (s *Store) isCheckpointDue() bool {
-	start, replayBytes := s.maintenance.replayStart, uint64(0)
+	start := s.maintenance.replayStart
+	var replayBytes, blobBytes uint64
 	for _, segment := range s.log.ListSegments() {
-		if segment.Number >= start.Segment && segment.Stream == datalog.MainStream {
+		switch {
+		case segment.Stream == datalog.MainStream && segment.Number >= start.Segment:
 			replayBytes += segment.Size
+		case !segment.CreatedAt.IsBefore(start):
+			blobBytes += segment.Size
 		}
 	}
+	replayBytes -= start.Offset
 	factor := replayFactor
 	if s.isDiskFull() {
 		factor = 1
 	}
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
-	threshold := max(minReplaySegmentCount*s.config.SegmentBytes, uint64(factor*keydir.EntryBytes*s.directory.GetCount()))
-	return replayBytes-start.Offset >= threshold || len(s.writer.installedTables) > 0
+	isLarge := replayBytes+blobBytes >= minReplaySegmentCount*s.config.SegmentBytes
+	return isLarge && replayBytes >= uint64(factor*keydir.EntryBytes*s.directory.GetCount()) || len(s.writer.installedTables) > 0
 }
 
 // describeCurrent returns an edit that creates the current version without its

@@ -176,7 +176,7 @@ func (b *Batch) replacePart(w *write, index int, stored *part) (err error) {
 		b.edit.addBlobBytes(stored.pointer.Slot, -int64(stored.pointer.Size))
 	}
 	value := w.parts[index]
-	if len(value) <= maxInlinePartBytes || w.hasRecord && w.record == nil {
+	if len(value) <= b.store.maxInlineBytes || w.hasRecord && w.record == nil {
 		*stored = part{value: value}
 		return nil
 	}

@@ -67,6 +67,8 @@ type Store struct {
 	config  Config
 	log     *datalog.Log
 	results *resultstore.Store
+	// maxInlineBytes is maxInlinePartBytes, except in a simulation.
+	maxInlineBytes int
 
 	// ownershipMutex keeps an install apart from the deletion of unowned data, and
 	// from the opening of snapshots.
@@ -99,7 +101,7 @@ func Open(config Config) (*Store, error) {
 	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, math.MaxUint64), failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
 	config.CheckpointFS = cmp.Or(config.CheckpointFS, config.FS)
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
-	s := &Store{config: config, current: version{undo: &undoNode{}}}
+	s := &Store{config: config, current: version{undo: &undoNode{}}, maxInlineBytes: failpoint.Vary(maxInlinePartBytes, 1)}
 	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]datalog.Position{}, map[*pin]struct{}{}
 	s.flusher.wakeups, s.maintenance.wakeups = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.tableCount.Store(rand.Uint64() >> 1)
