@@ -3,8 +3,6 @@ package faults
 import (
 	"context"
 	"net/http"
-	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,12 +10,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/driver"
 )
-
-func (n *testNode) countLogMessages(message string) int {
-	log, err := os.ReadFile(n.LogPath)
-	require.NoError(n.cluster.t, err)
-	return strings.Count(string(log), message)
-}
 
 // exhaustReserve fails every write of a leader with ENOSPC, so its reserve files do not help.
 func (c *testCluster) exhaustReserve() {
