@@ -7,6 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
 
@@ -51,9 +52,10 @@ type batch struct {
 	// The net changes, by whether they delete, only write the row, or need the graph.
 	all, deletes, writes, inserts []netChange
 
-	embeddings [][]float32
-	hints      []hnsw.Hint
-	newSlots   []uint32
+	plannedWrites []fieldindex.PlannedWrite
+	embeddings    [][]float32
+	hints         []hnsw.Hint
+	newSlots      []uint32
 	// vacatedSlots may have lost their last row, or never received one.
 	vacatedSlots []uint32
 }
@@ -92,6 +94,7 @@ func (b *batch) reset() {
 		*b = batch{}
 	}
 	clear(b.netIndexes)
+	clear(b.plannedWrites[:cap(b.plannedWrites)])
 	b.changes, b.keys, b.all = nil, b.keys[:0], b.all[:0]
 	b.deletes, b.writes, b.inserts = b.deletes[:0], b.writes[:0], b.inserts[:0]
 }

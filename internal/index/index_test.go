@@ -171,7 +171,13 @@ func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
 
 // The graph and the rows compete for the last bytes, in any chunk of the pipeline.
 func TestExhaustionInsideThePipelineGivesExactState(t *testing.T) {
+	checkExhaustionInsideThePipeline(t, 2)
+	checkExhaustionInsideThePipeline(t, minParallelWorkers)
+}
+
+func checkExhaustionInsideThePipeline(t *testing.T, workerCount int) {
 	config := newConfig(t, 8, 64<<20)
+	config.Workers = workerCount
 	x, m, failureCount := newIndex(t, config), newModel(5, config.Schema, 40000), 0
 	for round := range 12 {
 		changes := m.generateChanges(3000, 10)

@@ -15,7 +15,8 @@ func TestIndexAgreesWithModel(t *testing.T) {
 			config := newConfig(t, 8, 64<<20)
 			x, m := newIndex(t, config), newModel(uint64(seed), config.Schema, keyCount)
 			for _, deletePercent := range []int{0, 30, 95, 10} {
-				for range 8 {
+				for round := range 8 {
+					require.NoError(t, x.SetWorkerCount([]int{2, minParallelWorkers}[round%2]))
 					require.NoError(t, x.Apply(m.generateChanges(1+m.IntN(keyCount/3+8), deletePercent)))
 					x.Reclaim(time.Millisecond)
 				}

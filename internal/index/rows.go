@@ -8,8 +8,14 @@ import (
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
-// changesPerSlice keeps the lock for under 0.1 ms at a time.
-const changesPerSlice = fieldindex.MaxPrefetchCount
+const (
+	// changesPerSlice keeps the lock for under 0.1 ms at a time.
+	changesPerSlice = fieldindex.MaxPrefetchCount
+	// From minParallelWorkers on, the graph's workers would wait for the rows, so the ordered indexes of a large batch
+	// are updated in parallel. Such a slice outweighs the cost of waking goroutines, and keeps the lock for about 1 ms.
+	minParallelWorkers      = 10
+	changesPerParallelSlice = 384
+)
 
 // ErrRowWrite accompanies an error of Apply that is not from the graph, so that
 // reclaiming tombstones does not help.
@@ -28,37 +34,65 @@ func (x *Index) writeOtherRows() error {
 
 // writeRows applies changes to the table and the links, a slice at a time.
 func (x *Index) writeRows(changes []netChange) error {
-	for slice := range slices.Chunk(changes, changesPerSlice) {
-		// With several workers, this goroutine limits the batch, and they yield instead.
-		if x.config.Workers <= 1 {
-			x.yielder.YieldIfDue()
+	for len(changes) > 0 {
+		var err error
+		length := min(len(changes), changesPerParallelSlice)
+		if x.canWriteInParallel(length) {
+			err = x.writeParallelSlice(changes[:length])
+		} else {
+			length = min(length, changesPerSlice)
+			err = x.writeSlice(changes[:length])
 		}
-		x.prefetchWrites(slice)
-		err := x.runExclusive(func() error {
-			for _, net := range slice {
-				if err := x.writeRow(net); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrRowWrite, err)
 		}
+		changes = changes[length:]
 	}
 	return nil
 }
 
-// prefetchWrites takes the cache misses of a slice before the lock.
-func (x *Index) prefetchWrites(slice []netChange) {
-	var (
-		writes    [changesPerSlice]fieldindex.PlannedWrite
-		rowBuffer [changesPerSlice]uint32
-	)
+func (x *Index) canWriteInParallel(count int) bool {
+	return x.config.Workers >= minParallelWorkers && count >= 2*changesPerSlice && x.table.ReserveParallelWrites(count) == nil
+}
+
+func (x *Index) writeParallelSlice(slice []netChange) error {
+	writes := x.planWrites(slice)
+	for group := range slices.Chunk(slice, changesPerSlice) {
+		x.prefetchLinks(group)
+	}
+	return x.runExclusive(func() (err error) {
+		x.table.WriteInParallel(writes, func() { err = x.writeEachRow(slice) })
+		return err
+	})
+}
+
+// writeSlice takes its cache misses before the lock.
+func (x *Index) writeSlice(slice []netChange) error {
+	// With several workers, this goroutine limits the batch, and they yield instead.
+	if x.config.Workers <= 1 {
+		x.yielder.YieldIfDue()
+	}
+	x.prefetchLinks(slice)
+	x.table.PrefetchWrites(x.planWrites(slice))
+	return x.runExclusive(func() error { return x.writeEachRow(slice) })
+}
+
+func (x *Index) planWrites(slice []netChange) []fieldindex.PlannedWrite {
+	b := &x.batch
+	b.plannedWrites = b.plannedWrites[:0]
+	for _, net := range slice {
+		change := &b.changes[net.last]
+		write := fieldindex.PlannedWrite{Key: change.Key, Row: net.row, Deleted: change.Deleted, Fields: change.Fields}
+		b.plannedWrites = append(b.plannedWrites, write)
+	}
+	return b.plannedWrites
+}
+
+// prefetchLinks loads the links and cells of up to changesPerSlice rows.
+func (x *Index) prefetchLinks(slice []netChange) {
+	var rowBuffer [changesPerSlice]uint32
 	movedRows := rowBuffer[:0]
-	for i, net := range slice {
-		change := &x.batch.changes[net.last]
-		writes[i] = fieldindex.PlannedWrite{Key: change.Key, Row: net.row, Deleted: change.Deleted, Fields: change.Fields}
+	for _, net := range slice {
 		if net.row != noRow && net.lastEmbedding >= 0 {
 			movedRows = append(movedRows, net.row)
 		}
@@ -70,7 +104,15 @@ func (x *Index) prefetchWrites(slice []netChange) {
 		}
 		x.cells.partition.PrefetchRows(rowBuffer[:len(slice)])
 	}
-	x.table.PrefetchWrites(writes[:len(slice)])
+}
+
+func (x *Index) writeEachRow(slice []netChange) error {
+	for _, net := range slice {
+		if err := x.writeRow(net); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeRow applies one change entirely or not at all.

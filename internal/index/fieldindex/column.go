@@ -48,7 +48,7 @@ func newColumn(table *Table, field record.Field) (*column, error) {
 		c.codes, err = memory.NewArray[uint64](table.budget, table.maxRows)
 		err = errors.Join(err, c.minimumRows.initialize(table.budget, table.maxRows))
 	case record.Keyword:
-		c.dictionary = &dictionary{}
+		c.dictionary = &dictionary{cellMutex: &table.cellMutex}
 		c.keywordIDs, err = memory.NewArray[uint32](table.budget, table.maxRows)
 		err = errors.Join(err, c.dictionary.initialize(table.budget, &table.cells))
 	default:

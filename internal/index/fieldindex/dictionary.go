@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -37,6 +38,7 @@ type keywordBuffer [maxKeywordCell * cellDataBytes]byte
 // references. Its hash table grows one bucket at a time (linear hashing), so it
 // never pauses to rehash.
 type dictionary struct {
+	cellMutex *sync.Mutex
 	// cells is shared by the dictionaries of a table, so that any can use what one has freed.
 	cells        *pool[cell]
 	buckets      *memory.Array[uint32]
@@ -83,6 +85,8 @@ func (d *dictionary) releaseAll() {
 }
 
 func (d *dictionary) releaseCells(id uint32) {
+	d.cellMutex.Lock()
+	defer d.cellMutex.Unlock()
 	d.cells.get(id).referenceCount = 0
 	for id != noKeyword {
 		next := d.cells.get(id).continuation

@@ -199,6 +199,9 @@ func (x *orderedIndex) reserveInsert() error {
 
 // insert adds row. It requires a preceding reserveInsert.
 func (x *orderedIndex) insert(row uint32) {
+	if x.table.isIndexingDeferred {
+		return
+	}
 	key := x.getSortKey(row)
 	at := x.locateForWrite(&key)
 	if len(x.getEntries(at)) == leafCapacity {
@@ -212,6 +215,9 @@ func (x *orderedIndex) insert(row uint32) {
 
 // remove deletes row. It allocates nothing.
 func (x *orderedIndex) remove(row uint32) {
+	if x.table.isIndexingDeferred {
+		return
+	}
 	key := x.getSortKey(row)
 	at := x.locateForWrite(&key)
 	entries := x.getEntries(at)

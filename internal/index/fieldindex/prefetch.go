@@ -54,12 +54,7 @@ func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 	}
 	t.keyIndex.prepareWrites(keys, s.locations[:])
 
-	s.values = append(s.values[:0], make([]record.Value, len(writes)*len(t.columns))...)
-	for i := range writes {
-		if !writes[i].Deleted {
-			t.decodeValues(writes[i].Fields, s.values[i*len(t.columns):])
-		}
-	}
+	t.decodeWrites(writes)
 	for columnIndex, c := range t.columns {
 		if c.dictionary != nil {
 			t.prefetchKeywords(columnIndex, rows[:oldRowCount])
@@ -71,6 +66,18 @@ func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 		c.index.prepareWrites(keys, s.locations[:])
 	}
 	clear(s.values)
+}
+
+// decodeWrites sets and returns the scratch values.
+func (t *Table) decodeWrites(writes []PlannedWrite) []record.Value {
+	s := &t.prefetch
+	s.values = append(s.values[:0], make([]record.Value, len(writes)*len(t.columns))...)
+	for i := range writes {
+		if !writes[i].Deleted {
+			t.decodeValues(writes[i].Fields, s.values[i*len(t.columns):])
+		}
+	}
+	return s.values
 }
 
 // PrefetchKeys starts loading what GetKey reads for rows into the CPU cache.

@@ -14,6 +14,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -46,6 +47,8 @@ type Table struct {
 	columns  []*column // by field ID
 	// cells holds the keywords of all columns.
 	cells pool[cell]
+	// cellMutex serializes the releases of cells by the goroutines of WriteInParallel.
+	cellMutex sync.Mutex
 	// insertCount is the number of rows ever inserted.
 	insertCount uint64
 
@@ -54,6 +57,10 @@ type Table struct {
 	pending []pendingValue
 
 	prefetch prefetchScratch
+
+	// While isIndexingDeferred, writes leave the ordered indexes to WriteInParallel, and list their insertedRows.
+	isIndexingDeferred bool
+	insertedRows       []uint32
 }
 
 // pendingValue is an acquired value that is yet to be stored.

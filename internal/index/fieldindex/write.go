@@ -19,6 +19,9 @@ func (t *Table) Insert(key record.Key, version uint64, fields record.Fields) (ui
 		return NoRow, err
 	}
 	row := t.initializeRow(key, uint8(version))
+	if t.isIndexingDeferred {
+		t.insertedRows = append(t.insertedRows, row)
+	}
 	t.keyIndex.insert(row)
 	t.commitValues(row)
 	return row, nil
