@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -80,6 +81,9 @@ func (x *Index) readRows(directory itemlog.Directory) error {
 		return err
 	}
 	defer ages.Close()
+	if row := slices.Index(ages.Items[:x.table.GetRowLimit()], itemlog.Age{}); row >= 0 {
+		return fmt.Errorf("row %d is in no segment", row)
+	}
 	var newestFieldSequence uint32
 	for _, sequence := range x.fieldSequences {
 		newestFieldSequence = max(newestFieldSequence, sequence)

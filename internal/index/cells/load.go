@@ -52,10 +52,10 @@ func (p *Partition) Restore(directory itemlog.Directory, getEmbeddingID func(row
 		return err
 	}
 	ages, err = p.restorePositions(directory, getEmbeddingID)
-	defer ages.Close()
 	if err != nil {
 		return err
 	}
+	defer ages.Close()
 	err = directory.ReadNewest(&p.saved.Rows, ages.Items, len(p.workers), func(_ int, items []itemlog.Item) error {
 		for _, item := range items {
 			if position, exists := p.findPosition(item.Number); exists {
@@ -101,7 +101,7 @@ func (p *Partition) restoreCentroid(id uint32, data []byte) error {
 }
 
 // restorePositions gives a position to each row whose saved code is valid, and closes the cells that stay empty.
-// The caller closes the result, even after an error.
+// The caller closes the result.
 func (p *Partition) restorePositions(directory itemlog.Directory, getEmbeddingID func(uint32) uint64) (*memory.Array[itemlog.Age], error) {
 	scratch, err := memory.NewScratchArray[uint32](p.rowLimit)
 	if err != nil {
@@ -139,7 +139,8 @@ func (p *Partition) restorePositions(directory itemlog.Directory, getEmbeddingID
 		}
 	}
 	if err := p.allocateRestoredBlocks(); err != nil {
-		return ages, err
+		ages.Close()
+		return nil, err
 	}
 	for row, link := range links {
 		if link != 0 {

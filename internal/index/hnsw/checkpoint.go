@@ -73,15 +73,21 @@ func (c *Checkpoint) Commit() {
 // ListLogs returns the logs of the graph's checkpoints. It must not overlap a method of a Checkpoint.
 func (g *Graph) ListLogs() []*itemlog.Log { return []*itemlog.Log{&g.saved.codes, &g.saved.edges} }
 
+// isInCheckpoint excludes a slot that was allocated after the checkpoint began. A refresh
+// of only one of its items would combine the code and the edges of different embeddings.
+func (g *Graph) isInCheckpoint(slot uint32) bool {
+	return g.slots.occupied.contains(slot) && !g.slots.allocated.IsAddedSinceSeal(slot)
+}
+
 func (g *Graph) appendCodeItem(buffer []byte, slot uint32) []byte {
-	if !g.slots.occupied.contains(slot) {
+	if !g.isInCheckpoint(slot) {
 		return buffer
 	}
 	return g.codes.AppendCode(append(buffer, g.GetGeneration(slot)), slot)
 }
 
 func (g *Graph) appendEdgeItem(buffer []byte, slot uint32) []byte {
-	if !g.slots.occupied.contains(slot) {
+	if !g.isInCheckpoint(slot) {
 		return buffer
 	}
 	var decoded edgeBuffer

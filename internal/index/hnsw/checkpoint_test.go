@@ -1,6 +1,7 @@
 package hnsw
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,5 +85,45 @@ func TestCheckpointDuringChurn(t *testing.T) {
 	f.insertEmbeddings(missing)
 	f.reclaimAll()
 	require.Len(t, f.liveSlots, 3000)
+	f.requireHealthy(0.95)
+}
+
+func TestSlotsReusedDuringACheckpointLoadWithoutTheirNewCodes(t *testing.T) {
+	f, writer := newFixture(t, newConfig(vector.Cosine, 32)), newLogWriter()
+	f.insertGenerated(1000)
+	f.saveCheckpoint(writer, func() {})
+	f.deleteSlots(slices.Clone(f.liveSlots[:100]))
+	f.reclaimAll()
+	var reused []uint32
+	loaded := loadGraph(t, f.config, writer, f.saveCheckpoint(writer, func() {
+		reused = append(reused, f.insertEmbeddings(f.generateEmbeddings(50))...)
+	}))
+	for _, slot := range reused {
+		require.False(t, loaded.IsLive(slot) && loaded.HasEmbedding(slot, f.embeddings[slot]), "slot %d", slot)
+	}
+}
+
+// Most rows that these changes touch are older in the checkpoint, so each load must restore their edges.
+func TestRepeatedLoadsKeepNewSlotsLinked(t *testing.T) {
+	const stepCount = 90
+	f, writer := newFixture(t, newConfig(vector.Cosine, 32)), newLogWriter()
+	f.insertGenerated(3000)
+	f.saveCheckpoint(writer, func() {})
+	countEdgesToNewSlots := func() (count int) {
+		newSlots := f.liveSlots[len(f.liveSlots)-stepCount:]
+		for _, slot := range f.liveSlots {
+			for _, target := range f.edges.getRow(slot, 0).loadTargets(new(edgeBuffer)) {
+				count += convertToInt(slices.Contains(newSlots, target))
+			}
+		}
+		return count
+	}
+	for range 40 {
+		f.replaceOldest(stepCount)
+		original, expectedCount := f.Graph, countEdgesToNewSlots()
+		f.Graph = loadGraph(t, f.config, writer, f.saveCheckpoint(writer, func() {}))
+		f.FinishLoad(original.IsLive)
+		require.InEpsilon(t, expectedCount, countEdgesToNewSlots(), 0.2)
+	}
 	f.requireHealthy(0.95)
 }

@@ -49,6 +49,11 @@ func (s *ChangeSet) Add(number uint32) {
 	s.words.Items[number/itemsPerWord].added.Or(1 << (number % itemsPerWord))
 }
 
+// IsAddedSinceSeal reports whether an item has changed since the last call of Seal.
+func (s *ChangeSet) IsAddedSinceSeal(number uint32) bool {
+	return s.words.Items[number/itemsPerWord].added.Load()>>(number%itemsPerWord)&1 != 0
+}
+
 // Seal seals all members, which are below itemCount, and returns their count.
 func (s *ChangeSet) Seal(itemCount int) int {
 	s.sealedWordCount = countWords(itemCount)

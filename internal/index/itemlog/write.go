@@ -193,7 +193,8 @@ func (w *segmentWriter) createFile() (err error) {
 	if err := w.syncFile(); err != nil {
 		return err
 	}
-	if len(w.state.segments) == 0 {
+	// Before the first commit, the directory may exist without being durable.
+	if _, err := w.directory.FS.Stat(w.directory.Path); err != nil || len(w.state.segments) == 0 {
 		if err := safefile.CreateDirectory(w.directory.FS, w.directory.Path); err != nil {
 			return err
 		}
