@@ -82,7 +82,7 @@ func (p *Partition) moveRows(rows []uint32, getCell func(w *worker, row uint32) 
 	for batch := range slices.Chunk(rows, maxBatchRows) {
 		b.cells = slices.Grow(b.cells[:0], len(batch))[:len(batch)]
 		b.records = slices.Grow(b.records[:0], len(batch)*p.recordBytes)[:len(batch)*p.recordBytes]
-		p.visitInParallel(batch, func(w *worker, i int) {
+		p.visitInParallel(p.workers, batch, func(w *worker, i int) {
 			w.loadPoint(batch[i], w.point)
 			id := getCell(w, batch[i])
 			b.cells[i] = id
@@ -100,10 +100,10 @@ func (p *Partition) moveRows(rows []uint32, getCell func(w *worker, row uint32) 
 }
 
 // visitInParallel calls visit with the index of each of rows, after prefetching its embedding.
-func (p *Partition) visitInParallel(rows []uint32, visit func(w *worker, index int)) {
-	partCount := concurrent.CountParts(len(rows), minRowsPerWorker, len(p.workers))
+func (p *Partition) visitInParallel(workers []*worker, rows []uint32, visit func(w *worker, index int)) {
+	partCount := concurrent.CountParts(len(rows), minRowsPerWorker, len(workers))
 	concurrent.RunParts(len(rows), partCount, func(part, start, end int) {
-		w := p.workers[part]
+		w := workers[part]
 		for i := start; i < end; i++ {
 			if (i-start)%prefetchRows == 0 {
 				w.yielder.YieldIfDue()

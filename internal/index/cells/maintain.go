@@ -3,6 +3,7 @@ package cells
 import (
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
@@ -12,6 +13,8 @@ const (
 	// New centroids are computed from a sample of sampleBytes, in up to clusteringRounds rounds of 2-means.
 	sampleBytes      = 256 << 10
 	clusteringRounds = 6
+	// maxReplacementCount bounds the cells that are replaced together, whose rows each consider all their successors.
+	maxReplacementCount = 8
 )
 
 func (p *Partition) enqueue(id uint32) {
@@ -25,22 +28,47 @@ func (p *Partition) enqueue(id uint32) {
 // must have an embedding. After an error the partition must be closed.
 func (p *Partition) Maintain() error {
 	for len(p.queue) > 0 {
-		id := p.queue[len(p.queue)-1]
-		p.queue = p.queue[:len(p.queue)-1]
-		p.cells[id].isQueued = false
-		if successorCount, isDue := p.planReplacement(&p.cells[id]); isDue {
-			if err := p.replaceCell(id, successorCount); err != nil {
-				return err
-			}
+		if err := p.replaceCells(p.takeReplacements()); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+// replacement is a cell that is being replaced.
+type replacement struct {
+	id             uint32
+	successorCount int
+	rows           []uint32
+	centers        []*point
+}
+
+// takeReplacements dequeues up to one due cell per worker. A cell without successors is replaced alone.
+func (p *Partition) takeReplacements() (group []replacement) {
+	for addedCount := 0; len(p.queue) > 0 && len(group) < min(len(p.workers), maxReplacementCount); {
+		id := p.queue[len(p.queue)-1]
+		successorCount, isDue := p.planReplacement(&p.cells[id])
+		// The plan of a cell that lacks spare cells may change once the group's are free.
+		if len(group) > 0 && (isDue && successorCount == 0 || p.countSpareCells()-addedCount < 2) {
+			break
+		}
+		p.queue, p.cells[id].isQueued = p.queue[:len(p.queue)-1], false
+		if isDue {
+			group, addedCount = append(group, replacement{id: id, successorCount: successorCount}), addedCount+successorCount
+		}
+		if isDue && successorCount == 0 {
+			break
+		}
+	}
+	return group
+}
+
+func (p *Partition) countSpareCells() int { return computeMaxCells(p.rowCount) - p.GetCellCount() }
+
 func (p *Partition) planReplacement(c *cell) (successorCount int, isDue bool) {
 	splitRows := int32(computeSplitRows(p.rowCount))
 	// A cell's successors exist before it is freed.
-	spareCount := computeMaxCells(p.rowCount) - p.GetCellCount()
+	spareCount := p.countSpareCells()
 	hasShrunk := c.removedCount >= c.rowCount
 	switch {
 	case c.rowCount == 0:
@@ -69,26 +97,47 @@ func (p *Partition) addCells(centers ...*point) (ids []uint32, err error) {
 	return ids, err
 }
 
-// replaceCell moves each row of a cell to the nearest among its successors and the cells around it.
-func (p *Partition) replaceCell(id uint32, successorCount int) error {
-	rows := p.listRows(id)
-	successors, err := p.addCells(p.computeCenters(rows, successorCount)...)
+// replaceCells moves each row of some cells to the nearest among their successors and the cells around it.
+func (p *Partition) replaceCells(group []replacement) error {
+	if len(group) == 0 {
+		return nil
+	}
+	concurrent.RunParts(len(p.workers), len(group), func(i, start, end int) {
+		r := &group[i]
+		r.rows = p.listRows(r.id)
+		r.centers = p.computeCenters(p.workers[start:end], r.rows, r.successorCount)
+	})
+	var (
+		rows    []uint32
+		centers []*point
+	)
+	for _, r := range group {
+		rows, centers = append(rows, r.rows...), append(centers, r.centers...)
+		p.cells[r.id].isOpen = false
+	}
+	successors, err := p.addCells(centers...)
 	if err != nil {
 		return err
 	}
-	p.cells[id].isOpen = false
 	if err := p.assignRows(rows, successors); err != nil {
 		return err
 	}
+	return p.config.Host.RunExclusive(func() error {
+		for _, r := range group {
+			p.finishReplacement(&r, successors[:r.successorCount])
+			successors = successors[r.successorCount:]
+		}
+		return nil
+	})
+}
+
+func (p *Partition) finishReplacement(r *replacement, successors []uint32) {
 	for _, successor := range successors {
-		if c := &p.cells[successor]; int(c.rowCount) > len(rows)*7/8 {
+		if c := &p.cells[successor]; int(c.rowCount) > len(r.rows)*7/8 {
 			c.minSplitCount = c.rowCount + c.rowCount/4
 		}
 	}
-	return p.config.Host.RunExclusive(func() error {
-		p.cells[id].blocks, p.freeCells = nil, append(p.freeCells, id)
-		return nil
-	})
+	p.cells[r.id].blocks, p.freeCells = nil, append(p.freeCells, r.id)
 }
 
 // sample holds the int8 approximations of some rows.
@@ -99,7 +148,7 @@ type sample struct {
 	indexes    []uint32
 }
 
-func (p *Partition) drawSample(rows []uint32) *sample {
+func (p *Partition) drawSample(workers []*worker, rows []uint32) *sample {
 	length := p.space.getLength()
 	count := min(len(rows), sampleBytes/length)
 	s := &sample{length, make([]byte, count*length), make([]float32, count), make([]uint32, count)}
@@ -107,7 +156,7 @@ func (p *Partition) drawSample(rows []uint32) *sample {
 	for i := range sampledRows {
 		sampledRows[i], s.indexes[i] = rows[i*len(rows)/count], uint32(i)
 	}
-	p.visitInParallel(sampledRows, func(w *worker, i int) {
+	p.visitInParallel(workers, sampledRows, func(w *worker, i int) {
 		w.loadPoint(sampledRows[i], w.point)
 		copy(s.components[i*length:], w.point.components)
 		s.steps[i] = w.point.step
@@ -121,11 +170,11 @@ func (s *sample) addTo(sum []float32, index int, weight float32) {
 }
 
 // computeCenters returns the means of count clusters of rows, for a count of at most 2.
-func (p *Partition) computeCenters(rows []uint32, count int) []*point {
+func (p *Partition) computeCenters(workers []*worker, rows []uint32, count int) []*point {
 	if count == 0 {
 		return nil
 	}
-	s := p.drawSample(rows)
+	s := p.drawSample(workers, rows)
 	sums, sizes := [2][]float32{make([]float32, s.length), make([]float32, s.length)}, [2]float32{}
 	sides := make([]int, len(s.steps))
 	for i := range sides {
