@@ -62,11 +62,20 @@ func (l Location) GetSize() int { return int(l & MaxLocationBytes) }
 type Pointer struct {
 	Slot                   Slot
 	Offset, Size, Checksum uint32
+	// With IsPacked, Size is that of the packed form, and Checksum that of the value itself.
+	IsPacked bool
 }
+
+// packedFlag is Pointer.IsPacked in the first word of its encoding.
+const packedFlag = 1 << 63
 
 // Append appends the encoding that ReadPointer reads.
 func (p Pointer) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(p.Slot)<<32|uint64(p.Offset))
+	address := uint64(p.Slot)<<32 | uint64(p.Offset)
+	if p.IsPacked {
+		address |= packedFlag
+	}
+	buffer = binary.BigEndian.AppendUint64(buffer, address)
 	return binary.BigEndian.AppendUint64(buffer, uint64(p.Size)<<32|uint64(p.Checksum))
 }
 
@@ -77,5 +86,5 @@ func ReadPointer(decoder *wire.Decoder) Pointer {
 		decoder.Fail()
 		return Pointer{}
 	}
-	return Pointer{Slot(address >> 32), uint32(address), uint32(content >> 32), uint32(content)}
+	return Pointer{Slot(address &^ packedFlag >> 32), uint32(address), uint32(content >> 32), uint32(content), address >= packedFlag}
 }

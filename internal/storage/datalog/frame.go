@@ -43,10 +43,23 @@ func (f *Frame) GetLocation(start int) Location {
 	return Location(address<<sizeBits | uint64(len(f.Data)-start))
 }
 
-// GetPointer returns a pointer to Data[start:end].
-func (f *Frame) GetPointer(start, end int) Pointer {
+// GetPointer returns a pointer to Data[start:].
+func (f *Frame) GetPointer(start int) Pointer { return f.newPointer(start, f.Data[start:], false) }
+
+func (f *Frame) newPointer(start int, value []byte, isPacked bool) Pointer {
 	offset := f.Position.Offset + uint64(start)
-	return Pointer{GetSlot(f.Position.Segment), uint32(offset), uint32(end - start), ComputeChecksum(offset, f.Data[start:end])}
+	return Pointer{GetSlot(f.Position.Segment), uint32(offset), uint32(len(f.Data) - start), ComputeChecksum(offset, value), isPacked}
+}
+
+// AppendBlob appends value, packed if possible, and returns a pointer to it.
+func (f *Frame) AppendBlob(value []byte) Pointer {
+	start := len(f.Data)
+	data, isPacked := appendPacked(f.Data, value)
+	if !isPacked {
+		data = append(data, value...)
+	}
+	f.Data = data
+	return f.newPointer(start, value, isPacked)
 }
 
 // Contains reports whether location is in the frame.

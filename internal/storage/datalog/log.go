@@ -236,7 +236,10 @@ func (l *Log) AppendLocation(buffer []byte, location Location) ([]byte, error) {
 // AppendPointer appends the verified value at pointer.
 func (l *Log) AppendPointer(buffer []byte, pointer Pointer) ([]byte, error) {
 	start := len(buffer)
-	buffer, err := l.appendRead(buffer, pointer.Slot, pointer.Offset, int(pointer.Size))
+	buffer, err := l.appendRead(slices.Grow(buffer, pointer.GetContentSize()), pointer.Slot, pointer.Offset, int(pointer.Size))
+	if err == nil && pointer.IsPacked {
+		buffer = unpackInPlace(buffer, start)
+	}
 	if err == nil && ComputeChecksum(uint64(pointer.Offset), buffer[start:]) != pointer.Checksum {
 		return nil, fmt.Errorf("%w: the value at offset %d of segment slot %d has a wrong checksum", safefile.ErrCorrupt, pointer.Offset, pointer.Slot)
 	}

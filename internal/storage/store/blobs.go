@@ -52,8 +52,8 @@ func (b *Batch) encodeBlob(stream datalog.Stream, key record.Key, value []byte) 
 			return datalog.Pointer{}, err
 		}
 	}
-	frame.Data, frame.hashes = append(frame.Data, value...), append(frame.hashes, key.Hash())
-	pointer := frame.GetPointer(len(frame.Data)-len(value), len(frame.Data))
+	pointer := frame.AppendBlob(value)
+	frame.hashes = append(frame.hashes, key.Hash())
 	if uint64(pointer.Offset+pointer.Size)%(s.config.SegmentBytes/samplesPerSegment) < uint64(pointer.Size) {
 		b.edit.blobSamples = append(b.edit.blobSamples, blobSample{pointer.Slot, key.Hash()})
 	}

@@ -131,7 +131,7 @@ func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) er
 			return err
 		}
 		cost := max(uint64(len(pending.data)), minChunkCost)
-		run := chunkRun{pending.firstSequence, pending.lastSequence, cost, frame.GetPointer(start, len(frame.Data))}
+		run := chunkRun{pending.firstSequence, pending.lastSequence, cost, frame.GetPointer(start)}
 		b.edit.chunks = append(b.edit.chunks, loggedChunk{pending.shardID, run})
 	}
 	return nil

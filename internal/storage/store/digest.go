@@ -90,7 +90,7 @@ func (i *item) sumHashes(isSelected [partCount]bool) uint64 {
 // getFingerprint returns the size and the checksum of the part's content, wherever it is stored.
 func (p *part) getFingerprint() uint64 {
 	if p.isBlob() {
-		return uint64(p.pointer.Size)<<32 | uint64(p.pointer.GetContentChecksum())
+		return uint64(p.pointer.GetContentSize())<<32 | uint64(p.pointer.GetContentChecksum())
 	}
 	return uint64(len(p.value))<<32 | uint64(datalog.ComputeContentChecksum(p.value))
 }
