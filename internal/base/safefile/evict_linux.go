@@ -5,9 +5,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// evictCleanPages drops the clean pages of file from offset on, so that the next write
-// does not rely on a block mapping that a failed writeback left in them.
-func evictCleanPages(file vfs.File, offset int64) {
+// EvictCleanPages drops the clean pages of file from offset on from the page cache.
+func EvictCleanPages(file vfs.File, offset int64) {
 	// The kernel keeps a folio that the range covers only in part.
 	const maxFolioBytes = 2 << 20
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {

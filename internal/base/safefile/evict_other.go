@@ -4,4 +4,5 @@ package safefile
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func evictCleanPages(vfs.File, int64) {}
+// EvictCleanPages does nothing on this platform.
+func EvictCleanPages(vfs.File, int64) {}

@@ -17,7 +17,8 @@ func Rewrite(fs vfs.FS, path string, data []byte, offset int64) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	evictCleanPages(file, offset)
+	// The write must not rely on a block mapping that a failed writeback left in the pages.
+	EvictCleanPages(file, offset)
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}

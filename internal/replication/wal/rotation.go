@@ -90,7 +90,9 @@ func (l *Log) createSegmentFile(next *segment) (err error) {
 	if err != nil {
 		return err
 	}
-	l.writer.file = file
+	l.writer.file, l.writer.isRecycled = file, previous.spareName != ""
+	// The previous content may be cached in large folios, each of which a small frame would dirty whole.
+	safefile.EvictCleanPages(file, 0)
 	// Not every file system can preallocate, and a full disk fails a later write.
 	_ = file.Preallocate(0, l.getSegmentBytes())
 	_, err = file.Write(append([]byte(segmentMagic), formatVersion, ^byte(formatVersion)))

@@ -29,6 +29,7 @@ const (
 	// previous content.
 	frameHeaderBytes = 28
 	scanBufferBytes  = 256 << 10
+	pageBytes        = 4 << 10
 )
 
 // errInvalidFrame reports the end of a segment's intact frames.
@@ -62,6 +63,8 @@ type segmentWriter struct {
 	// spareName is an obsolete segment's file, kept because overwriting it
 	// needs no file system metadata in each sync.
 	spareName string
+	// isRecycled means that file was a spare, so stale bytes follow the frames.
+	isRecycled bool
 }
 
 // beginFrame returns a buffer to append the payload to.
@@ -77,10 +80,15 @@ func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
 	binary.LittleEndian.PutUint32(frame[16:], uint32(len(payload)))
 	binary.LittleEndian.PutUint32(frame[20:], crc32.Checksum(payload, castagnoli))
 	binary.LittleEndian.PutUint32(frame[24:], crc32.Checksum(frame[:24], castagnoli))
-	if _, err := w.file.Write(frame); err != nil {
+	end := w.segment.size + int64(len(frame))
+	if w.isRecycled {
+		// The kernel would read the rest of a page that is written only in part.
+		frame = append(frame, make([]byte, -end&(pageBytes-1))...)
+	}
+	if _, err := w.file.WriteAt(frame, w.segment.size); err != nil {
 		return err
 	}
-	w.segment.size += int64(len(frame))
+	w.segment.size = end
 	if cap(frame) <= maxIdleBufferBytes {
 		w.buffer = frame
 	}
