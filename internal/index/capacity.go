@@ -59,7 +59,8 @@ func (x *Index) GetStats() Stats {
 			// Keywords have taken the reserve. For allocated rows, deleted keywords count toward it.
 			stats.RecordCapacity = max(stats.RecordCapacity, min(rowLimit, x.countFittingRecords(graph, max(0, stats.KeywordReserveBytes-freeBytes))))
 		}
-		if x.cells.partition != nil {
+		// An index that has given up its cells leaves their memory to keywords.
+		if x.cells.partition != nil || !stats.LacksCells {
 			chargedBytes += x.estimateCellBytes(stats.RowCount)
 		}
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.config.Budget.Limit()-chargedBytes-x.estimateBytes(stats.RowCount, graph))

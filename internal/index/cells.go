@@ -88,6 +88,9 @@ func listCellColumns(fields []record.Field) (columns []cells.Column) {
 }
 
 func (x *Index) estimateCellBytes(rowCount int) int64 {
+	if rowCount < minCellEmbeddings {
+		return 0
+	}
 	config := x.getCellConfig()
 	return config.EstimateBytes(rowCount, x.cells.columns)
 }

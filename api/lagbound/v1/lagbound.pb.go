@@ -2023,7 +2023,7 @@ type SearchRequest struct {
 	// Defaults to 10.
 	K      *uint32               `protobuf:"varint,3,opt,name=k,proto3,oneof" json:"k,omitempty"`
 	Filter map[string]*Condition `protobuf:"bytes,4,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The graph search's beam width. Larger values raise recall and cost.
+	// The effort of the search, 64 by default. Larger values raise recall and cost.
 	Ef *uint32 `protobuf:"varint,5,opt,name=ef,proto3,oneof" json:"ef,omitempty"`
 	// Returns the true nearest records instead of searching the graph.
 	Exact         bool        `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`

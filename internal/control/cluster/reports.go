@@ -97,6 +97,10 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 				"and no replica is copied or replaced; start the shard's other nodes, or choose the replica to keep")
 		}
 	}
+	if report.GetLacksCells() {
+		warnings = append(warnings, fmt.Sprintf("filtered searches on node %s are slow until it has built their index, "+
+			"which it does unless it is above its record capacity", name))
+	}
 	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
 		warnings = append(warnings, fmt.Sprintf(
 			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.GetRecordCapacity()))

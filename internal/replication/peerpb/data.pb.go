@@ -908,13 +908,12 @@ type SearchRequest struct {
 	Embedding []byte                 `protobuf:"bytes,2,opt,name=embedding,proto3" json:"embedding,omitempty"`
 	// At most 32,768.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Ef    uint32 `protobuf:"varint,4,opt,name=ef,proto3" json:"ef,omitempty"`
 	// Scans every match. Distances are then lower bounds of the exact ones.
 	Exact bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
 	// With exact, skips candidates up to this distance and key.
 	AfterDistance float32 `protobuf:"fixed32,6,opt,name=after_distance,json=afterDistance,proto3" json:"after_distance,omitempty"`
 	AfterKey      []byte  `protobuf:"bytes,7,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
-	// The ef that the client chose, or 0. It limits how far the node widens a search.
+	// The ef that the client chose, or 0. It scales the search's effort.
 	ClientEf      uint32 `protobuf:"varint,8,opt,name=client_ef,json=clientEf,proto3" json:"client_ef,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -967,13 +966,6 @@ func (x *SearchRequest) GetEmbedding() []byte {
 func (x *SearchRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
-	}
-	return 0
-}
-
-func (x *SearchRequest) GetEf() uint32 {
-	if x != nil {
-		return x.Ef
 	}
 	return 0
 }
@@ -2073,6 +2065,8 @@ type NodeReport struct {
 	DiskFull bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Too little index memory is left for new keyword values.
 	KeywordsFull bool `protobuf:"varint,11,opt,name=keywords_full,json=keywordsFull,proto3" json:"keywords_full,omitempty"`
+	// The index is filling its cells, or has no memory for them.
+	LacksCells bool `protobuf:"varint,70,opt,name=lacks_cells,json=lacksCells,proto3" json:"lacks_cells,omitempty"`
 	// The free disk space that new replicas may take.
 	SpareDiskBytes *uint64 `protobuf:"varint,60,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"`
 	// The mean size of a record on disk, without garbage.
@@ -2212,6 +2206,13 @@ func (x *NodeReport) GetKeywordsFull() bool {
 	return false
 }
 
+func (x *NodeReport) GetLacksCells() bool {
+	if x != nil {
+		return x.LacksCells
+	}
+	return false
+}
+
 func (x *NodeReport) GetSpareDiskBytes() uint64 {
 	if x != nil && x.SpareDiskBytes != nil {
 		return *x.SpareDiskBytes
@@ -2327,16 +2328,15 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0emin_watermarks\x18\x04 \x03(\v2\x1b.lagbound.peer.v1.WatermarkR\rminWatermarks\"V\n" +
 	"\tWatermark\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf9\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xef\x01\n" +
 	"\rSearchRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12\x1c\n" +
 	"\tembedding\x18\x02 \x01(\fR\tembedding\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x0e\n" +
-	"\x02ef\x18\x04 \x01(\rR\x02ef\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05exact\x18\x05 \x01(\bR\x05exact\x12%\n" +
 	"\x0eafter_distance\x18\x06 \x01(\x02R\rafterDistance\x12\x1b\n" +
 	"\tafter_key\x18\a \x01(\fR\bafterKey\x12\x1b\n" +
-	"\tclient_ef\x18\b \x01(\rR\bclientEf\"\x9a\x01\n" +
+	"\tclient_ef\x18\b \x01(\rR\bclientEfJ\x04\b\x04\x10\x05\"\x9a\x01\n" +
 	"\x0eSearchResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x1c\n" +
 	"\tdistances\x18\x02 \x03(\x02R\tdistances\x125\n" +
@@ -2425,7 +2425,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\x98\a\n" +
+	"\f_disk_window\"\xb9\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2443,7 +2443,9 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12#\n" +
-	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12-\n" +
+	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12\x1f\n" +
+	"\vlacks_cells\x18F \x01(\bR\n" +
+	"lacksCells\x12-\n" +
 	"\x10spare_disk_bytes\x18< \x01(\x04H\x00R\x0espareDiskBytes\x88\x01\x01\x12!\n" +
 	"\frecord_bytes\x18= \x01(\x04R\vrecordBytes\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +

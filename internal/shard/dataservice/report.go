@@ -71,6 +71,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	stats, diskWindow := data.Builder.GetIndexStats(), max(s.config.GetDiskWindow(), 0)
 	report.DiskFull = diskWindow == 0
 	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
+	report.LacksCells = stats.LacksCells
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 
 	// Keys are hashed, so a shard's share of records and of work follows its range.
