@@ -3,7 +3,6 @@ package fieldindex
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -76,19 +75,6 @@ func (m *Matcher) getRangeIntervals() []interval {
 		intervals[i] = interval{bound{}.withHash(r.First, false), bound{}.withHash(r.Last, true)}
 	}
 	return intervals
-}
-
-// hasRowsOutsideRanges counts the rows in each gap between the ranges.
-func (m *Matcher) hasRowsOutsideRanges() bool {
-	var gap interval
-	for _, r := range m.ranges {
-		if gap.upper = (bound{}).withHash(r.First, false); m.table.keyIndex.countRows(&gap) > 0 {
-			return true
-		}
-		gap.lower = bound{}.withHash(r.Last, true)
-	}
-	gap.upper = bound{}.withHash(math.MaxUint64, true)
-	return m.table.keyIndex.countRows(&gap) > 0
 }
 
 // Refresh adapts the matcher to the table's current state. It returns

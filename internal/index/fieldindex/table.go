@@ -51,6 +51,7 @@ type Table struct {
 	cellMutex sync.Mutex
 	// insertCount is the number of rows ever inserted.
 	insertCount uint64
+	coverage    coverageCache
 
 	// Scratch memory of Insert and Update, with an item per column.
 	values  []record.Value

@@ -40,6 +40,7 @@ func (t *Table) setHeader(row uint32, key record.Key, versionByte uint8) {
 	t.versions.Items[row] = versionByte
 	t.liveRows.set(row, true)
 	t.insertCount++
+	t.coverage.recordInsert(key.Hash())
 }
 
 // growHeaders reserves the keys, versions and live bits of count rows above the row limit.
