@@ -38,6 +38,14 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// Items that extend the array have their own segments. They are consecutive and cause no refresh, so in other
+// segments they would outlast the cursor's passage by up to a cycle, and add a copy of the array to the log.
+const (
+	replacingKind = iota
+	extendingKind
+	segmentKindCount
+)
+
 type segment struct {
 	id   uint64
 	size int64
@@ -57,8 +65,8 @@ type state struct {
 	cursor    uint64
 	// refreshDebt is the number of items by which the cursor has yet to advance.
 	refreshDebt int
-	// canExtend is false if the file of the last segment may be longer than its size.
-	canExtend bool
+	// tailIDs holds, for each kind of segment, the ID of one whose file is no longer than its size, or 0.
+	tailIDs [segmentKindCount]uint64
 }
 
 func (s *state) getSize() (size int64) {
@@ -103,6 +111,9 @@ func ReadLog(decoder *wire.Decoder) Log {
 		return int(value)
 	}
 	s := state{itemCount: readSize(), cursor: decoder.ReadUvarint(), refreshDebt: readSize()}
+	if s.cursor%cycleLength >= uint64(max(1, s.itemCount)) {
+		decoder.Fail()
+	}
 	for range decoder.ReadListLength(3) {
 		s.segments = append(s.segments, segment{id: decoder.ReadUvarint(), size: int64(readSize()), obsoleteAt: decoder.ReadUvarint()})
 	}

@@ -33,17 +33,27 @@ type testArray struct {
 	savedItems []string
 }
 
-func newSavedArray(t *testing.T, fs vfs.FS) *testArray {
+func newArray(t *testing.T, fs vfs.FS) *testArray {
 	failpoint.VaryHook = func(_, minimum int64) int64 { return minimum }
 	t.Cleanup(func() { failpoint.VaryHook = nil })
-	a := &testArray{t: t, random: rand.New(rand.NewPCG(1, 2)), items: make([]string, itemCount)}
+	a := &testArray{t: t, random: rand.New(rand.NewPCG(1, 2)), items: make([]string, 0, itemCount)}
 	a.writer = itemlog.Writer{Directory: itemlog.Directory{FS: fs, Path: "/segments"}, TakeTurn: itemlogtest.RunBeforeTurns(func() {})}
 	require.NoError(t, a.changes.Initialize(memory.NewBudget("changes", 1<<20), itemCount))
 	t.Cleanup(a.changes.Close)
 	require.NoError(t, a.changes.Grow(itemCount))
-	for number := range itemCount {
-		a.changeItem(number)
+	return a
+}
+
+func (a *testArray) addItems(count int) {
+	for range count {
+		a.items = append(a.items, "")
+		a.changeItem(len(a.items) - 1)
 	}
+}
+
+func newSavedArray(t *testing.T, fs vfs.FS) *testArray {
+	a := newArray(t, fs)
+	a.addItems(itemCount)
 	require.NoError(t, a.saveCheckpoint())
 	return a
 }
@@ -55,15 +65,16 @@ func (a *testArray) changeItem(number int) {
 
 func (a *testArray) changeRandomItems(count int) {
 	for range count {
-		a.changeItem(a.random.IntN(1 + a.random.IntN(itemCount)))
+		a.changeItem(a.random.IntN(1 + a.random.IntN(len(a.items))))
 	}
 }
 
 func (a *testArray) saveCheckpoint() error {
-	changedCount := a.changes.Seal(itemCount)
+	changedCount := a.changes.Seal(len(a.items))
 	a.writer.Sequence++
 	err := a.writer.Write(&a.log, itemlog.Source{
-		ItemCount: itemCount, Changes: &a.changes, ChangedCount: changedCount, GarbageCount: changedCount, RefreshFactor: refreshFactor,
+		ItemCount: len(a.items), Changes: &a.changes, ChangedCount: changedCount,
+		GarbageCount: a.changes.CountSealed(a.log.GetItemCount()), RefreshFactor: refreshFactor,
 		AppendItem: func(buffer []byte, number uint32) []byte { return append(buffer, a.items[number]...) },
 	})
 	if err != nil {
@@ -98,7 +109,13 @@ func (a *testArray) requireLoadable(fs vfs.FS) {
 
 func TestWritesAndSizeStayBounded(t *testing.T) {
 	const changesPerCheckpoint, overhead = 20, 1.1
-	a := newSavedArray(t, vfs.NewMem())
+	a := newArray(t, vfs.NewMem())
+	// A few changes accompany the growth.
+	for range 100 {
+		a.addItems(itemCount / 100)
+		a.changeRandomItems(1)
+		require.NoError(t, a.saveCheckpoint())
+	}
 	for round := range 300 {
 		a.changeRandomItems(changesPerCheckpoint)
 		if round%7 == 0 {

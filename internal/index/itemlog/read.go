@@ -38,7 +38,7 @@ type Item struct {
 }
 
 // Read returns the age of each item. Unless visit is nil, it calls it with the newest version of each, on up to
-// workerCount goroutines. With more than one, older versions may precede it. Calls for one item never overlap.
+// workerCount goroutines. Older versions may precede it. Calls for one item never overlap.
 // The caller closes the result, which is outside any memory budget.
 func (d Directory) Read(log *Log, workerCount int, visit func(workerIndex int, item Item) error) (*memory.Array[Age], error) {
 	ages, err := memory.NewScratchArray[Age](log.GetItemCount())

@@ -59,14 +59,30 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	s := &log.pending
 	*s = log.committed
 	// Unless this checkpoint is committed, the next one must not write at the same offsets.
-	log.committed.canExtend = false
+	clear(log.committed.tailIDs[:])
 	s.segments, s.itemCount = slices.Clone(s.segments), source.ItemCount
 	debt := min(s.itemCount, s.refreshDebt+source.RefreshFactor*max(0, source.GarbageCount))
 	refreshCount := min(debt, baseRefreshCount+maxGarbagePerChange*source.RefreshFactor*source.ChangedCount)
 	s.refreshDebt = debt - refreshCount
 
-	items := selection{state: s, changes: source.Changes, refreshCount: refreshCount, changedCount: source.ChangedCount}
-	output := segmentWriter{directory: w.Directory, state: s, minBytes: failpoint.Vary[int64](minSegmentBytes, 1)}
+	replacingCount := source.Changes.CountSealed(log.committed.itemCount)
+	for kind, items := range [segmentKindCount]selection{
+		replacingKind: {refreshCount: refreshCount, changedCount: replacingCount},
+		extendingKind: {nextChanged: uint32(log.committed.itemCount), changedCount: source.ChangedCount - replacingCount},
+	} {
+		items.state, items.changes = s, source.Changes
+		if err := w.writeItems(kind, items, source.AppendItem); err != nil {
+			return err
+		}
+	}
+	s.segments = slices.DeleteFunc(s.segments, func(old segment) bool { return old.obsoleteAt <= s.cursor })
+	return nil
+}
+
+func (w *Writer) writeItems(kind int, items selection, appendItem func([]byte, uint32) []byte) (err error) {
+	output := segmentWriter{
+		directory: w.Directory, state: items.state, tailID: &items.state.tailIDs[kind], minBytes: failpoint.Vary[int64](minSegmentBytes, 1),
+	}
 	defer func() { err = errors.Join(err, output.closeFile()) }()
 	if w.slice == nil {
 		w.slice = w.Slice
@@ -75,7 +91,7 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 		err := w.TakeTurn(func() error {
 			output.selectSegment()
 			for w.slice = w.slice[:0]; len(w.slice) < maxBytes && items.hasMore(); {
-				w.appendFrame(&output.segment, &items, source.AppendItem, min(maxBytes, targetFrameBytes))
+				w.appendFrame(&output.segment, &items, appendItem, min(maxBytes, targetFrameBytes))
 			}
 			return nil
 		})
@@ -87,7 +103,6 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 		}
 		failpoint.Reach("checkpoint/after-slice")
 	}
-	s.segments = slices.DeleteFunc(s.segments, func(old segment) bool { return old.obsoleteAt <= s.cursor })
 	return output.finish()
 }
 
@@ -117,17 +132,27 @@ type selection struct {
 	nextChanged                uint32
 }
 
-func (s *selection) hasMore() bool { return s.refreshCount+s.changedCount > 0 }
+func (s *selection) hasMore() bool {
+	for s.refreshCount > 0 && s.changes.getSealedBits(uint32(s.state.cursor))&1 != 0 {
+		s.advanceCursor()
+	}
+	return s.refreshCount+s.changedCount > 0
+}
 
+func (s *selection) advanceCursor() {
+	s.refreshCount--
+	s.state.cursor++
+	if number := s.state.cursor % cycleLength; number == uint64(s.state.itemCount) {
+		s.state.cursor += cycleLength - number
+	}
+}
+
+// takeNext follows a call of hasMore that reported true.
 func (s *selection) takeNext() (number uint32, changedBit uint64) {
-	for s.refreshCount > 0 {
+	if s.refreshCount > 0 {
 		number = uint32(s.state.cursor)
-		s.refreshCount--
-		s.state.cursor++
-		s.state.wrapCursor()
-		if s.changes.getSealedBits(number)&1 == 0 {
-			return number, 0
-		}
+		s.advanceCursor()
+		return number, 0
 	}
 	for s.changes.getSealedBits(s.nextChanged) == 0 {
 		s.nextChanged += itemsPerWord - s.nextChanged%itemsPerWord
@@ -143,30 +168,30 @@ func (s *state) findNextRefresh(number uint32) uint64 {
 	return s.cursor + uint64(number-uint32(s.cursor)) + 1
 }
 
-func (s *state) wrapCursor() {
-	if number := s.cursor % cycleLength; number >= uint64(s.itemCount) {
-		s.cursor += cycleLength - number
-	}
-}
-
 // segmentWriter appends slices to the segments of a state.
 type segmentWriter struct {
 	directory Directory
 	state     *state
 	minBytes  int64
+	tailID    *uint64
 	// segment receives the next slice. If it is empty, it has no file and is not in state.
 	segment    segment
 	file       vfs.File
 	hasCreated bool
 }
 
+// findTail returns the index of the segment that may be extended, or -1.
+func (w *segmentWriter) findTail() int {
+	return slices.IndexFunc(w.state.segments, func(s segment) bool { return s.id == *w.tailID })
+}
+
 func (w *segmentWriter) selectSegment() {
 	s := w.state
 	targetBytes := min(max(s.getSize()/segmentsPerLog, w.minBytes), maxSegmentBytes)
-	if last := len(s.segments) - 1; s.canExtend && last >= 0 && s.segments[last].size < targetBytes {
-		w.segment = s.segments[last]
+	if tail := w.findTail(); tail >= 0 && s.segments[tail].size < targetBytes {
+		w.segment = s.segments[tail]
 	} else {
-		w.segment = segment{id: rand.Uint64()}
+		w.segment = segment{id: rand.Uint64() | 1}
 	}
 }
 
@@ -183,7 +208,7 @@ func (w *segmentWriter) writeSlice(slice []byte) (err error) {
 	if _, err := w.file.WriteAt(slice, w.segment.size); err != nil {
 		return err
 	}
-	s.segments[len(s.segments)-1] = segment{id: w.segment.id, size: size, obsoleteAt: w.segment.obsoleteAt}
+	s.segments[w.findTail()] = segment{id: w.segment.id, size: size, obsoleteAt: w.segment.obsoleteAt}
 	// Early writeback keeps the final sync from delaying the Raft log's.
 	_, err = w.file.SyncTo(size)
 	return err
@@ -199,7 +224,7 @@ func (w *segmentWriter) createFile() (err error) {
 			return err
 		}
 	}
-	w.state.segments, w.state.canExtend, w.hasCreated = append(w.state.segments, w.segment), true, true
+	w.state.segments, *w.tailID, w.hasCreated = append(w.state.segments, w.segment), w.segment.id, true
 	w.file, err = w.directory.FS.Create(w.directory.getPath(&w.segment), vfs.WriteCategoryUnspecified)
 	return err
 }
