@@ -47,7 +47,7 @@ func (x *Index) readCheckpoint(directory itemlog.Directory, manifest []byte) err
 		return fmt.Errorf("manifest: %w", err)
 	}
 	err := x.loadTableAndGraph(
-		func() error { return x.readRows(directory) },
+		func(parser *rowParser) error { return x.readRows(parser, directory) },
 		func() (*hnsw.Graph, error) { return hnsw.Load(x.getGraphConfig(), directory, decoder.Remaining()) })
 	if err != nil {
 		return err
@@ -83,17 +83,18 @@ func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte) error
 }
 
 // loadTableAndGraph runs its arguments concurrently, and connects their results.
-func (x *Index) loadTableAndGraph(readRows func() error, readGraph func() (*hnsw.Graph, error)) error {
+func (x *Index) loadTableAndGraph(readRows func(*rowParser) error, readGraph func() (*hnsw.Graph, error)) error {
 	var tableErr, graphErr error
 	concurrent.RunParallelForwardingPanic(2, func(task int) {
 		if task == 0 {
 			x.graph, graphErr = readGraph()
 			return
 		}
-		tableErr = readRows()
+		parser := x.newRowParser(x.config.Workers)
+		tableErr = readRows(parser)
 		if tableErr == nil {
 			// A key that was deleted and created again may occur twice. The replay corrects whichever row is kept.
-			tableErr = x.table.BuildIndexes(x.config.Workers, x.links.changedRows.Add)
+			tableErr = parser.loader.BuildIndexes(x.config.Workers, x.links.changedRows.Add)
 		}
 	})
 	if err := cmp.Or(tableErr, graphErr); err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
 )
@@ -26,12 +27,20 @@ const (
 // The next checkpoint writes the whole index.
 func LoadLegacy(config Config, reader, rowReader io.Reader) (*Index, error) {
 	return newFilledIndex(config, func(x *Index) error {
-		return x.loadTableAndGraph(func() error { return x.readLegacyTable(newBlockReader(rowReader)) }, func() (*hnsw.Graph, error) {
+		var retained []record.Field
+		err := x.loadTableAndGraph(func(parser *rowParser) (err error) {
+			retained, err = x.readLegacyTable(parser, newBlockReader(rowReader))
+			return err
+		}, func() (*hnsw.Graph, error) {
 			if err := newBlockReader(reader).skipTable(); err != nil {
 				return nil, err
 			}
 			return hnsw.LoadLegacy(x.getGraphConfig(), reader)
 		})
+		if err != nil {
+			return err
+		}
+		return x.SetFields(retained)
 	})
 }
 
@@ -64,33 +73,32 @@ func (r *blockReader) skipTable() error {
 	return r.err
 }
 
-// readLegacyTable reads everything before the graph.
-func (x *Index) readLegacyTable(reader *blockReader) error {
+// readLegacyTable reads everything before the graph, and returns the trailer's fields.
+func (x *Index) readLegacyTable(parser *rowParser, reader *blockReader) ([]record.Field, error) {
 	header := reader.readBlock()
 	if version := header.ReadUvarint(); version != legacyVersion {
-		return cmp.Or(reader.err, fmt.Errorf("version is %d, expected %d", version, legacyVersion))
+		return nil, cmp.Or(reader.err, fmt.Errorf("version is %d, expected %d", version, legacyVersion))
 	}
 	fields := readFields(header)
 	if err := cmp.Or(header.Finish(), x.SetFields(fields)); err != nil {
-		return fmt.Errorf("header: %w", err)
+		return nil, fmt.Errorf("header: %w", err)
 	}
-	parser := x.newRowParser(1)
 	for block := reader.readBlock(); block.HasMore(); block = reader.readBlock() {
 		if err := parser.readLegacyRows(block); err != nil {
-			return fmt.Errorf("after %d rows: %w", x.table.GetRowLimit(), err)
+			return nil, fmt.Errorf("after %d rows: %w", x.table.GetRowLimit(), err)
 		}
 	}
 	trailer := reader.readBlock()
 	retained := readFields(trailer)
 	if err := cmp.Or(reader.err, trailer.Finish()); err != nil {
-		return fmt.Errorf("after %d rows: %w", x.table.GetRowLimit(), err)
+		return nil, fmt.Errorf("after %d rows: %w", x.table.GetRowLimit(), err)
 	}
 	for _, field := range retained {
 		if !slices.Contains(fields, field) {
-			return fmt.Errorf("trailer has field %q, which the header lacks", field.Name)
+			return nil, fmt.Errorf("trailer has field %q, which the header lacks", field.Name)
 		}
 	}
-	return x.SetFields(retained)
+	return retained, nil
 }
 
 func (p *rowParser) readLegacyRows(block *wire.Decoder) error {

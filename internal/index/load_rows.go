@@ -71,8 +71,7 @@ func (p *rowParser) storeBatch(workerIndex int) error {
 }
 
 // readRows reads the log twice, so that the keywords of older versions take no memory.
-func (x *Index) readRows(directory itemlog.Directory) error {
-	parser := x.newRowParser(x.config.Workers)
+func (x *Index) readRows(parser *rowParser, directory itemlog.Directory) error {
 	if err := parser.growRows(x.saved.rows.GetItemCount()); err != nil {
 		return err
 	}

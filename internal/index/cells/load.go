@@ -56,19 +56,11 @@ func (p *Partition) Restore(directory itemlog.Directory, getEmbeddingID func(row
 		return err
 	}
 	defer ages.Close()
-	err = directory.ReadNewest(&p.saved.Rows, ages.Items, len(p.workers), func(_ int, items []itemlog.Item) error {
-		for _, item := range items {
-			if position, exists := p.findPosition(item.Number); exists {
-				copy(p.getRecord(position), item.Content[rowHeaderBytes:])
-			}
-		}
-		return nil
-	})
 	concurrent.RunParallelForwardingPanic(len(p.columns)+1, func(task int) {
 		if task < len(p.columns) {
 			p.restoreTags(task)
 		} else {
-			p.restoreScaleSums()
+			err = p.restoreCodes(directory, ages.Items)
 		}
 	})
 	return err
@@ -178,7 +170,15 @@ func (p *Partition) allocateRestoredBlocks() error {
 	return nil
 }
 
-func (p *Partition) restoreScaleSums() {
+func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age) error {
+	err := directory.ReadNewest(&p.saved.Rows, ages, len(p.workers), func(_ int, items []itemlog.Item) error {
+		for _, item := range items {
+			if position, exists := p.findPosition(item.Number); exists {
+				copy(p.getRecord(position), item.Content[rowHeaderBytes:])
+			}
+		}
+		return nil
+	})
 	for id := range p.cells {
 		c := &p.cells[id]
 		for i := range c.rowCount {
@@ -186,6 +186,7 @@ func (p *Partition) restoreScaleSums() {
 			c.scaleSum += float64(scale)
 		}
 	}
+	return err
 }
 
 func (p *Partition) restoreTags(columnIndex int) {

@@ -20,14 +20,7 @@ const (
 	maxConcurrentSorts = 2
 )
 
-// BuildIndexes ends a bulk load, on at most workerCount goroutines. The rows that were not set are free. Of several
-// rows with one key it keeps the first, and passes the others to reportDuplicate.
-func (t *Table) BuildIndexes(workerCount int, reportDuplicate func(row uint32)) error {
-	for row := t.GetRowLimit() - 1; row >= 0; row-- {
-		if !t.liveRows.contains(uint32(row)) {
-			t.rows.release(uint32(row))
-		}
-	}
+func (t *Table) buildIndexes(workerCount int, reportDuplicate func(row uint32)) error {
 	scratch, err := memory.NewScratchArray[uint32](t.GetRowLimit())
 	if err != nil {
 		return err

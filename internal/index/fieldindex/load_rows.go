@@ -2,14 +2,16 @@ package fieldindex
 
 import (
 	"cmp"
-	"slices"
+	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-// valuesPerLoadBatch bounds the scratch memory of a worker, and keeps a batch's keywords in its cache.
-const valuesPerLoadBatch = 2048
+// A worker takes the exclusive lock once it has deferred this many values or bytes of keywords. Taking it
+// for every few hundred rows leaves the workers waiting for each other most of the time.
+const maxDeferredCount, maxDeferredBytes = 4096, 64 << 10
 
 // LoadedRow is the input of RowLoader.SetRows.
 type LoadedRow struct {
@@ -19,24 +21,30 @@ type LoadedRow struct {
 	Fields      record.Fields
 }
 
-// RowLoader fills the columns of an empty table, and no ordered index. Until Table.BuildIndexes returns, no
+// RowLoader fills the columns of an empty table, and no ordered index. Until BuildIndexes returns, no
 // method may look up, change or delete a row. After an error the table can only be closed.
 type RowLoader struct {
 	table *Table
-	// mutex lets the workers look up keywords together, and store values one at a time.
+	// mutex guards the dictionaries and the columns' bitsets.
 	mutex   sync.RWMutex
-	batches []loadBatch
+	workers []loadWorker
 }
 
-// loadBatch has an element for each column of each row.
-type loadBatch struct {
-	values     []record.Value
-	keywordIDs []uint32
+type loadWorker struct {
+	// deferred holds the values that need the exclusive lock, whose keywords alias keywords.
+	deferred []deferredValue
+	keywords []byte
+}
+
+type deferredValue struct {
+	column *column
+	row    uint32
+	value  record.Value
 }
 
 // NewRowLoader starts a bulk load by workerCount goroutines.
 func (t *Table) NewRowLoader(workerCount int) *RowLoader {
-	return &RowLoader{table: t, batches: make([]loadBatch, max(1, workerCount))}
+	return &RowLoader{table: t, workers: make([]loadWorker, max(1, workerCount))}
 }
 
 // Grow raises the table's row limit. It must not overlap SetRows.
@@ -54,59 +62,91 @@ func (l *RowLoader) Grow(rowLimit int) error {
 
 // SetRows fills rows that are below the row limit and were not set before. Calls for different workers may overlap.
 func (l *RowLoader) SetRows(workerIndex int, rows []LoadedRow) error {
-	b, columnCount := &l.batches[workerIndex], len(l.table.columns)
-	if b.values == nil {
-		b.values, b.keywordIDs = make([]record.Value, valuesPerLoadBatch), make([]uint32, valuesPerLoadBatch)
-	}
-	for chunk := range slices.Chunk(rows, valuesPerLoadBatch/max(1, columnCount)) {
-		b.values = b.values[:len(chunk)*columnCount]
-		clear(b.values)
-		for i := range chunk {
-			l.table.decodeValues(chunk[i].Fields, b.values[i*columnCount:])
+	atomic.AddUint64(&l.table.insertCount, uint64(len(rows)))
+	for w := &l.workers[workerIndex]; ; {
+		rows = l.storeRows(w, rows)
+		if len(rows) == 0 {
+			return nil
 		}
-		l.findKeywords(b)
-		if err := l.storeRows(chunk, b); err != nil {
+		if err := l.storeDeferred(w); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
-// findKeywords sets the ID of each value that is a known keyword, and noKeyword for the others.
-func (l *RowLoader) findKeywords(b *loadBatch) {
-	clear(b.keywordIDs[:len(b.values)])
+// storeRows stops when w has deferred too much, and returns the remaining rows.
+func (l *RowLoader) storeRows(w *loadWorker, rows []LoadedRow) []LoadedRow {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for columnIndex, c := range l.table.columns {
-		for i := columnIndex; c.dictionary != nil && i < len(b.values); i += len(l.table.columns) {
-			if b.values[i].Type == record.Keyword {
-				b.keywordIDs[i] = c.dictionary.find(b.values[i].Keyword)
+	t := l.table
+	values := make([]record.Value, len(t.columns))
+	for ; len(rows) > 0 && len(w.deferred) < maxDeferredCount && len(w.keywords) < maxDeferredBytes; rows = rows[1:] {
+		row, halves := rows[0].Row, splitKey(rows[0].Key)
+		*t.rows.get(row), t.versions.Items[row] = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow}, rows[0].VersionByte
+		atomic.OrUint64(&t.liveRows.array.Items[row/rowsPerWord], 1<<(row%rowsPerWord))
+		clear(values)
+		t.decodeValues(rows[0].Fields, values)
+		for i, c := range t.columns {
+			if !c.tryStoreShared(row, &values[i]) {
+				w.keywords = append(w.keywords, values[i].Keyword...)
+				values[i].Keyword = w.keywords[len(w.keywords)-len(values[i].Keyword):]
+				w.deferred = append(w.deferred, deferredValue{c, row, values[i]})
 			}
 		}
+	}
+	return rows
+}
+
+// tryStoreShared stores value, without counting a reference, if that writes only the row's own element.
+func (c *column) tryStoreShared(row uint32, value *record.Value) bool {
+	switch {
+	case value.Type != c.field.Type:
+		return value.Type == record.Null
+	case c.dictionary == nil:
+		c.codes.Items[row] = encodeInt64(value.Int64)
+		return value.Int64 != math.MinInt64
+	default:
+		c.keywordIDs.Items[row] = c.dictionary.find(value.Keyword)
+		return c.keywordIDs.Items[row] != noKeyword
 	}
 }
 
-func (l *RowLoader) storeRows(rows []LoadedRow, b *loadBatch) error {
+func (l *RowLoader) storeDeferred(w *loadWorker) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	t := l.table
-	for i := range rows {
-		t.setHeader(rows[i].Row, rows[i].Key, rows[i].VersionByte)
-	}
-	for columnIndex, c := range t.columns {
-		for i := range rows {
-			valueIndex := i*len(t.columns) + columnIndex
-			if id := b.keywordIDs[valueIndex]; id != noKeyword {
-				c.dictionary.retain(id)
-				c.store(rows[i].Row, storedValue{code: uint64(id), isPresent: true})
-				continue
-			}
-			stored, err := c.acquireValue(&b.values[valueIndex])
-			if err != nil {
-				return err
-			}
-			c.store(rows[i].Row, stored)
+	for _, deferred := range w.deferred {
+		stored, err := deferred.column.acquireValue(&deferred.value)
+		if err != nil {
+			return err
+		}
+		deferred.column.store(deferred.row, stored)
+		if deferred.column.dictionary != nil {
+			// BuildIndexes counts the references.
+			l.table.cells.get(uint32(stored.code)).referenceCount = 0
 		}
 	}
+	w.deferred, w.keywords = w.deferred[:0], w.keywords[:0]
 	return nil
+}
+
+// BuildIndexes ends the load, on at most workerCount goroutines. The rows that were not set are free. Of several
+// rows with one key it keeps the first, and passes the others to reportDuplicate.
+func (l *RowLoader) BuildIndexes(workerCount int, reportDuplicate func(row uint32)) error {
+	for i := range l.workers {
+		if err := l.storeDeferred(&l.workers[i]); err != nil {
+			return err
+		}
+	}
+	t := l.table
+	for _, c := range t.columns {
+		for row := 0; c.dictionary != nil && row < t.GetRowLimit(); row++ {
+			c.dictionary.retain(c.keywordIDs.Items[row])
+		}
+	}
+	for row := t.GetRowLimit() - 1; row >= 0; row-- {
+		if !t.liveRows.contains(uint32(row)) {
+			t.rows.release(uint32(row))
+		}
+	}
+	return t.buildIndexes(workerCount, reportDuplicate)
 }

@@ -30,7 +30,7 @@ func BenchmarkCount(b *testing.B) {
 		}
 		require.NoError(b, loader.SetRows(0, rows))
 	}
-	require.NoError(b, table.BuildIndexes(2, nil))
+	require.NoError(b, loader.BuildIndexes(2, nil))
 
 	cheap := record.Condition{Field: 1, Upper: record.Bound{Value: record.NewInt64(500)}}
 	for _, memberCount := range []int{1, 10, 100} {

@@ -46,7 +46,7 @@ func loadTable(t *testing.T, random *rand.Rand, rowCount int) (*Table, []LoadedR
 	loader := table.NewRowLoader(1)
 	require.NoError(t, loader.Grow(rowCount))
 	require.NoError(t, loader.SetRows(0, rows))
-	require.NoError(t, table.BuildIndexes(2, func(uint32) {}))
+	require.NoError(t, loader.BuildIndexes(2, func(uint32) {}))
 	return table, rows
 }
 
