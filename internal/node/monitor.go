@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/process"
 )
 
 const (
@@ -25,6 +26,9 @@ type monitor struct {
 }
 
 func (n *node) runMonitor(ctx context.Context) {
+	if n.config.Listen == nil { // A simulated node must not depend on the real processors.
+		n.host.WatchContention(process.GetSchedulingTimes)
+	}
 	m := &monitor{node: n, notReadySince: n.createdAt, nextReminder: time.Now().Add(reminderInterval)}
 	for concurrent.WaitForTick(ctx, monitorInterval) {
 		now := time.Now()

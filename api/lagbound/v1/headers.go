@@ -1,3 +1,4 @@
+// Package lagboundv1 holds the messages and services of the public API.
 package lagboundv1
 
 // SlowHeader is an HTTP header and a gRPC trailer. A node that is much slower than its peers adds

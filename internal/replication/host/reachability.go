@@ -1,6 +1,9 @@
 package host
 
-import "github.com/lagbound/lagbound/internal/replication/replica"
+import (
+	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
+)
 
 // Raft's streams can outlive a fault that loses the responses to a node's calls.
 // That node would keep leading without being able to take writes. So its peers
@@ -17,7 +20,9 @@ func (p *peer) checkCalls(inbound *inboundStream) {
 		return
 	}
 	config := &p.host.config
-	if config.Transport.ProbeIfSilent(p.node, replica.HeartbeatTicks*config.TickInterval) {
+	// Responses to a node whose own link is congested are late from every peer.
+	if p.host.GetSlowCause() != slowness.Network &&
+		config.Transport.ProbeIfSilent(p.node, replica.HeartbeatTicks*config.TickInterval) {
 		p.silentCount.Add(1)
 	} else {
 		p.silentCount.Store(0)

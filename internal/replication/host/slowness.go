@@ -1,12 +1,15 @@
 package host
 
 import (
+	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/slowness"
@@ -28,6 +31,8 @@ type slownessMonitor struct {
 	// cause holds a slowness.Cause.
 	cause            atomic.Value
 	longestSyncTicks atomic.Int64
+	// contentionDelay is in nanoseconds.
+	contentionDelay atomic.Int64
 	// scheduling belongs to the ticker's goroutine.
 	scheduling slowness.Meter
 }
@@ -51,7 +56,22 @@ func (h *Host) measureDelays() slowness.Delays {
 		g.mutex.Unlock()
 	}
 	scheduling.Collect(&h.slowness.scheduling, now)
-	return slowness.Delays{Sync: syncs.GetDuration(), Apply: applies.GetDuration(), Scheduling: scheduling.GetDuration()}
+	return slowness.Delays{
+		Sync: syncs.GetDuration(), Apply: applies.GetDuration(),
+		Scheduling: scheduling.GetDuration() + time.Duration(h.slowness.contentionDelay.Load()),
+	}
+}
+
+// WatchContention makes the process's waits for a processor count as this node's. Call it at most once.
+func (h *Host) WatchContention(getSchedulingTimes func() (running, waiting time.Duration)) {
+	h.tasks.Start(func(ctx context.Context) {
+		var contention slowness.Contention
+		for concurrent.WaitForTick(ctx, time.Second) {
+			running, waiting := getSchedulingTimes()
+			contention.AddSample(h.readClock(), running, waiting)
+			h.slowness.contentionDelay.Store(int64(contention.Delay))
+		}
+	})
 }
 
 // exchangeProbes runs on the ticker's goroutine. An unconfirmed copy must send no frame, because of its stamp.
@@ -70,7 +90,8 @@ func (h *Host) exchangeProbes() {
 	switch {
 	case cause == previous:
 	case cause != slowness.NotSlow:
-		h.config.Logger.Warn("this node is much slower than its peers, which take over its leaderships and reads", "cause", cause)
+		h.config.Logger.Warn("this node is much slower than its peers, which take over its leaderships and reads", "cause", cause,
+			"delays", fmt.Sprintf("%+v", monitor.detector.GetDelays()))
 	default:
 		h.config.Logger.Info("this node is no longer slow")
 	}

@@ -36,7 +36,7 @@ type Delays struct {
 	RoundTrip time.Duration
 	// Sync is the time until a log write is durable.
 	Sync time.Duration
-	// Scheduling is how late a timer's goroutine runs.
+	// Scheduling is how late a timer's goroutine runs, plus Contention.Delay.
 	Scheduling time.Duration
 	// Apply is the duration of a batch of committed entries.
 	Apply time.Duration
@@ -155,6 +155,9 @@ func (d *Detector) GetCause() Cause {
 	}
 	return NotSlow
 }
+
+// GetDelays returns what this node reports to its peers.
+func (d *Detector) GetDelays() Delays { return d.reported }
 
 // GetLongestSync returns the highest Delays.Sync of this node and the peers that still send probes.
 func (d *Detector) GetLongestSync(now time.Duration) time.Duration {

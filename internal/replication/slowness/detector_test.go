@@ -206,3 +206,16 @@ func TestUnknownProbeIsIgnored(t *testing.T) {
 		require.False(t, isValid)
 	}
 }
+
+func TestContentionCountsOnlyOtherPrograms(t *testing.T) {
+	for name, test := range map[string]struct{ running, waiting, expected time.Duration }{
+		"own load":        {4 * time.Second, 3 * time.Second, 0},
+		"nearly idle":     {time.Millisecond, 50 * time.Millisecond, 0},
+		"a fifth of them": {time.Second, 4 * time.Second, 3 * referenceWork},
+	} {
+		var contention Contention
+		contention.AddSample(time.Hour, time.Minute, time.Minute)
+		contention.AddSample(time.Hour+time.Second, time.Minute+test.running, time.Minute+test.waiting)
+		require.Equal(t, test.expected, contention.Delay, name)
+	}
+}
