@@ -38,6 +38,8 @@ type clusterConfig struct {
 	binary                  string
 	// changeRetention is the nodes' --change-retention, or 0 for its default.
 	changeRetention time.Duration
+	// replaceAfter is the nodes' --replace-after, or 0 for one minute.
+	replaceAfter time.Duration
 	// hotSetLifetime is how long an id stays hot, or 0 for the whole run. It bounds the
 	// writes with unknown outcomes on one id, in which linearization time is exponential.
 	hotSetLifetime time.Duration
@@ -91,9 +93,9 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	}
 	acquireClusterSlot(t)
 	c := newTestCluster(t, config)
-	var arguments []string
+	arguments := []string{"--replace-after", cmp.Or(config.replaceAfter, time.Minute).String()}
 	if config.changeRetention > 0 {
-		arguments = []string{"--change-retention", config.changeRetention.String()}
+		arguments = append(arguments, "--change-retention", config.changeRetention.String())
 	}
 	c.processes, err = localcluster.New(localcluster.Config{
 		Binary: config.binary, Directory: c.directory, NodeCount: config.nodeCount, MemoryLimit: config.memoryLimit,

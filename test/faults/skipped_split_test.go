@@ -35,10 +35,14 @@ func (n *testNode) waitForNewLogMessage(message string, action func()) {
 	})
 }
 
+// noRetention keeps no Raft log for an absent member, like a disk without room for it.
+var noRetention = patch{"internal/replication/replica/retention.go", "unneededIndex := r.unneededIndex", "unneededIndex := r.lastIndex"}
+
 // startSkippedSplit uses only process crashes to make leader the only node that applies a split.
 // One follower skips it through a snapshot of the parent, and crashed, the other, is still down.
 func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode) {
-	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1})
+	binary := buildPatched(t, "no-retention", []patch{noRetention})
+	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1, binary: binary})
 	c.Write(nodes, generatePuts(100, 200)...)
 	for _, node := range nodes {
 		node.inject(faultinject.Faults{PausedFailpoint: "cluster/split-reserved"})

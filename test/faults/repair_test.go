@@ -1,0 +1,61 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (n *testNode) waitForLogSegments(description string, isExpected func(segmentCount int) bool) {
+	n.cluster.WaitUntil(fmt.Sprintf("the Raft log of %s %s", n, description), func(context.Context) error {
+		paths, err := filepath.Glob(n.getPath("raft", "*.wal"))
+		if err == nil && !isExpected(len(paths)) {
+			return fmt.Errorf("it has %d segments", len(paths))
+		}
+		return err
+	})
+}
+
+// TestReturningNodeNeedsNoSnapshot restarts both other nodes during the outage, so that
+// the log must survive restarts and changes of leader.
+func TestReturningNodeNeedsNoSnapshot(t *testing.T) {
+	requireLong(t)
+	c, nodes := startScenario(t, clusterConfig{seed: 5400, binary: buildPatched(t, "small-segments", []patch{shortRaftLog})})
+	c.StartWorkload()
+	nodes[0].kill()
+	for i, node := range nodes[1:] {
+		node.waitForLogSegments("grows", func(segmentCount int) bool { return segmentCount > 50*(i+1) })
+		node.kill()
+		node.start()
+		c.RequireProgress(nodes[1:])
+	}
+	nodes[0].start()
+	c.Converge()
+	require.Zero(t, nodes[0].countLogMessages("installed a snapshot"))
+	for _, node := range nodes {
+		node.waitForLogSegments("shrinks", func(segmentCount int) bool { return segmentCount < 25 })
+	}
+}
+
+func TestLostReplicasSplitAndMoveOnce(t *testing.T) {
+	requireLong(t)
+	binary := buildPatched(t, "small-repairs", []patch{
+		{"internal/control/placement/repair.go", "maxRepairRecordCount = 2 << 20", "maxRepairRecordCount = 1"},
+	})
+	c, nodes := startScenario(t, clusterConfig{seed: 5401, nodeCount: 9, binary: binary, replaceAfter: 5 * time.Second})
+	c.StartWorkload()
+	lost := c.chooseVictim()
+	lost.kill()
+	lost.isDecommissioned.Store(true)
+	c.WaitUntilRepaired()
+	c.Converge()
+	var installCounts []int
+	for _, node := range nodes {
+		installCounts = append(installCounts, node.countLogMessages("installed a snapshot"))
+	}
+	require.ElementsMatch(t, []int{0, 0, 0, 1, 1, 1, 1, 1, 1}, installCounts)
+}
