@@ -165,6 +165,7 @@ func (s *stagedSnapshot) Install() (host.StateMachine, error) {
 		replica.state.Store(state)
 		replica.feed.Reset(state)
 		replica.loadDigest()
+		replica.shortage.reset()
 	}
 	set.config.Logger.Info("installed a snapshot", "shard", state.ID, "record_count", state.RecordCount)
 	return newRaftMachine(replica), nil

@@ -78,7 +78,7 @@ func (m move) crashDuring(victim *testNode, hasReachedStep func() bool) {
 func TestMoveSurvivesCrashOfDestination(t *testing.T) {
 	t.Parallel()
 	for i, failpoint := range []string{
-		"snapshot/after-ingest", "host/after-stage", "host/before-install", "snapshot/before-ingest",
+		"snapshot/after-ingest", "host/after-stage", "host/before-install", "snapshot/before-ingest", "snapshot/before-sort",
 		"snapshot/before-results", "host/after-install", "builder/after-reconcile",
 	} {
 		t.Run(failpoint, func(t *testing.T) {
