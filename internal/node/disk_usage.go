@@ -2,19 +2,14 @@ package node
 
 import (
 	"context"
-	"time"
 
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
-const (
-	reserveInterval = time.Second
-	// On a small disk, segments shrink until the headroom holds segmentsPerHeadroom of them.
-	segmentsPerHeadroom = 16
-)
+// On a small disk, segments shrink until the headroom holds segmentsPerHeadroom of them.
+const segmentsPerHeadroom = 16
 
 func (n *node) isDiskFull() bool { return n.disk.ShouldReclaim(diskspace.ClientWrites) }
 
@@ -32,16 +27,8 @@ func (n *node) lacksDiskSpace(group membership.GroupID) bool {
 	return group != cluster.MetadataGroup && n.disk.IsExhausted()
 }
 
-// runReserveLoop logs only the first of consecutive errors, since not every file system can preallocate.
-func (n *node) runReserveLoop(ctx context.Context) {
-	hasFailed := false
-	for isRunning := true; isRunning; isRunning = concurrent.WaitForTick(ctx, reserveInterval) {
-		err := n.disk.AdjustReserve(int64(n.store.GetLoad().DiskBytes))
-		if err != nil && !hasFailed {
-			n.config.Logger.Warn("could not reserve disk space", "error", err)
-		}
-		hasFailed = err != nil
-	}
+func (n *node) maintainReserve(ctx context.Context) {
+	n.disk.MaintainReserve(ctx, func() int64 { return int64(n.store.GetLoad().DiskBytes) })
 }
 
 // measureLogAndCheckpoint returns their size in bytes. It skips the files that

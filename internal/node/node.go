@@ -135,7 +135,7 @@ func (n *node) start(sockets listeners) error {
 	n.closers = append(n.closers, stopMonitor)
 	go n.runMonitor(monitorContext)
 	tasks := concurrent.NewGroup()
-	tasks.Start(n.runReserveLoop)
+	tasks.Start(n.maintainReserve)
 	n.closers = append(n.closers, tasks.Stop)
 	n.config.Logger.Info("started", "version", n.config.Version, "name", n.config.Name, "node_id", nodeID, "memory_limit_bytes", n.plan.Limit,
 		"http", self.http, "grpc", self.grpc, "peer", self.peer, "tls", n.credentials.identity != nil, "tokens", n.credentials.tokens != nil)

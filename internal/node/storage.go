@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/replication/host"
@@ -55,7 +56,8 @@ func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
 		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.isDiskFull,
-		CheckpointFS: n.disk.NewFailingFS(), SegmentBytes: uint64(n.disk.GetHeadroomBytes() / segmentsPerHeadroom),
+		GetAvailableBytes: func() int64 { return n.disk.GetSpareBytes(diskspace.Maintenance) },
+		BulkFS:            n.disk.NewFailingFS(), SegmentBytes: uint64(n.disk.GetHeadroomBytes() / segmentsPerHeadroom),
 		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
 	})
 	return err

@@ -7,6 +7,7 @@
 package diskspace
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 // Class is a consumer of disk space. Its value is the space that it must leave
@@ -21,7 +24,7 @@ import (
 type Class int64
 
 // The classes, in the order in which they stop. Raft entries, which include deletes, stop
-// after them: see IsExhausted. Checkpoints and the cleaner may use every byte.
+// before the last: see IsExhausted.
 const (
 	ChangeFeed Class = 200
 	// AbsentMemberLog is the Raft log that is kept for other nodes.
@@ -30,6 +33,8 @@ const (
 	ClientWrites Class = 100
 	// Snapshots covers the incoming snapshots of catch-up and repair.
 	Snapshots Class = 50
+	// Maintenance covers checkpoints and the cleaner.
+	Maintenance Class = 0
 )
 
 const (
@@ -54,8 +59,10 @@ type Budget struct {
 	root    string
 	logger  *slog.Logger
 	reserve reserve
+	// removals wakes MaintainReserve.
+	removals chan struct{}
 
-	// usedBytes is the last argument of AdjustReserve.
+	// usedBytes is the last argument of adjustReserve.
 	usedBytes    atomic.Int64
 	writtenBytes atomic.Int64
 	// waiterCount is the number of file operations that wait for space.
@@ -68,6 +75,7 @@ type Budget struct {
 // caller must have locked. It needs no free space.
 func Open(fs vfs.FS, root string, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, root: root, logger: logger, reserve: reserve{fs: fs, directory: fs.PathJoin(root, reserveName)}}
+	b.removals = make(chan struct{}, 1)
 	b.reserve.adoptFiles()
 	return b
 }
@@ -148,9 +156,26 @@ func (b *Budget) GetExhaustedDuration() time.Duration {
 	return 0
 }
 
-// AdjustReserve creates or deletes reserve files, given the size of the base store.
-// A lack of space is not an error. One goroutine calls it periodically.
-func (b *Budget) AdjustReserve(usedBytes int64) error {
+// MaintainReserve adjusts the reserve until ctx ends: every second, and after each removal of a
+// file, before another program takes the space. getUsedBytes returns the size of the base store.
+func (b *Budget) MaintainReserve(ctx context.Context, getUsedBytes func() int64) {
+	for hasFailed := false; ctx.Err() == nil; {
+		err := b.adjustReserve(getUsedBytes())
+		// A file system that cannot preallocate fails every time.
+		if err != nil && !hasFailed {
+			b.logger.Warn("could not reserve disk space", "error", err)
+		}
+		hasFailed = err != nil
+		select {
+		case <-b.removals:
+		case <-time.After(concurrent.GetTickDelay(time.Second)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// adjustReserve creates or deletes reserve files. A lack of space is not an error.
+func (b *Budget) adjustReserve(usedBytes int64) error {
 	b.usedBytes.Store(usedBytes)
 	for {
 		current, heldBytes := b.measureUsage(), b.reserve.heldBytes.Load()

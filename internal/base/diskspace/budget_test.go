@@ -83,7 +83,7 @@ func openTestBudget(t *testing.T) (*Budget, *limitedFS) {
 	disk := &limitedFS{FS: vfs.NewMem()}
 	disk.freeBytes.Store(testDiskBytes)
 	budget := Open(disk, "", slog.New(slog.DiscardHandler))
-	require.NoError(t, budget.AdjustReserve(0))
+	require.NoError(t, budget.adjustReserve(0))
 	return budget, disk
 }
 
@@ -119,7 +119,7 @@ func TestRefusedSnapshotReclaimsSpaceTemporarily(t *testing.T) {
 func TestReserveFollowsUsedBytes(t *testing.T) {
 	budget, disk := openTestBudget(t)
 	for _, step := range []struct{ used, expected int64 }{{0, 16}, {64, 32}, {800, 48}, {0, 20}} {
-		require.NoError(t, budget.AdjustReserve(step.used*mebibyte))
+		require.NoError(t, budget.adjustReserve(step.used*mebibyte))
 		require.Equal(t, step.expected*mebibyte, testDiskBytes-disk.freeBytes.Load())
 	}
 }
@@ -133,13 +133,13 @@ func TestWritesUseTheReserveAfterAnotherProgramFillsTheDisk(t *testing.T) {
 		_, err := file.Write(make([]byte, mebibyte))
 		require.NoError(t, err)
 		require.Equal(t, writtenBytes > minReserveBytes/2, budget.IsExhausted())
-		require.NoError(t, budget.AdjustReserve(0))
+		require.NoError(t, budget.adjustReserve(0))
 	}
 	_, err := file.Write([]byte{0})
 	require.ErrorIs(t, err, syscall.ENOSPC)
 
 	disk.freeBytes.Store(200 * mebibyte)
-	require.NoError(t, budget.AdjustReserve(0))
+	require.NoError(t, budget.adjustReserve(0))
 	require.False(t, budget.IsExhausted())
 	require.EqualValues(t, 200*mebibyte-minReserveBytes, disk.freeBytes.Load())
 }

@@ -106,6 +106,11 @@ func (f *budgetFS) Rename(oldName, newName string) error {
 	return f.retry(func() error { return f.FS.Rename(oldName, newName) })
 }
 
+func (f *budgetFS) Remove(name string) error {
+	defer concurrent.Signal(f.budget.removals)
+	return f.FS.Remove(name)
+}
+
 func (f *budgetFS) MkdirAll(directory string, mode os.FileMode) error {
 	return f.retry(func() error { return f.FS.MkdirAll(directory, mode) })
 }

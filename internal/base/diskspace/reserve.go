@@ -31,7 +31,7 @@ type reserve struct {
 
 // adoptFiles preallocates the existing files again, because a copy of one has no blocks.
 func (r *reserve) adoptFiles() {
-	// AdjustReserve replaces the files that are missing after an error.
+	// adjustReserve replaces the files that are missing after an error.
 	names, _ := r.fs.List(r.directory)
 	for _, name := range names {
 		_ = r.allocateFile(name)

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -157,4 +159,47 @@ func TestRecoveryKeepsNoChangeWhoseBlobWasDeleted(t *testing.T) {
 	snapshot, err := opened.OpenSnapshot(state.ID)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(snapshot.Encode(io.Discard, LogOrder), snapshot.Close()))
+}
+
+func TestCleanerOnAFullDiskCopiesOnlyWhatItCanFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, deletedHash = 300, 1 << 20
+		var availableBytes atomic.Int64
+		config := newTestConfig(t, vfs.NewMem())
+		config.IsDiskFull, config.GetAvailableBytes = func() bool { return true }, availableBytes.Load
+		opened, err := Open(config)
+		require.NoError(t, err)
+		defer opened.Close()
+		for hash := range uint64(recordCount) {
+			commitRecord(t, opened, hash, newTestBlob(hash))
+			commitRecord(t, opened, deletedHash, newTestBlob(hash))
+			batch := opened.NewBatch()
+			batch.SetRecord(newKeyWithHash(deletedHash), nil)
+			batch.SetState(NewShardState(1, record.FullRange))
+			require.NoError(t, batch.Commit())
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, measureStream(opened, datalog.RelocatedBlobs))
+
+		snapshot, err := opened.OpenSnapshot(1)
+		require.NoError(t, err)
+		availableBytes.Store(2 * testSegmentBytes)
+		time.Sleep(time.Minute)
+		require.Less(t, measureStream(opened, datalog.RelocatedBlobs), uint64(testSegmentBytes))
+
+		require.NoError(t, snapshot.Close())
+		time.Sleep(time.Minute)
+		require.Less(t, measureStream(opened, datalog.CreatedBlobs), uint64(recordCount*testBlobBytes/3))
+		checkEmbeddings(t, opened, 0, recordCount)
+	})
+}
+
+func TestLiveBytesCountThePackedSize(t *testing.T) {
+	opened := openTestStore(t, vfs.NewMem())
+	defer opened.Close()
+	for range 3 {
+		commitRecord(t, opened, 1, bytes.Repeat([]byte{0x3f}, testBlobBytes))
+		_, blobs := opened.measurePools()
+		require.InDelta(t, testBlobBytes*7/8, blobs.liveBytes, 20)
+	}
 }

@@ -89,7 +89,7 @@ func (s *Store) saveCheckpoint() error {
 		return err
 	}
 	size := 0
-	err := safefile.Write(s.config.CheckpointFS, s.getPath(checkpointName), checkpointFormat, func(writer io.Writer) (err error) {
+	err := safefile.Write(s.config.BulkFS, s.getPath(checkpointName), checkpointFormat, func(writer io.Writer) (err error) {
 		if size, err = s.writeCheckpoint(writer, base, position); err != nil {
 			return err
 		}

@@ -43,6 +43,9 @@ func (s *Store) cleanSegment(segment datalog.Segment) error {
 	}
 	failpoint.Reach("store/before-retire")
 	s.log.Retire(segment.Number)
+	if s.isDiskFull() {
+		return s.Flush() // The next copy waits for the segment's removal.
+	}
 	s.RequestFlush()
 	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/storage/datalog"
@@ -101,5 +102,14 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists bool) {
 			selected, lowestRatio = pool.sparsest, pool.lowestRatio
 		}
 	}
-	return selected, lowestRatio < 1
+	return selected, lowestRatio < 1 && (!isDiskFull || s.canCopyOnFullDisk(lowestRatio*float64(selected.Size)))
+}
+
+// canCopyOnFullDisk allows one segment's copy at a time, because a snapshot may keep retired
+// segments for long. A copy that ran out of space could never free its segment.
+func (s *Store) canCopyOnFullDisk(liveBytes float64) bool {
+	// A copy also rewrites the item of each blob.
+	const overheadFactor = 1.5
+	return liveBytes == 0 || overheadFactor*liveBytes < float64(s.config.GetAvailableBytes()) &&
+		!slices.ContainsFunc(s.log.ListSegments(), datalog.Segment.IsRetired)
 }

@@ -185,7 +185,7 @@ func (b *Batch) replacePart(w *write, index int, stored *part) (err error) {
 		pointer, err = b.encodeBlob(b.selectStream(stored), w.previous.key, value)
 	}
 	*stored = part{pointer: pointer}
-	b.edit.addBlobBytes(pointer.Slot, int64(len(value)))
+	b.edit.addBlobBytes(pointer.Slot, int64(pointer.Size))
 	return err
 }
 

@@ -40,9 +40,9 @@ var ErrCorrupt = safefile.ErrCorrupt
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	// CheckpointFS, unless nil, writes the checkpoint. On a full disk it must fail instead
-	// of waiting, because the cleaner runs on the same goroutine.
-	CheckpointFS vfs.FS
+	// BulkFS, unless nil, writes the checkpoint and the tables. On a full disk it must
+	// fail instead of waiting, so that their partial files are deleted.
+	BulkFS vfs.FS
 	// MustExist makes a missing store ErrCorrupt instead of a new store.
 	MustExist bool
 	// Budget holds the directory, and determines GetRecordCapacity. The default
@@ -56,7 +56,9 @@ type Config struct {
 	SegmentBytes uint64
 	// IsDiskFull may be nil. While it returns true, the cleaner keeps less garbage.
 	IsDiskFull func() bool
-	Logger     *slog.Logger
+	// GetAvailableBytes is required with IsDiskFull. The cleaner starts no copy that exceeds its result.
+	GetAvailableBytes func() int64
+	Logger            *slog.Logger
 	// OnFailure is called when the store finds corruption or cannot continue.
 	OnFailure func(error)
 }
@@ -99,7 +101,7 @@ type Store struct {
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, math.MaxUint64), failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
-	config.CheckpointFS = cmp.Or(config.CheckpointFS, config.FS)
+	config.BulkFS = cmp.Or(config.BulkFS, config.FS)
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
 	s := &Store{config: config, current: version{undo: &undoNode{}}, maxInlineBytes: failpoint.Vary(maxInlinePartBytes, 1)}
 	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]datalog.Position{}, map[*pin]struct{}{}

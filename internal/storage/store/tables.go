@@ -23,7 +23,7 @@ func (s *Store) getTablePath(id uint64, suffix string) string {
 }
 
 func (s *Store) newSorter() *keydir.Sorter {
-	return keydir.NewSorter(s.config.FS, s.getTablePath(s.tableCount.Add(1), runsSuffix))
+	return keydir.NewSorter(s.config.BulkFS, s.getTablePath(s.tableCount.Add(1), runsSuffix))
 }
 
 func (s *Store) removeTableFiles(id uint64) {
