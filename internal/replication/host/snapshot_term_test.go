@@ -65,7 +65,8 @@ func (c *cluster) sendEarlySnapshot() error {
 		c.injectMessageTo(snapshotSender, 2, committingEntry.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: &earlyEntry.Index})
 		c.waitUntilApplied(snapshotSender, earlyEntry.Index)
 	}}
-	_, err := c.getGroup(snapshotSender).sendSnapshot(c.t.Context(), machine, fiveVoterState.FindNode(1))
+	sender := c.getGroup(snapshotSender)
+	_, err := sender.sendSnapshot(sender.host.ctx, machine, fiveVoterState.FindNode(1))
 	return err
 }
 
