@@ -1,5 +1,10 @@
 package datalog
 
+import (
+	"cmp"
+	"slices"
+)
+
 const (
 	// Reading maxExtentGapBytes that are not needed costs about as much as another read.
 	maxExtentGapBytes = 8 << 10
@@ -25,17 +30,25 @@ func (e Extent) Contains(other Extent) bool {
 	return e.Slot == other.Slot && e.Start <= other.Start && other.End <= e.End
 }
 
-// MergeExtent appends next to extents, or extends the last one if next closely follows it.
-func MergeExtent(extents []Extent, next Extent) []Extent {
-	if len(extents) > 0 {
-		last := &extents[len(extents)-1]
-		isClose := last.Slot == next.Slot && next.Start >= last.End && next.Start-last.End <= maxExtentGapBytes
-		if isClose && next.End-last.Start <= maxExtentBytes {
-			last.End = next.End
-			return extents
+// MergeExtents sorts extents in place, and joins those that are close.
+func MergeExtents(extents []Extent) []Extent {
+	slices.SortFunc(extents, func(a, b Extent) int {
+		return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Start, b.Start))
+	})
+	merged := extents[:0]
+	for _, next := range extents {
+		if len(merged) > 0 && merged[len(merged)-1].canExtendTo(next) {
+			merged[len(merged)-1].End = next.End
+		} else {
+			merged = append(merged, next)
 		}
 	}
-	return append(extents, next)
+	return merged
+}
+
+func (e Extent) canExtendTo(next Extent) bool {
+	return e.Slot == next.Slot && next.Start >= e.End && next.Start-e.End <= maxExtentGapBytes &&
+		next.End-e.Start <= maxExtentBytes
 }
 
 // PrefetchExtents is Prefetch for each of extents.

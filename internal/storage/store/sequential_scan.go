@@ -81,8 +81,9 @@ func (s *sequentialScan) visitPending() error {
 func (s *sequentialScan) readItems() (err error) {
 	s.extents, s.items, s.itemBuffer = s.extents[:0], s.items[:0], s.itemBuffer[:0]
 	for _, entry := range s.pending {
-		s.extents = datalog.MergeExtent(s.extents, entry.Location.GetExtent())
+		s.extents = append(s.extents, entry.Location.GetExtent())
 	}
+	s.extents = datalog.MergeExtents(s.extents)
 	s.store.log.PrefetchExtents(s.extents)
 	unread := s.pending
 	for _, extent := range s.extents {
@@ -114,13 +115,13 @@ func (s *sequentialScan) addItem(entry keydir.Entry, data []byte) error {
 }
 
 func (s *sequentialScan) prefetchBlobs() {
+	s.extents = s.extents[:0]
 	for index, isSelected := range s.parts.getFlags() {
-		s.extents = s.extents[:0]
 		for i := range s.items {
 			if blob := &s.items[i].parts[index]; isSelected && blob.isBlob() {
-				s.extents = datalog.MergeExtent(s.extents, blob.pointer.GetExtent())
+				s.extents = append(s.extents, blob.pointer.GetExtent())
 			}
 		}
-		s.store.log.PrefetchExtents(s.extents)
 	}
+	s.store.log.PrefetchExtents(datalog.MergeExtents(s.extents))
 }
