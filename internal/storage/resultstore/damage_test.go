@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -159,6 +160,43 @@ func TestFailedDirectorySyncDoesNotPanic(t *testing.T) {
 			require.ErrorContains(t, err, syscall.EIO.Error())
 		}
 	}
+}
+
+func TestFailedOpenLeavesNoCompaction(t *testing.T) {
+	var failedPattern atomic.Pointer[string]
+	var tableCount atomic.Int32
+	failedPattern.Store(new("nothing"))
+	config := newConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) {
+			tableCount.Add(1)
+		}
+		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, *failedPattern.Load()) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	// These overlapping tables make a compaction due at the next Open.
+	db, err := pebble.Open(config.Directory, &pebble.Options{
+		FS: config.FS, DisableAutomaticCompactions: true, FormatMajorVersion: pebble.FormatValueSeparation,
+	})
+	require.NoError(t, err)
+	for range 8 {
+		require.NoError(t, db.Set(make([]byte, len(Key{})), []byte{1}, pebble.NoSync))
+		require.NoError(t, db.Flush())
+	}
+	require.NoError(t, db.Close())
+
+	tableCount.Store(0)
+	failedPattern.Store(new(".dbtmp"))
+	_, err = Open(config)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Never(t, func() bool { return tableCount.Load() > 0 }, 200*time.Millisecond, 10*time.Millisecond)
+
+	failedPattern.Store(new("nothing"))
+	s, err := Open(config)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return tableCount.Load() > 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, s.Close())
 }
 
 func TestPartlyCopiedBlobFileIsCorruptionAtOpen(t *testing.T) {

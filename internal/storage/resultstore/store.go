@@ -129,9 +129,8 @@ func Open(config Config) (*Store, error) {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// The default scheduler's timer can start a compaction after Open has failed, which panics.
-	// With one compaction at a time, that timer has no other effect.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	scheduler := newDeferredScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
@@ -140,6 +139,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	scheduler.allowCompactions()
 	if err := filesystem.checkBlobFiles(db); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
