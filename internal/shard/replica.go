@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -198,7 +199,12 @@ func (r *Replica) startChild(parent, child *store.ShardState) error {
 	replica := r.set.addReplica(child, r.feed.Split(parent, child))
 	r.set.mutex.Unlock()
 	r.set.config.Logger.Info("split a shard", "shard", parent.ID, "new_shard", child.ID, "new_range", child.Range)
-	return replica.startGroup()
+	failpoint.Reach("split/before-start")
+	// A snapshot may have started the child's group since addReplica.
+	if err := replica.startGroup(); !errors.Is(err, host.ErrGroupExists) {
+		return err
+	}
+	return nil
 }
 
 func (m *raftMachine) GetDurableIndex() uint64 {
