@@ -133,6 +133,7 @@ func (a *applier) applyBatch(entries []*raftpb.Entry) (applied replica.Applied, 
 	applied.Entries, applied.State = entries, a.state
 	applied.State.Index, applied.State.Term = last.GetIndex(), last.GetTerm()
 	if replica.IsMembershipEntry(last) {
+		failpoint.Reach("host/before-membership-change")
 		applied.State, applied.Change = applied.State.ApplyChange(last.GetData())
 	}
 	a.commands = a.commands[:0]

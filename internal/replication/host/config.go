@@ -64,7 +64,7 @@ func (c *Config) isLogTooLarge(byteCount int64, entryCount int) bool {
 
 func (c *Config) setDefaults() {
 	c.TickInterval = cmp.Or(c.TickInterval, defaultTickInterval)
-	c.RetainedLogBytes = min(cmp.Or(c.RetainedLogBytes, math.MaxInt64), failpoint.Vary[int64](defaultRetainedLogBytes, 32<<10))
+	c.RetainedLogBytes = min(cmp.Or(c.RetainedLogBytes, math.MaxInt64), failpoint.Vary[int64](defaultRetainedLogBytes, 8<<10))
 	if c.LacksDiskSpace == nil {
 		c.LacksDiskSpace = func(membership.GroupID) bool { return false }
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -74,8 +75,8 @@ func (r *Replica) startNode() (err error) {
 		Storage:                   storage{r.config.Log, r},
 		Applied:                   r.applied.Index,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxAppendBytes,
-		MaxCommittedSizePerReady:  MaxApplyingBytes,
+		MaxSizePerMsg:             failpoint.Vary[uint64](maxAppendBytes, 64),
+		MaxCommittedSizePerReady:  failpoint.Vary[uint64](MaxApplyingBytes, 64),
 		MaxUncommittedEntriesSize: r.config.MaxUncommittedBytes,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightBytes,

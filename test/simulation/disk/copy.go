@@ -3,6 +3,7 @@ package disk
 import (
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 )
 
@@ -39,6 +40,26 @@ func (n *inode) copyTree(pause func(), keepsIdentity bool) *inode {
 	}
 	copied.durableEntries = maps.Clone(copied.entries)
 	return copied
+}
+
+// MixIn durably gives a few random files or directories the content that they have in other,
+// where they may be absent. It returns their paths. other must not be used afterwards.
+func (d *Disk) MixIn(other *Disk) (names []string) {
+	candidates := slices.Concat(d.listTree("/")[1:], other.listTree("/")[1:])
+	for range 1 + rand.IntN(3) {
+		name := candidates[rand.IntN(len(candidates))]
+		if path.Dir(name) != "/" && rand.IntN(2) == 0 {
+			name = path.Dir(name)
+		}
+		replacement, _ := other.findInode(name)
+		if entry, err := d.findLink(name); err == nil {
+			entry.target = replacement
+			d.changeDirectories(entry)
+			d.syncDirectory(entry.directory)
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // FlipBit damages a random file, and returns its path and the byte's offset. The path is empty if no file has durable data.

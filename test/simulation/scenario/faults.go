@@ -21,6 +21,7 @@ var faultCatalog = []fault{
 	{"power-loss", cutPower},
 	{"power-loss-of-several", applyToSeveral(cutPower)},
 	{"kill-several", applyToSeveral(killNode)},
+	{"crash-loop", crashRepeatedly},
 	{"shutdown", shutDownNode},
 	{"pause", pauseNode},
 	{"clock-jump", jumpClock},
@@ -72,6 +73,20 @@ func killNode(m *machine) (end func()) {
 func cutPower(m *machine) (end func()) {
 	m.cutPower()
 	return m.keepDown()
+}
+
+func crashRepeatedly(m *machine) (end func()) {
+	// A killed process keeps its memory until the run ends.
+	const maxStartCount = 100
+	isEnded, crash := false, chooseOne(killNode, cutPower)
+	go func() {
+		for !isEnded && m.cluster.startCount < maxStartCount {
+			restart := crash(m)
+			restart()
+			time.Sleep(drawExponential(50 * m.cluster.syncLatency))
+		}
+	}()
+	return func() { isEnded = true }
 }
 
 // shutDownNode is like SIGTERM.

@@ -21,6 +21,8 @@ const (
 
 	dataDirectory = "/data"
 	restartDelay  = 100 * time.Millisecond
+	// executionDelay is the time in which the kernel loads the program.
+	executionDelay = 5 * time.Millisecond
 )
 
 // machine runs a node, and restarts it as a service manager does.
@@ -86,11 +88,13 @@ func (m *machine) start() {
 		return
 	}
 	m.cluster.logEvent("start %s", m)
+	m.cluster.startCount++
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{requestShutdown: cancel, exited: make(chan struct{}), initialErrorCount: m.disk.ErrorCount}
 	m.process, p.WallClockOffset, m.disk.Intercept = p, m.wallClockOffset, m.interceptDiskOperation
 	m.host.PowerOn()
 	p.Go(func() {
+		time.Sleep(executionDelay)
 		err := node.Run(ctx, m.newConfig())
 		m.cluster.logEvent("%s exits: %v", m, err)
 		isExpected := errors.Is(err, node.ErrRestart) || m.isLeaving || m.hasSeenDiskError() || err == nil && ctx.Err() != nil

@@ -15,11 +15,12 @@ const maxMemberCount = 6
 // operationCatalog holds what an operator does one at a time, since two at once may leave
 // the fault model. Faults continue meanwhile.
 var operationCatalog = []func(*cluster){
-	func(*cluster) { time.Sleep(faultPhaseDuration / 3) },
+	func(c *cluster) { time.Sleep(c.faultPhaseDuration / 3) },
 	(*cluster).joinNode,
 	(*cluster).decommissionNode,
 	(*cluster).replaceDisk,
 	(*cluster).restoreFileCopy,
+	(*cluster).restoreMixedCopy,
 	(*cluster).restoreVolumeSnapshot,
 	(*cluster).flipBit,
 	(*cluster).rebuildIndex,
@@ -77,6 +78,21 @@ func (c *cluster) restoreFileCopy() {
 	c.logEvent("OPERATION restore the copy of %s", m)
 	m.mayBeDamaged = true
 	m.restartOnDisk(copied)
+	c.WaitUntilRepaired()
+}
+
+// restoreMixedCopy restarts a node on a copy that began while it ran, and ended after it had stopped.
+func (c *cluster) restoreMixedCopy() {
+	m := c.chooseMachineToDamage()
+	c.logEvent("OPERATION begin to copy the files of %s", m)
+	earlier := m.disk.CopyFiles(func() {})
+	time.Sleep(drawLogUniform(100*time.Millisecond, 10*time.Second))
+	c.WaitUntilRepaired()
+	restart := killNode(m)
+	copied := m.disk.CopyFiles(func() {})
+	c.logEvent("OPERATION restore the copy of %s, with the earlier %v", m, copied.MixIn(earlier))
+	m.mayBeDamaged, m.disk = true, copied
+	restart()
 	c.WaitUntilRepaired()
 }
 

@@ -36,6 +36,7 @@ type cluster struct {
 	clientHost *network.Host
 	machines   []*machine
 	faults     faultState
+	startCount int
 	// corruptMachine is the machine with a flipped bit, if any.
 	corruptMachine *machine
 	// result receives the first failure, or nil at the end of the run.
@@ -97,7 +98,7 @@ func (c *cluster) runScenario(seed uint64) {
 		return err
 	})
 	feed := c.startClients()
-	c.startFaults(faultPhaseDuration)
+	c.startFaults(c.faultPhaseDuration)
 	c.runOperations()
 
 	c.logEvent("the faults have ended")

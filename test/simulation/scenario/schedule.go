@@ -2,15 +2,14 @@ package scenario
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/test/simulation/scheduler"
 )
 
 const (
-	// faultPhaseDuration is the time in which faults start.
-	faultPhaseDuration = 15 * time.Second
-	// initFaultDuration is the same for the runs whose initialization gets faults.
+	// initFaultDuration is the time in which faults start, in the runs whose initialization gets some.
 	initFaultDuration = 2 * time.Second
 	maxActiveFaults   = 6
 	faultPollInterval = 50 * time.Millisecond
@@ -28,13 +27,10 @@ type faultState struct {
 }
 
 // trigger starts faults when a node reaches the events of one name.
-type trigger struct {
-	isArmed bool
-	count   int
-}
+type trigger struct{ weight, count float64 }
 
 func drawSubset[T any](options []T) []T {
-	share := chooseOne(0.2, 0.5, 1)
+	share := chooseOne(0.1, 0.25, 0.5, 1)
 	return append(slices.DeleteFunc(slices.Clone(options), func(T) bool { return !isChosen(share) }), chooseOne(options...))
 }
 
@@ -52,6 +48,9 @@ func (c *cluster) startFaults(duration time.Duration) {
 
 // runOperations runs one operation after another, and returns once they and the faults have ended.
 func (c *cluster) runOperations() {
+	if c.focus != "" && isChosen(0.7) {
+		c.joinNode()
+	}
 	operations := drawSubset(operationCatalog)
 	for time.Now().Before(c.faults.end) {
 		chooseOne(operations...)(c)
@@ -98,24 +97,42 @@ func (m *machine) reportEvent(name string) {
 		return
 	}
 	if c.faults.triggers[name] == nil {
-		c.faults.triggers[name] = &trigger{isArmed: isChosen(c.triggerShare)}
+		c.faults.triggers[name] = c.drawTrigger(name)
 	}
 	t := c.faults.triggers[name]
 	t.count++
-	if !t.isArmed || !isChosen(1/float64(1+t.count)) {
-		return
+	if isChosen(t.weight / (t.weight + t.count)) {
+		c.logEvent("%s reached %q", m, name)
+		scheduler.RunOutsideProcess(func() { c.startTriggeredFaults(m) })
 	}
-	c.logEvent("%s reached %q", m, name)
-	scheduler.RunOutsideProcess(func() {
-		for isChosen(0.6) {
-			c.startFault(chooseOne(m, m, chooseOne(c.listMembers()...)))
+}
+
+func (c *cluster) drawTrigger(name string) *trigger {
+	switch {
+	case c.focus != "" && strings.Contains(name, c.focus) && isChosen(0.5):
+		return &trigger{weight: 4}
+	case isChosen(c.triggerShare):
+		return &trigger{weight: 1}
+	default:
+		return &trigger{}
+	}
+}
+
+// startTriggeredFaults starts faults now or soon, at m or elsewhere, and may stall its caller.
+func (c *cluster) startTriggeredFaults(m *machine) {
+	for isChosen(0.6) {
+		target := chooseOne(m, chooseOne(c.listMembers()...))
+		if isChosen(0.7) {
+			c.startFault(target)
+		} else {
+			time.AfterFunc(drawLogUniform(100*time.Microsecond, 300*time.Millisecond), func() { c.startFault(target) })
 		}
-		if isChosen(0.5) {
-			duration := c.drawFaultDuration()
-			c.logEvent("FAULT stall-goroutine at %s for %s", m, duration)
-			c.faults.activeCount++
-			time.Sleep(duration)
-			c.faults.activeCount--
-		}
-	})
+	}
+	if isChosen(0.5) {
+		duration := c.drawFaultDuration()
+		c.logEvent("FAULT stall-goroutine at %s for %s", m, duration)
+		c.faults.activeCount++
+		time.Sleep(duration)
+		c.faults.activeCount--
+	}
 }

@@ -18,6 +18,10 @@ type settings struct {
 	maxFaultDuration time.Duration
 	// triggerShare is the share of event names at which faults start.
 	triggerShare float64
+	// focus arms more of the events whose names contain it, and makes them trigger more often.
+	focus string
+	// faultPhaseDuration is the time in which faults start.
+	faultPhaseDuration time.Duration
 	// preemptionProbability applies to each acquisition of a mutex.
 	preemptionProbability float64
 	hasSmallThresholds    bool
@@ -33,11 +37,13 @@ func drawSettings() settings {
 		networkLatency:        drawLogUniform(50*time.Microsecond, 5*time.Millisecond),
 		syncLatency:           drawLogUniform(100*time.Microsecond, 10*time.Millisecond),
 		faultInterval:         drawLogUniform(200*time.Millisecond, 4*time.Second),
-		maxFaultDuration:      chooseOne(time.Second, 3*time.Second, 8*time.Second),
-		triggerShare:          chooseOne(0.03, 0.1, 0.3),
+		maxFaultDuration:      chooseOne(time.Second, 3*time.Second, 12*time.Second),
+		triggerShare:          chooseOne(0.01, 0.05, 0.2),
 		preemptionProbability: chooseOne(0, 0.01, 0.1),
 		hasSmallThresholds:    isChosen(0.8),
 	}
+	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader")
+	s.faultPhaseDuration = 10*time.Second + s.maxFaultDuration
 	if s.nodeCount == 5 {
 		s.replicaCount = chooseOne(3, 5)
 	}
