@@ -119,6 +119,7 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 			return fmt.Errorf("apply through index %d: %w", applied.State.Index, err)
 		}
 		a.state, entries = applied.State, entries[count:]
+		g.checkAppliedState(applied.State)
 		failpoint.Reach("host/after-apply")
 		var outcomes []replica.Outcome
 		g.stepAndInspect(applied, func(effects *replica.Effects) { outcomes, effects.Outcomes = effects.Outcomes, nil })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // checkAgainstPeers compares the group's status with that of its other replicas, in a simulation.
@@ -13,9 +14,14 @@ func (g *Group) checkAgainstPeers() {
 	}
 	cluster, status := invariant.Cluster, &g.status
 	cluster.CheckCommit(uint64(g.id), status.CommitIndex, status.Term, status.IsLeader)
-	cluster.CheckAgreement(fmt.Sprintf("the membership of group %d at index %d", g.id, status.AppliedIndex),
-		fmt.Sprint(status.Members, status.NextReplicaID))
 	if status.Leader != 0 {
 		cluster.CheckAgreement(fmt.Sprintf("the leader of group %d in term %d", g.id, status.Term), status.Leader.String())
+	}
+}
+
+// checkAppliedState compares the term and membership at an applied index with the other replicas', in a simulation.
+func (g *Group) checkAppliedState(state membership.AppliedState) {
+	if invariant.Expensive && invariant.Cluster != nil {
+		invariant.Cluster.CheckAgreement(fmt.Sprintf("group %d at index %d", g.id, state.Index), fmt.Sprint(state))
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 )
 
 // minAbsenceTicks is the lowest Config.MaxAbsenceTicks.
@@ -24,11 +26,12 @@ func (r *Replica) beginRetention() {
 // been silent for too long, or while it awaits a snapshot that has not been started.
 func (r *Replica) updateRetention() {
 	base, _ := r.config.Log.GetBounds()
+	maxSilentTicks := failpoint.Vary(max(r.config.MaxAbsenceTicks, minAbsenceTicks), ResponsiveTicks)
 	r.unneededIndex = r.lastIndex
 	for _, f := range r.followers {
 		f.unneededIndex = max(f.unneededIndex, f.match)
 		silentTicks := r.countTicksSince(max(f.responseTick, f.lastMissingTick, r.leadership.firstTick))
-		if f.unneededIndex >= base.Index && silentTicks <= max(r.config.MaxAbsenceTicks, minAbsenceTicks) {
+		if f.unneededIndex >= base.Index && silentTicks <= maxSilentTicks {
 			r.unneededIndex = min(r.unneededIndex, f.unneededIndex)
 		}
 	}

@@ -31,12 +31,13 @@ const (
 type cluster struct {
 	driver.Driver[*machine]
 	settings
-	output     io.Writer
-	network    *network.Network
-	clientHost *network.Host
-	machines   []*machine
-	faults     faultState
-	startCount int
+	output          io.Writer
+	network         *network.Network
+	clientHost      *network.Host
+	machines        []*machine
+	faults          faultState
+	startCount      int
+	thresholdLimits map[[2]int64]int64
 	// corruptMachine is the machine with a flipped bit, if any.
 	corruptMachine *machine
 	// result receives the first failure, or nil at the end of the run.
@@ -46,7 +47,7 @@ type cluster struct {
 // Run simulates one seed, writes its log to output, and returns why it failed.
 // It has the requirements of scheduler.Run.
 func Run(seed uint64, output io.Writer) (err error) {
-	c := &cluster{output: output}
+	c := &cluster{output: output, thresholdLimits: map[[2]int64]int64{}}
 	concurrent.YieldHook = c.preemptGoroutine
 	invariant.Cluster = newClusterChecker()
 	failpoint.VaryHook = c.drawThreshold

@@ -50,13 +50,17 @@ func drawSettings() settings {
 	return s
 }
 
-// drawThreshold implements failpoint.Vary.
-func (s *settings) drawThreshold(normal, minimum int64) int64 {
-	if !s.hasSmallThresholds || minimum >= normal {
+// drawThreshold implements failpoint.Vary. A threshold has one upper limit for the whole run.
+func (c *cluster) drawThreshold(normal, minimum int64) int64 {
+	minimum = max(minimum, 1)
+	if !c.hasSmallThresholds || minimum >= normal {
 		return normal
 	}
-	minimum = max(minimum, 1)
-	return drawLogUniform(minimum, chooseOne(minimum, min(4*minimum, normal), min(16*minimum, normal), normal))
+	key := [2]int64{normal, minimum}
+	if c.thresholdLimits[key] == 0 {
+		c.thresholdLimits[key] = min(chooseOne(minimum, minimum, 4*minimum, 16*minimum, normal), normal)
+	}
+	return drawLogUniform(minimum, c.thresholdLimits[key])
 }
 
 // preemptGoroutine sometimes lets other goroutines run, as an operating system does.
