@@ -43,16 +43,16 @@ type Checkpoint struct {
 	rows     itemlog.Source
 	graph    *hnsw.Checkpoint
 	// partition and its checkpoint are nil if the index had no cells.
-	partition *cells.Partition
-	cells     *cells.Checkpoint
-	rowFields record.Fields
+	partition   *cells.Partition
+	cells       *cells.Checkpoint
+	workerCount int
 }
 
 // BeginCheckpoint starts a checkpoint. It covers the fields that are indexed from now until its logs are
 // written. It is a writer method.
 func (x *Index) BeginCheckpoint() *Checkpoint {
 	x.checkpointSequence++
-	c := &Checkpoint{index: x, sequence: x.checkpointSequence, graph: x.graph.BeginCheckpoint()}
+	c := &Checkpoint{index: x, sequence: x.checkpointSequence, graph: x.graph.BeginCheckpoint(), workerCount: x.config.Workers}
 	rowLimit := x.table.GetRowLimit()
 	changedCount := x.links.changedRows.Seal(rowLimit)
 	c.rows = itemlog.Source{
@@ -69,7 +69,7 @@ func (x *Index) BeginCheckpoint() *Checkpoint {
 // each within a call of takeTurn, which must run its argument as a writer method.
 func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func() error) error) (manifest []byte, err error) {
 	x, writer := c.index, &itemlog.Writer{Directory: directory, Sequence: c.sequence, TakeTurn: takeTurn}
-	writer.Slice = x.getCheckpointSlice()
+	writer.Slice, writer.WorkerCount = x.getCheckpointSlice(), c.workerCount
 	cellManifest, err := c.writeCells(*writer)
 	if err != nil {
 		return nil, err
@@ -152,9 +152,12 @@ func (c *Checkpoint) appendRow(buffer []byte, row uint32) []byte {
 		return buffer
 	}
 	key, slot := x.table.GetKey(row), x.links.getSlot(row)
-	c.rowFields = x.table.AppendFields(c.rowFields[:0], row)
 	buffer = append(append(buffer, key[:]...), x.table.GetVersionByte(row))
-	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, c.rowFields), uint64(slot+1))
+	fieldsStart := len(buffer)
+	buffer = x.table.AppendFields(buffer, row)
+	var length [binary.MaxVarintLen32]byte
+	buffer = slices.Insert(buffer, fieldsStart, binary.AppendUvarint(length[:0], uint64(len(buffer)-fieldsStart))...)
+	buffer = binary.AppendUvarint(buffer, uint64(slot+1))
 	if slot == noSlot {
 		return buffer
 	}

@@ -1,23 +1,20 @@
 package itemlog
 
 import (
-	"encoding/binary"
 	"errors"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
-	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 )
 
 const (
 	// MinSliceBytes is what one call of Writer.TakeTurn copies, unless Writer.Slice is larger.
 	MinSliceBytes = 1 << 20
-	// A segment ends with the slice that reaches 1/segmentsPerLog of its log, or one of the bounds.
+	// A segment ends with the write that reaches 1/segmentsPerLog of its log, or one of the bounds.
 	segmentsPerLog                   = 24
 	minSegmentBytes, maxSegmentBytes = 256 << 10, 64 << 20
 	// Garbage may arrive all at once, as at the end of a sweep. So that a checkpoint stays short, it refreshes at most
@@ -36,7 +33,7 @@ type Source struct {
 	// GarbageCount saved items have become obsolete since the last checkpoint. For each, the cursor advances by
 	// RefreshFactor items, so the log holds about 1 + 1/RefreshFactor versions per item.
 	GarbageCount, RefreshFactor int
-	// AppendItem appends the present content of an item, which is at most 60 KiB.
+	// AppendItem appends the present content of an item, which is at most 60 KiB. Calls for different items may overlap.
 	AppendItem func(buffer []byte, number uint32) []byte
 }
 
@@ -49,8 +46,8 @@ type Writer struct {
 	TakeTurn func(work func() error) error
 	// Slice is optional scratch memory. One call of TakeTurn copies up to its length.
 	Slice []byte
-
-	slice, item []byte
+	// WorkerCount is the maximum parallelism within a turn.
+	WorkerCount int
 }
 
 // Write appends the changed and the refreshed items of source to log, and syncs them. They are ignored unless
@@ -66,7 +63,7 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	s.refreshDebt = debt - refreshCount
 
 	replacingCount := source.Changes.CountSealed(log.committed.itemCount)
-	for kind, items := range [segmentKindCount]selection{
+	for kind, items := range [segmentKindCount]*selection{
 		replacingKind: {refreshCount: refreshCount, changedCount: replacingCount},
 		extendingKind: {nextChanged: uint32(log.committed.itemCount), changedCount: source.ChangedCount - replacingCount},
 	} {
@@ -79,24 +76,22 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	return nil
 }
 
-func (w *Writer) writeItems(kind int, items selection, appendItem func([]byte, uint32) []byte) (err error) {
+func (w *Writer) writeItems(kind int, items *selection, appendItem func([]byte, uint32) []byte) (err error) {
 	output := segmentWriter{
 		directory: w.Directory, state: items.state, tailID: &items.state.tailIDs[kind], minBytes: failpoint.Vary[int64](minSegmentBytes, 1),
 	}
 	defer func() { err = errors.Join(err, output.closeFile()) }()
-	if w.slice == nil {
-		w.slice = w.Slice
+	if w.Slice == nil && items.hasMore() {
+		w.Slice = make([]byte, MinSliceBytes)
 	}
-	for maxBytes := failpoint.Vary(max(len(w.Slice)-maxFrameBytes, MinSliceBytes), 1<<10); items.hasMore(); {
+	for maxBytes := failpoint.Vary(max(len(w.Slice), MinSliceBytes), 1<<10); items.hasMore(); {
+		var parts []slicePart
 		err := w.TakeTurn(func() error {
-			output.selectSegment()
-			for w.slice = w.slice[:0]; len(w.slice) < maxBytes && items.hasMore(); {
-				w.appendFrame(&output.segment, &items, appendItem, min(maxBytes, targetFrameBytes))
-			}
+			parts = w.copySlice(items, appendItem, maxBytes)
 			return nil
 		})
-		if err == nil {
-			err = output.writeSlice(w.slice)
+		for i := 0; err == nil && i < len(parts); i++ {
+			err = output.writePart(&parts[i])
 		}
 		if err != nil {
 			return err
@@ -106,75 +101,13 @@ func (w *Writer) writeItems(kind int, items selection, appendItem func([]byte, u
 	return output.finish()
 }
 
-// appendFrame appends a frame to the slice, which will follow the content of target.
-func (w *Writer) appendFrame(target *segment, items *selection, appendItem func([]byte, uint32) []byte, targetBytes int) {
-	buffer, start, previous := w.slice, len(w.slice), uint32(0)
-	for len(buffer)-start < targetBytes && items.hasMore() {
-		number, changedBit := items.takeNext()
-		w.item = appendItem(w.item[:0], number)
-		buffer = binary.AppendVarint(buffer, int64(number)-int64(previous))
-		buffer = append(binary.AppendUvarint(buffer, uint64(len(w.item))<<1|changedBit), w.item...)
-		previous, target.obsoleteAt = number, max(target.obsoleteAt, items.state.findNextRefresh(number))
-	}
-	length := len(buffer) - start
-	if length > maxFrameBytes {
-		invariant.Failf("a frame that ends with item %d has %d bytes, expected at most %d", previous, length, maxFrameBytes)
-	}
-	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, w.Sequence), uint32(length))
-	w.slice = binary.LittleEndian.AppendUint32(buffer, target.computeChecksum(target.size+int64(start), buffer[start:]))
-}
-
-// selection yields the refreshed items and then the changed ones. No item is both.
-type selection struct {
-	state                      *state
-	changes                    *ChangeSet
-	refreshCount, changedCount int
-	nextChanged                uint32
-}
-
-func (s *selection) hasMore() bool {
-	for s.refreshCount > 0 && s.changes.getSealedBits(uint32(s.state.cursor))&1 != 0 {
-		s.advanceCursor()
-	}
-	return s.refreshCount+s.changedCount > 0
-}
-
-func (s *selection) advanceCursor() {
-	s.refreshCount--
-	s.state.cursor++
-	if number := s.state.cursor % cycleLength; number == uint64(s.state.itemCount) {
-		s.state.cursor += cycleLength - number
-	}
-}
-
-// takeNext follows a call of hasMore that reported true.
-func (s *selection) takeNext() (number uint32, changedBit uint64) {
-	if s.refreshCount > 0 {
-		number = uint32(s.state.cursor)
-		s.advanceCursor()
-		return number, 0
-	}
-	for s.changes.getSealedBits(s.nextChanged) == 0 {
-		s.nextChanged += itemsPerWord - s.nextChanged%itemsPerWord
-	}
-	number = s.nextChanged + uint32(bits.TrailingZeros64(s.changes.getSealedBits(s.nextChanged)))
-	s.nextChanged = number + 1
-	s.changedCount--
-	return number, 1
-}
-
-// findNextRefresh returns the least cursor above the present one at which an item has just been refreshed.
-func (s *state) findNextRefresh(number uint32) uint64 {
-	return s.cursor + uint64(number-uint32(s.cursor)) + 1
-}
-
 // segmentWriter appends slices to the segments of a state.
 type segmentWriter struct {
 	directory Directory
 	state     *state
 	minBytes  int64
 	tailID    *uint64
-	// segment receives the next slice. If it is empty, it has no file and is not in state.
+	// segment receives the next part. If it is empty, it has no file and is not in state.
 	segment    segment
 	file       vfs.File
 	hasCreated bool
@@ -195,8 +128,13 @@ func (w *segmentWriter) selectSegment() {
 	}
 }
 
-func (w *segmentWriter) writeSlice(slice []byte) (err error) {
-	s, size := w.state, w.segment.size+int64(len(slice))
+func (w *segmentWriter) writePart(part *slicePart) (err error) {
+	if len(part.frames) == 0 {
+		return nil
+	}
+	w.selectSegment()
+	part.setChecksums(&w.segment)
+	s, size := w.state, w.segment.size+int64(len(part.frames))
 	if w.segment.size == 0 {
 		err = w.createFile()
 	} else if w.file == nil {
@@ -205,10 +143,10 @@ func (w *segmentWriter) writeSlice(slice []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := w.file.WriteAt(slice, w.segment.size); err != nil {
+	if _, err := w.file.WriteAt(part.frames, w.segment.size); err != nil {
 		return err
 	}
-	s.segments[w.findTail()] = segment{id: w.segment.id, size: size, obsoleteAt: w.segment.obsoleteAt}
+	s.segments[w.findTail()] = segment{id: w.segment.id, size: size, obsoleteAt: max(w.segment.obsoleteAt, part.obsoleteAt)}
 	// Early writeback keeps the final sync from delaying the Raft log's.
 	_, err = w.file.SyncTo(size)
 	return err
