@@ -33,8 +33,6 @@ type Stats struct {
 	// KeywordBytesAvailable is the room for new keywords beside the present rows.
 	// GetKeywordCost gives a keyword's share.
 	KeywordBytesAvailable int64
-	// FreeKeywordBytes is the part of that room which rows and slots cannot use.
-	FreeKeywordBytes int64
 	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new keywords.
 	KeywordReserveBytes int64
 }
@@ -51,19 +49,10 @@ func (x *Index) GetStats() Stats {
 			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph),
 			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
 		}
+		_, freeBytes := x.table.GetKeywordBytes()
 		stats.LacksCells = !x.cells.isComplete && graph.LiveCount >= minCellEmbeddings
 		stats.SpareSlotCount = x.countSpareSlots(graph, stats.RecordCapacity)
-		chargedBytes, freeBytes := x.table.GetKeywordBytes()
-		stats.FreeKeywordBytes = freeBytes
-		if rowLimit := x.table.GetRowLimit(); stats.RecordCapacity < rowLimit {
-			// Keywords have taken the reserve. For allocated rows, deleted keywords count toward it.
-			stats.RecordCapacity = max(stats.RecordCapacity, min(rowLimit, x.countFittingRecords(graph, max(0, stats.KeywordReserveBytes-freeBytes))))
-		}
-		// An index that has given up its cells leaves their memory to keywords.
-		if x.cells.partition != nil || !stats.LacksCells {
-			chargedBytes += x.estimateCellBytes(stats.RowCount)
-		}
-		stats.KeywordBytesAvailable = freeBytes + max(0, x.config.Budget.Limit()-chargedBytes-x.estimateBytes(stats.RowCount, graph))
+		stats.KeywordBytesAvailable = freeBytes + x.computeUnassignedBytes(graph)
 		return nil
 	})
 	if err != nil {
@@ -101,26 +90,29 @@ func (x *Index) getKeywordReserveBytes() int64 {
 	return min(maxKeywordReserveBytes, x.config.Budget.Limit()/32)
 }
 
-// countFittingRecords returns the number of records that leave reserveBytes of the budget.
-func (x *Index) countFittingRecords(graph hnsw.Stats, reserveBytes int64) int {
-	keywordBytes, _ := x.table.GetKeywordBytes()
-	available := x.config.Budget.Limit() - keywordBytes - reserveBytes
-	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool {
-		// Rows and slots that are no longer used may hold memory of the cells, which a new index would have.
-		newIndexBytes := x.estimateArrayBytes(count+1, addTombstoneSlack(count+1)) + x.estimateCellBytes(count+1)
-		return max(newIndexBytes, x.estimateBytes(count+1, graph)) > available
-	})
+// computeUnassignedBytes returns the memory that neither the keywords nor the present rows may need.
+func (x *Index) computeUnassignedBytes(graph hnsw.Stats) int64 {
+	size, _ := x.table.GetKeywordBytes()
+	// An index that has given up its cells leaves their memory to keywords.
+	if x.cells.partition != nil || graph.LiveCount < minCellEmbeddings {
+		size += x.estimateCellBytes(x.table.GetRowLimit())
+	}
+	return max(0, x.config.Budget.Limit()-size-x.estimateBytes(x.table.GetRowCount(), graph))
 }
 
 func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
-	if capacity := x.countFittingRecords(graph, x.getKeywordReserveBytes()); capacity > 0 {
-		return capacity
-	}
-	// Keywords have taken the reserve, but allocated rows and slots stay usable.
-	return min(x.table.GetRowLimit(), graph.SlotCount*100/(100+tombstonePercent))
+	keywordBytes, _ := x.table.GetKeywordBytes()
+	available := x.config.Budget.Limit() - keywordBytes - x.getKeywordReserveBytes()
+	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool {
+		// Further records must fit without waiting for a compaction.
+		if count >= x.table.GetRowCount() {
+			return x.estimateBytes(count+1, graph)+x.estimateCellBytes(count+1) > available
+		}
+		return x.estimateCompactBytes(count+1)+x.estimateCellBytes(count+1) > available
+	})
 }
 
-// countSpareSlots keeps the graph, whose memory is never returned, from growing
+// countSpareSlots keeps the graph from growing
 // into the memory of rows that do not exist yet. Existing rows always get their
 // slots: a rebuild has more rows than recordCapacity if keywords use the reserve.
 func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
@@ -130,6 +122,11 @@ func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
 // estimateBytes returns the bytes charged for recordCount records, apart from keywords and cells.
 func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
 	return x.estimateArrayBytes(max(recordCount, x.table.GetRowLimit()), max(addTombstoneSlack(recordCount), graph.SlotCount))
+}
+
+// estimateCompactBytes is estimateBytes after a compaction.
+func (x *Index) estimateCompactBytes(recordCount int) int64 {
+	return x.estimateArrayBytes(recordCount, addTombstoneSlack(recordCount))
 }
 
 func (x *Index) estimateArrayBytes(rowLimit, slotCount int) int64 {

@@ -88,11 +88,14 @@ func listCellColumns(fields []record.Field) (columns []cells.Column) {
 }
 
 func (x *Index) estimateCellBytes(rowCount int) int64 {
-	if rowCount < minCellEmbeddings {
+	cellLimit := 0
+	if x.cells.partition != nil {
+		cellLimit = x.cells.partition.GetCellLimit()
+	} else if rowCount < minCellEmbeddings {
 		return 0
 	}
 	config := x.getCellConfig()
-	return config.EstimateBytes(rowCount, x.cells.columns)
+	return config.EstimateBytes(rowCount, cellLimit, x.cells.columns)
 }
 
 // hasRoomForCells reports whether rowCount records with cells leave reserveBytes of the budget.

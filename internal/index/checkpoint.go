@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
@@ -32,6 +33,8 @@ type savedIndex struct {
 	cells *cells.Logs
 	// slice is the scratch memory of checkpoints.
 	slice []byte
+	// isWriting is true from BeginCheckpoint to the end of WriteLogs.
+	isWriting atomic.Bool
 }
 
 // Checkpoint saves what has changed since the previous one, while the index keeps changing. After Load, applying
@@ -52,6 +55,7 @@ type Checkpoint struct {
 // written. It is a writer method.
 func (x *Index) BeginCheckpoint() *Checkpoint {
 	x.checkpointSequence++
+	x.saved.isWriting.Store(true)
 	c := &Checkpoint{index: x, sequence: x.checkpointSequence, graph: x.graph.BeginCheckpoint(), workerCount: x.config.Workers}
 	rowLimit := x.table.GetRowLimit()
 	changedCount := x.links.changedRows.Seal(rowLimit)
@@ -69,6 +73,7 @@ func (x *Index) BeginCheckpoint() *Checkpoint {
 // each within a call of takeTurn, which must run its argument as a writer method.
 func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func() error) error) (manifest []byte, err error) {
 	x, writer := c.index, &itemlog.Writer{Directory: directory, Sequence: c.sequence, TakeTurn: takeTurn}
+	defer x.saved.isWriting.Store(false)
 	writer.Slice, writer.WorkerCount = x.getCheckpointSlice(), c.workerCount
 	cellManifest, err := c.writeCells(*writer)
 	if err != nil {

@@ -49,15 +49,17 @@ func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
 	return count, nil
 }
 
-// countDistinctRows returns 0 and false if it finds more than maxCountedRows.
+// countDistinctRows returns 0 and false if it finds more than maxCountedRows, or if rows get new numbers.
 func (r *reader) countDistinctRows(plan collectionPlan) (count int, complete bool, err error) {
 	var matches []uint32
+	hasMoves := false
 	err = r.collectRows(plan, func(rows []uint32) {
+		hasMoves = r.rowMoves.next != nil
 		if len(matches) <= maxCountedRows {
 			matches = append(matches, rows...)
 		}
 	})
-	if len(matches) > maxCountedRows {
+	if len(matches) > maxCountedRows || hasMoves {
 		return 0, false, err
 	}
 	slices.Sort(matches)

@@ -1,7 +1,7 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
 // vector graph and cells. It answers searches, queries and counts.
 //
-// Apply, ApplyAndReclaim, FillFields, FillCells, VisitHints, Reclaim, ReclaimUntil, SetFields,
+// Apply, ApplyAndReclaim, FillFields, FillCells, Compact, VisitHints, Reclaim, ReclaimUntil, SetFields,
 // SetWorkerCount, CheckStructure and BeginCheckpoint are writer methods: one goroutine
 // calls them at a time. All other methods may run on any goroutine, concurrently with the writer.
 //
@@ -50,12 +50,13 @@ type Index struct {
 	config Config
 	graph  *hnsw.Graph
 
-	// mutex guards the next five fields. The writer reads them without it.
-	mutex sync.RWMutex
-	table *fieldindex.Table
-	links slotLinks
-	edits editLog
-	cells cellIndex
+	// mutex guards the next six fields. The writer reads them without it.
+	mutex    sync.RWMutex
+	table    *fieldindex.Table
+	links    slotLinks
+	edits    editLog
+	rowMoves *moveLog
+	cells    cellIndex
 	// isInconsistent is true during a change, and stays true if the change panics.
 	isInconsistent bool
 
@@ -69,6 +70,9 @@ type Index struct {
 	fieldSequences     map[record.FieldID]uint32
 	checkpointSequence uint32
 	saved              savedIndex
+
+	// isCompacting says that the last call of Compact had work to do.
+	isCompacting bool
 
 	batch   batch
 	yielder concurrent.Yielder
@@ -95,7 +99,7 @@ func newWithoutGraph(config Config) (*Index, error) {
 		return nil, errors.New("index config needs a Schema and a Budget")
 	}
 	config.ScanBudget = cmp.Or(config.ScanBudget, memory.NewBudget("scan memory", defaultScanBudgetBytes))
-	x := &Index{config: config}
+	x := &Index{config: config, rowMoves: &moveLog{}}
 	var err error
 	if x.table, err = fieldindex.NewTable(config.Budget, x.getMaxRows()); err != nil {
 		return nil, err

@@ -73,6 +73,20 @@ func (l *slotLinks) growSlots(slotLimit int) error {
 	return err
 }
 
+// truncateRows removes the rows from rowLimit up to oldRowLimit, which have no slot.
+func (l *slotLinks) truncateRows(rowLimit, oldRowLimit int) {
+	l.slots.Shrink(rowLimit)
+	l.previousRows.Shrink(rowLimit)
+	l.nextRows.Shrink(rowLimit)
+	l.changedRows.Truncate(rowLimit, oldRowLimit)
+}
+
+// truncateSlots removes the slots from slotLimit on, which have no row.
+func (l *slotLinks) truncateSlots(slotLimit int) {
+	l.slotLimit = min(l.slotLimit, slotLimit)
+	l.firstRows.Shrink(slotLimit)
+}
+
 func (l *slotLinks) getSlot(row uint32) uint32 { return l.slots.getTarget(row) }
 
 func (l *slotLinks) getFirstRow(slot uint32) uint32 {

@@ -39,6 +39,7 @@ func (s *search) scanInParallel() error {
 			part = newSearch(x.newUnlockedReader(s.ctx), s.request)
 			defer part.releaseRows()
 			errs[i] = part.makePlans()
+			part.rowMoves = s.rowMoves
 		}
 		for parts[i] = part; errs[i] == nil; {
 			end := int(nextRow.Add(scanRowsPerTask))

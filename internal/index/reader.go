@@ -41,6 +41,8 @@ type reader struct {
 	rowLimit int
 	// editPosition is the first edit that the reader has not examined.
 	editPosition uint64
+	// rowMoves starts with the first move after the read began.
+	rowMoves *moveLog
 	// maxMatchesPerSlice bounds the work of a consumer in one slice.
 	maxMatchesPerSlice int
 	rows               *[]uint32
@@ -93,7 +95,7 @@ func (r *reader) begin(scope Scope, plan func() error) error {
 	x := r.index
 	r.onLongRead, r.conditionCount = scope.OnLongRead, len(scope.Filter)
 	return x.runShared(func() (err error) {
-		r.rowLimit, r.editPosition = x.table.GetRowLimit(), x.edits.position
+		r.rowLimit, r.editPosition, r.rowMoves = x.table.GetRowLimit(), x.edits.position, x.rowMoves
 		if r.matcher, err = x.table.NewMatcher(scope.Ranges, scope.Filter); err != nil {
 			return err
 		}
@@ -128,28 +130,33 @@ func (r *reader) consumeEdits(consume rowConsumer) bool {
 }
 
 func (r *reader) consumeLog(log *editLog, position *uint64, consume rowConsumer) bool {
-	x := r.index
 	rows, ok := log.appendSince((*r.rows)[:0], *position)
 	if !ok {
 		return false
 	}
 	*r.rows, *position = rows, log.position
-	rows = r.matcher.Filter(slices.DeleteFunc(rows, func(row uint32) bool { return !x.table.IsLive(row) }))
+	rows = r.filterLiveRows(rows)
 	if len(rows) > 0 {
 		consume(rows)
 	}
 	return true
 }
 
-// scanRows passes on every match exactly once, in row order, which no edit changes.
+// filterLiveRows compacts rows to those that exist and match.
+func (r *reader) filterLiveRows(rows []uint32) []uint32 {
+	return r.matcher.Filter(slices.DeleteFunc(rows, func(row uint32) bool { return !r.index.table.IsLive(row) }))
+}
+
+// scanRows passes on every match exactly once. No edit changes the order of rows, and it follows a compaction's moves.
 func (r *reader) scanRows(consume rowConsumer) error { return r.scanRowRange(0, r.rowLimit, consume) }
 
 // scanRowRange is scanRows from row next up to rowLimit. Both are multiples of
-// fieldindex.ScanBatchSize, unless rowLimit is the reader's.
+// fieldindex.ScanBatchSize, unless rowLimit is the reader's. Scans of two ranges may both pass on a moved row.
 func (r *reader) scanRowRange(next, rowLimit int, consume rowConsumer) error {
-	for next < rowLimit {
+	for moves := r.rowMoves; next < rowLimit; {
 		err := r.runSlice(func() {
-			rows := (*r.rows)[:0]
+			rows := r.filterLiveRows(moves.appendMovedBelow((*r.rows)[:0], uint32(next), uint32(rowLimit)))
+			moves = r.index.rowMoves
 			for end := min(rowLimit, next+scanRowsPerSlice); next < end && len(rows) < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
 				rows = r.matcher.AppendMatches(rows, next)
 			}

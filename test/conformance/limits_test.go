@@ -211,26 +211,62 @@ func TestFullClusterServesAndRecoversCapacity(t *testing.T) {
 			f.requireService()
 
 			// Every fourth record is deleted, so that no page of memory becomes empty.
-			var deletes []object
-			var keptIDs []string
-			for i, id := range f.storedIDs {
-				if i%4 == 0 {
-					deletes = append(deletes, object{"op": "delete", "id": id})
-				} else {
-					keptIDs = append(keptIDs, id)
-				}
-			}
-			c.write(deletes...)
-			f.storedIDs = keptIDs
+			deletedCount := f.deleteRecords(1, 4)
 			c.waitUntil("creates have replaced half of the deleted records", func() bool {
 				f.createBatch()
-				return len(f.storedIDs) >= fullCount-len(deletes)/2
+				return len(f.storedIDs) >= fullCount-deletedCount/2
 			})
 			f.requireService()
 			c.requireConsistent(len(f.storedIDs))
 			c.requireMemoryWithin(*fillMemory << 20)
 		})
 	}
+}
+
+// deleteRecords deletes the first count of every period records, and returns their number.
+func (f *fillState) deleteRecords(count, period int) int {
+	var deletes []object
+	var keptIDs []string
+	for i, id := range f.storedIDs {
+		if i%period >= count {
+			keptIDs = append(keptIDs, id)
+		} else {
+			deletes = append(deletes, object{"op": "delete", "id": id})
+		}
+	}
+	f.write(deletes...)
+	f.storedIDs = keptIDs
+	return len(deletes)
+}
+
+func (f *fillState) createUntil(recordCount int) {
+	f.waitUntil(fmt.Sprint("the node holds ", recordCount, " records"), func() bool {
+		for len(f.storedIDs) < recordCount && len(f.createBatch()) == 0 {
+			continue
+		}
+		return len(f.storedIDs) >= recordCount
+	})
+}
+
+// With 256-byte keywords, the keywords take most of the memory. With 8-byte ones, the rows and the graph do.
+func TestPurgedMemoryServesOtherKindsOfRecords(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: *fillMemory << 20}, &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}})
+	f := &fillState{testClient: c, keywordLength: 256, random: rand.New(rand.NewPCG(15, 16))}
+	f.fillCluster()
+	fullCount := len(f.storedIDs)
+
+	f.deleteRecords(9, 10)
+	f.keywordLength = 8
+	f.createUntil(fullCount * 3 / 2)
+	f.fillCluster()
+
+	f.deleteRecords(9, 10)
+	f.keywordLength = 256
+	f.createUntil(fullCount * 9 / 10)
+	f.fillCluster()
+	f.requireService()
+	c.requireConsistent(len(f.storedIDs))
 }
 
 func TestLargeBatchesRefillNodesWhoseGraphsHaveGrown(t *testing.T) {

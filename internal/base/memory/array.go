@@ -82,6 +82,20 @@ func (a *Array[T]) Grow(length int) error {
 	return nil
 }
 
+// Shrink returns the pages above the first length elements to the budget and to the system. Those elements may
+// still be read, also concurrently, and each either keeps its value or becomes zero. It must not overlap Grow.
+func (a *Array[T]) Shrink(length int) {
+	var element T
+	size := EstimateArrayBytes(int64(length) * int64(unsafe.Sizeof(element)))
+	if size >= a.chargedBytes {
+		return
+	}
+	adviseSmallPages(a.aligned[size/hugePageBytes*hugePageBytes : a.chargedBytes])
+	discardPages(a.aligned[size:a.chargedBytes])
+	a.budget.Release(a.chargedBytes - size)
+	a.chargedBytes = size
+}
+
 // EstimateArrayBytes returns what an Array charges to hold size bytes.
 func EstimateArrayBytes(size int64) int64 {
 	if size > largeArrayBytes {

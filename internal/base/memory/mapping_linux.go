@@ -17,3 +17,10 @@ func adviseHugePages(region []byte, isInUse bool) {
 		_ = unix.Madvise(region[:hugePageBytes], unix.MADV_COLLAPSE)
 	}
 }
+
+// discardPages zeroes region, and frees its pages unless they are locked.
+func discardPages(region []byte) {
+	if unix.Madvise(region, unix.MADV_DONTNEED) != nil {
+		clear(region)
+	}
+}

@@ -34,6 +34,9 @@ func (a *PackedArray) Grow(length int) error {
 	return a.array.Grow(countPackedBytes(length, uint32(a.mask)))
 }
 
+// Shrink is Array.Shrink.
+func (a *PackedArray) Shrink(length int) { a.array.Shrink(countPackedBytes(length, uint32(a.mask))) }
+
 // Get returns the element at index.
 func (a *PackedArray) Get(index uint32) uint32 {
 	offset := uint(index) * a.width

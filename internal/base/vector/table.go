@@ -99,6 +99,14 @@ func (t *CodeTable) Grow(slotCount int) error {
 	return t.components.Grow(slotCount * t.stride)
 }
 
+// Shrink releases the memory of the slots from slotCount on.
+func (t *CodeTable) Shrink(slotCount int) {
+	t.components.Shrink(slotCount * t.stride)
+	t.scales.Shrink(slotCount)
+	t.squaredNorms.Shrink(slotCount)
+	t.hashes.Shrink(slotCount)
+}
+
 // Close releases the table's memory.
 func (t *CodeTable) Close() {
 	t.components.Close()

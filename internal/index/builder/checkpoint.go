@@ -98,6 +98,9 @@ func (b *Builder) getResetCount() uint64 {
 func (r *run) saveCheckpoint(ctx context.Context) error {
 	r.checkpointMutex.Lock()
 	defer r.checkpointMutex.Unlock()
+	if err := r.removeLeftovers(); err != nil {
+		return err
+	}
 	var (
 		config        = &r.builder.config
 		header        loadedCheckpoint
@@ -111,9 +114,6 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 		return nil
 	})
 	if err != nil {
-		return err
-	}
-	if err := r.removeLeftovers(); err != nil {
 		return err
 	}
 	manifest, err := r.writeLogs(ctx, checkpoint, resetCount)

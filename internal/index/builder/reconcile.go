@@ -3,7 +3,6 @@ package builder
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -172,11 +171,6 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 			return true, r.reconcileFeed(feed, from)
 		}
 	}
-	if r.isOvercommitted() {
-		if err := r.checkFragmentation(); err != nil {
-			return false, err
-		}
-	}
 	return r.advanceBackfill()
 }
 
@@ -188,39 +182,12 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 	}
 	isDone, err := r.advanceReconciliation(from.reconciliation)
 	switch {
-	case isDone:
-		if stats := r.index.GetStats(); feed.GetProgress().IndexFull && stats.RowCount >= stats.RecordCapacity || r.isOvercommitted() {
-			err = r.checkFragmentation()
-		}
-		if err == nil {
-			feed.update(from, feed.finishReconciliationLocked)
-		}
+	case isDone && err == nil:
+		feed.update(from, feed.finishReconciliationLocked)
 	case from.reconciliation.retryAt.After(time.Now()):
 		feed.update(from, func() { feed.isIndexFull = true })
-		err = r.checkFragmentation()
 	}
 	return err
-}
-
-// isOvercommitted reports whether a catch-up has assigned all memory and left no room for creates,
-// as under a lower limit. It is false after the catch-up, because the same deletes
-// would then replace every replica's serving index at once.
-func (r *run) isOvercommitted() bool {
-	if !r.catchUp.isActive {
-		return false
-	}
-	stats := r.index.GetStats()
-	return stats.KeywordBytesAvailable == stats.FreeKeywordBytes && stats.RecordCapacity > 0 && stats.RowCount >= stats.RecordCapacity
-}
-
-// checkFragmentation fails a full index that holds much memory for deleted
-// keywords. Only its replacement can give that memory to rows and slots.
-func (r *run) checkFragmentation() error {
-	const maxFreeDivisor = 64
-	if freeBytes := r.index.GetStats().FreeKeywordBytes; freeBytes > r.builder.config.Index.Budget.Limit()/maxFreeDivisor {
-		return fmt.Errorf("%w: the index holds %d bytes for deleted keywords", memory.ErrExhausted, freeBytes)
-	}
-	return nil
 }
 
 func (f *Feed) finishReconciliationLocked() {

@@ -153,7 +153,7 @@ func (r *run) readBatch(target *batch, steps []replayStep) (weight uint64, err e
 	return max(weight, 1), err
 }
 
-// applyChanges applies changes, reclaiming tombstones if it needs their slots.
+// applyChanges applies changes, after a sweep or a compaction if it needs their memory.
 // It returns memory.ErrExhausted only if live rows fill the index.
 func (r *run) applyChanges(changes []index.Change) error {
 	apply := r.index.Apply
@@ -166,6 +166,9 @@ func (r *run) applyChanges(changes []index.Change) error {
 		if r.index.Reclaim(100 * time.Millisecond) {
 			err = r.index.Apply(changes)
 		}
+	}
+	if errors.Is(err, memory.ErrExhausted) && r.finishCompaction() {
+		err = r.index.Apply(changes)
 	}
 	if errors.Is(err, memory.ErrExhausted) && len(changes) > 1 && r.index.GetStats().SpareSlotCount > 0 {
 		// An edited embedding needs its new slot before it frees the old one.

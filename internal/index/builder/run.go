@@ -211,6 +211,12 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 				return false, err
 			}
 		}
+		if !hasRecovered && !isBacklogged {
+			hasRecovered, err = r.advanceCompaction()
+			if err != nil {
+				return false, err
+			}
+		}
 		r.background.charge(time.Since(recoveryStart))
 	}
 	if weight > 0 || hasSwept || hasRecovered {

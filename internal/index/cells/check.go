@@ -9,7 +9,7 @@ import (
 // its tags. Only the writer may call it.
 func (p *Partition) IsRowValid(row uint32) bool {
 	position, exists := p.findPosition(row)
-	if !exists || int(position) >= p.blockCount*blockRows || p.rows.Get(position) != row {
+	if !exists || int(position) >= p.blocks.GetLimit()*blockRows || p.rows.Get(position) != row {
 		return false
 	}
 	id := p.owners.Items[position/blockRows]

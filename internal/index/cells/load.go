@@ -150,9 +150,9 @@ func (p *Partition) restorePositions(directory itemlog.Directory, getEmbeddingID
 // allocateRestoredBlocks gives each cell the blocks for its rowCount, and resets that.
 func (p *Partition) allocateRestoredBlocks() error {
 	for id := range p.cells {
-		p.blockCount += int(p.cells[id].rowCount+blockRows-1) / blockRows
+		p.blocks.Extend(int(p.cells[id].rowCount+blockRows-1) / blockRows)
 	}
-	if err := p.growBlocks(p.blockCount); err != nil {
+	if err := p.growBlocks(p.blocks.GetLimit()); err != nil {
 		return err
 	}
 	p.freeCells, p.queue = p.freeCells[:0], p.queue[:0]

@@ -92,10 +92,9 @@ type Partition struct {
 	rows    memory.PackedArray
 	records *memory.Array[byte]
 	columns []*column
-	// owners holds the cell of each block. For a free block it holds the next free block.
-	owners     *memory.Array[uint32]
-	blockCount int
-	freeBlock  uint32
+	// owners holds the cell of each block.
+	owners *memory.Array[uint32]
+	blocks memory.Allocator
 
 	// changedRows holds the rows whose cells or codes differ from those in saved.
 	changedRows itemlog.ChangeSet
@@ -106,8 +105,6 @@ type Partition struct {
 	workers []*worker
 	batch   assignments
 }
-
-const noBlock = ^uint32(0)
 
 func computeSplitRows(rowCount int) int {
 	return max(minSplitRows, int(splitFactor*math.Sqrt(float64(rowCount))))
@@ -120,10 +117,12 @@ func (c *Config) getMaxPositions() int {
 	return (c.MaxRows/blockRows + computeMaxCells(c.MaxRows)) * blockRows
 }
 
-// EstimateBytes returns about what a partition with this config charges for rowCount rows.
-func (c *Config) EstimateBytes(rowCount int, columns []Column) int64 {
+// EstimateBytes returns about what a partition with this config charges for rowCount rows. cellLimit is
+// its GetCellLimit, which never decreases.
+func (c *Config) EstimateBytes(rowCount, cellLimit int, columns []Column) int64 {
 	cellCount, recordBytes := computeMaxCells(rowCount), getRecordBytes(c.Dimensions)
 	positionCount := rowCount + cellCount*blockRows/3
+	cellCount = max(cellCount, cellLimit)
 	size := memory.EstimateArrayBytes(int64(cellCount*vector.GetPaddedLength(c.Dimensions))) +
 		memory.EstimateArrayBytes(int64(cellCount*recordBytes)) +
 		memory.EstimatePackedBytes(rowCount, uint32(c.getMaxPositions())) + itemlog.EstimateChangeSetBytes(rowCount) +
@@ -147,7 +146,7 @@ func New(config Config, sampleRows []uint32) (*Partition, error) {
 }
 
 func newInSpace(config Config, space *space) (*Partition, error) {
-	p := &Partition{config: config, space: space, recordBytes: getRecordBytes(config.Dimensions), freeBlock: noBlock, saved: &Logs{}}
+	p := &Partition{config: config, space: space, recordBytes: getRecordBytes(config.Dimensions), saved: &Logs{}}
 	budget, maxCells, maxPositions := config.Budget, computeMaxCells(config.MaxRows), config.getMaxPositions()
 	var errs [7]error
 	p.centroidComponents, errs[0] = memory.NewArray[byte](budget, maxCells*space.getLength())
@@ -271,13 +270,12 @@ func (p *Partition) openCell(id uint32, center *point) {
 
 // reserveBlock makes the next block need no memory.
 func (p *Partition) reserveBlock() error {
-	if p.freeBlock != noBlock {
+	if p.blocks.GetFreeCount() > 0 {
 		return nil
 	}
-	err := p.growBlocks(p.blockCount + 1)
+	err := p.growBlocks(p.blocks.GetLimit() + 1)
 	if err == nil {
-		p.releaseBlock(uint32(p.blockCount))
-		p.blockCount++
+		p.blocks.Release(p.blocks.Allocate())
 	}
 	return err
 }
@@ -291,10 +289,6 @@ func (p *Partition) growBlocks(blockCount int) error {
 	return err
 }
 
-func (p *Partition) releaseBlock(block uint32) {
-	p.owners.Items[block], p.freeBlock = p.freeBlock, block
-}
-
 // moveRow stores row with its record at the end of a cell. The caller sets its tags.
 // On an error nothing changes.
 func (p *Partition) moveRow(row, id uint32, record []byte) error {
@@ -306,15 +300,17 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 		if err := errors.Join(p.positions.Grow(int(row)+1), p.changedRows.Grow(int(row)+1)); err != nil {
 			return err
 		}
-		p.rowLimit = int(row) + 1
+		for ; p.rowLimit <= int(row); p.rowLimit++ {
+			p.changedRows.Add(uint32(p.rowLimit))
+		}
 	}
 	if err := p.reserveBlock(); err != nil {
 		return err
 	}
 	p.config.Host.RecordAssignment(row, p.Remove(row))
 	if c.rowCount%blockRows == 0 {
-		block := p.freeBlock
-		p.freeBlock, p.owners.Items[block] = p.owners.Items[block], id
+		block := p.blocks.Allocate()
+		p.owners.Items[block] = id
 		c.blocks = append(c.blocks, block)
 		p.enqueue(id)
 	}
@@ -332,6 +328,14 @@ func (p *Partition) storeRow(position, row uint32, record []byte) {
 	p.positions.Set(row, position+1)
 }
 
+// copyPosition moves a row, with its record and its tags, within its cell.
+func (p *Partition) copyPosition(from, to uint32) {
+	p.storeRow(to, p.rows.Get(from), p.getRecord(from))
+	for _, column := range p.columns {
+		column.tags.Items[to] = column.tags.Items[from]
+	}
+}
+
 // Remove takes row out of its cell, and reports whether it had one. It needs no memory.
 func (p *Partition) Remove(row uint32) bool {
 	position, exists := p.findPosition(row)
@@ -343,14 +347,11 @@ func (p *Partition) Remove(row uint32) bool {
 	_, scale := readFactors(p.getRecord(position)[p.recordBytes-factorBytes:])
 	c.rowCount, c.scaleSum, p.rowCount = c.rowCount-1, max(0, c.scaleSum-float64(scale)), p.rowCount-1
 	last := c.getPosition(c.rowCount)
-	p.storeRow(position, p.rows.Get(last), p.getRecord(last))
+	p.copyPosition(last, position)
 	p.positions.Set(row, 0)
 	p.changedRows.Add(row)
-	for _, column := range p.columns {
-		column.tags.Items[position] = column.tags.Items[last]
-	}
 	if c.rowCount%blockRows == 0 {
-		p.releaseBlock(last / blockRows)
+		p.blocks.Release(last / blockRows)
 		c.blocks = c.blocks[:len(c.blocks)-1]
 	}
 	c.removedCount++

@@ -68,7 +68,7 @@ func (p *Partition) newColumn(description Column) (*column, error) {
 	c.summary, summaryErr = memory.NewArray[uint64](p.config.Budget, max(1, maxWords))
 	err := errors.Join(tagsErr, summaryErr)
 	if err == nil {
-		err = c.grow(p.blockCount*blockRows, len(p.cells))
+		err = c.grow(p.blocks.GetLimit()*blockRows, len(p.cells))
 	}
 	for id := 0; err == nil && c.IsSummarized && id < len(p.cells); id += cellsPerWord {
 		c.getSummaryWords(uint32(id))[0] = ^uint64(0)

@@ -18,6 +18,8 @@ func (b *bitset) initialize(budget *memory.Budget, maxRows int) (err error) {
 
 func (b *bitset) grow(rowCount int) error { return b.array.Grow(countWords(rowCount)) }
 
+func (b *bitset) shrink(rowCount int) { b.array.Shrink(countWords(rowCount)) }
+
 func (b *bitset) contains(row uint32) bool {
 	return b.array.Items[row/rowsPerWord]>>(row%rowsPerWord)&1 != 0
 }

@@ -44,7 +44,7 @@ func estimateArrayBytes[T any](length int) int64 {
 // how many of those are free for new keywords.
 func (t *Table) GetKeywordBytes() (chargedBytes, freeBytes int64) {
 	chargedBytes = t.cells.array.ChargedBytes()
-	freeBytes = chargedBytes - int64(t.cells.getUsedCount())*cellBytes
+	freeBytes = chargedBytes - int64(t.cells.GetUsedCount())*cellBytes
 	for _, c := range t.columns {
 		if c.dictionary != nil {
 			chargedBytes += c.dictionary.buckets.ChargedBytes()

@@ -89,7 +89,7 @@ func (d *dictionary) isValid(id uint32) bool {
 }
 
 func (d *dictionary) isReferenced(id uint32) bool {
-	return int(id) < d.cells.blockCount && d.cells.get(id).referenceCount > 0
+	return int(id) < d.cells.GetLimit() && d.cells.get(id).referenceCount > 0
 }
 
 func (x *orderedIndex) checkPages(yield func()) (corruptCount int) {

@@ -82,6 +82,15 @@ func (c *column) grow(rowCount int) error {
 	return errors.Join(c.codes.Grow(rowCount), c.minimumRows.grow(rowCount))
 }
 
+func (c *column) shrink(rowCount int) {
+	if c.dictionary != nil {
+		c.keywordIDs.Shrink(rowCount)
+		return
+	}
+	c.codes.Shrink(rowCount)
+	c.minimumRows.shrink(rowCount)
+}
+
 func (c *column) get(row uint32) storedValue {
 	if c.dictionary != nil {
 		id := c.keywordIDs.Items[row]

@@ -23,7 +23,7 @@ const (
 )
 
 // cell holds the start of a keyword, whose ID is the cell's number, or a
-// continuation, which uses only continuation and data.
+// continuation, whose referenceCount and length are 0.
 type cell struct {
 	continuation   uint32
 	nextInBucket   uint32
@@ -31,6 +31,11 @@ type cell struct {
 	length         uint16
 	data           [cellDataBytes]byte // padded with zeros
 }
+
+// getPredecessor returns the cell that a continuation continues. A continuation is in no bucket.
+func (c *cell) getPredecessor() uint32 { return c.nextInBucket }
+
+func (c *cell) setPredecessor(id uint32) { c.nextInBucket = id }
 
 type keywordBuffer [maxKeywordCell * cellDataBytes]byte
 
@@ -67,8 +72,8 @@ func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err e
 	if err := errors.Join(d.buckets.Grow(1), cells.reserve(1)); err != nil {
 		return err
 	}
-	if d.bucketCount = 1; cells.blockCount == 0 {
-		cells.allocate() // noKeyword
+	if d.bucketCount = 1; cells.GetLimit() == 0 {
+		cells.Allocate() // noKeyword
 	}
 	return nil
 }
@@ -90,7 +95,7 @@ func (d *dictionary) releaseCells(id uint32) {
 	d.cells.get(id).referenceCount = 0
 	for id != noKeyword {
 		next := d.cells.get(id).continuation
-		d.cells.release(id)
+		d.cells.Release(id)
 		id = next
 	}
 }
@@ -171,8 +176,11 @@ func (d *dictionary) acquire(keyword []byte) (uint32, error) {
 	for i := cellCount - 1; i >= 0; i-- {
 		part := cell{continuation: id}
 		copy(part.data[:], keyword[i*cellDataBytes:])
-		id = d.cells.allocate()
+		id = d.cells.Allocate()
 		*d.cells.get(id) = part
+		if part.continuation != noKeyword {
+			d.cells.get(part.continuation).setPredecessor(id)
+		}
 	}
 	head := d.cells.get(id)
 	head.referenceCount, head.length = 1, uint16(len(keyword))
@@ -190,16 +198,32 @@ func (d *dictionary) linkToBucket(id uint32) {
 	d.cells.get(id).nextInBucket, *bucket = *bucket, id
 }
 
+// findLink returns the link to id in its bucket, or the link that ends the bucket if the dictionary lacks id.
+func (d *dictionary) findLink(id uint32) *uint32 {
+	var buffer keywordBuffer
+	link := d.getBucket(d.getBytes(id, &buffer))
+	for *link != id && *link != noKeyword {
+		link = &d.cells.get(*link).nextInBucket
+	}
+	return link
+}
+
 func (d *dictionary) splitBucket() {
-	bucket := &d.buckets.Items[d.bucketCount-1<<(bits.Len(uint(d.bucketCount))-1)]
-	id := *bucket
-	*bucket = noKeyword
+	index := d.bucketCount - 1<<(bits.Len(uint(d.bucketCount))-1)
 	d.bucketCount++
-	for id != noKeyword {
+	d.rehashBucket(index)
+}
+
+// rehashBucket follows a change of bucketCount, and returns the number of keywords that the bucket had.
+func (d *dictionary) rehashBucket(index int) (keywordCount int) {
+	id := d.buckets.Items[index]
+	d.buckets.Items[index] = noKeyword
+	for ; id != noKeyword; keywordCount++ {
 		next := d.cells.get(id).nextInBucket
 		d.linkToBucket(id)
 		id = next
 	}
+	return keywordCount
 }
 
 // retain adds a reference. It ignores noKeyword, for which d may be nil.
@@ -219,12 +243,7 @@ func (d *dictionary) release(id uint32) {
 	if head.referenceCount--; head.referenceCount > 0 {
 		return
 	}
-	var buffer keywordBuffer
-	link := d.getBucket(d.getBytes(id, &buffer))
-	for *link != id {
-		link = &d.cells.get(*link).nextInBucket
-	}
-	*link = head.nextInBucket
+	*d.findLink(id) = head.nextInBucket
 	d.releaseCells(id)
 	d.keywordCount--
 	d.epoch++

@@ -122,7 +122,7 @@ func (c *column) buildIndex(entries []uint32) error {
 // convertIDsToRanks replaces each keyword ID except noKeyword with a positive
 // number in the order of the keywords.
 func (d *dictionary) convertIDsToRanks(ids []uint64) error {
-	cellCount := d.cells.blockCount
+	cellCount := d.cells.GetLimit()
 	scratch, err := memory.NewScratchArray[uint32](2 * cellCount)
 	if err != nil {
 		return err
@@ -169,7 +169,7 @@ func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) err
 			separator := *x.getSeparator(location{})
 			if leafIndex > 0 {
 				separator = x.getSortKey(getEntry(start) & x.table.rowMask)
-				separator.payload = x.leaves.allocate()
+				separator.payload = x.leaves.Allocate()
 				x.dictionary.retain(separator.keywordID)
 			}
 			entries := x.leaves.get(separator.payload)[:end-start]
@@ -179,7 +179,7 @@ func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) err
 			separators, entryCounts = append(separators, separator), append(entryCounts, uint8(end-start))
 		}
 		if pageIndex > 0 {
-			x.root = append(x.root, pageSummary{first: sortKey{payload: x.pages.allocate()}})
+			x.root = append(x.root, pageSummary{first: sortKey{payload: x.pages.Allocate()}})
 		}
 		x.fillPage(pageIndex, separators, entryCounts)
 	}
@@ -193,5 +193,5 @@ func (t *Table) deleteUnindexed(row uint32) {
 		c.store(row, storedValue{})
 	}
 	t.liveRows.set(row, false)
-	t.rows.release(row)
+	t.rows.Release(row)
 }

@@ -55,7 +55,7 @@ func (l *RowLoader) Grow(rowLimit int) error {
 		err = cmp.Or(err, c.grow(rowLimit))
 	}
 	if err == nil {
-		t.rows.blockCount = rowLimit
+		t.rows.Extend(rowLimit - t.GetRowLimit())
 	}
 	return err
 }
@@ -145,7 +145,7 @@ func (l *RowLoader) BuildIndexes(workerCount int, reportDuplicate func(row uint3
 	}
 	for row := t.GetRowLimit() - 1; row >= 0; row-- {
 		if !t.liveRows.contains(uint32(row)) {
-			t.rows.release(uint32(row))
+			t.rows.Release(uint32(row))
 		}
 	}
 	return t.buildIndexes(workerCount, reportDuplicate)

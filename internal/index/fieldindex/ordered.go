@@ -82,8 +82,8 @@ func (x *orderedIndex) initialize(table *Table, column *column) error {
 	if err := x.reserveInsert(); err != nil {
 		return err
 	}
-	x.root = []pageSummary{{first: sortKey{payload: x.pages.allocate()}, leafCount: 1}}
-	x.getPage(0).separators[0].payload = x.leaves.allocate()
+	x.root = []pageSummary{{first: sortKey{payload: x.pages.Allocate()}, leafCount: 1}}
+	x.getPage(0).separators[0].payload = x.leaves.Allocate()
 	return nil
 }
 
@@ -213,11 +213,8 @@ func (x *orderedIndex) insert(row uint32) {
 	entries[len(entries)-1] = key.payload
 }
 
-// remove deletes row. It allocates nothing.
-func (x *orderedIndex) remove(row uint32) {
-	if x.table.isIndexingDeferred {
-		return
-	}
+// locateRow returns the leaf of an indexed row, and its position among the entries. Only the writer may call it.
+func (x *orderedIndex) locateRow(row uint32) (location, int) {
 	key := x.getSortKey(row)
 	at := x.locateForWrite(&key)
 	entries := x.getEntries(at)
@@ -225,6 +222,16 @@ func (x *orderedIndex) remove(row uint32) {
 	if position == len(entries) {
 		panic(fmt.Sprintf("row %d is missing from leaf %d of page %d", row, at.leafIndex, at.pageIndex))
 	}
+	return at, position
+}
+
+// remove deletes row. It allocates nothing.
+func (x *orderedIndex) remove(row uint32) {
+	if x.table.isIndexingDeferred {
+		return
+	}
+	at, position := x.locateRow(row)
+	entries := x.getEntries(at)
 	entries[position] = entries[len(entries)-1]
 	x.addToCounts(at, -1)
 	leafCount := x.root[at.pageIndex].leafCount

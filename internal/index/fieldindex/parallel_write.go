@@ -20,8 +20,8 @@ func (t *Table) listIndexes() []*orderedIndex {
 func (t *Table) ReserveParallelWrites(count int) (err error) {
 	rowCount := min(t.GetRowCount()+count, t.maxRows)
 	for _, x := range t.listIndexes() {
-		err = errors.Join(err, x.leaves.reserve(min(count, countMaxLeaves(rowCount)-x.leaves.getUsedCount())),
-			x.pages.reserve(min(count, countMaxPages(rowCount)-x.pages.getUsedCount())))
+		err = errors.Join(err, x.leaves.reserve(min(count, countMaxLeaves(rowCount)-x.leaves.GetUsedCount())),
+			x.pages.reserve(min(count, countMaxPages(rowCount)-x.pages.GetUsedCount())))
 	}
 	return err
 }

@@ -1,19 +1,11 @@
 package fieldindex
 
-import (
-	"unsafe"
+import "github.com/lagbound/lagbound/internal/base/memory"
 
-	"github.com/lagbound/lagbound/internal/base/memory"
-)
-
-// pool allocates off-heap blocks of one size, so it cannot fragment. A free
-// block holds the link to the next free block in its first four bytes.
+// pool allocates off-heap blocks of one size. Allocate requires a reservation, and its block has arbitrary contents.
 type pool[T any] struct {
+	memory.Allocator
 	array *memory.Array[T]
-	// blockCount is the high-water mark.
-	blockCount int
-	freeCount  int
-	firstFree  uint32
 }
 
 func (p *pool[T]) initialize(budget *memory.Budget, capacity int) (err error) {
@@ -23,39 +15,22 @@ func (p *pool[T]) initialize(budget *memory.Budget, capacity int) (err error) {
 
 func (p *pool[T]) get(id uint32) *T { return &p.array.Items[id] }
 
-func (p *pool[T]) getFreeLink(id uint32) *uint32 { return (*uint32)(unsafe.Pointer(p.get(id))) }
-
-// reserve guarantees that the next count calls of allocate succeed.
+// reserve guarantees that the next count calls of Allocate return accessible blocks.
 func (p *pool[T]) reserve(count int) error {
-	if count <= p.freeCount {
+	if count <= p.GetFreeCount() {
 		return nil
 	}
-	return p.array.Grow(p.blockCount + count - p.freeCount)
+	return p.array.Grow(p.GetUsedCount() + count)
 }
 
-// allocate returns a reserved block with arbitrary contents.
-func (p *pool[T]) allocate() uint32 {
-	if p.freeCount == 0 {
-		p.blockCount++
-		return uint32(p.blockCount - 1)
+// compactBlocks is Compact for the blocks and their memory. It calls updateReferences after it has copied a block.
+func (p *pool[T]) compactBlocks(maxMoveCount int, updateReferences func(from, to uint32)) bool {
+	hasShrunk := p.Compact(maxMoveCount, func(from, to uint32) {
+		*p.get(to) = *p.get(from)
+		updateReferences(from, to)
+	})
+	if hasShrunk {
+		p.array.Shrink(p.GetLimit())
 	}
-	id := p.firstFree
-	p.firstFree = *p.getFreeLink(id)
-	p.freeCount--
-	return id
+	return hasShrunk
 }
-
-// appendNextFree appends the free blocks that the next count calls of allocate return.
-func (p *pool[T]) appendNextFree(ids []uint32, count int) []uint32 {
-	for i, id := 0, p.firstFree; i < min(count, p.freeCount); i, id = i+1, *p.getFreeLink(id) {
-		ids = append(ids, id)
-	}
-	return ids
-}
-
-func (p *pool[T]) release(id uint32) {
-	*p.getFreeLink(id), p.firstFree = p.firstFree, id
-	p.freeCount++
-}
-
-func (p *pool[T]) getUsedCount() int { return p.blockCount - p.freeCount }

@@ -46,7 +46,7 @@ func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 		}
 	}
 	oldRowCount := len(rows)
-	rows = t.rows.appendNextFree(rows, len(writes)-oldRowCount)
+	rows = t.rows.AppendNextFree(rows, len(writes)-oldRowCount)
 	vector.PrefetchRows(t.rows.array.Items, 1, rows)
 	vector.PrefetchRows(t.versions.Items, 1, rows)
 	for _, c := range t.columns {

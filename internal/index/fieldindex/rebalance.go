@@ -52,9 +52,9 @@ func (x *orderedIndex) rebalanceLeaves(at location) {
 		separators[i].payload = p.separators[start+i].payload
 	}
 	if newCount > oldCount {
-		separators[oldCount].payload = x.leaves.allocate()
+		separators[oldCount].payload = x.leaves.Allocate()
 	} else if newCount < oldCount {
-		x.leaves.release(separators[newCount].payload)
+		x.leaves.Release(separators[newCount].payload)
 	}
 
 	copy(p.separators[start+newCount:], p.separators[start+oldCount:summary.leafCount])
@@ -65,7 +65,7 @@ func (x *orderedIndex) rebalanceLeaves(at location) {
 		p.entryCounts[start+i] = uint8(copy(x.leaves.get(separator.payload)[:], entries[getBoundary(i):getBoundary(i+1)]))
 	}
 	if summary.leafCount == pageCapacity {
-		x.root = slices.Insert(x.root, at.pageIndex+1, pageSummary{first: sortKey{payload: x.pages.allocate()}})
+		x.root = slices.Insert(x.root, at.pageIndex+1, pageSummary{first: sortKey{payload: x.pages.Allocate()}})
 		x.rebalancePages(at.pageIndex)
 	} else if summary.leafCount < minPageCount && len(x.root) > 1 {
 		x.rebalancePages(min(at.pageIndex, len(x.root)-2))
@@ -122,7 +122,7 @@ func (x *orderedIndex) rebalancePages(pageIndex int) {
 		total += copy(entryCounts[total:], p.entryCounts[:leafCount])
 	}
 	if total <= maxMergedPageCount {
-		x.pages.release(x.root[pageIndex+1].first.payload)
+		x.pages.Release(x.root[pageIndex+1].first.payload)
 		x.root = slices.Delete(x.root, pageIndex+1, pageIndex+2)
 		x.fillPage(pageIndex, separators[:total], entryCounts[:total])
 		return

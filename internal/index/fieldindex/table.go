@@ -32,7 +32,7 @@ var ErrNotIndexed = errors.New("field is not indexed")
 
 type rowHeader struct{ keyHigh, keyLow uint64 }
 
-// Table holds one row per key. A row keeps its number until it is deleted.
+// Table holds one row per key. A row keeps its number until it is deleted, or CompactRows moves it.
 type Table struct {
 	budget  *memory.Budget
 	maxRows int
@@ -157,10 +157,10 @@ func (t *Table) findColumn(id record.FieldID) (*column, error) {
 }
 
 // GetRowCount returns the number of live rows.
-func (t *Table) GetRowCount() int { return t.rows.getUsedCount() }
+func (t *Table) GetRowCount() int { return t.rows.GetUsedCount() }
 
-// GetRowLimit returns a number above every row number. It never decreases.
-func (t *Table) GetRowLimit() int { return t.rows.blockCount }
+// GetRowLimit returns a number above every row number. Only CompactRows lowers it.
+func (t *Table) GetRowLimit() int { return t.rows.GetLimit() }
 
 // IsLive reports whether row exists.
 func (t *Table) IsLive(row uint32) bool {

@@ -38,8 +38,8 @@ func requireValidStructure(t *testing.T, table *Table) {
 	duplicateCount, corruptCount := table.CheckStructure(func() {})
 	require.Zero(t, duplicateCount+corruptCount)
 	for _, index := range []*orderedIndex{&table.keyIndex, &table.columns[0].index, &table.columns[1].index} {
-		require.LessOrEqual(t, index.leaves.getUsedCount(), countMaxLeaves(index.entryCount))
-		require.LessOrEqual(t, index.pages.getUsedCount(), countMaxPages(index.entryCount))
+		require.LessOrEqual(t, index.leaves.GetUsedCount(), countMaxLeaves(index.entryCount))
+		require.LessOrEqual(t, index.pages.GetUsedCount(), countMaxPages(index.entryCount))
 	}
 }
 
@@ -64,8 +64,8 @@ func TestMemoryIsLevelUnderMonotonicChurn(t *testing.T) {
 		}
 	}
 	require.Zero(t, table.columns[1].dictionary.keywordCount)
-	require.Equal(t, 1, table.columns[1].dictionary.cells.getUsedCount())
-	require.Equal(t, 1, table.keyIndex.leaves.getUsedCount())
+	require.Equal(t, 1, table.columns[1].dictionary.cells.GetUsedCount())
+	require.Equal(t, 1, table.keyIndex.leaves.GetUsedCount())
 }
 
 func TestFindRowsWithShortFingerprints(t *testing.T) {
@@ -123,13 +123,13 @@ func TestDroppedColumnLeavesItsKeywordMemoryToOthers(t *testing.T) {
 	for number := range 10_000 {
 		insertRow(t, table, number)
 	}
-	cellCount := table.cells.blockCount
+	cellCount := table.cells.GetLimit()
 	require.NoError(t, table.SetFields(testFields[:1]))
-	require.Equal(t, 1, table.cells.getUsedCount())
+	require.Equal(t, 1, table.cells.GetUsedCount())
 	require.NoError(t, table.SetFields(testFields))
 	for number := range 5000 {
 		insertRow(t, table, 10_000+number)
 	}
-	require.Equal(t, cellCount, table.cells.blockCount)
+	require.Equal(t, cellCount, table.cells.GetLimit())
 	requireValidStructure(t, table)
 }

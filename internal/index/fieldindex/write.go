@@ -29,7 +29,7 @@ func (t *Table) Insert(key record.Key, version uint64, fields record.Fields) (ui
 
 // initializeRow allocates a reserved row, which is in no index and has no values.
 func (t *Table) initializeRow(key record.Key, versionByte uint8) uint32 {
-	row := t.rows.allocate()
+	row := t.rows.Allocate()
 	t.setHeader(row, key, versionByte)
 	return row
 }
@@ -51,7 +51,7 @@ func (t *Table) growHeaders(count int) error {
 }
 
 func (t *Table) reserveRow() error {
-	if t.rows.freeCount > 0 {
+	if t.rows.GetFreeCount() > 0 {
 		return nil
 	}
 	if err := t.growHeaders(1); err != nil {
@@ -124,5 +124,5 @@ func (t *Table) Delete(row uint32) {
 	}
 	t.keyIndex.remove(row)
 	t.liveRows.set(row, false)
-	t.rows.release(row)
+	t.rows.Release(row)
 }

@@ -38,6 +38,19 @@ func (b *bitset) initialize(config Config) (err error) {
 
 func (b *bitset) grow(slotCount int) error { return b.array.Grow(countWords(slotCount)) }
 
+func (b *bitset) shrink(slotCount int) { b.array.Shrink(countWords(slotCount)) }
+
+// findLimit returns one more than the highest member in [start, end), or min(start, end) if there is none.
+func (b *bitset) findLimit(start, end int) int {
+	for end > start && !b.contains(uint32(end-1)) {
+		end--
+		if b.words[end/slotsPerWord].Load() == 0 {
+			end = max(start, end-end%slotsPerWord)
+		}
+	}
+	return end
+}
+
 func (b *bitset) contains(slot uint32) bool {
 	return b.words[slot/slotsPerWord].Load()>>(slot%slotsPerWord)&1 != 0
 }

@@ -42,16 +42,31 @@ func (d *duplicateIndex) grow(slotCount int) error {
 	}
 	for d.bucketCount < countBuckets(slotCount) {
 		splitBucket := uint32(d.bucketCount - 1<<(bits.Len(uint(d.bucketCount))-1))
-		link := d.buckets.Get(splitBucket)
-		d.buckets.Set(splitBucket, 0)
 		d.bucketCount++
-		for link != 0 {
-			slot := link - 1
-			link = d.links.Get(slot)
-			d.add(slot)
-		}
+		d.rehashBucket(splitBucket)
 	}
 	return nil
+}
+
+// shrink requires that no slot from slotCount on is in the index.
+func (d *duplicateIndex) shrink(slotCount int) {
+	for d.bucketCount > countBuckets(slotCount) {
+		d.bucketCount--
+		d.rehashBucket(uint32(d.bucketCount))
+	}
+	d.buckets.Shrink(d.bucketCount)
+	d.links.Shrink(slotCount)
+}
+
+// rehashBucket follows a change of bucketCount.
+func (d *duplicateIndex) rehashBucket(bucket uint32) {
+	link := d.buckets.Get(bucket)
+	d.buckets.Set(bucket, 0)
+	for link != 0 {
+		slot := link - 1
+		link = d.links.Get(slot)
+		d.add(slot)
+	}
 }
 
 func (d *duplicateIndex) close() {

@@ -55,6 +55,12 @@ func (t *edgeTable) grow(slotCount int) error {
 	return nil
 }
 
+func (t *edgeTable) shrink(slotCount int) {
+	for layer, array := range t.layers {
+		array.Shrink(getLayerLength(layer, slotCount, t.wordCounts[layer]))
+	}
+}
+
 func (t *edgeTable) close() {
 	for _, array := range t.layers {
 		array.Close()

@@ -2,7 +2,7 @@
 // int8 codes, with lock-free readers and incremental repair after deletes.
 //
 // InsertBatch, AppendHint, Delete, Reclaim, ReclaimUntil, SetWorkerCount, CountUnreachable,
-// FinishLoad and BeginCheckpoint are writer methods: one goroutine calls them at
+// CopyHighestSlots, Truncate, FinishLoad and BeginCheckpoint are writer methods: one goroutine calls them at
 // a time, concurrently with any number of Searchers.
 //
 // A slot is free, then live, then a tombstone, then retired (a tombstone that
@@ -49,7 +49,7 @@ type Stats struct {
 	LiveCount       int
 	TombstoneCount  int // deleted and not yet reusable
 	FreeCount       int
-	SlotCount       int // high-water mark: the sum of the other counts
+	SlotCount       int // the sum of the other counts
 	SweepInProgress bool
 }
 

@@ -62,6 +62,13 @@ func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32
 			return fmt.Errorf("insert embeddings %d to %d of %d: %w", start, end-1, len(embeddings), err)
 		}
 	}
+	g.publishNewSlots()
+	return nil
+}
+
+// publishNewSlots makes the batch's new slots live, and links them.
+func (g *Graph) publishNewSlots() {
+	b := &g.batch
 	for _, slot := range b.newSlots {
 		// From here on, a search may follow a stale edge to the slot.
 		g.slots.generations.Items[slot]++
@@ -73,7 +80,6 @@ func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32
 	g.linkNewSlots()
 	g.prefix.adjustLength()
 	clear(b.hints)
-	return nil
 }
 
 // runParts divides count items, each of which costs about as much as encoding an embedding, among the workers.
@@ -168,14 +174,19 @@ func (g *Graph) assignSlot(encoded *encodedEmbedding) (uint32, error) {
 			return NoSlot, err
 		}
 	}
+	g.initializeSlot(slot, code, encoded.hash)
+	return slot, nil
+}
+
+// initializeSlot gives a free slot a code and no edges, and adds it to the batch's new slots.
+func (g *Graph) initializeSlot(slot uint32, code *vector.Code, hash uint32) {
 	g.codes.SetCode(slot, code)
 	for layer := range g.edges.getLevel(slot) + 1 {
 		g.edges.getRow(slot, layer).setEdges(nil)
 	}
-	g.duplicates.addHashed(slot, encoded.hash)
+	g.duplicates.addHashed(slot, hash)
 	g.reachability.forgetSlot(slot)
 	g.batch.newSlots = append(g.batch.newSlots, slot)
-	return slot, nil
 }
 
 // linkNewSlots first links the slots that replace the root, so that the root is

@@ -27,6 +27,11 @@ func (r *reachabilityScan) grow(slotCount int) error {
 	return errors.Join(r.reached.grow(slotCount), r.pending.grow(slotCount))
 }
 
+func (r *reachabilityScan) shrink(slotCount int) {
+	r.reached.shrink(slotCount)
+	r.pending.shrink(slotCount)
+}
+
 func (r *reachabilityScan) close() {
 	r.reached.array.Close()
 	r.pending.array.Close()
@@ -104,7 +109,7 @@ func (g *Graph) markSlice(cursor *int) bool {
 		for slot := range iterateSlots(*cursor, word) {
 			work++
 			for _, target := range g.edges.getRow(slot, 0).loadTargets(&buffer) {
-				if r.markReached(target) {
+				if int(target) < g.slots.getCount() && r.markReached(target) {
 					r.pending.add(target)
 				}
 			}

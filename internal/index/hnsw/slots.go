@@ -26,6 +26,8 @@ type slotTable struct {
 	stateCounts atomic.Int64
 	// firstFreeWord is a lower bound on the first word with a free slot.
 	firstFreeWord int
+	// liveLimit is above every live slot.
+	liveLimit int
 }
 
 const (
@@ -34,6 +36,7 @@ const (
 )
 
 func (t *slotTable) initialize(config Config) (err error) {
+	t.liveLimit = config.MaxSlots
 	t.generations, err = memory.NewArray[uint8](config.Budget, config.MaxSlots)
 	return errors.Join(err, t.occupied.initialize(config), t.live.initialize(config), t.retired.initialize(config),
 		t.allocated.Initialize(config.Budget, config.MaxSlots))
@@ -42,6 +45,16 @@ func (t *slotTable) initialize(config Config) (err error) {
 func (t *slotTable) grow(slotCount int) error {
 	return errors.Join(t.generations.Grow(slotCount), t.allocated.Grow(slotCount),
 		t.occupied.grow(slotCount), t.live.grow(slotCount), t.retired.grow(slotCount))
+}
+
+// truncate removes the slots from slotCount on, which are free.
+func (t *slotTable) truncate(slotCount int) {
+	t.allocated.Truncate(slotCount, t.getCount())
+	t.count.Store(int64(slotCount))
+	t.generations.Shrink(slotCount)
+	t.occupied.shrink(slotCount)
+	t.live.shrink(slotCount)
+	t.retired.shrink(slotCount)
 }
 
 func (t *slotTable) close() {
@@ -90,6 +103,7 @@ func (t *slotTable) appendFree(slots []uint32, count int) []uint32 {
 
 func (t *slotTable) markLive(slot uint32) {
 	t.live.add(slot)
+	t.liveLimit = max(t.liveLimit, int(slot)+1)
 	t.stateCounts.Add(liveUnit)
 }
 

@@ -38,6 +38,17 @@ func (s *ChangeSet) Initialize(budget *memory.Budget, maxItems int) (err error) 
 // Grow makes the first itemCount items accessible, or returns memory.ErrExhausted.
 func (s *ChangeSet) Grow(itemCount int) error { return s.words.Grow(countWords(itemCount)) }
 
+// Truncate removes the items from itemCount up to oldItemCount, and releases their memory. It must not overlap a Write.
+func (s *ChangeSet) Truncate(itemCount, oldItemCount int) {
+	for i := itemCount / itemsPerWord; i < countWords(oldItemCount); i++ {
+		kept := uint64(1)<<max(0, itemCount-i*itemsPerWord) - 1
+		s.words.Items[i].added.And(kept)
+		s.words.Items[i].sealed &= kept
+	}
+	s.sealedWordCount = min(s.sealedWordCount, countWords(itemCount))
+	s.words.Shrink(countWords(itemCount))
+}
+
 // Close releases the set's memory.
 func (s *ChangeSet) Close() {
 	s.words.Close()
@@ -66,9 +77,9 @@ func (s *ChangeSet) Seal(itemCount int) int {
 	return s.CountSealed(itemCount)
 }
 
-// CountSealed returns the number of sealed members below limit, which is at most the last argument of Seal.
+// CountSealed returns the number of sealed members below limit.
 func (s *ChangeSet) CountSealed(limit int) (count int) {
-	for i := range countWords(limit) {
+	for i := range min(countWords(limit), s.sealedWordCount) {
 		count += bits.OnesCount64(s.words.Items[i].sealed << max(0, (i+1)*itemsPerWord-limit))
 	}
 	return count

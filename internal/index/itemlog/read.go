@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -168,10 +169,13 @@ func (r *segmentReader) visitItems(sequence uint32, data []byte) (err error) {
 			number += decoder.ReadVarint()
 			header := decoder.ReadUvarint()
 			content := decoder.ReadFixed(header >> 1)
-			if decoder.Err() != nil || number < 0 || number >= int64(r.itemCount) {
+			if decoder.Err() != nil || number < 0 || number > math.MaxInt32 {
 				return wire.ErrMalformed
 			}
-			batch = append(batch, Item{Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content})
+			// The array may have been longer.
+			if number < int64(r.itemCount) {
+				batch = append(batch, Item{Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content})
+			}
 		}
 		err = r.visit(batch)
 	}

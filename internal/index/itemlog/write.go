@@ -25,7 +25,7 @@ const (
 
 // Source is an array at the start of a checkpoint.
 type Source struct {
-	// ItemCount never decreases.
+	// ItemCount may decrease. An item that returns must then be among the changes, or it may load an old version.
 	ItemCount int
 	// Changes has ChangedCount sealed members, which are below ItemCount.
 	Changes      *ChangeSet
@@ -58,7 +58,11 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	// Unless this checkpoint is committed, the next one must not write at the same offsets.
 	clear(log.committed.tailIDs[:])
 	s.segments, s.itemCount = slices.Clone(s.segments), source.ItemCount
-	debt := min(s.itemCount, s.refreshDebt+source.RefreshFactor*max(0, source.GarbageCount))
+	if number := s.cursor % cycleLength; number >= uint64(s.itemCount) {
+		s.cursor += cycleLength - number
+	}
+	garbageCount := max(0, source.GarbageCount, log.committed.itemCount-s.itemCount)
+	debt := min(s.itemCount, s.refreshDebt+source.RefreshFactor*garbageCount)
 	refreshCount := min(debt, baseRefreshCount+maxGarbagePerChange*source.RefreshFactor*source.ChangedCount)
 	s.refreshDebt = debt - refreshCount
 

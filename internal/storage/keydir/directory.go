@@ -91,6 +91,32 @@ func (d *Directory) allocatePage() page {
 	return d.arena.Items[d.arenaCount-1][:0]
 }
 
+// releaseFreePages fills the arena's free pages with its last ones, and shrinks it.
+func (d *Directory) releaseFreePages() {
+	// sparePageCount keeps a directory of constant size from growing and shrinking in turn.
+	const sparePageCount = 16
+	d.free = slices.DeleteFunc(d.free, func(free page) bool { return !d.isInArena(free) })
+	for ; len(d.free) > 0; d.arenaCount-- {
+		last := &d.arena.Items[d.arenaCount-1]
+		isLast := func(other page) bool { return unsafe.SliceData(other) == &last[0] }
+		if index := slices.IndexFunc(d.free, isLast); index >= 0 {
+			d.free = slices.Delete(d.free, index, index+1)
+			continue
+		}
+		pageIndex := d.findPage(last[0])
+		if !isLast(d.pages[pageIndex]) { // The page is empty.
+			pageIndex = slices.IndexFunc(d.pages, isLast)
+		}
+		d.pages[pageIndex] = append(d.allocatePage(), d.pages[pageIndex]...)
+	}
+	d.arena.Shrink(d.arenaCount + sparePageCount)
+}
+
+func (d *Directory) isInArena(target page) bool {
+	offset := uintptr(unsafe.Pointer(unsafe.SliceData(target))) - uintptr(unsafe.Pointer(&d.arena.Items[0]))
+	return offset < uintptr(d.arenaCount)*unsafe.Sizeof(pageArray{})
+}
+
 // Contains reports whether entry is present.
 func (d *Directory) Contains(entry Entry) bool {
 	_, _, isFound := d.search(entry)
@@ -197,4 +223,5 @@ func (d *Directory) rebalance(pageIndex int) {
 	}
 	d.pages, d.bounds = slices.Replace(d.pages, start, end, pages...), slices.Replace(d.bounds, start, end, bounds...)
 	d.countPageChanges(max(len(pages)-(end-start), end-start-len(pages)))
+	d.releaseFreePages()
 }

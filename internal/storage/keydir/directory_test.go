@@ -79,6 +79,10 @@ func TestDirectoryStaysWithinBytesPerEntry(t *testing.T) {
 		}
 		require.LessOrEqual(t, directory.arenaCount*pageCapacity*EntryBytes, count*BytesPerEntry, "round %d", round)
 	}
+	for _, entry := range entries[count/10:] {
+		require.True(t, directory.Remove(entry))
+	}
+	require.Less(t, directory.arena.ChargedBytes(), int64(count*BytesPerEntry/7))
 }
 
 func TestTableReturnsItsEntriesAndDetectsDamage(t *testing.T) {

@@ -1,0 +1,122 @@
+package index
+
+const (
+	// movesPerSlice keeps the lock for about 0.1 ms, and the graph's workers busy for some milliseconds.
+	movesPerSlice = 64
+	// A compaction starts when it would add more than 1/compactionDivisor to the unassigned memory.
+	compactionDivisor = 8
+)
+
+// Compact runs one slice of a compaction if one is due, and reports whether it had work to do. A compaction moves
+// the highest items of each array to its lowest free indexes, and returns the end of the array to the budget.
+// A moved slot leaves a tombstone, so there may be more work after Reclaim. It is a writer method.
+func (x *Index) Compact() (hasWorked bool, err error) {
+	// A checkpoint relies on a replay of whatever changes while it is written, and no log has the moves.
+	if x.isClosed.Load() || x.saved.isWriting.Load() || !x.isCompacting && !x.isCompactionDue() {
+		return false, nil
+	}
+	for _, runStep := range []func() (bool, error){x.compactKeywords, x.compactRows, x.compactSlots} {
+		x.isCompacting, err = runStep()
+		if x.isCompacting || err != nil {
+			break
+		}
+	}
+	return x.isCompacting, err
+}
+
+func (x *Index) isCompactionDue() bool {
+	rowCount, graph := x.table.GetRowCount(), x.graph.GetStats()
+	_, freeBytes := x.table.GetKeywordBytes()
+	freeBytes += x.estimateBytes(rowCount, graph) - x.estimateCompactBytes(rowCount)
+	return freeBytes > x.computeUnassignedBytes(graph)/compactionDivisor
+}
+
+// compactKeywords changes the IDs of keywords, and so the tags of their rows.
+func (x *Index) compactKeywords() (hasWorked bool, err error) {
+	var rows []uint32
+	hasCompleteCells := x.cells.isComplete
+	for {
+		err = x.runExclusive(func() error {
+			if !hasWorked {
+				rows, hasWorked = x.table.CompactKeywords(movesPerSlice)
+			}
+			count := min(len(rows), walkRowsPerSlice)
+			for _, row := range rows[:count] {
+				x.edits.add(row)
+				x.updateRowInCells(row, false)
+			}
+			// A search that starts now would miss the rows that still have old tags.
+			rows = rows[count:]
+			x.cells.isComplete = hasCompleteCells && len(rows) == 0
+			return nil
+		})
+		if err != nil || len(rows) == 0 {
+			return hasWorked, err
+		}
+	}
+}
+
+// compactRows lowers the row limit last, because the memory estimates of the other structures follow from it.
+func (x *Index) compactRows() (hasWorked bool, err error) {
+	err = x.runExclusive(func() error {
+		rowLimit := x.table.GetRowLimit()
+		hasWorked = x.table.CompactIndexes(movesPerSlice) ||
+			x.cells.partition != nil && x.cells.partition.Compact(rowLimit, movesPerSlice) ||
+			x.table.CompactRows(movesPerSlice, x.renumberRow)
+		if x.table.GetRowLimit() < rowLimit {
+			x.links.truncateRows(x.table.GetRowLimit(), rowLimit)
+			x.rowMoves = x.rowMoves.seal()
+		}
+		return nil
+	})
+	return hasWorked, err
+}
+
+// renumberRow follows a move in the table, under the lock.
+func (x *Index) renumberRow(from, to uint32) {
+	x.links.setSlot(to, x.links.getSlot(from))
+	x.links.setSlot(from, noSlot)
+	x.links.changedRows.Add(from)
+	x.links.changedRows.Add(to)
+	x.edits.add(to)
+	x.rowMoves.add(from, to)
+	if x.cells.partition != nil {
+		x.cells.partition.RenumberRow(from, to)
+		x.cells.nextRow = min(x.cells.nextRow, int(to))
+	}
+}
+
+// compactSlots leaves the graph its slots for tombstones. To a reader, a move is an edit of the embedding.
+func (x *Index) compactSlots() (hasWorked bool, err error) {
+	slotLimit := addTombstoneSlack(x.table.GetRowCount())
+	if x.graph.Truncate(slotLimit) {
+		return true, x.runExclusive(func() error {
+			x.links.truncateSlots(x.graph.GetStats().SlotCount)
+			return nil
+		})
+	}
+	sources, copies := x.graph.CopyHighestSlots(slotLimit, movesPerSlice)
+	for next := 0; err == nil && next < len(sources); {
+		err = x.runExclusive(func() error {
+			for count := 0; count < walkRowsPerSlice && next < len(sources); count++ {
+				if row := x.links.getFirstRow(sources[next]); row != noRow {
+					x.replaceSlotByCopy(row, copies[next])
+				} else {
+					next++
+				}
+			}
+			return nil
+		})
+	}
+	x.graph.Delete(sources...)
+	return len(sources) > 0, err
+}
+
+func (x *Index) replaceSlotByCopy(row, slot uint32) {
+	x.links.setSlot(row, slot)
+	x.links.changedRows.Add(row)
+	x.edits.add(row)
+	if x.cells.partition != nil {
+		x.cells.partition.MarkRowChanged(row)
+	}
+}

@@ -1,0 +1,175 @@
+package index
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+)
+
+// forceCompaction runs up to sliceCount slices, whether or not a compaction is due. It reports whether work is left.
+func forceCompaction(t testing.TB, x *Index, sliceCount int) (hasWorked bool) {
+	for x.isCompacting = true; x.isCompacting && sliceCount > 0; sliceCount-- {
+		var err error
+		hasWorked, err = x.Compact()
+		require.NoError(t, err)
+	}
+	return hasWorked
+}
+
+func compactAndReclaim(t testing.TB, x *Index) {
+	for forceCompaction(t, x, 100) || x.GetStats().TombstoneCount > 0 {
+		x.Reclaim(time.Second)
+	}
+}
+
+// Rounds alternately fill and purge the index. Compactions stop at any point, and are also attempted during checkpoints.
+func TestCompactionKeepsExactStateAcrossCheckpoints(t *testing.T) {
+	useSmallSlices(t)
+	for seed, keyCount := range []int{40, 700, 5000, 16000} {
+		config, directory := newConfig(t, 8, 64<<20), itemlogtest.NewDirectory()
+		x, m := newIndex(t, config), newModel(uint64(seed), config.Schema, keyCount)
+		var replay []Change
+		applyChanges := func(count, deletePercent int) {
+			changes := m.generateChanges(count, deletePercent)
+			replay = append(replay, changes...)
+			require.NoError(t, x.Apply(changes))
+			forceCompaction(t, x, m.IntN(3+keyCount/100))
+			x.Reclaim(time.Duration(m.IntN(2)) * time.Second)
+		}
+		for _, deletePercent := range []int{0, 95, 50, 0, 70, 100, 100, 5} {
+			for range 6 {
+				applyChanges(keyCount/3, deletePercent)
+			}
+			if m.IntN(2) == 0 {
+				compactAndReclaim(t, x)
+				require.Equal(t, len(m.rows), x.table.GetRowLimit())
+				require.LessOrEqual(t, x.graph.GetStats().SlotCount, max(1, addTombstoneSlack(len(m.rows))))
+			}
+			m.requireSameRows(t, x)
+			m.requireSameAnswers(t, x, 3)
+			replay = nil
+			loaded := loadCheckpoint(t, config, saveCheckpoint(t, x, directory, func() { applyChanges(m.IntN(3), 50) }))
+			require.NoError(t, loaded.Apply(replay))
+			m.requireSameRows(t, loaded)
+			if m.IntN(2) == 0 {
+				x = loaded
+			}
+		}
+	}
+}
+
+func TestCompactedIndexIsAsSmallAsANewOne(t *testing.T) {
+	t.Parallel()
+	const rowCount = 30000
+	config, newIndexConfig, c := newConfig(t, 16, 32<<20), newConfig(t, 16, 32<<20), newCatalog(rowCount, 16)
+	x, reference := newIndex(t, config), newIndex(t, newIndexConfig)
+	var creates, kept, deletes []Change
+	for i := range rowCount {
+		create := c.generateListing(i, true)
+		create.Fields = record.Fields{}.AppendPatched(create.Fields, record.Fields{}.Append(sellerField, record.NewKeyword(fmt.Sprintf("%100d", i))))
+		creates = append(creates, create)
+		if i%10 == 9 {
+			kept = append(kept, create)
+		} else {
+			deletes = append(deletes, Change{Key: create.Key, Deleted: true})
+		}
+	}
+	require.NoError(t, reference.Apply(kept))
+	for changes := range slices.Chunk(slices.Concat(creates, deletes), 1000) {
+		require.NoError(t, x.Apply(changes))
+	}
+	require.True(t, x.isCompactionDue())
+	compactAndReclaim(t, x)
+	require.False(t, x.isCompactionDue())
+	require.InEpsilon(t, newIndexConfig.Budget.Used(), config.Budget.Used(), 0.05)
+	require.InEpsilon(t, reference.GetStats().RecordCapacity, x.GetStats().RecordCapacity, 0.01)
+	require.InEpsilon(t, reference.GetStats().KeywordBytesAvailable, x.GetStats().KeywordBytesAvailable, 0.01)
+	loaded := loadCheckpoint(t, config, writeCheckpoint(t, x, func() {}))
+	require.LessOrEqual(t, loaded.config.Budget.Used(), config.Budget.Used())
+}
+
+// newFragmentedFixture returns a fixture whose rows, slots and keywords all follow deleted ones.
+func newFragmentedFixture(t *testing.T) editFixture {
+	f := editFixture{catalog: newCatalog(stableCount, 4), index: newIndex(t, newConfig(t, 4, 64<<20))}
+	var changes, deletes []Change
+	// The edited rows get the highest numbers, so they move first.
+	for number := 2*stableCount - 1; number >= 0; number-- {
+		change := f.generateListing(number, true)
+		if number >= stableCount {
+			change.Fields = record.Fields{}.Append(categoryField, record.NewKeyword(fmt.Sprint("deleted", number%200)))
+			deletes = append(deletes, Change{Key: change.Key, Deleted: true})
+		}
+		changes = append(changes, change)
+	}
+	for _, batch := range [][]Change{changes, f.generateEdits(true), deletes} {
+		require.NoError(t, f.index.Apply(batch))
+		fillCells(t, f.index)
+	}
+	reclaimAll(f.index)
+	return f
+}
+
+func TestRowsMovedBetweenSlicesAreReturnedOnce(t *testing.T) {
+	t.Parallel()
+	for _, sliceCount := range []int{1, 3, 11} {
+		f, hasMoreWork := newFragmentedFixture(t), true
+		for hasMoreWork {
+			f.checkReads(editingContext{t.Context(), func() { hasMoreWork = forceCompaction(t, f.index, sliceCount) }}, t)
+		}
+		require.Equal(t, stableCount, f.index.table.GetRowLimit())
+		requireValidStructure(t, f.index)
+	}
+}
+
+func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
+	t.Parallel()
+	f, sliceCount := newFragmentedFixture(t), 0
+	r, err := f.index.openReader(editingContext{t.Context(), func() {
+		sliceCount++
+		if sliceCount == 3 {
+			compactAndReclaim(t, f.index)
+		}
+	}}, 0)
+	require.NoError(t, err)
+	defer r.close()
+	require.NoError(t, r.begin(fullScope, func() error { return nil }))
+	isSeen := map[record.Key]bool{}
+	require.NoError(t, r.scanRows(func(rows []uint32) {
+		for _, row := range rows {
+			require.False(t, isSeen[f.index.table.GetKey(row)])
+			isSeen[f.index.table.GetKey(row)] = true
+		}
+	}))
+	require.Len(t, isSeen, stableCount)
+	require.Equal(t, stableCount, f.index.table.GetRowLimit())
+}
+
+func TestConcurrentReadsAndCompaction(t *testing.T) {
+	t.Parallel()
+	f := newFragmentedFixture(t)
+	var readers sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			for range 20 {
+				f.checkReads(t.Context(), t)
+			}
+		})
+	}
+	compactAndReclaim(t, f.index)
+	readers.Wait()
+	requireValidStructure(t, f.index)
+}
+
+func TestMoveLogFollowsChainsOfMoves(t *testing.T) {
+	log := &moveLog{moves: []rowMove{{19, 12}, {18, 7}, {17, 6}, {25, 5}, {16, 11}}}
+	// Row 6 is deleted before row 9 takes its number.
+	log.seal().moves = []rowMove{{12, 1}, {7, 2}, {9, 6}}
+	require.Equal(t, []uint32{1, 2}, log.appendMovedBelow(nil, 10, 20))
+}
