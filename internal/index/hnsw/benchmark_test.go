@@ -182,3 +182,17 @@ func BenchmarkFashionMNIST(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSmallSweeps measures sweeps of few tombstones.
+func BenchmarkSmallSweeps(b *testing.B) {
+	f := newBenchmarkFixture(b)
+	f.insertGenerated(*benchmarkSlots)
+	for _, count := range []int{1, 100, *benchmarkSlots / maxSlotsPerTombstone / 2, *benchmarkSlots / maxSlotsPerTombstone * 2} {
+		var watch stopwatch
+		for range 5 {
+			f.deleteSlots(f.pickRandomSlots(count))
+			watch.measure(1, f.reclaimAll)
+		}
+		b.Logf("sweep of %d tombstones: %v", count, watch)
+	}
+}
