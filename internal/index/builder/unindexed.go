@@ -39,6 +39,15 @@ type unindexedChunk struct {
 // a query skips most changes without decoding them.
 type unindexedEntry struct{ offset, signature uint32 }
 
+func (e unindexedEntry) includesAny(signatures []uint32) bool {
+	for _, signature := range signatures {
+		if signature&^e.signature == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *unindexedChunk) getSize() int {
 	const entryBytes = 8
 	return cap(c.data) + entryBytes*cap(c.entries) + unindexedChunkOverheadBytes
@@ -223,7 +232,7 @@ func (u *UnindexedChanges) IterateCandidates(filter record.Filter) iter.Seq2[rec
 		signatures := listSignatures(filter)
 		for _, chunk := range u.chunks {
 			for _, entry := range chunk.entries {
-				if !slices.ContainsFunc(signatures, func(signature uint32) bool { return signature&^entry.signature == 0 }) {
+				if !entry.includesAny(signatures) {
 					continue
 				}
 				if !yield(chunk.readChange(entry)) {
