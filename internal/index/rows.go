@@ -11,9 +11,10 @@ import (
 const (
 	// changesPerSlice keeps the lock for under 0.1 ms at a time.
 	changesPerSlice = fieldindex.MaxPrefetchCount
-	// From minParallelWorkers on, the graph's workers would wait for the rows, so the ordered indexes of a large batch
-	// are updated in parallel. Such a slice outweighs the cost of waking goroutines, and keeps the lock for about 1 ms.
-	minParallelWorkers      = 10
+	// From minParallelWorkers on, plus one per dimensionsPerWorker, the graph's workers would wait for the rows,
+	// so the ordered indexes of a large batch are updated in parallel. See journal/builder-pipeline.md.
+	minParallelWorkers, dimensionsPerWorker = 6, 192
+	// Such a slice outweighs the cost of waking goroutines, and keeps the lock for about 1 ms.
 	changesPerParallelSlice = 384
 )
 
@@ -52,7 +53,8 @@ func (x *Index) writeRows(changes []netChange) error {
 }
 
 func (x *Index) canWriteInParallel(count int) bool {
-	return x.config.Workers >= minParallelWorkers && count >= 2*changesPerSlice && x.table.ReserveParallelWrites(count) == nil
+	return x.config.Workers >= minParallelWorkers+x.config.Schema.Dimensions/dimensionsPerWorker &&
+		count >= 2*changesPerSlice && x.table.ReserveParallelWrites(count) == nil
 }
 
 func (x *Index) writeParallelSlice(slice []netChange) error {
