@@ -41,7 +41,7 @@ func Start(t testing.TB, config httpapi.Config) Servers {
 	httpListener, grpcListener := listenOnLoopback(t), listenOnLoopback(t)
 	grpcServer := grpcapi.NewServer(grpcapi.Config{
 		Service: config.Service, Budget: config.Budget, Logger: config.Logger,
-		CheckReady: config.CheckReady, Tokens: config.Tokens, TLS: config.TLS,
+		CheckReady: config.CheckReady, GetSlowCause: config.GetSlowCause, Tokens: config.Tokens, TLS: config.TLS,
 	})
 	httpServer := httpapi.NewServer(config)
 	// Both calls return when the cleanup stops their server.
