@@ -37,7 +37,7 @@ func (r *Replica) getFollower(replicaID uint64) *follower {
 func (r *Replica) noteFollowerMessage(incoming Message) {
 	f, tick := r.getFollower(incoming.Raft.GetFrom()), r.environment.Tick
 	f.flags = incoming.Flags
-	if f.flags.Has(FlagApplyBehind) {
+	if f.flags.Has(FlagApplyBehind) && !f.flags.Has(FlagSlow) {
 		f.behindTick = tick
 	}
 	switch {

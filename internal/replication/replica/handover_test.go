@@ -12,17 +12,19 @@ import (
 )
 
 func TestLeadershipAvoidsSlowNodes(t *testing.T) {
+	slow := (&Replica{environment: Environment{IsSlow: true}}).getFlags()
+	require.True(t, slow.Has(FlagApplyBehind), "release 0.3.0 knows only this flag")
 	for name, test := range map[string]struct {
 		isSlow        bool
 		second, third Flags
 		target        membership.Target
 		expected      []transport.NodeID
 	}{
-		"slow leader":                 {true, FlagSlow, 0, membership.Target{PreferredLeader: 1}, []transport.NodeID{3}},
-		"no better voter":             {true, FlagSlow, FlagApplyBehind, membership.Target{}, nil},
-		"slow preferred leader":       {false, FlagSlow, FlagSlow, membership.Target{PreferredLeader: 2}, nil},
+		"slow leader":                 {true, slow, 0, membership.Target{PreferredLeader: 1}, []transport.NodeID{3}},
+		"no better voter":             {true, slow, FlagApplyBehind, membership.Target{}, nil},
+		"slow preferred leader":       {false, slow, slow, membership.Target{PreferredLeader: 2}, nil},
 		"recovered preferred leader":  {false, 0, 0, membership.Target{PreferredLeader: 2}, []transport.NodeID{2}},
-		"only slow voters may remain": {false, FlagSlow, FlagSlow, membership.Target{Nodes: []transport.NodeID{2, 3}, PreferredLeader: 2}, []transport.NodeID{2}},
+		"only slow voters may remain": {false, slow, slow, membership.Target{Nodes: []transport.NodeID{2, 3}, PreferredLeader: 2}, []transport.NodeID{2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDriver(t, 1, 3)

@@ -57,9 +57,8 @@ func (r *Replica) getFlags() (flags Flags) {
 	}
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind
-	}
-	if r.environment.IsSlow {
-		flags |= FlagSlow
+	} else if r.environment.IsSlow {
+		flags |= FlagApplyBehind | FlagSlow
 	}
 	return flags
 }
