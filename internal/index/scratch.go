@@ -18,7 +18,7 @@ const (
 	// readerBytes covers the rows, slots and distances of one slice.
 	readerBytes = 128 << 10
 	// traversalBytes covers a graph traversal of planner.MaxBeamWidth.
-	traversalBytes = 400 << 10
+	traversalBytes = 640 << 10
 	// valueListBytes covers the bitmap of a condition that lists several values, and
 	// listedValueBytes one value with its code, its interval and its segments of walks.
 	valueListBytes   = 64 << 10

@@ -2,7 +2,6 @@ package index
 
 import (
 	"math"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
@@ -25,7 +24,11 @@ func (s *search) searchApproximately(step planner.Step) (complete bool, err erro
 	var neighbors []hnsw.Neighbor
 	for err == nil && step.Method == planner.Traverse {
 		width := step.BeamWidth
-		neighbors, complete = searcher.Search(slices.Grow(neighbors[:0], width), width, maxDeletedRegion+4*width)
+		if results := make([]hnsw.Neighbor, 0, width); neighbors == nil {
+			neighbors, complete = searcher.Search(results, width, maxDeletedRegion+4*width)
+		} else {
+			neighbors, complete = searcher.Widen(results, width)
+		}
 		if complete {
 			err = s.runSlice(func() { step = s.examineBeam(searcher, neighbors, width) })
 		} else {
@@ -56,9 +59,7 @@ func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor,
 	}
 	if len(neighbors) > 0 {
 		s.measureBeam(&beam, searcher, neighbors)
-	}
-	if beam.ResultEnd > 0 {
-		beam.SingleLinkCount = searcher.CountSingleLinks(neighbors, beam.ResultEnd)
+		beam.SingleLinkCount = searcher.CountSingleLinks(neighbors, beam.CountCheckedSlots())
 	}
 	step := s.plan.PlanAfterTraversal(beam)
 	if step.Method == planner.Done && !s.offerNeighbors(matches) {

@@ -69,6 +69,16 @@ func (s *Searcher) Search(results []Neighbor, width, maxTombstones int) (neighbo
 	upperWidth := max(minUpperWidth, width/upperWidthDivisor)
 	t.begin(searchPlan{query: &s.query, upperWidth: upperWidth, width: width, remainingTombstones: maxTombstones})
 	t.searchDownTo(0)
+	return t.appendResults(results)
+}
+
+// Widen is like Search, and continues the last one, which must have filled a narrower beam.
+func (s *Searcher) Widen(results []Neighbor, width int) (neighbors []Neighbor, complete bool) {
+	s.traversal.widenBeam(width)
+	return s.traversal.appendResults(results)
+}
+
+func (t *traversal) appendResults(results []Neighbor) (neighbors []Neighbor, complete bool) {
 	for _, item := range t.beam.items {
 		results = append(results, Neighbor{Slot: item.getSlot(), Distance: item.getDistance()})
 	}

@@ -72,6 +72,8 @@ type traversal struct {
 	visited  visitedCache
 	// filtered holds the slots that were rejected, so that this does not happen twice when visited forgets one.
 	filtered slotSet
+	// measured holds every slot that a query has seen on layer 0, so that its beam can be widened.
+	measured []candidate
 	// nearestHinted is the nearest admitted slot of hintSeeds.
 	nearestHinted candidate
 
@@ -103,7 +105,7 @@ func (t *traversal) begin(plan searchPlan) {
 
 func (t *traversal) resetBeam(width int) {
 	t.beam.reset(width)
-	t.rejected = t.rejected[:0]
+	t.rejected, t.measured = t.rejected[:0], t.measured[:0]
 	t.visited.reset(max(minVisitedLength, min(width, maxVisitedLength/visitedPerBeamItem)*visitedPerBeamItem))
 	t.filtered.reset(minSetLength)
 }
@@ -125,6 +127,11 @@ func searchLayer(group []*traversal, layer int) {
 		t.isAlone = len(group) == 1
 		t.enterLayer(layer)
 	}
+	expandBeams(group, layer)
+}
+
+// expandBeams runs until no traversal has a candidate to expand.
+func expandBeams(group []*traversal, layer int) {
 	expansionCount := max(minExpansions, maxExpansions/len(group))
 	g := group[0].graph
 	var rowBuffer [groupSize * maxExpansions]uint32
@@ -149,6 +156,22 @@ func searchLayer(group []*traversal, layer int) {
 			t.measurePending()
 		}
 	}
+}
+
+// widenBeam continues a query's search of layer 0 with a wider beam.
+func (t *traversal) widenBeam(width int) {
+	threshold := t.beam.getThreshold()
+	t.width, t.beam.width = width, width
+	for batch := range slices.Chunk(t.measured, maxBatchSize) {
+		candidates, limit := t.scratch.candidates[:0], t.beam.getThreshold()
+		for _, item := range batch {
+			if item > threshold && item < limit {
+				candidates = append(candidates, item)
+			}
+		}
+		t.beam.merge(t.admitCandidates(candidates))
+	}
+	expandBeams([]*traversal{t}, 0)
 }
 
 // enterLayer seeds the search of layer with the results of the layer above.
@@ -268,6 +291,9 @@ func (t *traversal) measurePending() {
 	t.measuring = nil
 	t.remainingVisits -= len(slots)
 	distances, threshold, count := t.computeDistances(slots), t.beam.getThreshold(), 0
+	for i := 0; t.query != nil && t.layer == 0 && i < len(slots); i++ {
+		t.measured = append(t.measured, newCandidate(distances[i], slots[i]))
+	}
 	for i, slot := range slots {
 		item := newCandidate(distances[i], slot)
 		candidates[count], slots[count] = item, slot
@@ -318,6 +344,9 @@ func (t *traversal) releaseLargeBuffers() {
 	const maxRetainedBytes = 64 << 10
 	if 4*(cap(t.visited.keys)+cap(t.filtered.keys))+8*cap(t.rejected) > maxRetainedBytes {
 		t.visited.keys, t.filtered.keys, t.rejected = nil, nil, nil
+	}
+	if 8*cap(t.measured) > maxRetainedBytes {
+		t.measured = nil
 	}
 	if 8*cap(t.beam.items) > maxRetainedBytes {
 		t.beam.items = nil

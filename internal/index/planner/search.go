@@ -16,17 +16,23 @@ const MaxBeamWidth = 2048
 // beamMargin, in data of referenceDimension. The margin grows with the square of the local intrinsic dimension.
 const beamMargin, referenceDimension, maxLocalRatio = 42, 17, 0.6
 
-// The share of its results that a traversal reached by a single edge bounds the share that it missed, by the
-// Good-Turing estimate.
-const maxSingleLinkShare = 0.075
+// The share of its results that a traversal reached by a single edge grows with the share that it missed,
+// as in the Good-Turing estimate.
+const maxSingleLinkShare = 0.13
 
 // In a query with one nonzero component in sparseDivisor or fewer, each has its own neighbors, which neither
 // the graph nor the cells keep together.
 const sparseDivisor = 16
 
-// The error model of a scan of cells: it misses about as many if at most toleratedShare of its nearest
-// minFindings rows came from the second half of its work. minCellWork, in nanoseconds, precedes both halves.
-const toleratedShare, minFindings, minCellWork = 0.07, 48, 30_000
+// The error model of a scan of cells: it misses about as many if at most toleratedShare of its nearest rows came
+// from the second half of its work. minCellWork, in nanoseconds, precedes both halves.
+const toleratedShare, minCellWork = 0.072, 30_000
+
+// That test takes findingsPerResult rows per result, and at least minFindings.
+const findingsPerResult, minFindings = 4, 32
+
+// A widened beam is often widened again or given up, so its expected cost is this multiple of one step.
+const wideningFactor = 4
 
 // Method is a way to find candidates.
 type Method uint8
@@ -69,9 +75,12 @@ type Beam struct {
 	// FarDistance is the largest in a sample of all slots.
 	LastDistance, EighthDistance, FarDistance float64
 	// MatchCount slots match. If those are at least Limit, the nearest Limit are among the first ResultEnd slots.
-	// Of these, SingleLinkCount are the target of at most one edge from the beam.
+	// Of the first CountCheckedSlots, SingleLinkCount are the target of at most one edge from the beam.
 	MatchCount, ResultEnd, SingleLinkCount int
 }
+
+// CountCheckedSlots grows with the beam, so that repeated checks of a few slots do not pass by chance.
+func (b *Beam) CountCheckedSlots() int { return max(1, b.ResultEnd, b.Length/4) }
 
 func (s *Search) getEffort() float64 {
 	if s.Ef == 0 {
@@ -118,13 +127,13 @@ func (s *Search) getSelectivity() float64 {
 	return float64(max(1, s.MatchCount)) / float64(max(1, s.RowCount))
 }
 
-// chooseStep takes the beam width that a traversal would need.
-func (s *Search) chooseStep(width float64) Step {
-	collection, traversal, cellScan := s.estimateCollection(), s.estimateTraversal(width), s.estimateCellScan()
+// chooseStep takes the beam width that a traversal would need, and the cost that it has paid already.
+func (s *Search) chooseStep(width, paidCost float64) Step {
+	collection, traversal, cellScan := s.estimateCollection(), s.estimateTraversal(width)-paidCost, s.estimateCellScan()
 	switch {
 	case collection <= min(traversal, cellScan):
 		return Step{Method: Collect}
-	case traversal <= cellScan:
+	case wideningFactor*traversal <= cellScan:
 		return Step{Method: Traverse, BeamWidth: int(math.Ceil(width))}
 	default:
 		return Step{Method: ScanCells}
@@ -158,7 +167,7 @@ func (s *Search) PlanFirstStep() Step {
 }
 
 // PlanWithoutGraph follows a traversal that failed.
-func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1)) }
+func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1), 0) }
 
 // PlanAfterTraversal accepts a beam that is as wide as the error model demands.
 func (s *Search) PlanAfterTraversal(beam Beam) Step {
@@ -178,14 +187,13 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 		dimension = math.Log(float64(beam.Length)/float64(beam.Length/8+1)) / math.Log(beam.LastDistance/beam.EighthDistance)
 	}
 	width := s.computeWidth(count, dimension)
-	if s.getEffort()*float64(beam.SingleLinkCount) > maxSingleLinkShare*count {
-		width = max(width, 1.5*float64(beam.Width))
-	}
+	singleLinkShare := float64(beam.SingleLinkCount) / float64(beam.CountCheckedSlots())
+	width = max(width, float64(beam.Width)*s.getEffort()*singleLinkShare/maxSingleLinkShare)
 	if beam.MatchCount >= s.Limit && width <= float64(beam.Width) {
 		return Step{Method: Done}
 	}
-	// The surplus makes a third traversal rare.
-	return s.chooseStep(1.4 * width)
+	// The surplus bounds the number of steps.
+	return s.chooseStep(1.15*width, s.estimateTraversal(float64(beam.Width)))
 }
 
 // Finding is a row that a scan of cells has measured, with the work that had been done when it was found.
@@ -195,17 +203,21 @@ type Finding struct {
 }
 
 // CountFindings returns the number of findings that IsCellWorkSufficient needs.
-func (s *Search) CountFindings() int { return max(s.Limit, minFindings) }
+func (s *Search) CountFindings() int { return max(findingsPerResult*s.Limit, minFindings) }
 
 // IsCellWorkSufficient reports whether a scan of cells that has Limit results may end. findings are the
 // nearest CountFindings rows that it has measured.
 func (s *Search) IsCellWorkSufficient(work float64, findings []Finding) bool {
 	deadline := (work - s.getEffort()*minCellWork) / (1 + s.getEffort())
-	lateCount := 0
-	for _, finding := range findings {
-		if finding.Work > deadline {
-			lateCount++
+	areFewLate := func(sample []Finding) bool {
+		lateCount := 0
+		for _, finding := range sample {
+			if finding.Work > deadline {
+				lateCount++
+			}
 		}
+		return float64(lateCount) <= toleratedShare*float64(len(sample))
 	}
-	return deadline > 0 && float64(lateCount) <= toleratedShare*float64(len(findings))
+	// The results are a small sample. The larger one lacks late rows, which were measured only if they might be results.
+	return deadline > 0 && areFewLate(findings[:min(len(findings), s.Limit)]) && areFewLate(findings)
 }

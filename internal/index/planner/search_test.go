@@ -44,7 +44,7 @@ func TestStepAfterTraversal(t *testing.T) {
 	}{
 		"low dimension":         {func(*Beam) {}, Done},
 		"whole graph":           {func(b *Beam) { b.Length, b.FarDistance = 20, 1 }, Done},
-		"moderate dimension":    {func(b *Beam) { *b = newBeam(24) }, Traverse},
+		"moderate dimension":    {func(b *Beam) { *b = newBeam(22) }, Traverse},
 		"many single links":     {func(b *Beam) { b.SingleLinkCount = 3 }, Traverse},
 		"half of the beam":      {func(b *Beam) { b.MatchCount, b.ResultEnd = 25, 45 }, Traverse},
 		"outside the data":      {func(b *Beam) { *b = newBeam(200) }, ScanCells},
