@@ -46,16 +46,16 @@ func TestLostReplicasSplitAndMoveOnce(t *testing.T) {
 	binary := buildPatched(t, "small-repairs", []patch{
 		{"internal/control/placement/repair.go", "maxRepairRecordCount = 2 << 20", "maxRepairRecordCount = 1"},
 	})
-	c, nodes := startScenario(t, clusterConfig{seed: 5401, nodeCount: 9, binary: binary, replaceAfter: 5 * time.Second})
+	c, nodes := startScenario(t, clusterConfig{seed: 5401, nodeCount: 15, binary: binary, replaceAfter: 5 * time.Second})
 	c.StartWorkload()
 	lost := c.chooseVictim()
 	lost.kill()
 	lost.isDecommissioned.Store(true)
 	c.WaitUntilRepaired()
 	c.Converge()
-	var installCounts []int
+	nodeCounts := map[int]int{}
 	for _, node := range nodes {
-		installCounts = append(installCounts, node.countLogMessages("installed a snapshot"))
+		nodeCounts[node.countLogMessages("installed a snapshot")]++
 	}
-	require.ElementsMatch(t, []int{0, 0, 0, 1, 1, 1, 1, 1, 1}, installCounts)
+	require.Equal(t, map[int]int{0: 11, 1: 4}, nodeCounts, "nodes by the number of snapshots that they installed")
 }

@@ -41,7 +41,8 @@ func (p *planner) repairShards() (blocked []*Shard) {
 	return blocked
 }
 
-// shouldSplitForRepair reports whether the halves of shard would go to two idle nodes.
+// shouldSplitForRepair reports whether the halves of shard would go to two idle copysets. A node is
+// not ready while it indexes a new replica, so splits make at most one of each copyset a destination.
 func (p *planner) shouldSplitForRepair(shard *Shard, source NodeID, destination *Node) bool {
 	if shard.RecordCount <= maxRepairRecordCount || len(p.Shards)+p.countPendingSplits() >= MaxShardCount ||
 		destination.Copyset == shard.Copyset || shard.hasReplica(destination.ID) {
@@ -54,9 +55,12 @@ func (p *planner) shouldSplitForRepair(shard *Shard, source NodeID, destination 
 		}
 	}
 	remaining := excludeNode(shard.Target, source)
-	return lostCount < countMatches(p.eligible, func(node *Node) bool {
-		return p.usage[node.ID].moveCount == 0 && p.canReceive(node, shard, repairFillLimit) &&
-			p.countInZone(remaining, node.Zone) < p.zoneLimit
+	isDestination := func(node *Node) bool {
+		return p.canReceive(node, shard, repairFillLimit) && p.countInZone(remaining, node.Zone) < p.zoneLimit &&
+			p.countMovesInCopyset(node) == 0
+	}
+	return lostCount < countMatches(p.listCopysets(), func(set *copyset) bool {
+		return slices.ContainsFunc(set.nodes, isDestination)
 	})
 }
 
