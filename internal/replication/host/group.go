@@ -162,9 +162,9 @@ func (g *Group) performEffects(effects *replica.Effects, reservedBytes int64) {
 	if effects.TruncateIndex != 0 {
 		g.log.Truncate(effects.TruncateIndex)
 	}
-	for _, member := range effects.Transfers {
-		if g.startTransfer(member) {
-			results = append(results, replica.TransferStarted{ReplicaID: member.ReplicaID})
+	for _, transfer := range effects.Transfers {
+		if g.startTransfer(transfer) {
+			results = append(results, replica.TransferStarted{ReplicaID: transfer.ReplicaID})
 		}
 	}
 	// Each of these steps overwrites effects.

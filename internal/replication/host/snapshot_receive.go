@@ -49,6 +49,8 @@ func (h *Host) checkSnapshot(header snapshot.Header) error {
 		return fmt.Errorf("replica %d was removed from group %d", header.ReplicaID, header.Group)
 	case g != nil && g.replicaID != header.ReplicaID:
 		return fmt.Errorf("replica %d of group %d is not destroyed yet", g.replicaID, header.Group)
+	case g != nil && header.IsForMissingReplica:
+		return fmt.Errorf("replica %d of group %d has been created meanwhile", g.replicaID, header.Group)
 	case g != nil && g.GetStatus().IsLeader:
 		return fmt.Errorf("replica %d leads group %d", g.replicaID, header.Group)
 	}

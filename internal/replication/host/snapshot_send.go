@@ -28,13 +28,13 @@ func (s *transferSet) cancelExcept(members []membership.Member) {
 }
 
 // startTransfer reports whether a replica.TransferFinished will follow.
-func (g *Group) startTransfer(member membership.Member) bool {
+func (g *Group) startTransfer(recipient replica.Transfer) bool {
 	releaseSlot, hasSlot := g.host.snapshots.TryReserveSend()
 	if !hasSlot {
 		return false
 	}
 	ctx, cancel := context.WithCancel(g.host.ctx)
-	g.transfers.cancels[member.ReplicaID] = cancel
+	g.transfers.cancels[recipient.ReplicaID] = cancel
 	g.transfers.running.Add(1)
 	release := func() {
 		cancel()
@@ -44,8 +44,8 @@ func (g *Group) startTransfer(member membership.Member) bool {
 	machine := g.applier.machine
 	isStarted := g.host.tasks.Start(func(context.Context) {
 		defer release()
-		index, err := g.sendSnapshot(ctx, machine, member)
-		g.finishTransfer(member, index, err)
+		index, err := g.sendSnapshot(ctx, machine, recipient)
+		g.finishTransfer(recipient, index, err)
 	})
 	if !isStarted {
 		release()
@@ -53,32 +53,33 @@ func (g *Group) startTransfer(member membership.Member) bool {
 	return isStarted
 }
 
-func (g *Group) finishTransfer(member membership.Member, index uint64, err error) {
-	finished := replica.TransferFinished{ReplicaID: member.ReplicaID}
+func (g *Group) finishTransfer(recipient replica.Transfer, index uint64, err error) {
+	finished := replica.TransferFinished{ReplicaID: recipient.ReplicaID}
 	if err != nil {
-		g.logger.Info("a snapshot transfer failed and will be retried", "peer", member.Node, "error", err)
+		g.logger.Info("a snapshot transfer failed and will be retried", "peer", recipient.Node, "error", err)
 	} else {
-		g.logger.Info("sent a snapshot", "peer", member.Node, "index", index)
+		g.logger.Info("sent a snapshot", "peer", recipient.Node, "index", index)
 		finished.Index = index
 	}
 	g.mutex.Lock()
-	delete(g.transfers.cancels, member.ReplicaID)
+	delete(g.transfers.cancels, recipient.ReplicaID)
 	g.mutex.Unlock()
 	g.stepAndFlush(finished)
 }
 
 // sendSnapshot returns once the recipient has durably stored the returned index.
-func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, member membership.Member) (index uint64, err error) {
+func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, recipient replica.Transfer) (index uint64, err error) {
 	source, err := machine.OpenSnapshot()
 	if err != nil {
 		return 0, fmt.Errorf("open the snapshot: %w", err)
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
 	// A term is stored before what it commits is applied, so it must be read after OpenSnapshot.
-	header := snapshot.Header{Group: g.id, ReplicaID: member.ReplicaID, State: source.GetState(), SenderTerm: g.log.GetState().Term}
-	if header.State.FindReplica(member.ReplicaID).ReplicaID == 0 {
+	header := snapshot.Header{Group: g.id, ReplicaID: recipient.ReplicaID, State: source.GetState(), SenderTerm: g.log.GetState().Term}
+	header.IsForMissingReplica = recipient.IsMissing
+	if header.State.FindReplica(recipient.ReplicaID).ReplicaID == 0 {
 		machine.RequestFlush()
-		return 0, fmt.Errorf("the snapshot at index %d predates replica %d", header.State.Index, member.ReplicaID)
+		return 0, fmt.Errorf("the snapshot at index %d predates replica %d", header.State.Index, recipient.ReplicaID)
 	}
-	return header.State.Index, g.host.snapshots.Send(ctx, member.Node, header, source)
+	return header.State.Index, g.host.snapshots.Send(ctx, recipient.Node, header, source)
 }

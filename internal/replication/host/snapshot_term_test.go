@@ -66,7 +66,7 @@ func (c *cluster) sendEarlySnapshot() error {
 		c.waitUntilApplied(snapshotSender, earlyEntry.Index)
 	}}
 	sender := c.getGroup(snapshotSender)
-	_, err := sender.sendSnapshot(sender.host.ctx, machine, fiveVoterState.FindNode(1))
+	_, err := sender.sendSnapshot(sender.host.ctx, machine, replica.Transfer{Member: fiveVoterState.FindNode(1)})
 	return err
 }
 

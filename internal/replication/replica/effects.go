@@ -24,7 +24,7 @@ type Effects struct {
 	// Read, if not nil, is answered by ReadFinished.
 	Read *Read
 	// Transfers need a snapshot. Each is repeated until TransferStarted.
-	Transfers []membership.Member
+	Transfers []Transfer
 	// TruncateIndex, if not zero, is the last entry to discard before the next Step.
 	TruncateIndex uint64
 
@@ -77,4 +77,11 @@ func (e *Effects) reset() {
 	clear(e.Writes)
 	clear(e.Messages)
 	*e = Effects{Writes: e.Writes[:0], Messages: e.Messages[:0], ReadIndexes: e.ReadIndexes[:0]}
+}
+
+// Transfer names the recipient of a snapshot.
+type Transfer struct {
+	membership.Member
+	// IsMissing means that its node has reported no replica, rather than one that needs truncated entries.
+	IsMissing bool
 }

@@ -337,7 +337,7 @@ func TestLeaderActions(t *testing.T) {
 				d.receiveKind(KindNoReplica, 0, 3, 0, &raftpb.Message{})
 				d.exchangeHeartbeats(1, 0)
 			}
-			require.Equal(d, d.state.Members[2:], d.pending.Transfers)
+			require.Equal(d, []Transfer{{d.state.Members[2], true}}, d.pending.Transfers)
 			d.step(TransferStarted{ReplicaID: 3})
 			snapshotIndex := d.replica.applied.Index
 			d.commitWithSecondVoter()

@@ -27,7 +27,7 @@ func (r *Replica) requestTransfers() {
 		isMissing := r.countTicksSince(f.lastMissingTick) <= ResponsiveTicks &&
 			(member.Learner || r.countTicksSince(f.firstMissingTick) >= MissingVoterTicks)
 		if isMissing || (r.isLeader() && r.isResponsive(f) && f.next <= base.Index) {
-			r.effects.Transfers = append(r.effects.Transfers, member)
+			r.effects.Transfers = append(r.effects.Transfers, Transfer{member, isMissing})
 		}
 	}
 }
@@ -52,7 +52,11 @@ func (r *Replica) createMissingVoters() {
 
 func (r *Replica) handleTransferStarted(replicaID uint64) {
 	f := r.getFollower(replicaID)
-	f.transfer.isRunning, f.unneededIndex = true, r.applied.Index
+	f.transfer.isRunning = true
+	// Entries that are kept already stay, because an earlier leader may be sending an older snapshot.
+	if base, _ := r.config.Log.GetBounds(); f.unneededIndex < base.Index {
+		f.unneededIndex = r.applied.Index
+	}
 }
 
 func (r *Replica) handleTransferFinished(replicaID, index uint64) {
@@ -63,7 +67,6 @@ func (r *Replica) handleTransferFinished(replicaID, index uint64) {
 	transfer := &f.transfer
 	transfer.isRunning = false
 	if index == 0 {
-		f.unneededIndex = 0
 		transfer.backoffTicks = min(max(2*transfer.backoffTicks, minSnapshotBackoffTicks), maxSnapshotBackoffTicks)
 		transfer.nextTick = tick + transfer.backoffTicks
 		return

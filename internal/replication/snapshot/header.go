@@ -20,6 +20,8 @@ type Header struct {
 	State     membership.AppliedState
 	// SenderTerm is not encoded: it is sent as senderTermHeader.
 	SenderTerm uint64
+	// IsForMissingReplica lets a recipient that has the replica refuse the snapshot. The legacy method omits it.
+	IsForMissingReplica bool
 }
 
 func (h Header) encode() []byte {
@@ -44,12 +46,14 @@ type request struct {
 }
 
 func (r request) encode() []byte {
-	return append(wire.AppendBool(wire.AppendUvarints(nil, r.transferID), r.isResumed), r.header.encode()...)
+	data := wire.AppendBool(wire.AppendUvarints(nil, r.transferID), r.isResumed)
+	return append(wire.AppendBool(data, r.header.IsForMissingReplica), r.header.encode()...)
 }
 
 func (r *request) decode(data []byte) error {
 	reader := wire.NewDecoder(data)
 	r.transferID, r.isResumed = reader.ReadUvarint(), reader.ReadBool()
+	r.header.IsForMissingReplica = reader.ReadBool()
 	return cmp.Or(reader.Err(), r.header.decode(reader.Remaining()))
 }
 
