@@ -19,7 +19,7 @@ Size of a greedy cover, with one shard per node. Independent placement is three 
 | 60 | 23-27 | 20 |
 | 200 | 81-87 | 68 |
 
-Copysets it is. The cost: a lost node's replicas are sent by only two nodes, and its copyset is dissolved.
+Copysets it is. The cost: a lost node's replicas are sent by only two nodes. Its copyset was also dissolved, until [repair.md](repair.md).
 Leftover nodes join existing copysets, which then spread their shards over 4 or 5 nodes.
 
 ## Decisions

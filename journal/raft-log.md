@@ -27,7 +27,7 @@ We chose our own segments. The decisions inside that choice were made by reasoni
   checkpoint that lists the segments still needed, so a stuck group keeps only its own, truncation
   needs no record, and a missing file is detected.
 - **Retention is 16 segments of at most 20 MiB or 16,384 entries.** The entry limit keeps the position
-  tables (12 bytes per entry) near 3 MiB when entries are small.
+  tables (12 bytes per entry) near 3 MiB when entries are small. [repair.md](repair.md) extends it for members that are absent.
 
 ## The driver
 
