@@ -167,7 +167,7 @@ func (d Directory) collectIdentities(m marker) (map[string]FileIdentity, error) 
 // rsync, which skips an unchanged anchor, restores the earlier times.
 //
 // A wall clock that steps back has the same effect. So a file is exempt if a write was its last
-// change, and a time is exempt if the owner has seen it.
+// change, or if the times that no tool can set are out of order. A time is exempt if the owner has seen it.
 func (d Directory) hasBackdatedFile(markTime int64, seen map[string]FileIdentity) (bool, error) {
 	directory, err := getFileIdentity(d.FS, d.Path)
 	if err != nil {
@@ -181,7 +181,9 @@ func (d Directory) hasBackdatedFile(markTime int64, seen map[string]FileIdentity
 	}
 	for _, identity := range identities {
 		latest.ModificationTime = max(latest.ModificationTime, identity.ModificationTime)
-		if identity.ChangeTime == identity.ModificationTime {
+		hasClockStepped := max(identity.BirthTime, markTime)-directory.ChangeTime > int64(maxRenameSkew) ||
+			identity.BirthTime > identity.ChangeTime
+		if identity.ChangeTime == identity.ModificationTime || hasClockStepped {
 			continue
 		}
 		if !isSeen[identity.BirthTime] {

@@ -182,7 +182,11 @@ func TestClockThatStepsBackMakesNoCopy(t *testing.T) {
 	fileSystem.log = FileIdentity{BirthTime: future + 3, ChangeTime: now, ModificationTime: now}
 	requireIsCopy(t, d, false)
 
-	// A tool creates it, and restores its modification time.
-	fileSystem.log.ChangeTime = future + 4
+	// The owner renames it a second after its last write, and changes the directory after the step.
+	fileSystem.log = FileIdentity{BirthTime: future + 3, ChangeTime: future + int64(time.Second), ModificationTime: future + 4}
+	requireIsCopy(t, d, false)
+
+	// A tool overwrites it, and restores its modification time.
+	fileSystem.log = FileIdentity{BirthTime: now, ChangeTime: now + int64(time.Second), ModificationTime: now}
 	requireIsCopy(t, d, true)
 }
