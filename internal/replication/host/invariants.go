@@ -8,8 +8,9 @@ import (
 )
 
 // checkAgainstPeers compares the group's status with that of its other replicas, in a simulation.
+// It exempts a replica that takes no part in Raft.
 func (g *Group) checkAgainstPeers() {
-	if !invariant.Expensive || invariant.Cluster == nil || g.status.Term == 0 {
+	if !invariant.Expensive || invariant.Cluster == nil || g.status.Term == 0 || g.host.startup.isUnconfirmedCopy.Load() {
 		return
 	}
 	cluster, status := invariant.Cluster, &g.status

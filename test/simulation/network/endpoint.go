@@ -110,6 +110,7 @@ func (e *endpoint) writeToClosedPeer(data []byte) (int, error) {
 	if index < 0 {
 		e.receive(segment{err: syscall.ECONNRESET})
 	} else if hasPassed(e.inbound[index].arrival) {
+		e.shutDown(syscall.ECONNRESET, syscall.ECONNRESET)
 		return 0, newError("write", syscall.EPIPE)
 	}
 	return len(data), nil

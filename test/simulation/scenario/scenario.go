@@ -76,7 +76,7 @@ func Run(seed uint64, output io.Writer) (err error) {
 func (c *cluster) runScenario(seed uint64) {
 	c.Driver = driver.Driver[*machine]{
 		Seed: seed, Recorder: checker.NewRecorder(seed, c.lagBound, math.MaxInt64), ReplicaCount: c.replicaCount,
-		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 4 * time.Second, RateDivisor: c.rateDivisor, RecordDivisor: 20,
+		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 2 * time.Second, RateDivisor: c.rateDivisor, RecordDivisor: 12,
 		ListNodes: c.listMembers, Fatalf: c.failf, LogEvent: c.logEvent,
 	}
 	c.logEvent("seed %d: %+v", seed, c.settings)

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"flag"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/overlay"
+)
+
+var testsReverts = flag.Bool("reverts", false, "run TestRevertedFixes")
+
+// revert brings back a fault that was fixed.
+type revert struct {
+	name    string
+	patches []overlay.Patch
+}
+
+func replaceText(path, original, replacement string) []overlay.Patch {
+	return []overlay.Patch{{Path: "internal/" + path, Original: original, Replacement: replacement}}
+}
+
+// returnEarly makes the function whose declaration ends in signature return results at once.
+func returnEarly(path, signature, results string) []overlay.Patch {
+	return replaceText(path, signature+" {\n", signature+" {\nreturn "+results+"\n")
+}
+
+func listReverts() []revert {
+	const ready, install = "replication/replica/ready.go", "replication/host/snapshot_install.go"
+	const applier = "replication/host/applier.go"
+	return []revert{
+		{"mixed-files", slices.Concat(
+			returnEarly("storage/store/lineage.go", "checkLineage(checkpointStamp lineage.Stamp) error", "nil"),
+			returnEarly("storage/store/lineage.go", "CheckStamp(dependent string, stamp lineage.Stamp) error", "nil"))},
+		{"leaderless-child", returnEarly("replication/replica/transfer.go", "createMissingVoters()", "")},
+		{"failed-sync", replaceText("replication/wal/replay.go", "path, frame, reader.frameOffset", "path, frame[:0], reader.frameOffset")},
+		{"abandoned-split", replaceText("shard/replica.go", "OnAbandon: replica.narrowRange,", "")},
+		{"abandoned-split-with-stale-members", slices.Concat(
+			replaceText("shard/replica.go", "OnAbandon: replica.narrowRange,", ""),
+			returnEarly("shard/replica.go", "listChildMembers(command statemachine.Command) []membership.Member", "nil"))},
+		{"leader-before-term", replaceText("replication/replica/inbound.go", "r.outbox.releaseAfterTerm(m)", "r.outbox.release(m)")},
+		{"stop-in-membership-entry", slices.Concat(
+			replaceText(applier, " && g.host.ctx.Err() == nil {", " {"),
+			replaceText(applier, "a.state, entries = applied.State, entries[count:]",
+				"entries = entries[count:]\nif g.host.ctx.Err() == nil { a.state = applied.State }"))},
+		{"read-ahead-to-commit", replaceText("replication/replica/storage.go",
+			"r.startRead(low, high, term, true)", "r.startRead(low, max(high, r.hardState.Commit+1), term, true)")},
+		{"apply-before-term", replaceText(ready, "r.outbox.releaseAfterTerm(m)", "r.outbox.release(m)")},
+		{"uncommitted-snapshot", returnEarly(install, "storeCommit(index uint64) error", "nil")},
+		{"sender-term", returnEarly(install, "senderTerm uint64) error", "nil")},
+		{"install-after-fence", replaceText(install, "if g.GetStatus().IsFenced {", "if false {")},
+	}
+}
+
+// TestRevertsApply runs without -reverts, so that an edit of patched source fails at once.
+func TestRevertsApply(t *testing.T) {
+	for _, next := range listReverts() {
+		_, err := overlay.Build{Root: repositoryRoot, Patches: next.patches}.ApplyPatches()
+		require.NoError(t, err, next.name)
+	}
+}
+
+// TestRevertedFixes runs each revert until a seed fails, and logs how many seeds that took.
+func TestRevertedFixes(t *testing.T) {
+	if !*testsReverts {
+		t.Skip("runs with -reverts")
+	}
+	for _, next := range listReverts() {
+		t.Run(next.name, func(t *testing.T) {
+			t.Parallel()
+			program := requireProgram(t, func() (string, error) { return buildProgram(next.name, next.patches) })
+			for seed := seeds.First; seed <= seeds.Last; seed++ {
+				if _, err := runSeed(t.Context(), program, seed); err != nil {
+					t.Logf("found after %d seeds, by seed %d: %v", seed-seeds.First+1, seed, err)
+					return
+				}
+			}
+			t.Errorf("the seeds %s all pass", &seeds)
+		})
+	}
+}
