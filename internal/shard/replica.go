@@ -10,6 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/host"
@@ -175,7 +176,9 @@ func (r *Replica) publishCommit(commit statemachine.Commit) error {
 	if commit.Child != nil {
 		return r.startChild(commit.State, commit.Child)
 	}
-	r.state.Store(commit.State)
+	if served := r.state.Swap(commit.State).Range; served != commit.State.Range {
+		invariant.Failf("shard %d served the range %v while the store held only %v", r.id, served, commit.State.Range)
+	}
 	if commit.Abandoned != nil {
 		r.feed.Reset(commit.State)
 	} else {

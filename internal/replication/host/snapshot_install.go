@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -59,10 +60,14 @@ func (a *applier) installSnapshot(request *installRequest) error {
 		request.staged.Discard()
 		err = cmp.Or(err, g.storeCommit(request.State.Index))
 	}
-	if err == nil {
-		g.stepAndFlush(replica.Resume{State: a.state})
+	if err != nil {
+		return err
 	}
-	return err
+	if committed := max(g.log.GetState().Commit, a.state.Index); committed < request.State.Index {
+		invariant.Failf("group %d acknowledges a snapshot at index %d, and has committed only %d", g.id, request.State.Index, committed)
+	}
+	g.stepAndFlush(replica.Resume{State: a.state})
+	return nil
 }
 
 func (a *applier) needsSnapshot(request *installRequest) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -24,6 +25,7 @@ func (s *Service) Split(ctx context.Context, request *peerpb.SplitRequest) (*pee
 	if len(status.Members) == 0 || request.GetNewShardId() == 0 || s.data.Load().Replicas.Get(request.GetNewShardId()) != nil {
 		return &peerpb.SplitResponse{Refusal: s.refuse(keyRange, fmt.Errorf("shard %d cannot be created from this replica", request.GetNewShardId()))}, nil
 	}
+	failpoint.Reach("split/before-propose")
 	split := &statemachine.Split{Range: keyRange, NewShardID: request.GetNewShardId(), Raft: raftState}
 	return &peerpb.SplitResponse{Refusal: s.execute(ctx, replica, keyRange, split, false)}, nil
 }
