@@ -1,5 +1,7 @@
 # Filter planner
 
+[cells.md](cells.md) replaces the rules for searches on this page.
+
 ## Problem
 
 A search needs recall@10 of at least 0.97 under any filter. Queries and counts must be cheap at any

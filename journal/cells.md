@@ -1,0 +1,92 @@
+# Cells and the search planner
+
+## Problem
+
+At 20,000,000 x 768, a filtered search scanned its matches at the memory roofline, for up to 605 ms. Recall also fell with size:
+0.92 for the query's own category at 5,000,000 clustered listings and 0.87 on hard ones, because a filter halved the beam. With the
+beam of 16 that a coordinator gave one of 20 nodes, it was 0.84-0.94. The coordinator, the index and the graph each adjusted the beam.
+
+Unless stated, figures are mean CPU time and recall@10 from `BenchmarkClasses` at 768 dimensions, with 100 searches per class, on a
+shared 32-core AMD EPYC VM at a load average of 30 to 65. Equal runs differed by up to 1.5x in time. Tuning used query seeds 1 and 7.
+[docs/performance.md](../docs/performance.md) has the final figures, from seed 11.
+
+## Cells
+
+| decision | alternative | reason |
+|---|---|---|
+| The query stays int8, and the kernel sums the components that a code's bits select | a 4-bit query in bit planes | The same vector ranks the centroids, and adds no error term. Not built. |
+| Centroids have 1-bit codes too, and are measured in groups when their bound is reached | ranking all int8 centroids | 1.4 MB instead of 11 MB per search at 20,000,000 rows. Lowering the bounds by 0 or 1 standard errors changed recall by 0.006 at most. |
+| A row goes to the nearest cell of its graph neighbors | ranking all centroids, which a prototype did in 40-52 µs | All cell work was 6-7% of a build, about 15 µs per insert with the splits. |
+| Centroids are immutable, and a cell is replaced by two, one or none | separate split, merge and recentering | One mechanism, and a centroid is stored once. |
+| The cells of the graph's nearest slots are scanned first | an overflow cell for a new embedding model | The traversal has run anyway. Recall stays at 0.95 or more at 1, 5, 50 and 100% replaced, in a test of 20,000 rows. |
+| Tags are ranges of 16-bit values, rechecked only for rows that pass the distance bound | exact tags | Any condition may be approximated or left out, which leaves room for lists and disjunctions. |
+| The record capacity includes the cells, and an overfull node drops them | cells only in spare memory | Searches would become 100 times slower in the last tenth of the capacity. It costs 10% of the capacity at 64 dimensions. |
+
+Lowering a row's estimate by 2.6, 2.0 or 1.5 standard errors changed time within the noise, and recall by up to 0.006. It is 2.3.
+
+Ranking by the centroid's distance alone favors diffuse cells. Adding 0, 0.5 or 1 times the squared radius gave 0.850, 0.953 and 0.956 in
+the worst isotropic class, and 0.956, 0.968 and 0.918 for shifted unfiltered searches. The weight is 0.35.
+
+### When to stop
+
+| rule | hard, worst class | isotropic, worst class |
+|---|---|---|
+| at most 1 of the 14 results from the last 67% of the work | 0.994, 4.0 ms | |
+| from the last 60% | 0.989, 3.3 ms | **0.850** |
+| from the last 50%, or 33% | 0.967, 2.8 ms; **0.916**, 1.9 ms | |
+| at most 10% of the nearest 48 measured rows from the last 50% | 0.972, 4.0 ms | 0.954, 4.7 ms |
+
+Fourteen results are too small a sample: a repeated test passes by chance. Rows that were measured and narrowly lost are free evidence.
+At k = 100 and 20,000,000 isotropic rows, a sample of 125 gave 0.864 and one of 500 gave 0.967. **Wrong guess:** that the larger sample
+suffices. It lacks late rows, and recall@100 on LSA text vectors fell to 0.938 until the results themselves were tested too.
+There is no maximum work, so difficult data costs time instead of recall.
+
+## Planner
+
+Every search that does not measure all matches starts with an unfiltered traversal. Its beam shows the filter's local selectivity,
+which no statistic of the whole index does. The filtered traversal, the lock for large traversals and these rules are gone:
+
+| removed | replaced by |
+|---|---|
+| the halved beam under a filter; the coordinator's share exponent and minimum | nothing: they caused the loss of recall |
+| two contrast thresholds with their factors; the spacing, outlier and settling rules; three successive widths | a margin that grows with the square of the beam's intrinsic dimension |
+| the excluded-neighborhood test, adjacency ratio, wide traversal and projected scan cost | the share of the beam that matches, and the cells |
+| the factor and the two scatter rules for dot products | cells, whenever lengths and not angles order the beam |
+
+They were removed together, not one at a time. Data that they were not fitted to (`BenchmarkFiles` and
+`TestRecallWithUnequalDimensions`) then demanded three rules:
+
+| rule | without it |
+|---|---|
+| Few of the nearest slots may have a single edge from the beam | Gaussian, 24 dimensions: 0.92. Its estimated dimension is 18, against 14 for clustered listings. |
+| The beam must end within 0.6 of the far distance | 5 nonzero components of 1,024, 8,000 rows: 0.76 |
+| A sparse query measures every match | the same at 100,000 rows: 0.84-0.91. Its missed results are spread evenly over the cells, so no stop rule sees them. |
+
+The share of single links follows the share of misses across data sets, at a beam of 64:
+
+| data | single links | missed |
+|---|---|---|
+| Fashion-MNIST, cosine | 0.036 | 0.019 |
+| clustered listings | 0.052 | 0.024 |
+| Gaussian, 18, 24 and 32 dimensions | 0.098, 0.204, 0.255 | 0.051, 0.170, 0.315 |
+| LSA | 0.110 | 0.168 |
+| hard listings | 0.145 | 0.166 |
+
+Testing only the 14 results after each widening gave 0.93 on 20,000,000 hard listings, whatever the upper beam (8, 24 or 64). Testing a quarter
+of the beam gave 0.997 with a limit of 0.075, and doubled the cost of clustered searches. A limit of 0.13 gave 0.985 at the old cost.
+A widened traversal now continues from the slots that it has measured.
+
+## Narrow conjunctions, queries and counts
+
+Two conditions of 1% each leave 2,000 of 20,000,000 rows, and the cells would read a third of all tags. Walking one ordered index and testing
+the other column took 3.5-6 ms, a cache miss per row. Marking one walk in a 256 KiB bitmap and sieving the other takes 1.5 ms, and cut that
+`count` from 31 to 1.5 ms. A count with more than about 8,000 matches and no short walk still scans, in 23-27 ms.
+
+The sorted queries of `bench` take 0.10, 0.18 and 0.40 ms at a limit of 5, 20 and 100 on 20,000,000 rows, so they were never expensive. From the
+code, they were refused because searches held every scan slot: a query then first waited for the builder, and after that for a slot. A read now
+changes to a second queue after 128 slices. An order that correlates with the filter still costs up to three times the collection of the matches.
+
+## Not built
+
+Per-keyword subgraphs were compared only as a prototype outside the product: 0.2-0.7 ms for one keyword, but recall of 0.87-0.94 from outside
+the category, over 900 bytes per member, and nothing for ranges or lists. A list of 90 keywords costs one comparison per keyword and block; a bitmap would be faster.
