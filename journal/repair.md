@@ -26,6 +26,7 @@ Three machines with 1,000,000 x 768 under `bench --mix churn --rate 6000`. One i
 | run | log | snapshots | log fetched | ready | refused writes, whole run |
 |---|---|---|---|---|---|
 | 1 | 5.6 GiB | 0 | 80 s | 99 s | 0.03% |
+| 2 | 5.6 GiB | 0 | 80 s | 94 s | under 0.01% |
 
 The log shrank to 381 MiB as it was fetched. The price is `--replace-after` of 15 minutes instead of one: a machine that is really lost leaves
 two copies for 14 minutes longer, unless an operator acts. A node that restarts while it holds such a log reads all of it.
