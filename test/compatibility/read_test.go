@@ -94,14 +94,16 @@ func (n *testNode) checkContents(expected expectations) {
 			require.Equal(t, id, nearest.Records[0].Id)
 		}
 	}
-	deleted, err := n.client.Read(ctx, &lagboundv1.ReadRequest{Ids: expected.DeletedIDs})
-	require.NoError(t, err)
-	for _, result := range deleted.Records {
-		require.Nil(t, result.Record)
+	for ids := range slices.Chunk(expected.DeletedIDs, 1000) {
+		deleted, err := n.client.Read(ctx, &lagboundv1.ReadRequest{Ids: ids})
+		require.NoError(t, err)
+		for _, result := range deleted.Records {
+			require.Nil(t, result.Record)
+		}
 	}
 	require.EqualValues(t, len(expected.Records), n.countRecords(nil))
 	require.Equal(t, brandCount, n.countRecords(map[string]*lagboundv1.Condition{"brand": client.Equal("é1")}))
-	_, err = n.client.Count(ctx, &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"seller": client.Equal("s1")}})
+	_, err := n.client.Count(ctx, &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"seller": client.Equal("s1")}})
 	require.ErrorContains(t, err, "was dropped")
 	n.runCommand("verify")
 	n.checkVersionsRise(expected)

@@ -168,14 +168,16 @@ func (w *fixtureWriter) forceStoreCheckpoint() {
 	path := filepath.Join(w.DataDirectory, "current/store/directory.checkpoint")
 	initial, err := os.Stat(path)
 	require.NoError(w.t, err)
-	request := &lagboundv1.WriteRequest{}
-	for i := range 50 {
-		request.Operations = append(request.Operations, &lagboundv1.Operation{
-			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", i),
-			Fields: map[string]*lagboundv1.Value{"category": client.Keyword("c0")}, Payload: strconv.Quote(strings.Repeat("x", 64<<10-2)),
-		})
-	}
-	for range 21 {
+	// The ids differ, because the cleaner removes overwritten payloads without a checkpoint.
+	// The store packs them to 7/8 of their size.
+	for batchIndex := range 25 {
+		request := &lagboundv1.WriteRequest{}
+		for i := range 50 {
+			request.Operations = append(request.Operations, &lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", 50*batchIndex+i),
+				Fields: map[string]*lagboundv1.Value{"category": client.Keyword("c0")}, Payload: strconv.Quote(strings.Repeat("x", 64<<10-2)),
+			})
+		}
 		w.writeBatch(request)
 	}
 	require.Eventually(w.t, func() bool {
