@@ -67,7 +67,7 @@ func (c *cluster) waitForApplyTicks() {
 func TestEntryIsAppliedOnlyAfterTheCommittingTermIsStored(t *testing.T) {
 	c := startScriptedFollower(t, testTick)
 	c.getProcess(1).isApplyDurable.Store(true)
-	c.getProcess(1).logBlocker.block(errorfs.OpFileWrite)
+	c.getProcess(1).logBlocker.block(errorfs.OpFileWriteAt)
 	c.injectAppend(2, earlyEntry, committingEntry, "committing", committingEntry.Index)
 	c.waitForApplyTicks()
 	c.crash(1)

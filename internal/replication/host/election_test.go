@@ -26,7 +26,7 @@ func TestCandidateLeadsOnlyAfterItsTermIsStored(t *testing.T) {
 	c, blocker := startIdleCluster(t)
 	leader := c.getGroup(2)
 	term := leader.GetStatus().Term
-	blocker.block(errorfs.OpFileWrite)
+	blocker.block(errorfs.OpFileWriteAt)
 	var successor nodeID
 	c.waitUntil("a later term has a leader", func() bool {
 		if leader.GetStatus().Term == term {

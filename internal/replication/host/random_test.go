@@ -143,7 +143,7 @@ func (c *cluster) injectStall(random *rand.Rand, nodes []nodeID) {
 }
 
 func (c *cluster) stallLog(random *rand.Rand, node nodeID) {
-	c.getProcess(node).logBlocker.block([]errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData}[random.IntN(2)])
+	c.getProcess(node).logBlocker.block([]errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData}[random.IntN(2)])
 }
 
 func excludeNodes(nodes []nodeID, excluded ...nodeID) []nodeID {

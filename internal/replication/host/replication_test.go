@@ -185,7 +185,7 @@ func startWithLogFault(t *testing.T, inject func() error) *cluster {
 	c.configure = func(node nodeID, config *Config) {
 		if node == 1 {
 			config.FS = faultinject.InterceptFS(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileWrite {
+				if op.Kind == errorfs.OpFileWriteAt {
 					return inject()
 				}
 				return nil
