@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -45,6 +46,9 @@ func Run(ctx context.Context, config Config) error {
 	ownsProcess := config.FS == nil
 	if ownsProcess {
 		config.FS, config.DialPeer, config.SkipsCloseOnRestart = vfs.Default, dialPeer, true
+		if runtime.GOMAXPROCS(0) > plan.MaxProcessors {
+			runtime.GOMAXPROCS(plan.MaxProcessors)
+		}
 	}
 	loaded, err := config.loadCredentials()
 	if err != nil {

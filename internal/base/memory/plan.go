@@ -12,6 +12,8 @@ const (
 
 	// executableBytes covers the mapped executable, which counts toward RSS.
 	executableBytes = 36 * mebibyte
+	// A processor takes about 0.45 MiB of the runtime's memory outside any budget. See journal/memory-overshoot.md.
+	limitPerProcessor = 16 * mebibyte
 )
 
 // Plan divides a node's memory limit. All sizes are in bytes.
@@ -40,6 +42,8 @@ type Plan struct {
 	Unindexed int64
 	// Scans holds the scratch memory of searches, queries and counts in the index.
 	Scans int64
+	// MaxProcessors is a count, and bounds GOMAXPROCS.
+	MaxProcessors int
 }
 
 // NewPlan divides limit. The records get all that the fixed parts leave: three
@@ -66,6 +70,8 @@ func NewPlan(limit int64) (Plan, error) {
 		Proposals:   min(runtime/12, 64*mebibyte),
 		Unindexed:   min(runtime/20, 16*mebibyte),
 		Scans:       runtime / 10,
+
+		MaxProcessors: int(limit / limitPerProcessor),
 	}
 	if isPebbleOffHeap {
 		// A third memtable is kept for reuse, and covers the allocator's overhead.
