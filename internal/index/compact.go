@@ -1,10 +1,12 @@
 package index
 
+import "github.com/lagbound/lagbound/internal/base/failpoint"
+
 const (
 	// movesPerSlice keeps the lock for about 0.1 ms, and the graph's workers busy for some milliseconds.
 	movesPerSlice = 64
-	// A compaction starts when it would add more than 1/compactionDivisor to the unassigned memory.
-	compactionDivisor = 8
+	// A compaction starts when it would add more than minGainEighths to the unassigned memory.
+	minGainEighths = 1
 )
 
 // Compact runs one slice of a compaction if one is due, and reports whether it had work to do. A compaction moves
@@ -28,7 +30,7 @@ func (x *Index) isCompactionDue() bool {
 	rowCount, graph := x.table.GetRowCount(), x.graph.GetStats()
 	_, freeBytes := x.table.GetKeywordBytes()
 	freeBytes += x.estimateBytes(rowCount, graph) - x.estimateCompactBytes(rowCount)
-	return freeBytes > x.computeUnassignedBytes(graph)/compactionDivisor
+	return freeBytes > x.computeUnassignedBytes(graph)*failpoint.Vary[int64](minGainEighths, 0)/8
 }
 
 // compactKeywords changes the IDs of keywords, and so the tags of their rows.
