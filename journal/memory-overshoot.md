@@ -22,3 +22,18 @@ The allowance shrinks the index from 48 to 28 MiB at the smallest limit, and fro
 With the smaller index, a full node with long keywords never became ready after a crash. Keywords had used the reserve, so the
 rebuilt index computed a record capacity more than 7% below its row count, and refused graph slots to existing records.
 The slot limit now follows the larger of the capacity and the row count, which the free keyword memory already assumed.
+
+## Processors
+
+On 32 processors the same test again peaked at up to 136 MiB, and in some runs its reads were refused for a minute. A processor's
+runtime structures, stream workers and index worker are in no budget. After the large writes, the governor withheld 12 of the 15 MB of request
+memory from an idle node, because what was live had reached the runtime's limit.
+
+| `GOMAXPROCS`, one run each | Live heap | Stacks and other runtime memory | Request memory in use |
+|---|---|---|---|
+| 32 | 20.8 MB | 9.2 MB | 12.0 MB |
+| 8 | 16.0 MB | 3.2 MB | 0.2 MB |
+| 2 | 13.8 MB | 1.6 MB | 0.2 MB |
+
+A node now uses at most one processor per 16 MiB of its limit, which is 32 at 512 MiB. With six nodes at a time, the peak fell
+from 120-124 MiB to 102-106 MiB. About 8 MB of the live heap are buffers that the store, the Raft log and the builder keep after a large write.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+	"github.com/lagbound/lagbound/internal/index/planner"
 )
 
 // forceCompaction runs up to sliceCount slices, whether or not a compaction is due. It reports whether work is left.
@@ -128,18 +129,51 @@ func TestRowsMovedBetweenSlicesAreReturnedOnce(t *testing.T) {
 	}
 }
 
-func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
-	t.Parallel()
-	f, sliceCount := newFragmentedFixture(t), 0
+// beginReadWithEdit returns a reader of scope that calls edit between its first two slices after begin.
+func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *reader {
+	sliceCount := 0
 	r, err := f.index.openReader(editingContext{t.Context(), func() {
 		sliceCount++
 		if sliceCount == 3 {
-			compactAndReclaim(t, f.index)
+			edit()
 		}
 	}}, 0)
 	require.NoError(t, err)
-	defer r.close()
-	require.NoError(t, r.begin(fullScope, func() error { return nil }))
+	t.Cleanup(r.close)
+	require.NoError(t, r.begin(scope, func() error {
+		r.matcher.Estimate()
+		return nil
+	}))
+	return r
+}
+
+func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
+	t.Parallel()
+	f := newFragmentedFixture(t)
+	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() { compactAndReclaim(t, f.index) })
+	count, complete, err := r.countDistinctRows(collectionPlan{walk: r.matcher.NewCandidateWalk(nil)})
+	require.NoError(t, err)
+	require.True(t, !complete || count == stableCount/2, "count is %d", count)
+}
+
+func TestCellSearchFindsRowsWhoseKeywordMoves(t *testing.T) {
+	t.Parallel()
+	f := newFragmentedFixture(t)
+	request := SearchRequest{Embedding: []float32{-editedOffset, 0, 0, 0}, Limit: editedCount}
+	s := newSearch(f.beginReadWithEdit(t, editedScope, func() { forceCompaction(t, f.index, 1) }), &request)
+	s.plan = planner.Search{Dimensions: 4, RowCount: stableCount, MatchCount: editedCount, Limit: editedCount}
+	searcher := f.index.graph.AcquireSearcher(request.Embedding)
+	defer searcher.Release()
+	complete, err := s.searchCells(searcher, nil)
+	require.NoError(t, err)
+	require.True(t, complete)
+	require.Len(t, s.results.compact(), editedCount)
+}
+
+func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
+	t.Parallel()
+	f := newFragmentedFixture(t)
+	r := f.beginReadWithEdit(t, fullScope, func() { compactAndReclaim(t, f.index) })
 	isSeen := map[record.Key]bool{}
 	require.NoError(t, r.scanRows(func(rows []uint32) {
 		for _, row := range rows {

@@ -262,6 +262,10 @@ func TestPurgedMemoryServesOtherKindsOfRecords(t *testing.T) {
 	f.fillCluster()
 
 	f.deleteRecords(9, 10)
+	c.waitUntil("another field is indexed", func() bool {
+		reply, err := c.exchange("PUT /v1/indexes/weight", `{"type": "int64"}`, "")
+		return err == nil && reply.status == http.StatusOK
+	})
 	f.keywordLength = 256
 	f.createUntil(fullCount * 9 / 10)
 	f.fillCluster()
