@@ -25,7 +25,7 @@ A hint is only a starting point, so no answer depends on it.
 | The hint is lost, or beyond the bounds (1 MiB to send, 3 MiB received) | A full search. |
 | The slot has upper layers (one in 16, different on each node) | A full search. |
 | Over a third of the neighbors are missing, or over a third are recent | A full search. |
-| The nodes hold different key ranges | The recipient ends the stream. The nearest neighbors in one graph are not those in another, so such nodes do not use hints. |
+| The nodes hold different key ranges | The nearest neighbors in one graph are not those in another, so the hint is only an entry point: see below. |
 | A leader's batches average under 16 embeddings | It stops sending, and tells its followers. |
 
 Complete hints have since lost their search, and slots with upper layers use hints too: see write-throughput.md.
@@ -61,6 +61,24 @@ During a load about 60% of all inserts used a hint, of a possible 62.5%.
 Wrong guess: that hints always pay. At 9,000 changes/s of `churn` with reads, half of all inserts used one,
 yet a change cost 351 us with hints and 352 without. A message and the turn that it causes cost about as much
 as the 16 hints in it saved, hence the minimum batch size.
+
+## Nodes with other key ranges
+
+Until 0.3.0 such nodes used no hints. But a leader's neighbors that the follower holds, at least those of their common shard, are
+in the right region. They now replace the search of the upper layers, and layer 0 is searched in full. The recipient marks
+these hints itself, because a hint can look complete and still lack the nearest slots.
+
+    go test ./internal/index/hnsw -run '^$' -bench PartialHints -benchtime 1x -v
+
+| graphs that share a third of their embeddings | µs per insert: searched, hinted |
+|---|---|
+| 200,000 x 64 | 30.4, 28.1 |
+| 1,000,000 x 64 | 31.4, 26.4 |
+| 200,000 x 768 | 59.8, 54.0 |
+| 700,000 x 768 | 59.9, 48.1 |
+
+These are single runs, and omit the leader's encoding and the messages, so the gain on small graphs is about nil. No cluster
+with unequal ranges was measured. Removing hints was the alternative, but with equal ranges 55% to 60% of all inserts need no search.
 
 ## Batch delay
 
