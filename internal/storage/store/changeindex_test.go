@@ -42,7 +42,7 @@ func TestRecoveryKeepsNoRunInADeletedSegment(t *testing.T) {
 	require.Eventually(t, func() bool { return opened.maintenance.checkpointBytes.Load() > 0 }, waitTimeout, time.Millisecond)
 	commitChanges(checkpointSequence+1, 2*mergeIntervalCount+1)
 	commitChanges(repeatedSequence, repeatedSequence)
-	waitUntilLogIsBelow(t, opened, minReplaySegmentCount*config.SegmentBytes)
+	require.Eventually(t, func() bool { return opened.log.ListSegments()[0].Number > 1 }, waitTimeout, time.Millisecond)
 	require.NoError(t, errors.Join(opened.Flush(), opened.Close()))
 
 	opened, err = Open(config)
