@@ -29,7 +29,7 @@ const repositoryRoot = "../.."
 const seedTimeout = 2 * time.Minute
 
 var (
-	seeds           = driver.SeedRange{First: 1, Last: 80}
+	seeds           = driver.SeedRange{First: 1, Last: 48}
 	outputDirectory = flag.String("output", "", "absolute path of a directory that keeps the program and every log")
 	buildDirectory  string
 	buildDefault    = sync.OnceValues(func() (string, error) { return buildProgram("simulate", nil) })

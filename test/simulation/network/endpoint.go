@@ -10,6 +10,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (
@@ -175,12 +177,7 @@ type signal struct {
 
 func newSignal() signal { return signal{make(chan struct{}, 1), time.NewTimer(0)} }
 
-func (s signal) notify() {
-	select {
-	case s.wakeups <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notify() { concurrent.Signal(s.wakeups) }
 
 // wait returns after notify, or at the earliest of the deadlines that are not zero.
 func (s signal) wait(deadlines ...time.Time) {

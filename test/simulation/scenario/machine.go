@@ -89,6 +89,10 @@ func (m *machine) start() {
 	}
 	m.cluster.logEvent("start %s", m)
 	m.cluster.startCount++
+	if m.cluster.startCount%16 == 0 {
+		// Each start leaves megabytes of read buffers.
+		scheduler.RequestCollection()
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{requestShutdown: cancel, exited: make(chan struct{}), initialErrorCount: m.disk.ErrorCount}
 	m.process, p.WallClockOffset, m.disk.Intercept = p, m.wallClockOffset, m.interceptDiskOperation

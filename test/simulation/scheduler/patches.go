@@ -19,7 +19,7 @@ func ListPatches() ([]overlay.Patch, error) {
 	p.patchScheduling()
 	p.patchMutexes()
 	p.patchClock()
-	p.patchContexts()
+	p.patchHashes()
 	p.insertAfter("runtime/mgc.go", "func (t gcTrigger) test() bool {", "checkSimulatedHeap()")
 	return p.patches, err
 }
@@ -78,14 +78,11 @@ func (p *patchList) patchClock() {
 		func AfterFunc(d Duration, f func()) *Timer { f = bindToSimulatedProcess(f).Run`)
 }
 
-// patchContexts cancels children in the order of their creation, not of their addresses.
-func (p *patchList) patchContexts() {
-	const path = "context/context.go"
-	p.insertAfter(path, "import (", `"maps"; "slices"`)
-	p.replace(path, "children map[canceler]struct{}", "childCount int\nchildren map[canceler]int")
-	p.replace(path, "make(map[canceler]struct{})", "make(map[canceler]int)")
-	p.replace(path, "p.children[child] = struct{}{}", "p.childCount++\np.children[child] = p.childCount")
-	p.replace(path, "for child := range c.children {", `
-		compare := func(a, b canceler) int { return c.children[a] - c.children[b] }
-		for _, child := range slices.SortedFunc(maps.Keys(c.children), compare) {`)
+// patchHashes gives all heap addresses one hash, so that the order of a map does not depend on them.
+func (p *patchList) patchHashes() {
+	p.insertAfter("runtime/alg.go", "func alginit() {", "for i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }; return")
+	p.insertAfter("runtime/hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {",
+		"if isHeapAddress(uintptr(r8(p))) { return seed }")
+	// A table of equal hashes cannot be split.
+	p.replace("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 16384")
 }

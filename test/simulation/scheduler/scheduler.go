@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 	_ "unsafe" // For go:linkname.
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 // collectionInterval is the simulated time between garbage collections.
@@ -57,6 +59,7 @@ func Run(seed uint64, beforeLock, main func()) {
 	cryptorand.Reader = rand.NewChaCha8(key)
 	done := make(chan struct{})
 	go runSimulation(seed, beforeLock, func() {
+		collectionRequests = make(chan struct{}, 1)
 		finished := make(chan struct{})
 		go func() {
 			defer close(finished)
@@ -71,6 +74,11 @@ func Run(seed uint64, beforeLock, main func()) {
 	debug.SetGCPercent(100)
 }
 
+var collectionRequests chan struct{}
+
+// RequestCollection starts a garbage collection before the clock next advances.
+func RequestCollection() { concurrent.Signal(collectionRequests) }
+
 // collectGarbageUntil collects only while all goroutines are blocked, so that it preempts none.
 func collectGarbageUntil(finished <-chan struct{}) {
 	for {
@@ -78,9 +86,10 @@ func collectGarbageUntil(finished <-chan struct{}) {
 		case <-finished:
 			return
 		case <-time.After(collectionInterval):
-			synctest.Wait()
-			runtime.GC()
+		case <-collectionRequests:
 		}
+		synctest.Wait()
+		runtime.GC()
 	}
 }
 
