@@ -120,6 +120,10 @@ func TestDeletedRangeFreesItsBlobSegmentsAfterARestart(t *testing.T) {
 // Recovery counts chunks from its checkpoint, so it can merge runs earlier than the commits did.
 // Its truncation then keeps a whole merged run, of which the commits had dropped the start.
 func TestRecoveryKeepsNoChangeWhoseBlobWasDeleted(t *testing.T) {
+	synctest.Test(t, checkRecoveryAfterBlobsAreDeleted)
+}
+
+func checkRecoveryAfterBlobsAreDeleted(t *testing.T) {
 	config := newTestConfig(t, vfs.NewMem())
 	config.SegmentBytes = 64 << 10
 	opened, err := Open(config)
@@ -138,6 +142,7 @@ func TestRecoveryKeepsNoChangeWhoseBlobWasDeleted(t *testing.T) {
 	}
 	const checkpointSequence, truncatedSequence = 2*mergeIntervalCount - 10, 200
 	commitChanges(checkpointSequence)
+	synctest.Wait() // The maintenance goroutine may be writing a checkpoint too.
 	require.NoError(t, opened.saveCheckpoint())
 	require.NoError(t, opened.DeleteGarbage(func(*ShardState) uint64 { return truncatedSequence }))
 	waitUntilStreamIsBelow(t, opened, datalog.CreatedBlobs, 6*config.SegmentBytes)
