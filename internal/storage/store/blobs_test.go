@@ -117,7 +117,7 @@ func TestDeletedRangeFreesItsBlobSegmentsAfterARestart(t *testing.T) {
 	checkEmbeddings(t, opened, deletedCount, recordCount)
 }
 
-// Recovery counts chunks from its checkpoint, so it can merge runs earlier than the commits did.
+// Recovery counts chunks from its checkpoint, so it merges runs at other chunks than the commits did.
 // Its truncation then keeps a whole merged run, of which the commits had dropped the start.
 func TestRecoveryKeepsNoChangeWhoseBlobWasDeleted(t *testing.T) {
 	synctest.Test(t, checkRecoveryAfterBlobsAreDeleted)
@@ -140,10 +140,12 @@ func checkRecoveryAfterBlobsAreDeleted(t *testing.T) {
 			require.NoError(t, batch.Commit())
 		}
 	}
-	const checkpointSequence, truncatedSequence = 2*mergeIntervalCount - 10, 200
+	const checkpointSequence, truncatedSequence = 2*mergeIntervalCount - 10, mergeIntervalCount + 4
 	commitChanges(checkpointSequence)
+	require.NoError(t, opened.DeleteGarbage(func(*ShardState) uint64 { return 10 }))
 	synctest.Wait() // The maintenance goroutine may be writing a checkpoint too.
 	require.NoError(t, opened.saveCheckpoint())
+	commitChanges(checkpointSequence + 30)
 	require.NoError(t, opened.DeleteGarbage(func(*ShardState) uint64 { return truncatedSequence }))
 	waitUntilStreamIsBelow(t, opened, datalog.CreatedBlobs, 6*config.SegmentBytes)
 	require.NoError(t, errors.Join(opened.Flush(), opened.Close()))
