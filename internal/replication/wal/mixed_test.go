@@ -12,12 +12,17 @@ import (
 // Both forks have segments with equal numbers, sizes and entry indexes.
 func TestSegmentFromAForkOfTheLogIsRefused(t *testing.T) {
 	const segmentBytes = 1 << 10
-	extendLog := func(fs *vfs.MemFS) *vfs.MemFS {
-		fs = fs.CrashClone(vfs.CrashCloneCfg{})
-		log := openLog(t, fs, segmentBytes)
-		appendEntries(t, log.GetGroup(1), 1, segmentBytes)
-		require.NoError(t, log.Close())
-		return fs
+	extendLog := func(original *vfs.MemFS) *vfs.MemFS {
+		for {
+			fs := original.CrashClone(vfs.CrashCloneCfg{})
+			log := openLog(t, fs, segmentBytes)
+			appendEntries(t, log.GetGroup(1), 1, segmentBytes)
+			require.NoError(t, log.Close())
+			// The random epoch is a varint, so only epochs of one magnitude give equal sizes.
+			if log.GetStamp().Epoch >= 1<<63 {
+				return fs
+			}
+		}
 	}
 	original := extendLog(vfs.NewCrashableMem())
 	first, second := extendLog(original), extendLog(original)

@@ -12,7 +12,8 @@ import (
 func (s *Store) checkFlushedVersion() {
 	durable := &s.flusher.durable.version
 	if s.current.number < durable.number || s.current.end.GetAddress() < durable.end.GetAddress() {
-		invariant.Failf("version %d ends at %v, and the durable version %d at %v", s.current.number, s.current.end, durable.number, durable.end)
+		invariant.Failf("version %d ends at %v, and the durable version %d at %v",
+			s.current.number, s.current.end, durable.number, durable.end)
 	}
 	if invariant.Expensive && s.current.replacement == nil {
 		s.checkUsage()

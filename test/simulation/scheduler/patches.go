@@ -84,5 +84,5 @@ func (p *patchList) patchHashes() {
 	p.insertAfter("runtime/hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {",
 		"if isHeapAddress(uintptr(r8(p))) { return seed }")
 	// A table of equal hashes cannot be split.
-	p.replace("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 16384")
+	p.replace("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192")
 }
