@@ -92,6 +92,11 @@ func startSplitFixture(t *testing.T) *splitFixture {
 	})
 	require.Eventually(t, func() bool { return f.replica.GetRaftStatus().IsLeader }, waitTimeout, time.Millisecond)
 	f.putRecords()
+	// Until the index holds the records, a bounded scan may omit them.
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := f.replica.WaitForIndex(t.Context(), true, 0)
+		assert.NoError(collect, err)
+	}, waitTimeout, time.Millisecond)
 	f.startToken = peerpb.NewStartToken()
 	return f
 }
