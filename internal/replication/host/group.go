@@ -209,7 +209,9 @@ func (g *Group) sendMessages(messages []replica.Outgoing) (drops []replica.Event
 
 func (g *Group) readLog(read replica.Read) {
 	entries, err := g.log.Entries(read.Low, read.High, read.MaxBytes)
-	if !errors.Is(err, raft.ErrCompacted) && g.GetStatus().Term == read.Term {
+	// A snapshot or the replica's removal may have reset the log since the read was requested.
+	isDiscarded := errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable)
+	if !isDiscarded && g.GetStatus().Term == read.Term {
 		g.reportFailure(err)
 	}
 	g.stepAndFlush(replica.ReadFinished{Entries: entries})

@@ -89,3 +89,16 @@ func TestCommandWithOutdatedMembersIsDropped(t *testing.T) {
 	require.NoError(t, <-results)
 	require.Equal(t, []string{"first", "current"}, c.read(1))
 }
+
+// A read runs on its own goroutine, which may start after the replica's log has been reset.
+func TestLateLogReadOfARemovedReplicaDoesNotStopTheHost(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.write("value")
+	g := c.getGroup(1)
+	_, last := g.log.GetBounds()
+	require.NoError(t, g.host.RemoveGroup(testGroup, g.replicaID+1))
+	c.waitUntil("the replica is destroyed", func() bool { return g.host.findGroup(testGroup) == nil })
+	g.readLog(replica.Read{Low: last.Index, High: last.Index + 1, MaxBytes: 1 << 10, Term: g.GetStatus().Term})
+	require.NoError(t, g.host.ctx.Err())
+}
