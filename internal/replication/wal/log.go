@@ -85,6 +85,9 @@ type Log struct {
 	queue    []Write
 	isClosed bool
 
+	// rotationsSinceTrim belongs to the writer goroutine.
+	rotationsSinceTrim int
+
 	writer  segmentWriter
 	wakeup  chan struct{}
 	stopped chan struct{}

@@ -1,5 +1,7 @@
 package wal
 
+import "slices"
+
 // trimSegmentCount obsolete segments are worth starting another segment, which removes them.
 const trimSegmentCount = 4
 
@@ -50,22 +52,31 @@ func (l *Log) trimSegments() error {
 		entryCount += len(group.positions)
 		group.mutex.Unlock()
 	}
-	var byteCount int64
-	firstAllowed := l.getFirstRetainedNumber()
-	for _, segment := range l.segments {
-		if !isNeeded[segment.number] {
-			continue
-		}
-		byteCount += segment.size
-		if segment.number >= l.firstAllowedNumber.Load() {
-			firstAllowed = min(firstAllowed, segment.number+1)
-		}
-	}
-	if l.config.IsTooLarge != nil && l.config.IsTooLarge(byteCount, entryCount) {
-		l.firstAllowedNumber.Store(firstAllowed)
-	}
+	l.markExcess(slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return !isNeeded[s.number] }), entryCount)
 	if len(l.segments)-len(isNeeded) > trimSegmentCount {
 		return l.rotateSegment()
 	}
 	return nil
+}
+
+// markExcess makes the oldest of needed excess while the log is too large. It marks at most one more segment
+// than was started since the last trim, which outpaces any write rate, yet spares most of the log in a brief shortage.
+func (l *Log) markExcess(needed []*segment, entryCount int) {
+	remainingCount := l.rotationsSinceTrim + 1
+	l.rotationsSinceTrim = 0
+	var byteCount int64
+	for _, segment := range needed {
+		byteCount += segment.size
+	}
+	for _, segment := range needed {
+		if segment.number < l.firstAllowedNumber.Load() {
+			continue
+		}
+		if remainingCount == 0 || segment.number >= l.getFirstRetainedNumber() ||
+			l.config.IsTooLarge == nil || !l.config.IsTooLarge(byteCount, entryCount) {
+			return
+		}
+		l.firstAllowedNumber.Store(segment.number + 1)
+		byteCount, remainingCount = byteCount-segment.size, remainingCount-1
+	}
 }

@@ -32,6 +32,12 @@ func TestTruncationOfALongLogFreesItsFilesWithoutWrites(t *testing.T) {
 }
 
 func TestExcessIndexBoundsTheLog(t *testing.T) {
+	t.Run("several trims per segment", func(t *testing.T) { checkLogIsBounded(t, 1) })
+	t.Run("several segments per trim", func(t *testing.T) { checkLogIsBounded(t, 10) })
+}
+
+// checkLogIsBounded lets the log exceed its limit by the writes of two intervals.
+func checkLogIsBounded(t *testing.T, entriesPerTrim int) {
 	const maxSegmentCount = 40
 	config := newConfig(vfs.NewMem(), 1<<10)
 	config.IsTooLarge = func(byteCount int64, _ int) bool { return byteCount > maxSegmentCount*1200 }
@@ -40,9 +46,9 @@ func TestExcessIndexBoundsTheLog(t *testing.T) {
 	defer log.Close()
 	group := log.GetGroup(1)
 	for range 300 {
-		appendEntries(t, group, 1, 500)
+		appendEntries(t, group, entriesPerTrim, 500)
 		group.Truncate(group.GetExcessIndex())
-		require.LessOrEqual(t, trimAndCountFiles(t, log), maxSegmentCount+2*trimSegmentCount)
+		require.LessOrEqual(t, trimAndCountFiles(t, log), maxSegmentCount+2*(trimSegmentCount+entriesPerTrim/2))
 	}
 	require.Greater(t, trimAndCountFiles(t, log), maxSegmentCount-trimSegmentCount)
 }

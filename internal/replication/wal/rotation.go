@@ -26,6 +26,7 @@ func (l *Log) getPath(name string) string { return l.config.FS.PathJoin(l.config
 // segments that the checkpoint does not need. A segment gets its name only once
 // its checkpoint is durable.
 func (l *Log) rotateSegment() error {
+	l.rotationsSinceTrim++
 	next := &segment{number: 1, size: int64(segmentHeaderBytes)}
 	if len(l.segments) > 0 {
 		next.number += l.segments[len(l.segments)-1].number
