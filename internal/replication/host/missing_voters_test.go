@@ -76,6 +76,19 @@ func TestDivergedReplicaCreatesNoVoter(t *testing.T) {
 	require.Nil(t, c.getGroup(3))
 }
 
+func TestDivergedReplicaPassesItsLogToALaggingSurvivor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 2, 3)
+	c.moveLeader(1)
+	c.crash(3)
+	c.write("acknowledged")
+	c.getGroup(2).SetDiverged(true)
+	c.crash(1)
+	c.start(3)
+	c.waitUntil("the intact survivor leads", func() bool { return c.findLeader() == 3 })
+	require.Equal(t, []string{"acknowledged"}, c.read(3))
+}
+
 // A second majority of the old membership would fork the log.
 func TestStaleReplicaDoesNotRecreateRemovedVoters(t *testing.T) {
 	t.Parallel()

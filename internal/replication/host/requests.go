@@ -62,7 +62,7 @@ func (g *Group) publishTarget() {
 }
 
 // SetDiverged says whether the local state machine differs from the majority's. Such
-// a replica still votes and appends, because its log is intact, but it does not lead.
+// a replica still votes and appends, because its log is intact, but it leads only to pass that log on.
 func (g *Group) SetDiverged(isDiverged bool) { g.isDiverged.Store(isDiverged) }
 
 // ReplaceReplicas makes this replica, while it leads, remove replicaIDs from the group.

@@ -26,6 +26,8 @@ type electionState struct {
 	leaderTick int64
 	// termTick is when the term last rose.
 	termTick int64
+	// rejectionTick is when this replica last rejected a MsgPreVote.
+	rejectionTick int64
 	// transferRequest is the last MsgTimeoutNow.
 	transferRequest *raftpb.Message
 }
@@ -39,6 +41,17 @@ func (r *Replica) getVoterRank(excluded uint64) (rank int64) {
 	}
 	return rank
 }
+
+// mayCampaign admits a diverged replica only if it still rejects candidates after divergedWaitTicks without a
+// leader. Its log may then be the only one with committed entries, and a handover replicates them.
+func (r *Replica) mayCampaign() bool {
+	const divergedWaitTicks = 3 * ElectionTicks
+	blocksElection := r.election.rejectionTick-r.getLastLeaderTick() >= divergedWaitTicks
+	return !r.environment.IsDraining && (!r.environment.IsDiverged || blocksElection)
+}
+
+// getLastLeaderTick returns when this replica last had or was a leader, or zero.
+func (r *Replica) getLastLeaderTick() int64 { return max(r.election.leaderTick, r.leadership.lastTick) }
 
 func (r *Replica) scheduleCampaign(delayTicks int64) {
 	r.election.startTick, r.election.term = r.environment.Tick+delayTicks, r.hardState.Term

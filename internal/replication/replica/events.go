@@ -19,7 +19,7 @@ type Environment struct {
 	// IsIdle means that every replica of the node is idle.
 	IsIdle bool
 	// IsDraining means that the node is shutting down, and IsDiverged that this replica's
-	// data differs from the majority's. It then votes and appends, but does not lead.
+	// data differs from the majority's. It then votes and appends, but avoids leadership.
 	IsDraining, IsDiverged bool
 	// IsRecovering means that the node is catching up after a restart.
 	IsRecovering bool

@@ -28,7 +28,7 @@ func (r *Replica) GetPosition() Position {
 	if r.node == nil {
 		return Position{}
 	}
-	return Position{r.applied, r.lastIndex, max(r.election.leaderTick, r.leadership.lastTick)}
+	return Position{r.applied, r.lastIndex, r.getLastLeaderTick()}
 }
 
 // handleForce causes one Write, so a crash leaves all of its entries or none.

@@ -28,8 +28,12 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		// An idle node answers a periodic heartbeat in the frame of its own.
 		outgoing.IsDeferrable = len(m.GetContext()) == 0 && r.environment.IsIdle
 	case raftpb.MsgPreVote:
-		if r.avoidsLeadership() || r.isBelowVoteFloor(getLogPosition(m)) {
+		if !r.mayCampaign() || r.isBelowVoteFloor(getLogPosition(m)) {
 			return
+		}
+	case raftpb.MsgPreVoteResp:
+		if m.GetReject() {
+			r.election.rejectionTick = r.environment.Tick
 		}
 	case raftpb.MsgReadIndex:
 		// Raft forwards the requests of other replicas too, but their terms are unknown here.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -166,6 +167,17 @@ func TestElections(t *testing.T) {
 			d.receive(raftpb.MsgTimeoutNow, 2, 2, wal.EntryID{})
 			d.advanceTicks(3 * ElectionTicks)
 			require.Empty(d, d.pending.Messages)
+		},
+		"diverged replica campaigns once it has blocked a leaderless group": func(d *driver) {
+			d.environment.IsDiverged = true
+			d.receiveAppend(2, 2, initialEntry, 0, "a")
+			d.syncWrites()
+			isCampaign := func(m Outgoing) bool { return m.Raft.GetType() == raftpb.MsgPreVote }
+			for _, expectsCampaign := range []bool{false, true} {
+				d.receive(raftpb.MsgPreVote, 3, 3, initialEntry)
+				d.advanceTicks(4 * ElectionTicks)
+				require.Equal(d, expectsCampaign, slices.ContainsFunc(d.pending.Messages, isCampaign))
+			}
 		},
 		"campaign follows the read of uncached entries": func(d *driver) {
 			restartWithBacklog(d, "b")
