@@ -36,7 +36,7 @@ type outgoingTransfer struct {
 	// each at its number modulo the length.
 	recentChunks [][]byte
 	chunkCount   uint64
-	// At the last resumption that made progress, the recipient had receivedCount chunks.
+	// The recipient has at least receivedCount chunks. Each increase clears resumeDeadline.
 	receivedCount  uint64
 	resumeDeadline time.Time
 
@@ -151,6 +151,8 @@ func (t *outgoingTransfer) canResume(err error) bool {
 	if code := status.Code(err); t.isLegacy || code != codes.Unavailable && code != codes.Canceled {
 		return false
 	}
+	// Flow control proves that the recipient has all but the recent chunks.
+	t.recordProgress(t.chunkCount - min(t.chunkCount, uint64(len(t.recentChunks))))
 	if t.resumeDeadline.IsZero() {
 		t.resumeDeadline = time.Now().Add(resumeTimeout)
 	}
@@ -182,10 +184,14 @@ func (t *outgoingTransfer) readReceivedCount(data []byte) error {
 	if t.nextChunk > t.chunkCount || t.chunkCount-t.nextChunk >= uint64(len(t.recentChunks)) {
 		return fmt.Errorf("the recipient has %d of %d chunks, and cannot resume", t.nextChunk, t.chunkCount)
 	}
-	if t.nextChunk > t.receivedCount {
-		t.receivedCount, t.resumeDeadline = t.nextChunk, time.Time{}
-	}
+	t.recordProgress(t.nextChunk)
 	return reader.Finish()
+}
+
+func (t *outgoingTransfer) recordProgress(receivedCount uint64) {
+	if receivedCount > t.receivedCount {
+		t.receivedCount, t.resumeDeadline = receivedCount, time.Time{}
+	}
 }
 
 func (t *outgoingTransfer) sendMessage(data []byte) error {

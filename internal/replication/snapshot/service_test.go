@@ -130,6 +130,21 @@ func TestTransferResumesAfterBrokenConnections(t *testing.T) {
 	require.Less(t, p.sentBytes.Load(), int64(28<<20))
 }
 
+func TestResumeTimeoutRestartsAfterProgress(t *testing.T) {
+	p, source := startPair(t, methodName), newTestSource(8<<20)
+	p.connectionBytes = 5 << 20
+	// A stream broke before the first chunk, more than resumeTimeout ago.
+	transfer := &outgoingTransfer{
+		service: p.sender, ctx: t.Context(), node: 2, request: request{transferID: 7, header: testHeader},
+		recentChunks: make([][]byte, resendBytes/maxChunkBytes), resumeDeadline: time.Now(),
+	}
+	defer transfer.closeStream()
+	require.NoError(t, transfer.openStream())
+	transfer.request.isResumed = true
+	require.NoError(t, transfer.writeSource(source))
+	require.True(t, bytes.Equal(source.content, <-p.delivered))
+}
+
 func TestContentOfAnySizeArrives(t *testing.T) {
 	p := startPair(t, methodName)
 	for _, byteCount := range []int{0, 1, maxChunkBytes, maxChunkBytes + 1} {
