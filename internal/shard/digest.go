@@ -41,6 +41,8 @@ func (r *Replica) checkContent() error {
 	switch {
 	case r.GetVerdict() == divergence.Diverged:
 		return errDiverged
+	case r.digest.needsComparison.Load() && !r.freshness.isConnected.Load():
+		return errBehind // The comparison waits for a read barrier.
 	case r.digest.needsComparison.Load():
 		return errNotCompared
 	default:
