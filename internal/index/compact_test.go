@@ -66,6 +66,30 @@ func TestCompactionKeepsExactStateAcrossCheckpoints(t *testing.T) {
 	}
 }
 
+// A compaction changes no record, so every answer is exact and every structure check finds nothing.
+func TestRandomReadsAndChecksAreExactDuringCompaction(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		config := newConfig(t, 8, 64<<20)
+		x, m := newIndex(t, config), newModel(seed, config.Schema, []int{500, 4000, 12000}[seed%3])
+		require.NoError(t, x.Apply(m.generateChanges(2*m.keyCount, 0)))
+		fillCells(t, x)
+		require.NoError(t, x.Apply(m.generateChanges(m.keyCount, 90)))
+		hasMoreWork := true
+		m.beforeSlice = func() {
+			hasMoreWork = forceCompaction(t, x, 1+m.IntN(2)) || x.GetStats().TombstoneCount > 0
+			x.Reclaim(0)
+		}
+		for hasMoreWork {
+			m.requireSameAnswers(t, x, m.IntN(3))
+			duplicateCount, unreachableCount, corruptCount := x.CheckStructure(m.beforeSlice)
+			require.Equal(t, [3]int{}, [3]int{duplicateCount, unreachableCount, corruptCount}, "seed %d", seed)
+		}
+		m.requireSameRows(t, x)
+		require.Equal(t, len(m.rows), x.table.GetRowLimit())
+	}
+}
+
 func TestCompactedIndexIsAsSmallAsANewOne(t *testing.T) {
 	t.Parallel()
 	const rowCount = 30000

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -113,6 +114,15 @@ type model struct {
 	keyCount int
 	rows     map[record.Key]Change
 	version  uint64
+	// beforeSlice, if not nil, runs before each slice of the reads that check an index.
+	beforeSlice func()
+}
+
+func (m *model) getReadContext(t *testing.T) context.Context {
+	if m.beforeSlice == nil {
+		return t.Context()
+	}
+	return editingContext{t.Context(), m.beforeSlice}
 }
 
 func newModel(seed uint64, schema *record.Schema, keyCount int) *model {
@@ -225,7 +235,7 @@ func (m *model) requireSameAnswers(t *testing.T, x *Index, scopeCount int) {
 	for range scopeCount {
 		scope := m.generateScope()
 		matches := m.getMatches(scope)
-		count, err := x.Count(t.Context(), scope)
+		count, err := x.Count(m.getReadContext(t), scope)
 		require.NoError(t, err)
 		require.Equal(t, len(matches), count, "scope %+v", scope)
 		m.requireSamePages(t, x, scope, matches)
@@ -243,7 +253,7 @@ func (m *model) requireSamePages(t *testing.T, x *Index, scope Scope, matches []
 	request := QueryRequest{Scope: scope, Order: order}
 	for {
 		request.Limit = []int{1, 10, 100, 1000}[m.IntN(4)]
-		page, err := x.Query(t.Context(), request)
+		page, err := x.Query(m.getReadContext(t), request)
 		require.NoError(t, err)
 		isSame := slices.EqualFunc(expected[:min(request.Limit, len(expected))], page, func(a, b record.Position) bool { return order.Compare(a, b) == 0 })
 		require.True(t, isSame, "request %+v returned %d of %d positions", request, len(page), len(expected))
@@ -266,7 +276,7 @@ func (m *model) requireSameNeighbors(t *testing.T, x *Index, scope Scope, matche
 			distances[row.Key] = vector.ComputeDistance(m.schema.Metric, request.Embedding, row.Embedding.Decode(nil))
 		}
 	}
-	approximate, err := x.Search(t.Context(), request)
+	approximate, err := x.Search(m.getReadContext(t), request)
 	require.NoError(t, err)
 	require.True(t, slices.IsSortedFunc(approximate, compareCandidates))
 	require.Len(t, slices.Compact(approximate), min(request.Limit, len(distances)))
@@ -278,7 +288,7 @@ func (m *model) requireSameNeighbors(t *testing.T, x *Index, scope Scope, matche
 	request.Exact, request.Limit = true, 1+len(distances)/3
 	var all []Candidate
 	for len(all)%request.Limit == 0 {
-		page, err := x.Search(t.Context(), request)
+		page, err := x.Search(m.getReadContext(t), request)
 		require.NoError(t, err)
 		if all = append(all, page...); len(page) == 0 {
 			break

@@ -144,6 +144,8 @@ func TestCrashLeavesAPrefixOfTheCommits(t *testing.T) {
 				}
 				fs = run.images[continued].fs
 				run.states, run.durableState, run.images = [][2]uint64{run.recoverImage(run.images[continued])}, 0, nil
+				// As at the start of a node, this deletes the saved results of a shard that was removed before the crash.
+				require.NoError(t, run.store.DeleteGarbage(KeepAllChanges))
 			}
 			require.NoError(t, run.store.Close())
 		})
