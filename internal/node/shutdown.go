@@ -11,6 +11,8 @@ const (
 	leadershipTransferTimeout = 3 * time.Second
 	requestDrainTimeout       = 3 * time.Second
 	checkpointTimeout         = 10 * time.Second
+	// cancellationTimeout is how long a task may take to return after its context has ended.
+	cancellationTimeout = time.Second
 )
 
 func (n *node) registerCloser(name string, closePart func() error) {
@@ -52,10 +54,22 @@ func (n *node) drainRequests() {
 	})
 }
 
-func runWithTimeout(timeout time.Duration, task func(context.Context)) {
+// runWithTimeout reports whether task returned in time. It abandons a task that
+// ignores its context, as one does that waits for a failed part of the node.
+func runWithTimeout(timeout time.Duration, task func(context.Context)) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	task(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		task(ctx)
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(timeout + cancellationTimeout):
+		return false
+	}
 }
 
 func (n *node) closeData() {
@@ -68,16 +82,12 @@ func (n *node) closeData() {
 }
 
 func (n *node) close() {
-	closed := make(chan struct{})
-	go func() {
-		defer close(closed)
+	isClosed := runWithTimeout(closeTimeout-cancellationTimeout, func(context.Context) {
 		for _, closePart := range slices.Backward(n.closers) {
 			closePart()
 		}
-	}()
-	select {
-	case <-closed:
-	case <-time.After(closeTimeout):
+	})
+	if !isClosed {
 		n.config.Logger.Warn("the node did not close in time", "timeout", closeTimeout)
 	}
 }
