@@ -97,14 +97,15 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 		pattern string
 		damage  func([]byte) []byte
 	}{
-		"last manifest record": {"MANIFEST-*", flipLastByte},
-		"truncated manifest":   {"MANIFEST-*", dropLastByte},
-		"blob value":           {"*.blob", flipFirstByte},
-		"blob footer":          {"*.blob", flipLastByte},
-		"truncated blob":       {"*.blob", dropLastByte},
-		"missing blob":         {"*.blob", deleteFile},
-		"truncated table":      {"*.sst", dropLastByte},
-		"missing table":        {"*.sst", deleteFile},
+		"last manifest record":  {"MANIFEST-*", flipLastByte},
+		"truncated manifest":    {"MANIFEST-*", dropLastByte},
+		"blob value":            {"*.blob", flipFirstByte},
+		"blob footer":           {"*.blob", flipLastByte},
+		"truncated blob":        {"*.blob", dropLastByte},
+		"missing blob":          {"*.blob", deleteFile},
+		"truncated table":       {"*.sst", dropLastByte},
+		"missing format marker": {"marker.format-version.*", deleteFile},
+		"missing table":         {"*.sst", deleteFile},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, read := range []func(*Store) ([]byte, error){readLatest, readFromSnapshot} {

@@ -149,7 +149,9 @@ func Open(config Config) (*Store, error) {
 func classifyError(err error) error {
 	// Pebble's error for a truncated table has no type.
 	isTruncated := err != nil && strings.Contains(err.Error(), "object size mismatch")
-	if isTruncated || pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+	// ErrDBNotPristine means that the marker of the format is missing.
+	isIncomplete := errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, fs.ErrNotExist)
+	if isTruncated || isIncomplete || pebble.IsCorruptionError(err) {
 		return fmt.Errorf("%w: %w", safefile.ErrCorrupt, err)
 	}
 	return err
