@@ -24,7 +24,7 @@ func replaceText(path, original, replacement string) []overlay.Patch {
 
 // returnEarly makes the function whose declaration ends in signature return results at once.
 func returnEarly(path, signature, results string) []overlay.Patch {
-	return replaceText(path, signature+" {\n", signature+" {\nreturn "+results+"\n")
+	return replaceText(path, signature+" {", signature+" {\nreturn "+results+"\n")
 }
 
 func listReverts() []revert {

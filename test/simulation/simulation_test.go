@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -53,6 +55,15 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// listUsagePatches keeps the real process's usage out of the nodes' reports, whose sizes would vary with it.
+func listUsagePatches() []overlay.Patch {
+	path := "base/process/usage_" + runtime.GOOS + ".go"
+	return slices.Concat(
+		returnEarly("base/process/usage.go", "GetCPUTime() time.Duration", "0"),
+		returnEarly(path, "GetUsage() Usage", "Usage{}"),
+		returnEarly(path, "GetWrittenBytes() uint64", "0"))
+}
+
 func buildProgram(name string, patches []overlay.Patch) (string, error) {
 	runtimePatches, err := scheduler.ListPatches()
 	if err != nil {
@@ -67,7 +78,7 @@ func buildProgram(name string, patches []overlay.Patch) (string, error) {
 	program := filepath.Join(buildDirectory, name)
 	return program, overlay.Build{
 		Root: repositoryRoot, Package: "./test/simulation/simulate", Tags: "simulation,invariants",
-		Environment: []string{"CGO_ENABLED=0"}, Patches: append(runtimePatches, patches...),
+		Environment: []string{"CGO_ENABLED=0"}, Patches: slices.Concat(runtimePatches, listUsagePatches(), patches),
 	}.Run(program)
 }
 
