@@ -176,6 +176,9 @@ func (s *Set) destroyReplica(replica *Replica) error {
 	s.replicas.Store(&replicas)
 	replica.feed.Reset(replica.GetState())
 	replica.checksums.expire(time.Time{})
+	if err := replica.feed.DiscardCheckpointIfDiverged(); err != nil {
+		return err
+	}
 
 	batch := s.config.Store.NewBatch()
 	batch.DeleteRecords(replica.GetState().Range)

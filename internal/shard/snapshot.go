@@ -154,6 +154,9 @@ func (s *stagedSnapshot) Install() (host.StateMachine, error) {
 	// become garbage as soon as the snapshot is in the store.
 	replica := set.Get(state.ID)
 	if replica != nil {
+		if err := replica.feed.DiscardCheckpointIfDiverged(); err != nil {
+			return nil, err
+		}
 		replica.narrowRange(state.Range)
 	}
 	if err := s.tables.Install(); err != nil {

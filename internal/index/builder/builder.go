@@ -71,6 +71,9 @@ type Builder struct {
 	cancel  context.CancelFunc
 	stopped sync.WaitGroup
 
+	// manifestMutex serializes the changes of the file at Config.CheckpointPath, and precedes mutex.
+	manifestMutex sync.Mutex
+
 	// mutex guards the fields below, and those of every Feed.
 	mutex sync.Mutex
 	feeds []*Feed
@@ -78,6 +81,8 @@ type Builder struct {
 	orphans []*reconciliation
 	// resetCount rises whenever a watermark stops being valid.
 	resetCount uint64
+	// isCheckpointDiscarded voids the watermarks of a checkpoint that was being loaded when it was discarded.
+	isCheckpointDiscarded bool
 }
 
 // New returns a builder. Attach the stored replicas, then call Start.
@@ -169,7 +174,7 @@ func (b *Builder) assignWatermarks(watermarks []watermark) {
 		owned = append(owned, state.Range)
 		feed.resetLocked()
 		for _, candidate := range watermarks {
-			if !candidate.Range.Covers(state.Range) || candidate.Sequence > state.Sequence {
+			if b.isCheckpointDiscarded || !candidate.Range.Covers(state.Range) || candidate.Sequence > state.Sequence {
 				continue
 			}
 			if candidate.Cursor == (record.Key{}) {

@@ -75,6 +75,9 @@ func (b *Builder) listWatermarks() (watermarks []watermark, resetCount uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, feed := range b.feeds {
+		if feed.isDiverged {
+			continue
+		}
 		saved := watermark{Range: feed.state.Range, Sequence: feed.watermark}
 		if pass := feed.reconciliation; pass != nil {
 			if pass.cursor == (record.Key{}) || pass.exhaustion != nil {
@@ -116,16 +119,13 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	manifest, err := r.writeLogs(ctx, checkpoint, resetCount)
+	manifest, err := r.writeLogs(ctx, checkpoint)
 	if err != nil {
 		return errors.Join(err, r.removeUnlistedSegments())
 	}
 	header.storeStamp = config.Store.GetStamp()
 	// After an error either manifest may be the durable one, so the segments of both stay until the next attempt.
-	err = safefile.Write(config.FS, config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
-		return header.write(writer, manifest)
-	})
-	if err != nil {
+	if err := r.writeManifest(&header, manifest, resetCount); err != nil {
 		return err
 	}
 	r.turn.Lock()
@@ -141,7 +141,7 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 }
 
 // writeLogs makes everything durable that the returned manifest of the index depends on.
-func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint, resetCount uint64) ([]byte, error) {
+func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint) ([]byte, error) {
 	manifest, err := checkpoint.WriteLogs(r.builder.config.getSegmentDirectory(), func(copySlice func() error) error {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -153,12 +153,25 @@ func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint, reset
 	if err != nil {
 		return nil, err
 	}
-	if r.builder.getResetCount() != resetCount {
-		return nil, errCheckpointInvalidated
-	}
 	// The checkpoint must not be ahead of what the store keeps in a crash.
 	failpoint.Reach("checkpoint/before-flush")
 	return manifest, r.builder.config.Store.Flush()
+}
+
+// writeManifest takes the result of listWatermarks for header as resetCount.
+func (r *run) writeManifest(header *loadedCheckpoint, indexManifest []byte, resetCount uint64) error {
+	b := r.builder
+	b.manifestMutex.Lock()
+	defer b.manifestMutex.Unlock()
+	if b.getResetCount() != resetCount {
+		return errors.Join(errCheckpointInvalidated, r.removeUnlistedSegments())
+	}
+	b.mutex.Lock()
+	b.isCheckpointDiscarded = false
+	b.mutex.Unlock()
+	return safefile.Write(b.config.FS, b.config.CheckpointPath, checkpointFormat, func(writer io.Writer) error {
+		return header.write(writer, indexManifest)
+	})
 }
 
 // yieldToCheckpoint follows a turn under a backlog, which may change more than one slice can save.

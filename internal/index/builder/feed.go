@@ -47,6 +47,8 @@ type Feed struct {
 	// isIndexFull is set from a reconciliation that ran out of memory until one completes
 	// or a checkpoint replaces it.
 	isIndexFull bool
+	// isDiverged is set from DiscardCheckpointIfDiverged until Reset.
+	isDiverged bool
 	// changed, if not nil, is closed when the watermark or the epoch changes.
 	changed chan struct{}
 	// awaitedSequence is the highest that WaitFor has waited for.
@@ -132,7 +134,7 @@ func (f *Feed) Reset(state *store.ShardState) {
 	if last := f.state.Range.Last; state.Range.Last < last {
 		f.builder.orphans = append(f.builder.orphans, &reconciliation{keyRange: record.Range{First: state.Range.Last + 1, Last: last}})
 	}
-	f.state = state
+	f.state, f.isDiverged = state, false
 	f.resetLocked()
 }
 
