@@ -2,7 +2,6 @@ package hnsw
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -72,7 +71,7 @@ type fixture struct {
 	t          testing.TB
 	embeddings [][]float32 // by slot
 	liveSlots  []uint32    // oldest first
-	// clientEf, unless it is 0, limits the effort of the searches of measureRecall.
+	// clientEf, unless it is 0, limits the rerank of measureRecall.
 	clientEf int
 }
 
@@ -158,34 +157,15 @@ func (f *fixture) findNearest(query []float32, count int) []uint32 {
 }
 
 func searchGraph(g *Graph, query []float32, ef int) []Neighbor {
-	return appendNeighbors(nil, g, query, ef, planner.DefaultEf)
+	return appendNeighbors(nil, g, query, ef)
 }
 
-// appendNeighbors widens its beam as the planner does for an index without cells.
-func appendNeighbors(results []Neighbor, g *Graph, query []float32, ef, clientEf int) []Neighbor {
+// appendNeighbors never widens its beam. A wide one covers most of a test's graph, and so hides bad edges.
+func appendNeighbors(results []Neighbor, g *Graph, query []float32, ef int) []Neighbor {
 	searcher := g.AcquireSearcher(query)
 	defer searcher.Release()
-	plan := planner.Search{Limit: min(ef, resultCount), Ef: clientEf, MatchCount: math.MaxInt32}
-	getEuclidean := func(neighbor Neighbor) float64 {
-		if g.config.Metric == vector.Cosine {
-			return math.Sqrt(float64(neighbor.Distance))
-		}
-		return float64(neighbor.Distance)
-	}
-	for width := ef; ; {
-		neighbors, _ := searcher.Search(nil, width, 0)
-		length, step := len(neighbors), planner.Step{}
-		if length > 0 && width < planner.MaxBeamWidth && g.config.Metric != vector.Dot {
-			step = plan.PlanAfterTraversal(planner.Beam{
-				Width: width, Length: length, MatchCount: length, ResultEnd: plan.Limit,
-				EighthDistance: getEuclidean(neighbors[length/8]), LastDistance: getEuclidean(neighbors[length-1]),
-			})
-		}
-		if step.Method == planner.Done {
-			return append(results, neighbors[:min(ef, length)]...)
-		}
-		width = cmp.Or(step.BeamWidth, planner.MaxBeamWidth)
-	}
+	neighbors, _ := searcher.Search(results, ef, 0)
+	return neighbors
 }
 
 // computeLimits returns each query's exact distance to its tenth nearest slot.
@@ -211,7 +191,7 @@ func (f *fixture) selectReranked(neighbors []Neighbor) []Neighbor {
 func (f *fixture) measureRecall(queries [][]float32, limits []float32, ef int) float64 {
 	hitCount := 0
 	for i, query := range queries {
-		neighbors := appendNeighbors(nil, f.Graph, query, ef, cmp.Or(f.clientEf, planner.DefaultEf))
+		neighbors := appendNeighbors(nil, f.Graph, query, ef)
 		require.True(f.t, slices.IsSortedFunc(neighbors, func(a, b Neighbor) int { return cmp.Compare(a.Distance, b.Distance) }))
 		require.Len(f.t, neighbors, min(ef, len(f.liveSlots)))
 		if *skipsRerank {

@@ -82,7 +82,7 @@ func BenchmarkFvecs(b *testing.B) {
 	for searches.operationCount < minSearchCount {
 		searches.measure(len(queries), func() {
 			for _, query := range queries {
-				neighbors = appendNeighbors(neighbors[:0], f.Graph, query, ef, ef)
+				neighbors = appendNeighbors(neighbors[:0], f.Graph, query, ef)
 				if !*skipsRerank {
 					table.rerankNeighbors(query, f.selectReranked(neighbors))
 				}
