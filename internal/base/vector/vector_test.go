@@ -123,17 +123,28 @@ func TestLowerBoundNeverExceedsExactDistance(t *testing.T) {
 	})
 }
 
+// requireCodeIdentity takes a table whose second embedding is twice its first, and returns the first's serialized code.
+func requireCodeIdentity(t *testing.T, table *CodeTable, metric Metric) []byte {
+	original, scaled := table.GetCode(0), table.GetCode(1)
+	require.Equal(t, metric == Cosine, original.Equal(&scaled))
+
+	var parsed Code
+	data := table.AppendCode(nil, 0)
+	require.NoError(t, table.ParseCode(&parsed, data))
+	require.Equal(t, original, parsed)
+	require.Equal(t, table.ComputeHash(&original), table.ComputeHash(&parsed))
+	return data
+}
+
 func TestCodeIdentityAndSerialization(t *testing.T) {
 	for _, metric := range allMetrics {
-		table := newFilledTable(t, metric, []float32{1, -2, 3, 2, 1}, []float32{2, -4, 6, 4, 2})
-		original, scaled := table.GetCode(0), table.GetCode(1)
-		require.Equal(t, metric == Cosine, original.Equal(&scaled))
+		extended := newFilledTable(t, metric, []float32{1, -2, 3}, []float32{2, -4, 6})
+		requireCodeIdentity(t, extended, metric)
+		extended.Close()
 
+		table := newFilledTable(t, metric, []float32{1, -2, 3, 2, 1}, []float32{2, -4, 6, 4, 2})
+		data := requireCodeIdentity(t, table, metric)
 		var parsed Code
-		data := table.AppendCode(nil, 0)
-		require.NoError(t, table.ParseCode(&parsed, data))
-		require.Equal(t, original, parsed)
-		require.Equal(t, table.ComputeHash(&original), table.ComputeHash(&parsed))
 		require.ErrorContains(t, table.ParseCode(&parsed, data[1:]), "67 bytes, expected 68")
 		require.ErrorContains(t, table.ParseCode(&parsed, []byte{0, 0, 0x80, 0x7f, 1, 2, 3, 4, 5}), "scale is +Inf")
 		require.ErrorContains(t, table.ParseCode(&parsed, append(data[:6], 0x80, 0, 0)), "component 2 is -128")
