@@ -72,9 +72,10 @@ func (f *Filter) Matches(content *Content) bool {
 // are equal modulo ClusterCount give vectors that are near each other.
 type Embedding uint32
 
+// Dimensions is the length of every vector. It must not change after its first use.
+var Dimensions = 64
+
 const (
-	// Dimensions is the length of every vector.
-	Dimensions = 64
 	// ClusterCount is the number of clusters of vectors.
 	ClusterCount = 16
 	// MaxEmbedding is the largest seed that a float32 holds exactly.

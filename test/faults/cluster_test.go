@@ -109,6 +109,7 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 	defer cancel()
 	_, err = c.processes.Init(ctx, &lagboundv1.InitRequest{
+		Schema: &lagboundv1.Schema{Dimensions: uint32(checker.Dimensions)},
 		Shards: uint32(config.shardCount), Replicas: uint32(config.replicaCount), LagBoundMs: uint64(config.lagBound.Milliseconds()),
 	})
 	require.NoError(t, err)

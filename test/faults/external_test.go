@@ -73,7 +73,7 @@ func initializeExternalCluster(t *testing.T, endpoints []string, initialNodeCoun
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 	defer cancel()
 	_, err = connection.Init(ctx, &lagboundv1.InitRequest{
-		Schema: &lagboundv1.Schema{Dimensions: checker.Dimensions, Metric: "cosine", Fields: fields},
+		Schema: &lagboundv1.Schema{Dimensions: uint32(checker.Dimensions), Metric: "cosine", Fields: fields},
 		Shards: uint32(1 + *externalSeed%2), Replicas: 3, LagBoundMs: 2000, ExpectNodes: uint32(initialNodeCount),
 	})
 	require.NoError(t, err, "init")

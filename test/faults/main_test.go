@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/test/checker"
 	// The import also invalidates cached test results when the server changes.
 	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/driver"
@@ -38,6 +39,7 @@ var (
 func TestMain(m *testing.M) {
 	clustertest.RunSubcommand()
 	flag.DurationVar(&recoveryTimeout, "recovery-timeout", recoveryTimeout, "limit on each wait for the cluster")
+	flag.IntVar(&checker.Dimensions, "dimensions", checker.Dimensions, "length of the embeddings")
 	flag.Var(&seeds, "seeds", "seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -long)")
 	flag.Parse()
 	clusterSlots = make(chan struct{}, max(1, *clusterLimit))
