@@ -43,7 +43,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 		// A node that hears from no peer soon refuses searches, which would hide this bug.
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
 			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
-				"make([]shard.BarrierResult, len(owners)); if len(r.Query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
+				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
 		}},
 		{checker.P4, "builder-ignores-memory-budget", findFault(t, "kill-minority"), []patch{
 			{"internal/index/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
