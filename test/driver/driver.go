@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -47,6 +48,8 @@ type Driver[N ComparableNode] struct {
 	PurgeInterval time.Duration
 	// RateDivisor lowers the rate of requests and polls, and RecordDivisor the number of ids. Zero means 1.
 	RateDivisor, RecordDivisor int
+	// OmitsUpserts restricts the workload to the writes that release 0.3.0 supports.
+	OmitsUpserts atomic.Bool
 	// ListNodes returns the nodes that have not been decommissioned, except those in excluded.
 	ListNodes func(excluded ...N) []N
 	// Fatalf must not return.

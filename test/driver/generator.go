@@ -33,6 +33,7 @@ type Generator struct {
 	// hotSetIndex selects the hot ids.
 	hotSetIndex   int
 	recordDivisor int
+	omitsUpserts  bool
 }
 
 func (g Generator) scaleCount(count int) int { return count / max(g.recordDivisor, 1) }
@@ -119,7 +120,7 @@ func (g Generator) GenerateWrite(id string, lastVersion uint64) *checker.Write {
 	case choice < 85:
 		write.Kind, write.Content = checker.Patch, g.GenerateContent()
 		write.Parts = checker.PayloadPart | patchedParts[g.IntN(len(patchedParts))]
-		write.IsUpsert = choice >= 70
+		write.IsUpsert = choice >= 70 && !g.omitsUpserts
 	default:
 		write.Kind = checker.Delete
 	}

@@ -111,6 +111,7 @@ func (w *Workload[N]) StartClient(node N, interval time.Duration, action func(co
 			if lifetime := w.driver.HotSetLifetime; lifetime > 0 {
 				random.hotSetIndex = int(w.driver.Recorder.ReadClock() / lifetime)
 			}
+			random.omitsUpserts = w.driver.OmitsUpserts.Load()
 			target := node
 			if target == anyNode {
 				target = w.ChooseNode(random)

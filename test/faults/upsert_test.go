@@ -16,10 +16,15 @@ func TestUpsertsSucceedAfterRestartWithOneNodeDown(t *testing.T) {
 	}
 	nodes[0].start()
 	nodes[1].start()
+	c.Write(nodes[:2], generateProbeUpserts()...)
+	nodes[2].start()
+}
+
+// generateProbeUpserts returns an upsert for every shard.
+func generateProbeUpserts() []*checker.Write {
 	writes := driver.GenerateProbes()
 	for _, write := range writes {
 		write.Kind, write.IsUpsert, write.Parts = checker.Patch, true, checker.SellerPart|checker.PayloadPart
 	}
-	c.Write(nodes[:2], writes...)
-	nodes[2].start()
+	return writes
 }

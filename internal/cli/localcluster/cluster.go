@@ -113,6 +113,7 @@ func (c *Cluster) AddNode() (*Node, error) {
 		DataDirectory:   filepath.Join(c.config.Directory, name),
 		LogPath:         filepath.Join(c.config.Directory, name+".log"),
 		Arguments:       slices.Clone(c.config.Arguments),
+		Binary:          c.config.Binary,
 		MemoryLimit:     c.config.MemoryLimit,
 		Environment:     slices.Clone(c.config.Environment),
 		cluster:         c,

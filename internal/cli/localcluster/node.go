@@ -34,7 +34,8 @@ type Node struct {
 	HTTPAddress, GRPCAddress, PeerAddress string
 	// Arguments and Environment start as copies of those in Config.
 	Arguments, Environment []string
-	// MemoryLimit starts as that of Config.
+	// Binary and MemoryLimit start as those of Config.
+	Binary      string
 	MemoryLimit int64
 
 	// portReservation is closed when the Node is garbage collected.
@@ -59,7 +60,7 @@ func (n *Node) GetCommandLine() []string {
 		join = append(join, node.PeerAddress)
 	}
 	return append([]string{
-		n.cluster.config.Binary, "node", "--name", n.Name, "--data-dir", n.DataDirectory,
+		n.Binary, "node", "--name", n.Name, "--data-dir", n.DataDirectory,
 		"--memory-limit", strconv.FormatInt(n.MemoryLimit, 10),
 		"--http-addr", n.HTTPAddress, "--grpc-addr", n.GRPCAddress, "--peer-addr", n.PeerAddress,
 		"--join", strings.Join(join, ","),

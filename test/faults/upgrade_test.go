@@ -1,0 +1,88 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
+)
+
+var previousBinary = flag.String("previous-binary", "", "absolute path of the previous release, built with -tags faults")
+
+// mixedReleaseFaults names the faults that need no failpoint or file layout of the current release.
+var mixedReleaseFaults = []string{
+	"kill-minority", "kill-all", "kill-during-recovery", "pause-leader", "wipe-directory",
+	"partition-symmetric", "partition-one-way", "partition-partial",
+}
+
+// TestSeededUpgradeSchedules upgrades one node at a time from -previous-binary under
+// the feature workload, with a fault after each. Upserts start after the last upgrade.
+func TestSeededUpgradeSchedules(t *testing.T) {
+	if *previousBinary == "" {
+		t.Skip("runs with -previous-binary")
+	}
+	runSeeds(t, 3, 40, func(t *testing.T, seed uint64) {
+		currentBinary, err := buildDefault()
+		require.NoError(t, err)
+		config := []clusterConfig{{shardCount: 1}, {}, {nodeCount: 5}}[seed%3]
+		config.seed, config.lagBound, config.binary = seed, 2*time.Second, *previousBinary
+		f := &featureWorkload{testCluster: startCluster(t, config)}
+		f.binary = currentBinary
+		f.OmitsUpserts.Store(true)
+		f.startFeatures()
+		nodes := f.getNodes()
+		joinIndex := f.random.IntN(len(nodes) - 1)
+		for i, nodeIndex := range f.random.Perm(len(nodes)) {
+			nodes[nodeIndex].upgrade(currentBinary)
+			f.WaitUntilRepaired()
+			faults := []fault{findFault(t, chooseOne(f.testCluster, mixedReleaseFaults...))}
+			if i == joinIndex {
+				f.onConnect = func(node *testNode) { node.Binary = currentBinary }
+				faults = append(faults, joinFault)
+			}
+			f.injectFaults(faults)
+		}
+		f.WaitUntil("upserts are accepted", f.sendUnrecordedUpserts)
+		f.OmitsUpserts.Store(false)
+		f.injectFaults([]fault{chooseOne(f.testCluster, faultCatalog...)})
+		f.finishFeatures()
+	})
+}
+
+// upgrade restarts the node with binary, in one case of three after SIGKILL.
+func (n *testNode) upgrade(binary string) {
+	n.cluster.logEvent("upgrade %s", n)
+	if n.cluster.random.IntN(3) == 0 {
+		n.kill()
+	} else {
+		require.NoError(n.cluster.t, n.stop())
+	}
+	n.Binary = binary
+	n.start()
+}
+
+// sendUnrecordedUpserts sends each node an upsert for every shard, with a condition that
+// fails. It returns an error if one is refused before its condition is evaluated.
+func (c *testCluster) sendUnrecordedUpserts(ctx context.Context) error {
+	unusedVersion := uint64(1) << 52
+	for _, node := range c.getNodes() {
+		writer, err := checker.NewRecorder(c.seed, c.lagBound, c.memoryLimit).Connect(node.Name, node.GRPCAddress)
+		if err != nil {
+			return err
+		}
+		batch := driver.Batch{Writes: generateProbeUpserts()}
+		for _, write := range batch.Writes {
+			write.IfVersion = &unusedVersion
+		}
+		if err := errors.Join(batch.SendUnsettled(ctx, &testNode{client: writer}), writer.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
