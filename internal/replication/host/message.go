@@ -73,14 +73,14 @@ func readMessage(reader *wire.Decoder) message {
 	var incoming message
 	incoming.Kind, incoming.group = replica.Kind(reader.ReadUvarint()), membership.GroupID(reader.ReadUvarint())
 	flags := reader.ReadUvarint()
-	// The message and the targets of its pointer fields share one allocation.
+	// The targets of the pointer fields share one allocation, which excludes the message. Raft copies those
+	// pointers into its response, which would keep the entries in memory while it waits for a sync.
 	storage := &struct {
-		message raftpb.Message
-		values  [7]uint64
-		kind    raftpb.MessageType
-		reject  bool
+		values [7]uint64
+		kind   raftpb.MessageType
+		reject bool
 	}{kind: raftpb.MessageType(reader.ReadUvarint()), reject: flags&flagReject != 0}
-	m, values := &storage.message, &storage.values
+	m, values := &raftpb.Message{}, &storage.values
 	for i := range values {
 		values[i] = reader.ReadUvarint()
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +51,19 @@ func FuzzDecodeFrame(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, encoded, encodeFrame(again...))
 	})
+}
+
+// While a follower's sync hangs, its leader repeats one append, and each held response has that append's From pointer.
+func TestResponseDoesNotRetainTheEntriesOfItsAppend(t *testing.T) {
+	messages, err := decodeMessages(encodeFrame(newMessage(raftpb.MsgApp, 3, func(m *raftpb.Message) {
+		m.Entries = []*raftpb.Entry{wal.NewEntry(wal.EntryID{Index: 1, Term: 2}, raftpb.EntryNormal, []byte("data"))}
+	})))
+	require.NoError(t, err)
+	sender, entry := messages[0].Raft.From, weak.Make(messages[0].Raft.Entries[0])
+	clear(messages)
+	runtime.GC()
+	require.Nil(t, entry.Value())
+	runtime.KeepAlive(sender)
 }
 
 func FuzzDecodeHandshake(f *testing.F) {
