@@ -8,6 +8,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart or replace it."
+      # The rules below need metrics from a node. Service discovery may also remove every target.
+      - alert: LagboundClusterDown
+        expr: absent(up{job="lagbound"} == 1)
+        for: 30s
+        labels: {severity: critical, job: lagbound}
+        annotations:
+          summary: "No node answers. Start the nodes, or repair the scrape job."
       - alert: LagboundShardWithoutLeader
         expr: max by (job, shard) (lagbound_replica_is_leader) == 0
         for: 30s

@@ -4,6 +4,7 @@ tests:
   # A replica on n1 diverged at 60 s, and the replicas of shard 2 are disputed.
   - interval: 1m
     input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1x20}
       - {series: 'lagbound_last_divergence_timestamp_seconds{job="lagbound", instance="n1"}', values: 0 60x19}
       - {series: 'lagbound_last_divergence_timestamp_seconds{job="lagbound", instance="n2"}', values: 0x20}
       - {series: 'lagbound_replica_disputed{job="lagbound", instance="n2", shard="1"}', values: 0x20}
@@ -21,6 +22,7 @@ tests:
   # Shard 1 is healthy. Shard 2 has no leader, and a recovering replica whose lag is no alert.
   - interval: 1m
     input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1x20}
       - {series: 'lagbound_index_lag_bound_seconds{job="lagbound", instance="n1"}', values: 5x20}
       - {series: 'lagbound_replication_factor{job="lagbound", instance="n1"}', values: 1x20}
       - {series: 'lagbound_replica_serving{job="lagbound", instance="n1", shard="1"}', values: 1x20}
@@ -43,3 +45,12 @@ tests:
           - {labels: '{alertname="LagboundShardUnderReplicated", shard="2"}', value: 1}
           - {labels: '{alertname="LagboundLagNearBound", shard="1"}', value: 1}
           - {labels: '{alertname="LagboundPurgeStalled", purge_id="2"}', value: 1}
+  # n1 is down from 1 m, n2 from 6 m, and service discovery removes both at 11 m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1 0x9 stale}
+      - {series: 'up{job="lagbound", instance="n2"}', values: 1x5 0x4 stale}
+    promql_expr_test:
+      - {expr: &critical 'count by (alertname) (ALERTS{alertstate="firing", severity="critical"})', eval_time: 5m, exp_samples: []}
+      - {expr: *critical, eval_time: 8m, exp_samples: [{labels: '{alertname="LagboundClusterDown"}', value: 1}]}
+      - {expr: *critical, eval_time: 40m, exp_samples: [{labels: '{alertname="LagboundClusterDown"}', value: 1}]}
