@@ -18,7 +18,7 @@ import (
 )
 
 type importCommand struct {
-	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, or - for standard input."`
+	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, a directory of Parquet files, or - for standard input."`
 	transferFlags
 	Mode           rowformat.Mode `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
 	IgnoreColumns  []string       `placeholder:"NAME" help:"Columns to drop."`
@@ -33,7 +33,9 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	if err := checkConcurrency(c.Concurrency); err != nil {
 		return err
 	}
-	format, err := c.selectFormat(c.File)
+	info, err := os.Stat(c.File)
+	isDirectory := c.File != standardStream && err == nil && info.IsDir()
+	format, err := c.selectInputFormat(isDirectory)
 	if err != nil {
 		return err
 	}
@@ -55,7 +57,12 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
 		}
-		if config.Input, err = transfer.OpenInput(source, format, options); err != nil {
+		if isDirectory {
+			config.Input, err = transfer.OpenParquetDirectory(c.File, options)
+		} else {
+			config.Input, err = transfer.OpenInput(source, format, options)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w; nothing was imported", name, err)
 		}
 		defer config.Input.Close()
@@ -63,12 +70,23 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	})
 }
 
+func (c *importCommand) selectInputFormat(isDirectory bool) (rowformat.Format, error) {
+	if !isDirectory {
+		return c.selectFormat(c.File)
+	}
+	if c.Format != nil && rowformat.Format(*c.Format) != rowformat.Parquet {
+		return "", newInvalidArgument("--format is %s, expected parquet for the directory %s", *c.Format, c.File)
+	}
+	return rowformat.Parquet, nil
+}
+
 func (c *importCommand) importRows(ctx context.Context, streams *streams, config transfer.ImportConfig, name, unit string) error {
 	bar := newProgressBar(streams.stderr)
 	config.OnProgress = bar.drawProgress
 	config.OnRejection = func(rejection transfer.Rejection) {
 		bar.clearProgress()
-		fmt.Fprintln(streams.stderr, escapeText(fmt.Sprintf("%s: %s %d: %s", name, unit, rejection.Position, rejection.Cause)))
+		fileName, position := config.Input.LocateRow(name, rejection.Position)
+		fmt.Fprintln(streams.stderr, escapeText(fmt.Sprintf("%s: %s %d: %s", fileName, unit, position, rejection.Cause)))
 	}
 	start := time.Now()
 	summary, err := transfer.Import(ctx, config)

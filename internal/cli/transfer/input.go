@@ -16,8 +16,11 @@ type Input struct {
 	identity string
 	// getFraction returns the share of the input that was read after rowCount rows, or 0 if it is unknown.
 	getFraction   func(rowCount int64) float64
-	spool         *os.File
 	mergesPayload bool
+	// closer is nil unless the Input has opened files.
+	closer io.Closer
+	// parts is empty unless the source is a directory.
+	parts []partFile
 }
 
 type countingReader struct {
@@ -45,7 +48,7 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 		}
 		if isFile = info.Mode().IsRegular(); isFile {
 			size = info.Size()
-			input.identity = fmt.Sprintf("%d bytes, modified at %s", size, info.ModTime().UTC().Format("2006-01-02T15:04:05.999999999Z"))
+			input.identity = describeFile(info)
 			input.getFraction = func(int64) float64 { return float64(counter.byteCount) / float64(max(size, 1)) }
 		}
 	}
@@ -66,19 +69,25 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 	return input, nil
 }
 
-func (i *Input) spoolParquet(source io.Reader, options rowformat.ReadOptions) (err error) {
-	if i.spool, err = os.CreateTemp("", "lagbound-import-"); err != nil {
-		return err
-	}
-	// An unlinked file disappears however the process ends.
-	if err := os.Remove(i.spool.Name()); err != nil {
-		return err
-	}
-	size, err := io.Copy(i.spool, source)
+func describeFile(info os.FileInfo) string {
+	return fmt.Sprintf("%d bytes, modified at %s", info.Size(), info.ModTime().UTC().Format("2006-01-02T15:04:05.999999999Z"))
+}
+
+func (i *Input) spoolParquet(source io.Reader, options rowformat.ReadOptions) error {
+	spool, err := os.CreateTemp("", "lagbound-import-")
 	if err != nil {
 		return err
 	}
-	return i.openParquet(i.spool, size, options)
+	i.closer = spool
+	// An unlinked file disappears however the process ends.
+	if err := os.Remove(spool.Name()); err != nil {
+		return err
+	}
+	size, err := io.Copy(spool, source)
+	if err != nil {
+		return err
+	}
+	return i.openParquet(spool, size, options)
 }
 
 func (i *Input) openParquet(file io.ReaderAt, size int64, options rowformat.ReadOptions) error {
@@ -91,10 +100,10 @@ func (i *Input) openParquet(file io.ReaderAt, size int64, options rowformat.Read
 	return nil
 }
 
-// Close releases the temporary file, if there is one.
+// Close closes the files that the Input has opened.
 func (i *Input) Close() error {
-	if i.spool == nil {
+	if i.closer == nil {
 		return nil
 	}
-	return i.spool.Close()
+	return i.closer.Close()
 }

@@ -142,7 +142,8 @@ func (d *decoder) readEmbedding() ([]float32, error) {
 	d.floats = d.floats[:0]
 	for len(text) > 0 {
 		if len(d.floats) == record.MaxDimensions {
-			return nil, d.newError(" has more than the limit of %d dimensions", record.MaxDimensions)
+			dimensions := len(d.floats) + 1 + bytes.Count(text, []byte(","))
+			return nil, d.newError(" has %d dimensions, above the limit of %d dimensions", dimensions, record.MaxDimensions)
 		}
 		if text[0] == ' ' {
 			text = text[1:]

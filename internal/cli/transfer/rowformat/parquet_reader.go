@@ -1,6 +1,7 @@
 package rowformat
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+	"github.com/x448/float16"
 )
 
 const (
@@ -29,10 +31,22 @@ type parquetColumn struct {
 	elementLevel int
 }
 
+// Partition is a column that has one value in a whole file, and is stored in the file's path.
+type Partition struct {
+	Column, Value string
+	IsNull        bool
+}
+
+type partitionCell struct {
+	column column
+	value  cell
+}
+
 // ParquetReader reads a Parquet file, holding one page of each column in memory.
 type ParquetReader struct {
-	columns []parquetColumn
-	mode    Mode
+	columns        []parquetColumn
+	partitionCells []partitionCell
+	mode           Mode
 	// groups holds the row groups after the one that rows reads.
 	groups          []parquet.RowGroup
 	rows            parquet.Rows
@@ -41,8 +55,8 @@ type ParquetReader struct {
 	rowCount        int64
 }
 
-// NewParquetReader reads the file of size bytes in input.
-func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions) (reader *ParquetReader, err error) {
+// NewParquetReader reads the file of size bytes in input. Its columns override partitions of the same name.
+func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions, partitions ...Partition) (reader *ParquetReader, err error) {
 	defer recoverParquetPanic(&err)
 	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
 	if err != nil {
@@ -53,6 +67,10 @@ func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions) (reade
 	names := make([]string, len(leaves))
 	for index, leaf := range leaves {
 		names[index] = getLeafName(leaf, options)
+	}
+	partitions = slices.DeleteFunc(slices.Clone(partitions), func(p Partition) bool { return findName(names, p.Column) >= 0 })
+	for _, partition := range partitions {
+		names = append(names, partition.Column)
 	}
 	columns, err := options.resolveHeader(names)
 	if err != nil {
@@ -67,6 +85,11 @@ func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions) (reade
 			return nil, fmt.Errorf("column %q %w", names[index], err)
 		}
 		reader.columns = append(reader.columns, resolved)
+	}
+	for index, partition := range partitions {
+		if destination := columns[len(leaves)+index]; destination.role != ignoredRole && !partition.IsNull {
+			reader.partitionCells = append(reader.partitionCells, partitionCell{destination, cell{text: partition.Value}})
+		}
 	}
 	return reader, nil
 }
@@ -110,8 +133,8 @@ func newParquetColumn(destination column, leaf *parquet.Column) (parquetColumn, 
 		result.convertValue = convertValue
 	case destination.role != embeddingRole || leaf.MaxRepetitionLevel() > 1:
 		return result, errors.New("is a list, expected one value in each row, or a flat list for embedding")
-	case kind != parquet.Float && kind != parquet.Double && !isPlainInteger(leaf.Type()):
-		return result, fmt.Errorf("is a list of %s, expected a list of float32, float64 or integers", leaf.Type())
+	case kind != parquet.Float && kind != parquet.Double && !isFloat16(leaf.Type()) && !isPlainInteger(leaf.Type()):
+		return result, fmt.Errorf("is a list of %s, expected a list of float16, float32, float64 or integers", leaf.Type())
 	default:
 		if result.elementLevel = leaf.MaxDefinitionLevel(); leaf.Optional() {
 			result.elementLevel--
@@ -125,6 +148,15 @@ func getLogicalType(valueType parquet.Type) any {
 		return logical.Value
 	}
 	return nil
+}
+
+func isFloat16(valueType parquet.Type) bool {
+	_, matches := getLogicalType(valueType).(*format.Float16Type)
+	return matches
+}
+
+func decodeFloat16(value parquet.Value) float32 {
+	return float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32()
 }
 
 // isPlainInteger reports whether the signed physical value is the column's value.
@@ -149,6 +181,8 @@ func selectConverter(valueType parquet.Type) func(parquet.Value) cell {
 		if !logical.IsSigned {
 			return convertUnsigned
 		}
+	case *format.Float16Type:
+		return func(value parquet.Value) cell { return convertFloat(float64(decodeFloat16(value)), 32, 1<<11) }
 	case *format.UUIDType:
 		return convertUUID
 	case *format.StringType, *format.EnumType, *format.JsonType, *format.NullType:
@@ -235,6 +269,9 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 			builder.setCell(source.column, source.convertValue(values[0]))
 		}
 	}
+	for _, partition := range r.partitionCells {
+		builder.setCell(partition.column, partition.value)
+	}
 	r.pending = r.pending[1:]
 	r.position++
 	return builder.buildRow(r.position), nil
@@ -275,6 +312,8 @@ func (c *parquetColumn) setEmbedding(builder *rowBuilder, values []parquet.Value
 	embedding := make([]float32, len(values))
 	for index, value := range values {
 		switch value.Kind() {
+		case parquet.FixedLenByteArray:
+			embedding[index] = decodeFloat16(value)
 		case parquet.Float:
 			embedding[index] = value.Float()
 		case parquet.Double:
