@@ -47,6 +47,8 @@ type Config struct {
 	// Listen and DialPeer replace the operating system's TCP, in tests that set FS.
 	Listen   func(address *net.TCPAddr) (net.Listener, error)
 	DialPeer func(ctx context.Context, address string) (net.Conn, error)
+	// LookupHost replaces DNS for the names in Join, in tests that set FS. If it is nil there, each name is one node.
+	LookupHost func(ctx context.Context, name string) ([]string, error)
 	// SkipsCloseOnRestart is for a test that sets FS and, like a restart, stops the node's goroutines after ErrRestart.
 	SkipsCloseOnRestart bool
 }

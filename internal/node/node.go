@@ -115,7 +115,7 @@ func (n *node) start(sockets listeners) error {
 			ID: nodeID, Name: n.config.Name, Zone: n.config.Zone, MemoryLimit: n.plan.Limit,
 			PeerAddress: self.peer, GRPCAddress: self.grpc, HTTPAddress: self.http, EntryVersion: statemachine.EntryVersion,
 		},
-		Transport: n.transport, LocalData: n.service, Logger: n.config.Logger,
+		Transport: n.transport, LocalData: n.service, Logger: n.config.Logger, LookupHost: n.config.LookupHost,
 		OnState: n.applyClusterState, BootstrapShard: n.bootstrapShard, OnFailure: n.fail,
 	})
 	if err != nil {

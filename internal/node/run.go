@@ -46,6 +46,7 @@ func Run(ctx context.Context, config Config) error {
 	ownsProcess := config.FS == nil
 	if ownsProcess {
 		config.FS, config.DialPeer, config.SkipsCloseOnRestart = vfs.Default, dialPeer, true
+		config.LookupHost = net.DefaultResolver.LookupHost
 		if runtime.GOMAXPROCS(0) > plan.MaxProcessors {
 			runtime.GOMAXPROCS(plan.MaxProcessors)
 		}

@@ -72,6 +72,11 @@ func (m *Manager) hasLeaderContact() bool {
 	return last != nil && time.Since(*last) < maxMissedPolls*m.config.PollInterval
 }
 
+// needsDiscovery reports whether this member must look for the other members.
+func (m *Manager) needsDiscovery() bool {
+	return !m.hasLeaderContact() || len(m.listUnlocatedNodes()) > 0
+}
+
 func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverRequest) (*peerpb.DiscoverResponse, error) {
 	response := &peerpb.DiscoverResponse{
 		Node:          newDescriptor(m.config.Self),
@@ -136,7 +141,7 @@ func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.Dis
 	if state != nil {
 		request.StateVersion = state.Version
 		// A member's former address may now belong to an unrelated empty node.
-		if !slices.Contains(m.config.Join, address) {
+		if !slices.Contains(m.listSeeds(), address) {
 			request.InvitedName = m.config.Self.Name
 			if member := findElement(state.Nodes, func(node *Node) bool { return node.PeerAddress == address }); member != nil {
 				request.InvitedName = member.Name
@@ -182,7 +187,7 @@ func (m *Manager) runDiscoveryLoop() {
 				m.config.Logger.Error("cannot join a cluster", "error", m.fail(err))
 				return
 			}
-		case !m.hasLeaderContact() || len(m.listUnlocatedNodes()) > 0:
+		case m.needsDiscovery():
 			others := append(m.addresses.listAddresses(), m.listMemberAddresses()...)
 			m.discoverNodes(m.lifetime, append(m.selectSeeds(round), sampleAddresses(others)...))
 			if names := m.reviewFormerAddresses(); len(names) > 0 && time.Since(lastWarning) > discoveryWarningInterval {
@@ -227,10 +232,12 @@ func (m *Manager) seekCluster(round int) error {
 // selectJoinAddress asks every address of Config.Join for its cluster, and fails if they
 // name two. It returns candidate, unless they name a cluster that candidate is not in.
 func (m *Manager) selectJoinAddress(candidate string) (string, error) {
-	addresses := slices.Compact(slices.Sorted(slices.Values(append([]string{candidate}, m.config.Join...))))
+	m.resolveSeeds()
+	seeds := m.listSeeds()
+	addresses := slices.Compact(slices.Sorted(slices.Values(append([]string{candidate}, seeds...))))
 	responses := m.discoverNodes(m.lifetime, addresses)
 	seed, seedClusterID := "", uint64(0)
-	for _, address := range m.config.Join {
+	for _, address := range seeds {
 		switch clusterID := responses[address].GetClusterId(); {
 		case clusterID == 0:
 		case seedClusterID == 0:
@@ -246,15 +253,6 @@ func (m *Manager) selectJoinAddress(candidate string) (string, error) {
 	return candidate, nil
 }
 
-// selectSeeds returns the part of Config.Join for a round.
-func (m *Manager) selectSeeds(round int) []string {
-	seeds := make([]string, min(discoveryFanout, len(m.config.Join)))
-	for i := range seeds {
-		seeds[i] = m.config.Join[(round*discoveryFanout+i)%len(m.config.Join)]
-	}
-	return seeds
-}
-
 // sampleAddresses reorders addresses, and returns a few at random.
 func sampleAddresses(addresses []string) []string {
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
@@ -266,7 +264,7 @@ func sampleAddresses(addresses []string) []string {
 func (m *Manager) collectReachableNodes(ctx context.Context) (nodes []Node, hasFoundCluster bool) {
 	nodes = []Node{newNode(newDescriptor(m.config.Self))}
 	visited := map[string]bool{m.config.Self.PeerAddress: true}
-	for pending := slices.Concat(m.config.Join, m.addresses.listAddresses()); len(pending) > 0; {
+	for pending := slices.Concat(m.listSeeds(), m.addresses.listAddresses()); len(pending) > 0; {
 		var unvisited []string
 		for _, address := range pending {
 			if !visited[address] && len(visited) < maxAddressCount {

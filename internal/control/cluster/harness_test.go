@@ -36,6 +36,7 @@ type testCluster struct {
 	nodes        []*testNode
 	replaceAfter time.Duration
 	pollInterval time.Duration
+	lookupHost   func(context.Context, string) ([]string, error)
 	// listeners maps a logical address to the listener's.
 	listeners sync.Map
 }
@@ -183,7 +184,7 @@ func (n *testNode) start() *testNode {
 			return nil
 		},
 		BootstrapShard: data.createShard, OnFailure: func(err error) { failures <- err },
-		ReplaceAfter: n.cluster.replaceAfter, PollInterval: n.cluster.pollInterval,
+		ReplaceAfter: n.cluster.replaceAfter, PollInterval: n.cluster.pollInterval, LookupHost: n.cluster.lookupHost,
 	})
 	require.NoError(t, err)
 	data.host, err = host.Open(host.Config{

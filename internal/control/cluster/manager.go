@@ -55,9 +55,11 @@ type Config struct {
 	// Self describes this node. Decommissioning and Copyset are ignored.
 	Self Node
 	// Join lists peer addresses. It may name this node and nodes that are down.
-	Join      []string
-	Transport *transport.Transport
-	Logger    *slog.Logger
+	Join []string
+	// LookupHost resolves the names in Join. If it is nil, each name is one node.
+	LookupHost func(ctx context.Context, name string) ([]string, error)
+	Transport  *transport.Transport
+	Logger     *slog.Logger
 	// LocalData provides this node's report. It is called only after OnState.
 	LocalData peerpb.DataServer
 	// OnState is called serially, with the stored state during Start and with
@@ -96,6 +98,8 @@ type Manager struct {
 	registerChanged chan struct{}
 	addresses       addressBook
 	publisher       publisher
+	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
+	resolvedSeeds atomic.Pointer[[]string]
 	// formerAddresses is nil if this node never changed its peer address.
 	formerAddresses atomic.Pointer[formerAddresses]
 
@@ -161,6 +165,9 @@ func (m *Manager) Start(host *host.Host) error {
 		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
 	} {
 		m.loops.Go(loop)
+	}
+	if m.config.LookupHost != nil {
+		m.loops.Go(m.runResolverLoop)
 	}
 	return nil
 }
