@@ -23,9 +23,14 @@ func (c *statusCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
+	return c.printResponse(streams, status, formatStatus(status))
+}
+
+func formatStatus(status *lagboundv1.StatusResponse) string {
 	var summary table
-	summary.addRow("Records", status.GetRecordCount())
-	summary.addRow("Index lag", fmt.Sprintf("%d ms (bound %d ms)", status.GetMaxIndexLagMs(), status.GetLagBoundMs()))
+	summary.addRow("Records", qualifyTotal(fmt.Sprint(status.GetRecordCount()), status.GetShards(), hasRecordCount))
+	indexLag := qualifyTotal(fmt.Sprintf("%d ms", status.GetMaxIndexLagMs()), status.GetShards(), hasIndexLag)
+	summary.addRow("Index lag", fmt.Sprintf("%s (bound %d ms)", indexLag, status.GetLagBoundMs()))
 	summary.addRow("Tombstones", status.GetTombstoneCount())
 	summary.addRow("Schema", formatSchema(status.GetSchema()))
 	for _, purge := range status.GetPurges() {
@@ -34,10 +39,12 @@ func (c *statusCommand) Run(ctx context.Context, streams *streams) error {
 		}
 	}
 	addSchemaRows(&summary, status)
+	addRepairRow(&summary, status.GetShards())
+	addRefusalRow(&summary, status.GetNodes())
 	for _, warning := range status.GetWarnings() {
 		summary.addRow("Warning", warning)
 	}
-	return c.printResponse(streams, status, summary.String()+"\n"+formatNodes(status.GetNodes())+"\n"+formatShards(status.GetShards()))
+	return summary.String() + "\n" + formatNodes(listNodesByUrgency(status)) + "\n" + formatShards(status.GetShards())
 }
 
 func formatSchema(schema *lagboundv1.Schema) string {
@@ -76,7 +83,11 @@ func formatShards(shards []*lagboundv1.ShardStatus) string {
 			}
 			replicas = append(replicas, fmt.Sprintf("%s (%s)", replica.GetNode(), detail))
 		}
-		rows.addRow(shard.GetId(), cmp.Or(shard.GetLeader(), absentCell), shard.GetRecordCount(), strings.Join(replicas, ", "))
+		records := unknownCell
+		if hasRecordCount(shard) {
+			records = fmt.Sprint(shard.GetRecordCount())
+		}
+		rows.addRow(shard.GetId(), cmp.Or(shard.GetLeader(), absentCell), records, strings.Join(replicas, ", "))
 	}
 	return rows.String()
 }
@@ -90,5 +101,21 @@ func addSchemaRows(summary *table, status *lagboundv1.StatusResponse) {
 	}
 	if status.GetExpiry() != nil {
 		summary.addRow("Expiry", formatExpiry(status.GetExpiry()))
+	}
+}
+
+func addRefusalRow(summary *table, nodes []*lagboundv1.NodeStatus) {
+	counts := map[string]uint64{}
+	for _, node := range nodes {
+		for reason, count := range node.GetRefusalCounts() {
+			counts[reason] += count
+		}
+	}
+	var entries []string
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		entries = append(entries, fmt.Sprintf("%s %d", reason, counts[reason]))
+	}
+	if len(entries) > 0 {
+		summary.addRow("Refused writes", strings.Join(entries, ", ")+" (since each live node started)")
 	}
 }

@@ -69,6 +69,6 @@ func (m *monitor) logRefusals() {
 	}
 	m.refusalCounts = totals
 	if len(added) > 0 {
-		m.node.config.Logger.Info("refused writes with OVERLOADED", "counts", added, "interval", reminderInterval)
+		m.node.config.Logger.Info("refused writes", "counts", added, "interval", reminderInterval)
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,16 @@ type Proposal struct {
 }
 
 func (p *Proposal) getMemoryBytes() int64 { return int64(proposalCopies * p.request.Bytes) }
+
+// exceedsCapacity reports whether the command or one of its operations failed with CapacityExceeded.
+func (p *Proposal) exceedsCapacity() bool {
+	if p.err != nil {
+		return p.err.Code == apierror.CapacityExceeded
+	}
+	return slices.ContainsFunc(p.result.Errors, func(failure statemachine.OperationError) bool {
+		return failure.Error.Code == apierror.CapacityExceeded
+	})
+}
 
 // Wait returns the command's result once it is applied on this replica. After any
 // error but OutcomeUnknown the command is certainly not applied.
@@ -201,6 +212,9 @@ func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bo
 
 func (r *Replica) finishProposal(proposal *Proposal, failure *apierror.Error) {
 	proposal.err = failure
+	if proposal.exceedsCapacity() {
+		r.set.config.OnRefusal("capacity")
+	}
 	r.set.config.Proposals.Release(proposal.getMemoryBytes())
 	close(proposal.done)
 }

@@ -35,7 +35,7 @@ type Config struct {
 	// CheckWritable returns an error while the cluster refuses clients' writes.
 	CheckWritable func() error
 	Disk          *diskspace.Budget
-	// OnRefusal is called with a short label for each write that is OVERLOADED.
+	// OnRefusal is called with a short label for each write that gets OVERLOADED or CAPACITY_EXCEEDED.
 	OnRefusal func(reason string)
 	Logger    *slog.Logger
 }

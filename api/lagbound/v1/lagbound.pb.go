@@ -2629,8 +2629,8 @@ type NodeStatus struct {
 	Zone              string `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
 	GrpcAddress       string `protobuf:"bytes,13,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress       string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	// Writes that the node, as a shard leader, refused with OVERLOADED since the
-	// process started, by reason.
+	// Writes that the node, as a shard leader, refused with OVERLOADED or
+	// CAPACITY_EXCEEDED since the process started, by reason.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,15,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Bytes written to disk since the process started. 0 except on Linux.
 	WrittenBytes  uint64 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
@@ -3074,9 +3074,10 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type StatusResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	RecordCount uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	// The highest lag among serving replicas.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Incomplete while a shard has neither a leader nor a serving replica.
+	RecordCount uint64 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The highest lag among serving replicas, or 0 if none serves.
 	MaxIndexLagMs  uint64         `protobuf:"varint,2,opt,name=max_index_lag_ms,json=maxIndexLagMs,proto3" json:"max_index_lag_ms,omitempty"`
 	TombstoneCount uint64         `protobuf:"varint,3,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
 	Nodes          []*NodeStatus  `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`

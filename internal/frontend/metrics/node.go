@@ -44,7 +44,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 		e.withLabel("shard", strconv.FormatUint(replica.GetShard().GetId(), 10)).emitReplica(replica, state.Report.GetNode())
 	}
 	for reason, count := range state.Report.GetRefusalCounts() {
-		e.withLabel("reason", reason).emit(prometheus.CounterValue, "write_refusals_total", "Writes that this node, as a shard leader, refused with OVERLOADED.", float64(count))
+		e.withLabel("reason", reason).emit(prometheus.CounterValue, "write_refusals_total", "Writes that this node, as a shard leader, refused with OVERLOADED or CAPACITY_EXCEEDED.", float64(count))
 	}
 	for id, deletedCount := range state.RunningPurges {
 		e.withLabel("purge_id", strconv.FormatUint(id, 10)).emitGauge("purge_deleted_records", "Records that a running purge has deleted in the whole cluster.", float64(deletedCount))

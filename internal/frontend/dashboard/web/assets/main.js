@@ -5,17 +5,44 @@ import { showHealth, showOverview } from "./overview.js";
 import { runSearch } from "./search.js";
 
 const POLL_INTERVAL_MS = 1000;
+const AGE_INTERVAL_MS = 200;
+// One poll interval, plus the time for which a node waits for peers that do not answer.
+const MAX_AGE_MS = 3000;
+
+const openedAt = Date.now();
+let updatedAt = null;
+let pollError = null;
+
+// Returns the arguments of showHealth, or null if the figures are current.
+function describeStaleness(ageMs) {
+  if (getElement("token-dialog").open) return ["warning", "token needed", []];
+  if (pollError) return ["bad", "no status", [`This node returned no status. ${pollError.message}`]];
+  return ageMs > MAX_AGE_MS ? ["bad", "no status", ["This node does not answer."]] : null;
+}
+
+function showAge() {
+  const ageMs = Date.now() - (updatedAt ?? openedAt);
+  const staleness = describeStaleness(ageMs);
+  getElement("age").textContent = updatedAt ? `updated ${Math.floor(ageMs / 1000)} s ago` : "";
+  document.body.classList.toggle("is-stale", staleness !== null);
+  if (staleness) showHealth(...staleness);
+}
 
 async function pollStatus() {
-  const status = await callApi("v1/status").catch((error) => {
-    showHealth("bad", "no status", [`This node returned no status. ${error.message}`]);
-    return null;
-  });
+  let status = null;
+  try {
+    status = await callApi("v1/status");
+    updatedAt = Date.now();
+    pollError = null;
+  } catch (error) {
+    pollError = error;
+  }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
-  document.body.classList.toggle("is-stale", !status);
   updateCharts(status);
   if (status) showOverview(status);
+  showAge();
 }
 
 getElement("search").onsubmit = runSearch;
+setInterval(showAge, AGE_INTERVAL_MS);
 pollStatus();

@@ -3,9 +3,16 @@
 import { createBadge, createElement, fillTable, getElement } from "./dom.js";
 import { formatBytes, formatCount, formatDuration } from "./format.js";
 
-const SEVERITIES = { live: "good", serving: "good", done: "good", running: "accent", recovering: "warning", decommissioning: "warning", down: "bad" };
+const SEVERITIES = { live: "good", serving: "good", done: "good", running: "accent", building: "accent", recovering: "warning", decommissioning: "warning", down: "bad" };
 
 const createStateBadge = (state) => createBadge(SEVERITIES[state] ?? "", state);
+const isServing = (replica) => replica.state === "serving";
+const isRecovering = (replica) => replica.state === "recovering";
+const listReplicas = (status) => status.shards.flatMap((shard) => shard.replicas);
+const hasIndexLag = (shard) => shard.replicas.some(isServing);
+// Otherwise the count is absent, or from a replica that may be empty or outdated.
+const hasRecordCount = (shard) => Boolean(shard.leader) || hasIndexLag(shard);
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export function showHealth(severity, text, warnings) {
   getElement("health").className = `badge ${severity}`;
@@ -16,23 +23,32 @@ export function showHealth(severity, text, warnings) {
 }
 
 function assessHealth(status) {
-  const replicas = status.shards.flatMap((shard) => shard.replicas);
   if (status.shards.some((shard) => !shard.leader)) return ["bad", "a shard has no leader"];
+  if (!status.shards.every(hasIndexLag)) return ["bad", "a shard has no serving replica"];
   if (status.max_index_lag_ms > status.lag_bound_ms) return ["bad", "lag exceeds the bound"];
   if (status.nodes.some((node) => node.state === "down")) return ["warning", "a node is down"];
-  if (replicas.some((replica) => replica.state !== "serving")) return ["warning", "a replica is recovering"];
+  if (!listReplicas(status).every(isServing)) return ["warning", "a replica is recovering"];
   return status.warnings.length > 0 ? ["warning", "needs attention"] : ["good", "healthy"];
 }
 
+// Returns the value and detail of a total over shards, which are marked unless isKnown holds for all of them.
+function qualifyTotal(shards, isKnown, value, detail) {
+  const unknownCount = shards.filter((shard) => !isKnown(shard)).length;
+  if (unknownCount === 0) return [value, detail];
+  if (unknownCount === shards.length) return ["unknown", detail];
+  return [value, createBadge("bad", `unknown in ${unknownCount} of ${shards.length} shards`)];
+}
+
 function showSummary(status) {
+  const { shards } = status;
   const liveNodes = status.nodes.filter((node) => node.state !== "down");
   const formatTotal = (field) => formatBytes(liveNodes.reduce((sum, node) => sum + node[field], 0));
   const fullest = status.nodes.reduce((a, b) => (b.memory_bytes / b.memory_limit_bytes > a.memory_bytes / a.memory_limit_bytes ? b : a));
   const figures = [
-    ["Records", formatCount(status.record_count), `in ${status.shards.length} ${status.shards.length === 1 ? "shard" : "shards"}`],
-    ["Index lag", formatDuration(status.max_index_lag_ms), `bound ${formatDuration(status.lag_bound_ms)}`],
+    ["Records", ...qualifyTotal(shards, hasRecordCount, formatCount(status.record_count), `in ${shards.length} ${shards.length === 1 ? "shard" : "shards"}`)],
+    ["Index lag", ...qualifyTotal(shards, hasIndexLag, formatDuration(status.max_index_lag_ms), `bound ${formatDuration(status.lag_bound_ms)}`)],
     ["Memory", formatBytes(fullest.memory_bytes), `of ${formatBytes(fullest.memory_limit_bytes)} on ${fullest.name}, the fullest`],
-    ["Tombstones", formatCount(status.tombstone_count), "over all replicas"],
+    ["Tombstones", formatCount(status.tombstone_count), "over all live nodes"],
     ["Disk", formatTotal("disk_bytes"), `of ${formatTotal("disk_capacity_bytes")} over all live nodes`],
     ["Nodes", `${liveNodes.length} of ${status.nodes.length}`, "live"],
   ];
@@ -40,21 +56,53 @@ function showSummary(status) {
     createElement("dt", { class: "muted" }, name), createElement("dd", { class: "value" }, value), createElement("dd", { class: "muted" }, detail))));
 }
 
+// Returns the nodes with a problem and then the others, each in natural order.
+function listNodesByUrgency(status) {
+  const impairedReplicas = listReplicas(status).filter((replica) => !isServing(replica) || replica.index_lag_ms > status.lag_bound_ms);
+  const impairedNames = new Set(impairedReplicas.map((replica) => replica.node));
+  const isFull = (usage, capacity) => capacity > 0 && usage >= capacity;
+  const hasProblem = (node) => node.state !== "live" || impairedNames.has(node.name) ||
+    isFull(node.disk_bytes, node.disk_capacity_bytes) || isFull(node.record_count, node.record_capacity);
+  return status.nodes.toSorted((a, b) => hasProblem(b) - hasProblem(a) || compareNames(a.name, b.name));
+}
+
+function getRepairState(shards) {
+  const recoveringShards = shards.filter((shard) => shard.replicas.some(isRecovering));
+  if (recoveringShards.length === 0) return "waiting for a node";
+  return recoveringShards.some((shard) => shard.leader) ? "running" : "waiting for a leader";
+}
+
+function showJobs(status) {
+  const rows = status.indexes.filter((index) => index.state === "building")
+    .map((index) => [`Index on ${index.field}`, createStateBadge(index.state), `${Math.floor(100 * index.progress)}%`]);
+  const replicas = listReplicas(status);
+  if (!replicas.every(isServing)) {
+    rows.unshift(["Repair", createStateBadge(getRepairState(status.shards)),
+      `${replicas.filter(isServing).length} of ${replicas.length} replicas serving, ${replicas.filter(isRecovering).length} recovering`]);
+  }
+  fillTable(getElement("jobs"), ["Job", "State", "Progress"], rows, "None is running.");
+}
+
+const formatUsage = (node) => [
+  `${formatCount(node.record_count)} of ${formatCount(node.record_capacity)}`,
+  `${formatBytes(node.disk_bytes)} of ${node.disk_capacity_bytes > 0 ? formatBytes(node.disk_capacity_bytes) : "unknown"}`,
+  formatBytes(node.peak_memory_bytes),
+];
+
 function showPlacement(status) {
   const badgesByNode = new Map(status.nodes.map((node) => [node.name, []]));
   for (const shard of status.shards) {
     for (const replica of shard.replicas) {
-      const isServing = replica.state === "serving";
       const isLeader = shard.leader === replica.node;
       const severity = replica.index_lag_ms > status.lag_bound_ms ? "bad" : SEVERITIES[replica.state];
-      const text = `${isLeader ? "★ " : ""}shard ${shard.id} · ${isServing ? formatDuration(replica.index_lag_ms) : replica.state}`;
+      const text = `${isLeader ? "★ " : ""}shard ${shard.id} · ${isServing(replica) ? formatDuration(replica.index_lag_ms) : replica.state}`;
       badgesByNode.get(replica.node)?.push(createBadge(severity !== "good" ? severity : isLeader ? "accent" : "", text));
     }
   }
-  fillTable(getElement("placement"), ["Node", "State", "Records", "Peak memory", "Replicas"], status.nodes.map((node) => [
+  fillTable(getElement("placement"), ["Node", "State", "Records", "Disk", "Peak memory", "Replicas"], listNodesByUrgency(status).map((node) => [
     node.zone ? `${node.name} (${node.zone})` : node.name,
     createStateBadge(node.state),
-    ...(node.state === "down" ? ["–", "–"] : [formatCount(node.record_count), formatBytes(node.peak_memory_bytes)]),
+    ...(node.state === "down" ? ["–", "–", "–"] : formatUsage(node)),
     badgesByNode.get(node.name),
   ]));
 }
@@ -65,6 +113,7 @@ export function showOverview(status) {
   showHealth(...assessHealth(status), status.warnings);
   showSummary(status);
   showPlacement(status);
+  showJobs(status);
   fillTable(getElement("purges"), ["Purge", "State", "Deleted"],
     status.purges.map((purge) => [`#${purge.purge_id}`, createStateBadge(purge.state), formatCount(purge.deleted_count)]), "No purge has run.");
 }
