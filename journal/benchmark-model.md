@@ -26,3 +26,14 @@ Building one create, with its protobuf messages, on one core of a shared AMD EPY
 Against a server that acknowledges writes without storing them, one driver offered 400,000 changes a
 second for 10 s (64 dimensions, batches of 100, no reads, one run each) on about 3.3 cores for
 `marketplace` and 3.7 for `churn`. Sizing and encoding the protobuf messages is about a quarter of that.
+
+## At 400,000,000 records
+
+An exact search per query scans the whole cluster, so a run of 0.3.0 could afford 30 searches. Every run also loaded its own data.
+
+| problem | choice | result on 60 nodes, with six 8-core drivers |
+|---|---|---|
+| Ground truth | All drivers draw the same searches, scan their own listings once, and exchange distances. Searches are indexed by filter, and a bound from int8 codes excludes most pairs, so the result stays exact. | 3,200 searches in under a minute |
+| Recall under load | The model keeps no history, so only listings that stayed unchanged count, as hits and as misses. Counting every result as a hit would overstate recall. | 3,600 searches in about 25 s |
+| Load and read-back | A batch holds ids of adjacent hashes, so it involves two shards instead of 60. | The load took 24 minutes instead of 28, with other changes too. The slowest machine sets that: the nodes used 77 of 240 cores. 4,200,000 ids were read back in 5 s. |
+| Reuse | The model is saved to a file. Reading it back from the cluster cannot recover a listing's revision counters. | about 15 s from the start to the first request |

@@ -58,3 +58,5 @@ At 56 per call it was 580,000, in one run. The loss per node in a large cluster 
 - A sync of a preallocated log segment took 1.4-1.8 ms, and of a recycled one 0.4-0.7 ms. Zeroing new segments would help a node's first 320 MiB.
 - Each Raft stream carries one direction, so most frames cost a separate TCP acknowledgment.
 - Starting a search's barriers on every node that scans was rejected on paper: only half of those nodes are read.
+
+[query-batching.md](query-batching.md) continues with the CPU time of a fan-out.

@@ -9,7 +9,7 @@ import (
 )
 
 // coverageCache remembers ranges that contain every row. Most requests name all of a node's ranges, and proving
-// that no row is outside them costs a fifth of a graph search.
+// that no row is outside them costs up to a fifth of a graph search.
 type coverageCache struct {
 	ranges atomic.Pointer[[]record.Range]
 }

@@ -18,7 +18,7 @@ const (
 type sendTimeKey struct{}
 
 // WithBatching lets the calls of a read wait until sendTime, so that those to one peer share a packet, a wake-up
-// and a round of read barriers. journal/fan-out.md has the measurements.
+// and a round of read barriers. journal/query-batching.md has the measurements.
 func WithBatching(ctx context.Context, sendTime time.Time) context.Context {
 	return context.WithValue(ctx, sendTimeKey{}, sendTime)
 }
