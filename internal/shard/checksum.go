@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/diskspace"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -18,7 +20,8 @@ const (
 type checksumSnapshot struct {
 	id        uint64
 	expiresAt time.Time
-	snapshot  *store.Snapshot
+	// snapshot is nil if the disk had no room for it.
+	snapshot *store.Snapshot
 }
 
 // checksumSnapshots holds the snapshots of Checksum commands, oldest first.
@@ -32,16 +35,25 @@ func (c *checksumSnapshots) expire(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.held) > 0 && (now.IsZero() || now.After(c.held[0].expiresAt) || len(c.held) > maxChecksumCount) {
-		// Closing a snapshot cannot fail.
-		_ = c.held[0].snapshot.Close()
+		if snapshot := c.held[0].snapshot; snapshot != nil {
+			_ = snapshot.Close() // Closing a snapshot cannot fail.
+		}
 		c.held = c.held[1:]
 	}
 }
 
-func (r *Replica) keepChecksumSnapshot(id uint64) error {
-	snapshot, err := r.set.config.Store.OpenSnapshot(r.id)
-	if err != nil {
-		return err
+// keepChecksumSnapshot leaves the disk's reserve alone, because a node without it gives up a replica.
+func (r *Replica) keepChecksumSnapshot(id uint64) (err error) {
+	var snapshot *store.Snapshot
+	tableBytes := int64(r.GetState().RecordCount) * keydir.EntryBytes
+	// Each replica of the node applies such a command at about the same time.
+	awaitedBytes := r.set.awaitedBytes.Add(tableBytes)
+	defer r.set.awaitedBytes.Add(-tableBytes)
+	if awaitedBytes <= r.set.config.Disk.GetSpareBytes(diskspace.Snapshots) {
+		snapshot, err = r.set.config.Store.OpenSnapshot(r.id)
+		if err != nil {
+			return err
+		}
 	}
 	r.checksums.mutex.Lock()
 	defer r.checksums.mutex.Unlock()
@@ -60,5 +72,8 @@ func (r *Replica) TakeChecksumSnapshot(id uint64) (*store.Snapshot, error) {
 	}
 	snapshot := r.checksums.held[i].snapshot
 	r.checksums.held = slices.Delete(r.checksums.held, i, i+1)
+	if snapshot == nil {
+		return nil, fmt.Errorf("the disk has no room for a snapshot of shard %d, which takes %d bytes per record", r.id, keydir.EntryBytes)
+	}
 	return snapshot, nil
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -59,12 +61,15 @@ type Service struct {
 	exchange  *reportExchange
 	unindexed *builder.UnindexedCache
 	tasks     *concurrent.Group
+	// verification admits one Verify at a time.
+	verification *semaphore.Weighted
 }
 
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
 	s := &Service{config: config, scans: newScanQueue(runtime.GOMAXPROCS(0)), tasks: concurrent.NewGroup()}
 	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes), runtime.GOMAXPROCS(0))
+	s.verification = semaphore.NewWeighted(1)
 	s.exchange = newReportExchange(s)
 	return s
 }

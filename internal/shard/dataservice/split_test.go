@@ -48,6 +48,7 @@ type splitFixture struct {
 	host    *host.Host
 	replica *shard.Replica
 	keys    []byte
+	disk    *reportingDisk
 	// startToken follows the writes, and lets a read reuse any later barrier.
 	startToken []byte
 }
@@ -70,14 +71,15 @@ func startSplitFixture(t *testing.T) *splitFixture {
 		FS: filesystem, CheckpointPath: "/checkpoint", Store: base, Logger: logger,
 		Index: index.Config{Schema: schema, Budget: memory.NewBudget("index", 32<<20), Workers: 1},
 	})}
+	disk := &reportingDisk{FS: vfs.NewMem()}
 	data.Replicas, err = shard.Open(shard.Config{
-		CheckWritable: func() error { return nil }, Disk: diskspace.Open(vfs.NewMem(), "", logger),
+		CheckWritable: func() error { return nil }, Disk: diskspace.Open(disk, "", logger),
 		NodeID: localNode, Store: base, Builder: data.Builder, Host: host, LagBound: 5 * time.Second,
 		Proposals: memory.NewBudget("proposals", 1<<20), OnRefusal: func(string) {}, Logger: logger,
 	})
 	require.NoError(t, err)
 	require.NoError(t, data.Replicas.Bootstrap(parentID, record.FullRange, newRaftState(localNode)))
-	f := &splitFixture{t: t, host: host, replica: data.Replicas.Get(parentID)}
+	f := &splitFixture{t: t, disk: disk, host: host, replica: data.Replicas.Get(parentID)}
 	f.service = New(Config{Transport: peers, Store: base, Requests: requests, UnindexedBytes: 1 << 20})
 	f.service.data.Store(data)
 	f.backups = NewBackupServer(f.service)

@@ -61,10 +61,15 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i], RecordCount: snapshot.State.RecordCount}
 		feeds, response.Checksums = append(feeds, replica.GetFeed()), append(response.Checksums, checksum)
 		checksumTasks = append(checksumTasks, func() (err error) {
-			checksum.Checksum, err = snapshot.ComputeChecksum()
+			checksum.Checksum, err = snapshot.ComputeChecksum(ctx)
 			return errors.Join(err, closeSnapshot())
 		})
 	}
+	// The check of the index's structure outlasts ctx. Retries wait here, where ctx frees their snapshots.
+	if err := s.verification.Acquire(ctx, 1); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	defer s.verification.Release(1)
 	findings, err := data.Builder.Verify(ctx, feeds, checksumTasks...)
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -103,12 +104,24 @@ func (s *Snapshot) Encode(destination io.Writer, order RecordOrder) error {
 
 // ComputeChecksum returns a digest that is equal on replicas with equal content.
 // It omits the changes, because each node truncates them at its own time.
-func (s *Snapshot) ComputeChecksum() ([]byte, error) {
+func (s *Snapshot) ComputeChecksum(ctx context.Context) ([]byte, error) {
 	state := s.State.Clone()
 	state.Raft = nil
 	digest := sha256.New()
-	err := s.encode(digest, state, KeyOrder, false)
+	err := s.encode(cancelableWriter{ctx, digest}, state, KeyOrder, false)
 	return digest.Sum(nil), err
+}
+
+type cancelableWriter struct {
+	ctx         context.Context
+	destination io.Writer
+}
+
+func (w cancelableWriter) Write(data []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.destination.Write(data)
 }
 
 func (s *Snapshot) encode(destination io.Writer, state *ShardState, order RecordOrder, withChanges bool) error {

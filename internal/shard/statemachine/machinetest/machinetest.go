@@ -3,6 +3,7 @@
 package machinetest
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math"
@@ -137,7 +138,7 @@ func ComputeChecksum(t testing.TB, source *store.Store, shardID uint64) []byte {
 	snapshot, err := source.OpenSnapshot(shardID)
 	require.NoError(t, err)
 	defer snapshot.Close()
-	checksum, err := snapshot.ComputeChecksum()
+	checksum, err := snapshot.ComputeChecksum(context.Background())
 	require.NoError(t, err)
 	return checksum
 }

@@ -1,0 +1,49 @@
+package dataservice
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+const diskBytes = 100 << 30
+
+type reportingDisk struct {
+	vfs.FS
+	usedBytes atomic.Uint64
+}
+
+func (d *reportingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes - d.usedBytes.Load()}, nil
+}
+
+func (f *splitFixture) verifyWithin(timeout time.Duration, checksumID uint64) error {
+	f.executeCommand(&statemachine.Checksum{ID: checksumID})
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
+	defer cancel()
+	_, err := f.service.Verify(ctx, &peerpb.VerifyRequest{ChecksumId: checksumID, ShardIds: []uint64{parentID}})
+	return err
+}
+
+func TestVerifyLeavesTheDiskReserve(t *testing.T) {
+	f := startSplitFixture(t)
+	f.disk.usedBytes.Store(diskBytes - 1<<30)
+	require.ErrorContains(t, f.verifyWithin(waitTimeout, 1), "the disk has no room for a snapshot")
+	f.disk.usedBytes.Store(diskBytes - 2<<30)
+	require.NoError(t, f.verifyWithin(waitTimeout, 2))
+}
+
+func TestVerifyWaitsForAnEarlierOneUntilItsContextEnds(t *testing.T) {
+	f := startSplitFixture(t)
+	require.True(t, f.service.verification.TryAcquire(1))
+	require.ErrorContains(t, f.verifyWithin(50*time.Millisecond, 1), "deadline exceeded")
+	f.service.verification.Release(1)
+	require.NoError(t, f.verifyWithin(waitTimeout, 2))
+}
