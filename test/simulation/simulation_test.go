@@ -76,8 +76,9 @@ func buildProgram(name string, patches []overlay.Patch) (string, error) {
 		}
 	}
 	program := filepath.Join(buildDirectory, name)
+	// The tag "invariants" would make Pebble skip optimizations depending on addresses.
 	return program, overlay.Build{
-		Root: repositoryRoot, Package: "./test/simulation/simulate", Tags: "simulation,invariants",
+		Root: repositoryRoot, Package: "./test/simulation/simulate", Tags: "simulation",
 		Environment: []string{"CGO_ENABLED=0"}, Patches: slices.Concat(runtimePatches, listUsagePatches(), patches),
 	}.Run(program)
 }

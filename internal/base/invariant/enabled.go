@@ -1,6 +1,6 @@
-//go:build invariants
+//go:build invariants || simulation
 
 package invariant
 
-// Expensive guards the checks that cost too much for a release. The build tag "invariants" sets it.
+// Expensive guards the checks that cost too much for a release. The build tags "invariants" and "simulation" set it.
 const Expensive = true
