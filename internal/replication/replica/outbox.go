@@ -2,6 +2,7 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -92,6 +93,16 @@ func (o *outbox) releaseAfterWrites(messages []*raftpb.Message) {
 	} else {
 		last.messages = append(last.messages, messages...)
 	}
+}
+
+// equalsLastHeldMessage reports whether releaseAfterWrites would release m right after an equal message.
+// While a sync hangs, the leader repeats its last append for each heartbeat and read.
+func (o *outbox) equalsLastHeldMessage(m *raftpb.Message) bool {
+	if !o.isWriting() {
+		return false
+	}
+	held := o.pending[len(o.pending)-1].messages
+	return len(held) > 0 && proto.Equal(held[len(held)-1], m)
 }
 
 // releaseAfterTerm releases m once the latest term is durable. Later writes do not delay it.

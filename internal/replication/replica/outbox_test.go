@@ -59,3 +59,14 @@ func TestOutboxRefusesWhatPrecedesItsSync(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedAppendsDoNotAccumulateResponses(t *testing.T) {
+	d := newDriver(t, 1, 3)
+	for range 100 {
+		d.receiveAppend(2, 2, initialEntry, initialIndex, "a")
+	}
+	d.requireSent(raftpb.MsgAppResp)
+	d.syncWrites()
+	// One response belongs to the write, and one to all its repetitions.
+	d.requireSent(raftpb.MsgAppResp, 2, 2)
+}

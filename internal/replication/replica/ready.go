@@ -97,6 +97,7 @@ func (r *Replica) handleStorageAppend(m *raftpb.Message, mustSync bool) {
 // isRedundantResponse applies to an output that writes nothing.
 func (r *Replica) isRedundantResponse(m *raftpb.Message) bool {
 	return m.GetType() == raftpb.MsgStorageAppendResp ||
+		(m.GetType() == raftpb.MsgAppResp && r.outbox.equalsLastHeldMessage(m)) ||
 		(r.cause == causeCommitNotice && m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() != 0)
 }
 
