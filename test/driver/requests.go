@@ -201,13 +201,15 @@ func (d *Driver[N]) ReadAllKeys() {
 func (d *Driver[N]) DrainFeed(feed *checker.Feed) {
 	nodes := d.ListNodes()
 	d.WaitUntil("the change feed has an empty page", func(ctx context.Context) error {
-		page := nodes[len(feed.Pages)%len(nodes)].GetClient().ReadChanges(ctx, feed, MaxBatchSize)
-		if page.Code == checker.CursorExpired {
-			d.LogEvent("a cursor has expired: %s", page.Message)
-			return nil
-		} else if len(page.Changes) > 0 {
-			return errors.New("the page has changes")
+		for ctx.Err() == nil {
+			page := nodes[len(feed.Pages)%len(nodes)].GetClient().ReadChanges(ctx, feed, MaxBatchSize)
+			if page.Code == checker.CursorExpired {
+				d.LogEvent("a cursor has expired: %s", page.Message)
+				return nil
+			} else if len(page.Changes) == 0 {
+				return ConvertCall(page.Call)
+			}
 		}
-		return ConvertCall(page.Call)
+		return errors.New("the page has changes")
 	})
 }
