@@ -37,6 +37,9 @@ had restarted: a test waited 45 s without one success. Each node's version is no
 Remembering the highest applied version in each shard was the alternative. It needs a new stored format, and fails for
 a shard that has had no write.
 
+Negotiating among a shard's members was also wrong, because a replica can move to a node that is not upgraded.
+That [stopped a 0.3.0 node](upgrade-and-fault-review.md), so version 3 now needs every node of the cluster.
+
 ## Writing back what was read
 
 | option | result |

@@ -11,12 +11,12 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-// failUnsupported ends and removes the operations that a replica of the shard is too old
+// failUnsupported ends and removes the operations that a node of the cluster is too old
 // to apply. No retry of them can succeed, and the leader would refuse the others with them.
 func (b *shardBatch) failUnsupported(state *cluster.State) {
 	var outdatedNames []string
-	for _, id := range b.shard.ListNodes() {
-		if node := state.FindNode(id); node != nil && node.EntryVersion < statemachine.PatchOptionsVersion {
+	for _, node := range state.Nodes {
+		if node.EntryVersion < statemachine.PatchOptionsVersion {
 			outdatedNames = append(outdatedNames, node.Name)
 		}
 	}

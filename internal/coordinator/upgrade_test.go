@@ -12,7 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-func TestRefusedUpsertFailsAloneWhileAReplicaIsOutdated(t *testing.T) {
+func TestRefusedUpsertFailsAloneWhileANodeIsOutdated(t *testing.T) {
 	f := newFixture(t, 1)
 	writeAfterOneRefusal := func() []*lagboundv1.OperationResult {
 		f.change(func(data *fakeData) {
@@ -30,7 +30,9 @@ func TestRefusedUpsertFailsAloneWhileAReplicaIsOutdated(t *testing.T) {
 
 	state := f.metadata.state.Load().Clone()
 	state.Version++
-	state.Nodes[0].EntryVersion = statemachine.EntryVersion
+	for i := range state.Nodes {
+		state.Nodes[i].EntryVersion = statemachine.EntryVersion
+	}
 	f.metadata.state.Store(state)
 	require.Equal(t, []apierror.Code{noError}, slices.Compact(listCodes(writeAfterOneRefusal())))
 }

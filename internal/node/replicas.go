@@ -73,7 +73,10 @@ func (n *node) applyClusterState(state *cluster.State) error {
 		n.pruneRetiredData(state)
 		return nil
 	}
-	data := &dataservice.Data{Metric: state.Schema.Metric, LagBound: state.LagBound, GetRecordedEntryVersion: n.getRecordedEntryVersion}
+	data := &dataservice.Data{
+		Metric: state.Schema.Metric, LagBound: state.LagBound, GetRecordedEntryVersion: n.getRecordedEntryVersion,
+		GetEntryVersionLimit: func() uint32 { return n.appliedState.Load().GetEntryVersionLimit() },
+	}
 	data.Builder = builder.New(n.getBuilderConfig(state))
 	var err error
 	data.Replicas, err = shard.Open(shard.Config{

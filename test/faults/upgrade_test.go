@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,15 +22,21 @@ var mixedReleaseFaults = []string{
 	"partition-symmetric", "partition-one-way", "partition-partial",
 }
 
-// TestSeededUpgradeSchedules upgrades one node at a time from -previous-binary under
-// the feature workload, with a fault after each. Upserts start after the last upgrade.
-func TestSeededUpgradeSchedules(t *testing.T) {
+// prepareUpgrade returns the current binary, or skips the test without -previous-binary.
+func prepareUpgrade(t *testing.T) string {
 	if *previousBinary == "" {
 		t.Skip("runs with -previous-binary")
 	}
+	binary, err := buildDefault()
+	require.NoError(t, err)
+	return binary
+}
+
+// TestSeededUpgradeSchedules upgrades one node at a time from -previous-binary under
+// the feature workload, with a fault after each. Upserts start after the last upgrade.
+func TestSeededUpgradeSchedules(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
 	runSeeds(t, 3, 40, func(t *testing.T, seed uint64) {
-		currentBinary, err := buildDefault()
-		require.NoError(t, err)
 		config := []clusterConfig{{shardCount: 1}, {}, {nodeCount: 5}}[seed%3]
 		config.seed, config.lagBound, config.binary = seed, 2*time.Second, *previousBinary
 		f := &featureWorkload{testCluster: startCluster(t, config)}
@@ -85,4 +92,24 @@ func (c *testCluster) sendUnrecordedUpserts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// A shard whose members are all upgraded must write no entry that the other nodes cannot apply.
+func TestUpgradedShardMovesToAnOutdatedNode(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{nodeCount: 4, binary: *previousBinary})
+	c.OmitsUpserts.Store(true)
+	c.StartWorkload()
+	var members []*testNode
+	for _, replica := range c.GetStatus(c.getNextNode()).Shards[0].Replicas {
+		member := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.Name == replica.Node })]
+		member.upgrade(currentBinary)
+		c.WaitUntilRepaired()
+		members = append(members, member)
+	}
+	time.Sleep(2 * time.Second) // The members exchange their reports.
+	c.decommission(members[0].Name, func() *testNode { return members[1] })
+	members[0].isDecommissioned.Store(true)
+	c.Converge()
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -63,10 +62,12 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	own := &peerReport{report: e.service.newReport(), receivedAt: time.Now()}
-	for _, replica := range e.service.data.Load().Replicas.List() {
+	data := e.service.data.Load()
+	entryVersionLimit := data.GetEntryVersionLimit()
+	for _, replica := range data.Replicas.List() {
 		state, status := replica.GetState(), replica.GetRaftStatus()
 		var reports []admission.Report
-		voterCount, entryVersion := 0, uint32(statemachine.EntryVersion)
+		voterCount, entryVersion := 0, entryVersionLimit
 		for _, member := range status.Members {
 			if !member.Learner {
 				voterCount++

@@ -49,6 +49,8 @@ type Data struct {
 	LagBound time.Duration
 	// GetRecordedEntryVersion returns a node's log entry version in the cluster's metadata, or 0.
 	GetRecordedEntryVersion func(transport.NodeID) uint32
+	// GetEntryVersionLimit returns the newest log entry version that the cluster's metadata allows.
+	GetEntryVersionLimit func() uint32
 }
 
 // Service is safe for concurrent use.
