@@ -2,8 +2,8 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/test/checker"
-	"github.com/lagbound/lagbound/test/driver"
 )
 
 var previousBinary = flag.String("previous-binary", "", "absolute path of the previous release, built with -tags faults")
@@ -55,7 +54,11 @@ func TestSeededUpgradeSchedules(t *testing.T) {
 			}
 			f.injectFaults(faults)
 		}
-		f.WaitUntil("upserts are accepted", f.sendUnrecordedUpserts)
+		for _, node := range f.getNodes() {
+			f.WaitUntil("upserts are evaluated", func(ctx context.Context) error {
+				return node.checkUpsertCodes(ctx, checker.VersionConflict)
+			})
+		}
 		f.OmitsUpserts.Store(false)
 		f.injectFaults([]fault{chooseOne(f.testCluster, faultCatalog...)})
 		f.finishFeatures()
@@ -74,21 +77,22 @@ func (n *testNode) upgrade(binary string) {
 	n.start()
 }
 
-// sendUnrecordedUpserts sends each node an upsert for every shard, with a condition that
-// fails. It returns an error if one is refused before its condition is evaluated.
-func (c *testCluster) sendUnrecordedUpserts(ctx context.Context) error {
-	unusedVersion := uint64(1) << 52
-	for _, node := range c.getNodes() {
-		writer, err := checker.NewRecorder(c.seed, c.lagBound, c.memoryLimit).Connect(node.Name, node.GRPCAddress)
-		if err != nil {
-			return err
-		}
-		batch := driver.Batch{Writes: generateProbeUpserts()}
-		for _, write := range batch.Writes {
-			write.IfVersion = &unusedVersion
-		}
-		if err := errors.Join(batch.SendUnsettled(ctx, &testNode{client: writer}), writer.Close()); err != nil {
-			return err
+// checkUpsertCodes sends an upsert for every shard, outside the history and with a
+// condition that fails. It returns an error unless each gets expected.
+func (n *testNode) checkUpsertCodes(ctx context.Context, expected checker.Code) error {
+	writer, err := checker.NewRecorder(0, 0, 0).Connect(n.Name, n.GRPCAddress)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	writes := generateProbeUpserts()
+	for _, write := range writes {
+		write.IfVersion = new(uint64(1) << 52)
+	}
+	writer.Write(ctx, "", writes)
+	for _, write := range writes {
+		if call := write.Attempts[0].Call; call.Code != expected {
+			return fmt.Errorf("the upsert of %s got %+v, expected %s", write.ID, call, expected)
 		}
 	}
 	return nil
@@ -109,6 +113,9 @@ func TestUpgradedShardMovesToAnOutdatedNode(t *testing.T) {
 		members = append(members, member)
 	}
 	time.Sleep(2 * time.Second) // The members exchange their reports.
+	c.WaitUntil("upserts are refused", func(ctx context.Context) error {
+		return members[0].checkUpsertCodes(ctx, checker.InvalidArgument)
+	})
 	c.decommission(members[0].Name, func() *testNode { return members[1] })
 	members[0].isDecommissioned.Store(true)
 	c.Converge()
