@@ -101,9 +101,13 @@ func (x *Index) computeUnassignedBytes(graph hnsw.Stats) int64 {
 }
 
 func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
-	keywordBytes, _ := x.table.GetKeywordBytes()
-	available := x.config.Budget.Limit() - keywordBytes - x.getKeywordReserveBytes()
+	keywordBytes, freeKeywordBytes := x.table.GetKeywordBytes()
 	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool {
+		available := x.config.Budget.Limit() - keywordBytes - x.getKeywordReserveBytes()
+		// A deleted row is reused at once, so for it the memory of deleted keywords need not be returned first.
+		if count < x.table.GetRowLimit() {
+			available += freeKeywordBytes
+		}
 		// Further records must fit without waiting for a compaction.
 		if count >= x.table.GetRowCount() {
 			return x.estimateBytes(count+1, graph)+x.estimateCellBytes(count+1) > available

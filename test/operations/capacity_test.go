@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
@@ -86,6 +88,8 @@ func checkRecoveryByDeletes(t *testing.T, checkpointedCount int) {
 
 	writeRange(lagboundv1.OperationKind_OPERATION_KIND_DELETE, keptCount, recordCount)
 	c.requireHealthy(keptCount)
+	// Status asks the nodes, but the leader takes the record limit from reports, which may be this old.
+	time.Sleep(admission.ReportLifetime)
 	_, err = c.client.Put(newContext(t), &lagboundv1.PutRequest{Id: "new", Fields: client.Fields{"field0": client.Keyword("s")}})
 	require.NoError(t, err)
 }

@@ -128,13 +128,15 @@ func TestNodeWithMixedStoreFilesIsReplaced(t *testing.T) {
 			}
 			putPayload("1")
 			putPayload("2")
-			const checkpointPath, fillerCount = "store/directory.checkpoint", 10
-			ctx := newContext(t)
+			const checkpointPath, batchSize = "store/directory.checkpoint", 10
+			// Only live bytes make a checkpoint due, so the ids are distinct.
+			ctx, fillerCount := newContext(t), 0
 			for readFile(t, filepath.Join(node.DataDirectory, "current", checkpointPath)) == older[checkpointPath] {
 				request := &lagboundv1.WriteRequest{}
-				for i := range fillerCount {
+				for range batchSize {
+					fillerCount++
 					request.Operations = append(request.Operations, &lagboundv1.Operation{
-						Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", i),
+						Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", fillerCount),
 						Payload: `"` + strings.Repeat("x", 60_000) + `"`,
 					})
 				}
