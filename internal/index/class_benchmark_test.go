@@ -104,7 +104,7 @@ func (f *workloadFixture) measureRecall(b *testing.B, searches []checkedSearch, 
 	return float64(foundCount.Load()) / math.Max(1, float64(expectedCount.Load()))
 }
 
-// BenchmarkClasses reports the CPU time and the recall of each search class. docs/benchmark.md has the commands.
+// BenchmarkClasses reports the CPU time and the recall of each search class. docs/performance.md has a command.
 func BenchmarkClasses(b *testing.B) {
 	f := newWorkloadFixture(b)
 	mix := workload.SearchClass{Name: "mix", Draw: f.generator.DrawMixedSearch}
