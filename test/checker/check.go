@@ -3,8 +3,10 @@ package checker
 import (
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Promise names one of the promises in docs/guarantees.md.
@@ -63,13 +65,33 @@ func Check(history *History) []Violation {
 	for _, feed := range history.Feeds {
 		a.checkFeed(feed)
 	}
-	for i := range history.Queries {
-		a.checkQuery(&history.Queries[i])
-	}
+	a.checkQueries()
 	a.checkCodes()
 	a.checkSamples()
 	a.checkConvergence()
 	return a.violations
+}
+
+// checkQueries divides the queries among the processors. Their checks only read the keys.
+func (a *analysis) checkQueries() {
+	const maxWorkerCount = 4 // Each caches the vectors.
+	workers := make([]analysis, min(runtime.GOMAXPROCS(0), maxWorkerCount))
+	var running sync.WaitGroup
+	for workerIndex := range workers {
+		worker := &workers[workerIndex]
+		*worker = analysis{history: a.history, keys: a.keys, sortedKeys: a.sortedKeys, distances: Distances{}, counts: map[Promise]int{}}
+		running.Go(func() {
+			for i := workerIndex; i < len(a.history.Queries); i += len(workers) {
+				worker.checkQuery(&a.history.Queries[i])
+			}
+		})
+	}
+	running.Wait()
+	for _, worker := range workers {
+		for _, violation := range worker.violations {
+			a.report(violation.Promise, "%s", violation.Message)
+		}
+	}
 }
 
 func (a *analysis) report(promise Promise, format string, arguments ...any) {
