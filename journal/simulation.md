@@ -25,7 +25,7 @@ Each row ran seeds 1 to 2,400 twice, with different environments and outputs, an
 |---|---|
 | All heap addresses have one hash, so that maps with pointer keys have a seeded order | about 16% |
 | Reports omit the real process's CPU time, memory and written bytes, which changed message sizes | 25 |
-| No build tag `invariants`, under which Pebble skips optimizations by an iterator's address | REPLAY |
+| No build tag `invariants`, under which Pebble skips optimizations by an iterator's address | 8 |
 
 The first change was a guess at the cause that the second row removed, and its own effect was not measured. It replaced a patch of `context`.
 
@@ -72,7 +72,10 @@ Wrong checks and models, which each failed a correct node:
 - A write that found a reset left reads waiting, on which gRPC's transparent retry spins.
 - A process could start twice in a millisecond, and retired directories are named by the millisecond.
 
+With these fixes, the seeds 200,001 to 220,000 passed on 5e523b2, in about 5 minutes on twelve 8-core AMD EPYC virtual machines.
+
 ## Left
 
+- The last 8 seeds above. In three that were traced, one goroutine drew one more random number in one of the runs. The cause is unknown.
 - Each failed first start of a new node leaves a small `retired-*` directory.
 - One history needed more than 2 GiB to linearize. Hot ids now change every 2 s instead of 4.
