@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -21,7 +22,7 @@ type row struct {
 }
 
 // transaction buffers the effects of consecutive entries, so that a key that
-// changes often is read and written once. It reuses its memory.
+// changes often is read and written once.
 type transaction struct {
 	config Config
 	commit Commit
@@ -30,8 +31,16 @@ type transaction struct {
 
 	header Header
 	view   *store.View
-	batch  *store.Batch
+	// These are nil outside a transaction, because no budget counts what an idle shard retains.
+	batch *store.Batch
+	*transactionBuffers
+}
 
+var buffersPool = sync.Pool{New: func() any {
+	return &transactionBuffers{rowIndexes: map[record.Key]int{}, results: map[resultKey][]byte{}}
+}}
+
+type transactionBuffers struct {
 	rows       []row
 	rowIndexes map[record.Key]int
 	// arena holds the fields of patched records.
@@ -43,9 +52,19 @@ type transaction struct {
 func (t *transaction) begin() {
 	t.previous, t.state = t.commit.State, t.commit.State.Clone()
 	t.commit, t.batch = Commit{State: t.state}, t.config.Store.NewBatch()
-	if t.rowIndexes == nil || cap(t.arena) > 2*maxTransactionBytes {
-		t.rowIndexes, t.results, t.arena, t.changes = map[record.Key]int{}, map[resultKey][]byte{}, nil, store.ChangeWriter{}
+	t.transactionBuffers = buffersPool.Get().(*transactionBuffers)
+}
+
+func (t *transaction) releaseBuffers() {
+	clear(t.rows)
+	clear(t.rowIndexes)
+	clear(t.results)
+	t.rows, t.arena = t.rows[:0], t.arena[:0]
+	t.changes.Reset()
+	if cap(t.arena) <= 2*maxTransactionBytes {
+		buffersPool.Put(t.transactionBuffers)
 	}
+	t.batch, t.transactionBuffers = nil, nil
 }
 
 func (t *transaction) getBufferedBytes() int {
@@ -129,11 +148,7 @@ func (t *transaction) finish() error {
 		batch.SetState(t.commit.Child)
 	}
 	batch.SetState(t.state)
-	clear(t.rows)
-	clear(t.rowIndexes)
-	clear(t.results)
-	t.rows, t.arena = t.rows[:0], t.arena[:0]
-	t.changes.Reset()
+	t.releaseBuffers()
 
 	failpoint.Reach("apply/before-commit")
 	if err := batch.Commit(); err != nil {

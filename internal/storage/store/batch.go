@@ -58,7 +58,6 @@ func (s *Store) NewBatch() *Batch {
 func (b *Batch) release() {
 	const writeBytes = 288
 	if cap(b.arena)+writeBytes*cap(b.writes) > maxRetainedBytes {
-		*b = Batch{} // The caller may keep its pointer until its next batch.
 		return
 	}
 	clear(b.writes)
