@@ -160,7 +160,8 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	count, size := 1, p.queue[0].command.GetSize()
 	for ; count < len(p.queue) && !statemachine.IsExclusive(p.queue[0].command); count++ {
 		next := p.queue[count].command
-		if size += next.GetSize(); size > maxEntryBytes || statemachine.IsExclusive(next) || p.queue[count].shortage != p.queue[0].shortage {
+		size += next.GetSize()
+		if size > maxEntryBytes || statemachine.IsExclusive(next) || p.queue[count].shortage != p.queue[0].shortage {
 			break
 		}
 	}

@@ -37,7 +37,8 @@ func (r *runner) measureSearches(ctx context.Context) error {
 	lowEf, highEf, recalls := resultCount-1, maxEf, map[int]float64{}
 	for highEf-lowEf > 1+lowEf/16 {
 		ef := min(2*lowEf, (lowEf+highEf)/2)
-		if recalls[ef], err = r.measureRecall(ctx, ef, queries, truth); err != nil {
+		recalls[ef], err = r.measureRecall(ctx, ef, queries, truth)
+		if err != nil {
 			return err
 		}
 		if recalls[ef] < minRecall {

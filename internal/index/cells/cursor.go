@@ -131,7 +131,7 @@ func (c *Cursor) Prefer(rows []uint32) {
 		ids[i] = p.owners.Items[block]
 	}
 	slices.Sort(ids)
-	c.ranking.measureCells(p, slices.Compact(ids), c.preferred.push)
+	c.ranking.measureCells(p, slices.Compact(ids), c.preferred.Push)
 }
 
 // GetProgress returns what the cursor has read so far.
@@ -160,7 +160,7 @@ func (c *Cursor) Advance(maxDistance float32) bool {
 	c.indexes = listIndexesInRange(c.indexes, c.bounds, float32(math.NaN()), c.computeMaxScore(maxDistance))
 	c.candidates = c.candidates[:0]
 	for _, index := range c.indexes {
-		c.candidates.push(newEntry(c.bounds[index], c.positions[index]))
+		c.candidates.Push(newEntry(c.bounds[index], c.positions[index]))
 	}
 	return true
 }
@@ -219,7 +219,7 @@ func (c *Cursor) listPositions() {
 func (c *Cursor) popCell() (scored entry, exists bool) {
 	for {
 		if len(c.preferred) > 0 {
-			scored, exists = c.preferred.pop(), true
+			scored, exists = c.preferred.Pop(), true
 		} else {
 			scored, exists = c.ranking.pop(c.partition)
 		}
@@ -245,7 +245,7 @@ func (c *Cursor) markVisited(id uint32) bool {
 func (c *Cursor) PopCandidates(rows []uint32, maxDistance float32) []uint32 {
 	maxScore := c.computeMaxScore(maxDistance)
 	for len(rows) < cap(rows) && len(c.candidates) > 0 && !(c.candidates[0].getScore() > maxScore) {
-		rows = append(rows, c.candidates.pop().getNumber())
+		rows = append(rows, c.candidates.Pop().getNumber())
 	}
 	c.partition.rows.Gather(rows, rows)
 	return rows

@@ -73,7 +73,7 @@ func (r *ranking) pop(p *Partition) (_ entry, exists bool) {
 		}
 		r.measureNextGroup(p)
 	}
-	return r.measured.pop(), true
+	return r.measured.Pop(), true
 }
 
 // measureNextGroup raises the cutoff so that the number of measured cells grows by half.
@@ -88,7 +88,7 @@ func (r *ranking) measureNextGroup(p *Partition) {
 	for i, index := range r.measuring {
 		r.measuring[i] = r.ids[index]
 	}
-	r.measureCells(p, r.measuring, r.measured.push)
+	r.measureCells(p, r.measuring, r.measured.Push)
 }
 
 func (r *ranking) measureCells(p *Partition, ids []uint32, visit func(entry)) {

@@ -72,7 +72,8 @@ func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err e
 	if err := errors.Join(d.buckets.Grow(1), cells.reserve(1)); err != nil {
 		return err
 	}
-	if d.bucketCount = 1; cells.GetLimit() == 0 {
+	d.bucketCount = 1
+	if cells.GetLimit() == 0 {
 		cells.Allocate() // noKeyword
 	}
 	return nil

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/minheap"
 )
 
 // candidate packs a distance (bits 63-32), a slot (bits 31-1) and expandedFlag,
@@ -114,29 +116,4 @@ func (b *beam) peekUnexpanded() candidate {
 	return noCandidate
 }
 
-// candidateHeap is a binary min-heap. container/heap would allocate per item.
-type candidateHeap []candidate
-
-func (h *candidateHeap) push(item candidate) {
-	*h = append(*h, item)
-	items, index := *h, len(*h)-1
-	for ; index > 0 && items[(index-1)/2] > item; index = (index - 1) / 2 {
-		items[index] = items[(index-1)/2]
-	}
-	items[index] = item
-}
-
-func (h *candidateHeap) pop() candidate {
-	items, count := *h, len(*h)-1
-	top, last, index := items[0], items[count], 0
-	for child := 1; child < count; child = 2*index + 1 {
-		child += convertToInt(items[child+1] < items[child])
-		if items[child] >= last {
-			break
-		}
-		items[index], index = items[child], child
-	}
-	items[index] = last
-	*h = items[:count]
-	return top
-}
+type candidateHeap = minheap.Heap[candidate]

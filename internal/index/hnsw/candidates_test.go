@@ -51,16 +51,3 @@ func TestBeamKeepsNearestDistinctCandidates(t *testing.T) {
 		}
 	})
 }
-
-func TestHeapPopsInAscendingOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var heap candidateHeap
-		values := rapid.SliceOf(rapid.Uint64()).Draw(t, "values")
-		for _, value := range values {
-			heap.push(candidate(value))
-		}
-		for _, value := range slices.Sorted(slices.Values(values)) {
-			require.Equal(t, candidate(value), heap.pop())
-		}
-	})
-}

@@ -122,7 +122,8 @@ func (g *Graph) readBlocks(reader io.Reader, codeSize int) error {
 	readNext := func(buffer []byte, parseErr error) (block loadedBlock) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if firstErr = cmp.Or(firstErr, parseErr); firstErr == nil && !isDone {
+		firstErr = cmp.Or(firstErr, parseErr)
+		if firstErr == nil && !isDone {
 			block, firstErr = g.readBlock(reader, buffer, codeSize)
 			isDone = len(block.data) == 0
 		}
@@ -189,7 +190,8 @@ func (g *Graph) parseBlock(block loadedBlock, codeSize int) error {
 	for slot, data := block.firstSlot, block.data; len(data) > 0; slot++ {
 		state := data[0]
 		g.slots.generations.Items[slot] = data[1]
-		if data = data[2:]; state == stateFree {
+		data = data[2:]
+		if state == stateFree {
 			continue
 		}
 		if err := g.codes.ParseCode(&code, data[:codeSize]); err != nil {

@@ -189,6 +189,9 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 }
 
 func TestSteadyStateDoesNotAllocatePerSlot(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("sync.Pool discards items at random under the race detector")
+	}
 	config := newConfig(vector.Cosine, 16)
 	config.Workers = 1
 	f := newFixture(t, config)

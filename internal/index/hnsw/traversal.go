@@ -244,7 +244,7 @@ func (t *traversal) popNearest() candidate {
 		}
 	}
 	if len(t.rejected) > 0 && t.rejected[0] < min(nearest, threshold) {
-		return t.rejected.pop()
+		return t.rejected.Pop()
 	}
 	if nearest != noCandidate {
 		t.beam.items[t.beam.cursor] |= expandedFlag
@@ -331,7 +331,7 @@ func (t *traversal) admitCandidates(candidates []candidate) []candidate {
 		if states.live.contains(item.getSlot()) {
 			admitted = append(admitted, item)
 		} else if t.filtered.add(item.getSlot()) {
-			t.rejected.push(item)
+			t.rejected.Push(item)
 			t.remainingTombstones--
 		}
 	}

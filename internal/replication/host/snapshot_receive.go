@@ -111,7 +111,8 @@ func (h *Host) finishReplica(header snapshot.Header, machine StateMachine, err e
 			// StartGroup ran during Install. That replica has applied nothing.
 			return g.requestInstall(header, installedSnapshot{machine})
 		}
-		if _, err = h.startGroupLocked(header.Group, machine, header.State, nil); err != nil {
+		_, err = h.startGroupLocked(header.Group, machine, header.State, nil)
+		if err != nil {
 			h.fail(err)
 		}
 	}

@@ -112,7 +112,8 @@ func (s *StagedSnapshot) checkCapacity() error {
 
 // stageRecords leaves stream at the first message that is not a record.
 func (s *StagedSnapshot) stageRecords(stream *messageReader) (err error) {
-	if s.table, err = keydir.CreateTable(s.store.config.BulkFS, s.store.getTablePath(s.tableID, entriesSuffix)); err != nil {
+	s.table, err = keydir.CreateTable(s.store.config.BulkFS, s.store.getTablePath(s.tableID, entriesSuffix))
+	if err != nil {
 		return err
 	}
 	s.store.writer.mutex.Lock()

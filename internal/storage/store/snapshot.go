@@ -52,7 +52,8 @@ func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
 }
 
 func (s *Snapshot) copyEntries(view *View) (err error) {
-	if s.table, err = keydir.CreateTable(s.store.config.BulkFS, s.store.getTablePath(s.tableID, entriesSuffix)); err != nil {
+	s.table, err = keydir.CreateTable(s.store.config.BulkFS, s.store.getTablePath(s.tableID, entriesSuffix))
+	if err != nil {
 		return err
 	}
 	err = view.scanEntries(s.State.Range, func(entries []keydir.Entry) (bool, error) {
