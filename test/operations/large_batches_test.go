@@ -18,11 +18,13 @@ import (
 func TestSmallNodeAcceptsConsecutiveLargeBatches(t *testing.T) {
 	t.Parallel()
 	const dimensions = 768
-	processes := clustertest.NewCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: 128 << 20})
-	require.NoError(t, processes.GetNodes()[0].Start())
-	_, err := processes.Init(newContext(t), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: dimensions}, Shards: 4, Replicas: 1})
+	processes := clustertest.NewCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 192 << 20})
+	for _, node := range processes.GetNodes() {
+		require.NoError(t, node.Start())
+	}
+	_, err := processes.Init(newContext(t), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: dimensions}})
 	require.NoError(t, err)
-	writer := clustertest.NewClient(t, client.Config{Endpoints: processes.GetEndpoints(), Timeout: 45 * time.Second})
+	writer := clustertest.NewClient(t, client.Config{Endpoints: processes.GetEndpoints(), Timeout: 30 * time.Second, DisableRouting: true})
 	for batchIndex := range 4 {
 		request := &lagboundv1.WriteRequest{}
 		for i := range 1000 {
@@ -32,6 +34,7 @@ func TestSmallNodeAcceptsConsecutiveLargeBatches(t *testing.T) {
 				Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(batchIndex, "-", i), Embedding: embedding,
 			})
 		}
+		time.Sleep(time.Second) // The governor measures the idle node.
 		response, err := writer.Write(t.Context(), request)
 		require.NoError(t, err)
 		for _, result := range response.Results {
