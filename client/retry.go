@@ -124,7 +124,10 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 // selectFailure returns the failure to report after another attempt failed. An
 // attempt that the end of ctx interrupted says less than the one before it.
 func selectFailure(ctx context.Context, previous, latest *Error) *Error {
-	if previous != nil && ctx.Err() != nil && latest.IsRetryable() {
+	// gRPC reads the clock, so it may end an attempt before the timer of ctx has fired.
+	deadline, hasDeadline := ctx.Deadline()
+	hasEnded := ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
+	if previous != nil && hasEnded && latest.IsRetryable() {
 		return previous
 	}
 	return latest
