@@ -33,6 +33,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Import, export and the Python client](import.md)
 - [Incremental index checkpoints](incremental-checkpoints.md)
 - [Independent check of the promises](independent-check.md)
+- [Model review of faults and upgrades before 0.4.0](upgrade-and-fault-review.md)
 - [Index density](index-density.md)
 - [Interleaving searches](interleaving.md)
 - [Keeping expiry from deleting the wrong records](expiry-safety.md)
