@@ -87,7 +87,7 @@ func (m *groupModel) requireEqual(t require.TestingT, group *GroupLog) {
 func TestLogMatchesModelAcrossCrashes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fs, models := vfs.NewCrashableMem(), make([]groupModel, 3)
-		log := openLog(t, fs, 1<<10)
+		log := openLog(t, crashtest.FS{MemFS: fs}, 1<<10)
 		defer func() { require.NoError(t, log.Close()) }()
 		pickGroup := func() (*GroupLog, *groupModel) {
 			id := rapid.IntRange(0, len(models)-1).Draw(t, "group")
@@ -122,7 +122,7 @@ func TestLogMatchesModelAcrossCrashes(t *testing.T) {
 			"crash": func(t *rapid.T) {
 				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))})
 				require.NoError(t, log.Close())
-				log = openLog(t, fs, 1<<10)
+				log = openLog(t, crashtest.FS{MemFS: fs}, 1<<10)
 			},
 			"": func(t *rapid.T) {
 				for id := range models {
