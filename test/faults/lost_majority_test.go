@@ -41,8 +41,11 @@ func TestRecoveryResumesAfterACrash(t *testing.T) {
 			c.waitUntilIndexed()
 			forEach(lost, (*testNode).kill)
 			hasFired := survivor.arm(faultinject.Trigger{Failpoint: failpoint})
-			require.Error(t, survivor.recoverWithout(t.Context(), lost))
-			require.True(t, hasFired())
+			// A survivor that still leads can extend its log, which interrupts an attempt before the failpoint.
+			c.waitUntilFired(func() bool {
+				require.Error(t, survivor.recoverWithout(t.Context(), lost))
+				return hasFired()
+			})
 			survivor.restartAfterCrash(hasFired)
 			c.recoverAndConverge(survivor, lost)
 		})
