@@ -40,7 +40,7 @@ func markUnreadParts(request *lagboundv1.ReadChangesRequest, change *lagboundv1.
 	}
 	markUnreadEmbeddings(request.GetWithEmbedding() && change.EmbeddingChanged, change.Record)
 	if !request.GetWithPayload() || change.Superseded {
-		change.Record.Payload = unreadPayload
+		change.Record.Payload, change.Record.PayloadOmitted = unreadPayload, true
 	}
 }
 

@@ -211,7 +211,7 @@ func (c *Client) writeOne(ctx context.Context, operation *lagboundv1.Operation, 
 
 // Put creates or replaces a whole record. It is retried like a Write. If Embedding or
 // Payload is assigned from a record that was read without it, the stored value is kept.
-// So it is for a put in Write or a Batcher. proto.Clone and serialization lose that mark.
+// So it is for a put in Write or a Batcher. Write back a cloned or serialized record with Update.
 func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: request.Id, IfVersion: request.IfVersion,

@@ -22,6 +22,8 @@ ran the four original reproductions, which pass, and tried variants. Its own fix
 | A marker in the slice's spare capacity | Reads memory that the caller may be writing, and cannot mark a string. |
 | A non-empty placeholder | Breaks every test for an empty value. |
 | Empty values with a known address | Chosen. The language leaves that address unspecified, so a test checks it. `proto.Clone` loses it, and the put then replaces. |
+| A field of `Record` | Chosen for `Update`, which erased the omitted payload of a cloned change. It cannot reach a `PutRequest` that is built part by part. |
+| A put without an embedding keeps the stored one | A program that replaces a record to remove it from searches would get wrong answers. |
 
 ## Recall
 

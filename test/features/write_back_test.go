@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
@@ -48,9 +49,18 @@ func TestGoClientKeepsUnreadPartsOnWriteBack(t *testing.T) {
 		require.NoError(t, err)
 		requireStored(expected, source)
 		record.Version = response.Version
-		_, err = c.client.Update(ctx, record)
+		updated, err := c.client.Update(ctx, record)
 		require.NoError(t, err)
 		requireStored(expected, source)
+
+		record.Version = updated.Version
+		encoded, err := proto.Marshal(proto.CloneOf(record))
+		require.NoError(t, err)
+		var decoded lagboundv1.Record
+		require.NoError(t, proto.Unmarshal(encoded, &decoded))
+		_, err = c.client.Update(ctx, &decoded)
+		require.NoError(t, err)
+		requireStored(expected, "a serialized clone from "+source)
 	}
 
 	unread := bare.Changes[0].Record

@@ -562,9 +562,11 @@ type Record struct {
 	// JSON text, or empty for no payload.
 	Payload string `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Set in search results only.
-	Distance      *float32 `protobuf:"fixed32,6,opt,name=distance,proto3,oneof" json:"distance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Distance *float32 `protobuf:"fixed32,6,opt,name=distance,proto3,oneof" json:"distance,omitempty"`
+	// Set by the Go client on a record of the change feed whose payload was not read.
+	PayloadOmitted bool `protobuf:"varint,7,opt,name=payload_omitted,json=payloadOmitted,proto3" json:"payload_omitted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -637,6 +639,13 @@ func (x *Record) GetDistance() float32 {
 		return *x.Distance
 	}
 	return 0
+}
+
+func (x *Record) GetPayloadOmitted() bool {
+	if x != nil {
+		return x.PayloadOmitted
+	}
+	return false
 }
 
 type PutRequest struct {
@@ -4913,14 +4922,15 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05Value\x12\x1a\n" +
 	"\akeyword\x18\x01 \x01(\tH\x00R\akeyword\x12\x16\n" +
 	"\x05int64\x18\x02 \x01(\x03H\x00R\x05int64B\x06\n" +
-	"\x04kind\"\xa0\x02\n" +
+	"\x04kind\"\xc9\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Record.FieldsEntryR\x06fields\x12\x1c\n" +
 	"\tembedding\x18\x04 \x03(\x02R\tembedding\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\tR\apayload\x12\x1f\n" +
-	"\bdistance\x18\x06 \x01(\x02H\x00R\bdistance\x88\x01\x01\x1aM\n" +
+	"\bdistance\x18\x06 \x01(\x02H\x00R\bdistance\x88\x01\x01\x12'\n" +
+	"\x0fpayload_omitted\x18\a \x01(\bR\x0epayloadOmitted\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\v\n" +
