@@ -71,7 +71,7 @@ func (r *searchRanking) compareRanks(a, b rank) int {
 }
 
 func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *peerpb.StoredRecord) (rank, bool) {
-	matches := base.HasEmbedding && (r.LikeID == "" || key != r.likeKey) && r.Filter.Matches(base.Fields)
+	matches := base.HasEmbedding && (r.LikeID == "" || key != r.likeKey) && r.Filter.Matches(key, base.Fields)
 	return rank{Position: record.Position{Key: key}, distance: stored.Distance}, matches
 }
 

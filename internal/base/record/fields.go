@@ -13,7 +13,8 @@ import (
 type Value struct {
 	Type  FieldType
 	Int64 int64
-	// Keyword aliases the buffer that the value was decoded from.
+	// Keyword aliases the buffer that the value was decoded from. For a KeywordList it holds
+	// the elements, each with a length prefix.
 	Keyword []byte
 }
 
@@ -42,7 +43,7 @@ func (f Fields) Append(id FieldID, value Value) Fields {
 	switch value.Type {
 	case Int64:
 		f = binary.AppendVarint(f, value.Int64)
-	case Keyword:
+	case Keyword, KeywordList:
 		f = wire.AppendBytes(f, value.Keyword)
 	case Null:
 	}
@@ -55,11 +56,9 @@ func readField(decoder *wire.Decoder) (FieldID, Value) {
 	switch value.Type {
 	case Int64:
 		value.Int64 = decoder.ReadVarint()
-	case Keyword:
+	case Keyword, KeywordList:
 		value.Keyword = decoder.ReadBytes()
 	case Null:
-	default:
-		decoder.Fail()
 	}
 	return FieldID(header >> 2), value
 }

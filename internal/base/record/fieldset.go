@@ -17,11 +17,9 @@ func CollectFieldIDs(fields []Field) (set FieldSet) {
 	return set
 }
 
-// GetFieldSet returns the fields that f restricts.
+// GetFieldSet returns the declared fields that f restricts.
 func (f Filter) GetFieldSet() (set FieldSet) {
-	for i := range f {
-		set |= NewFieldSet(f[i].Field)
-	}
+	f.VisitConditions(func(c *Condition) { set |= NewFieldSet(c.Field) })
 	return set
 }
 

@@ -1,11 +1,17 @@
 package record
 
-import (
-	"encoding/binary"
-	"slices"
+import "slices"
 
-	"github.com/lagbound/lagbound/internal/base/wire"
+// These values of Condition.Field name no declared field.
+const (
+	// KeyField marks a condition on the record's id. Its In and NotIn hold results of NewKeyValue.
+	KeyField FieldID = MaxFieldCount + iota
+	// OrField marks a disjunction, which has only Alternatives.
+	OrField
 )
+
+// NewKeyValue returns the value that stands for key in a condition on KeyField.
+func NewKeyValue(key Key) Value { return Value{Type: Keyword, Keyword: key[:]} }
 
 // Bound is one end of an interval. A Null Value leaves that end open.
 type Bound struct {
@@ -14,23 +20,51 @@ type Bound struct {
 }
 
 // Condition restricts one field. All its parts must hold.
+//
+// A list satisfies In if it has any of the values, All if it has each, and NotIn if it has none.
+// Lower and Upper are for the other types only, and All for lists only.
 type Condition struct {
 	Field FieldID
 	// HasIn distinguishes an empty In, which matches nothing, from no In.
 	HasIn bool
-	// In and NotIn are sorted and free of duplicates.
-	In, NotIn    []Value
-	Lower, Upper Bound
+	// With HasExists, the value must be present if Exists, and absent otherwise.
+	HasExists, Exists bool
+	// In, NotIn and All are sorted and free of duplicates. For a list they hold Keyword values.
+	In, NotIn, All []Value
+	Lower, Upper   Bound
+	// Alternatives are the filters of which a disjunction needs one.
+	Alternatives []Filter
 }
 
-// Matches reports whether value satisfies c. An absent value matches only a
-// condition that consists of NotIn alone.
+// HasBounds reports whether c has a Lower or an Upper bound.
+func (c *Condition) HasBounds() bool { return c.Lower.Value.Type != Null || c.Upper.Value.Type != Null }
+
+// Matches reports whether value satisfies c, which is no disjunction. An absent
+// value satisfies only NotIn, an empty All, and a false Exists.
 func (c *Condition) Matches(value Value) bool {
-	if value.Type == Null {
-		return !c.HasIn && c.Lower.Value.Type == Null && c.Upper.Value.Type == Null
+	switch {
+	case c.HasExists && c.Exists == value.IsAbsent():
+		return false
+	case value.IsAbsent():
+		return !c.HasIn && len(c.All) == 0 && !c.HasBounds()
+	case value.Type == KeywordList:
+		return c.matchesList(value)
 	}
 	return c.Lower.admits(value, 1) && c.Upper.admits(value, -1) &&
 		(!c.HasIn || containsValue(c.In, value)) && !containsValue(c.NotIn, value)
+}
+
+func (c *Condition) matchesList(list Value) bool {
+	satisfiesIn := !c.HasIn
+	for keyword := range list.Keywords() {
+		element := Value{Type: Keyword, Keyword: keyword}
+		if containsValue(c.NotIn, element) {
+			return false
+		}
+		satisfiesIn = satisfiesIn || containsValue(c.In, element)
+	}
+	isMissing := func(required Value) bool { return !list.ContainsKeyword(required.Keyword) }
+	return satisfiesIn && !slices.ContainsFunc(c.All, isMissing)
 }
 
 // admits reports whether value is on the side of b that sign gives.
@@ -51,51 +85,33 @@ func containsValue(sorted []Value, value Value) bool {
 // matches every record.
 type Filter []Condition
 
-// Matches reports whether fields satisfy every condition.
-func (f Filter) Matches(fields Fields) bool {
+// Matches reports whether the record with key and fields satisfies every condition.
+func (f Filter) Matches(key Key, fields Fields) bool {
 	for i := range f {
-		if !f[i].Matches(fields.Get(f[i].Field)) {
+		if !f[i].matchesRecord(key, fields) {
 			return false
 		}
 	}
 	return true
 }
 
-// Encode returns the bytes that DecodeFilter reads.
-func (f Filter) Encode() []byte {
-	var buffer Fields
-	for _, condition := range f {
-		buffer = wire.AppendBool(buffer, condition.HasIn)
-		for _, bound := range []Bound{condition.Lower, condition.Upper} {
-			buffer = wire.AppendBool(buffer.Append(condition.Field, bound.Value), bound.Inclusive)
-		}
-		for _, values := range [][]Value{condition.In, condition.NotIn} {
-			buffer = binary.AppendUvarint(buffer, uint64(len(values)))
-			for _, value := range values {
-				buffer = buffer.Append(0, value)
-			}
-		}
+func (c *Condition) matchesRecord(key Key, fields Fields) bool {
+	switch c.Field {
+	case KeyField:
+		return c.Matches(NewKeyValue(key))
+	case OrField:
+		return slices.ContainsFunc(c.Alternatives, func(f Filter) bool { return f.Matches(key, fields) })
+	default:
+		return c.Matches(fields.Get(c.Field))
 	}
-	return buffer
 }
 
-// DecodeFilter decodes a filter whose keywords alias data.
-func DecodeFilter(data []byte) (Filter, error) {
-	var filter Filter
-	decoder := wire.NewDecoder(data)
-	for decoder.HasMore() {
-		condition := Condition{HasIn: decoder.ReadBool()}
-		for _, bound := range []*Bound{&condition.Lower, &condition.Upper} {
-			condition.Field, bound.Value = readField(&decoder)
-			bound.Inclusive = decoder.ReadBool()
+// VisitConditions calls visit for each condition of f and of its alternatives.
+func (f Filter) VisitConditions(visit func(*Condition)) {
+	for i := range f {
+		visit(&f[i])
+		for _, alternative := range f[i].Alternatives {
+			alternative.VisitConditions(visit)
 		}
-		for _, values := range []*[]Value{&condition.In, &condition.NotIn} {
-			for range decoder.ReadCount() {
-				_, value := readField(&decoder)
-				*values = append(*values, value)
-			}
-		}
-		filter = append(filter, condition)
 	}
-	return filter, decoder.Err()
 }

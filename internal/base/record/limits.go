@@ -14,6 +14,8 @@ const (
 	MaxRequestBytes        = 16 << 20
 	MaxResultCount         = 1000
 	MaxFilterValues        = 1000
+	MaxListLength          = 64
+	MaxAlternatives        = 16
 	MaxIdempotencyKeyBytes = 256
 )
 

@@ -23,10 +23,12 @@ const (
 	Int64 FieldType = 1
 	// Keyword is a UTF-8 string, compared bytewise.
 	Keyword FieldType = 2
+	// KeywordList is a sequence of up to MaxListLength keywords. It has no order to sort by.
+	KeywordList FieldType = 3
 )
 
 func (t FieldType) String() string {
-	return [...]string{Null: "null", Int64: "int64", Keyword: "keyword"}[t]
+	return [...]string{Null: "null", Int64: "int64", Keyword: "keyword", KeywordList: "keyword_list"}[t]
 }
 
 // Field is one declared field.

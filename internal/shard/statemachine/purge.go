@@ -64,7 +64,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 		if !t.state.Range.Contains(key.Hash()) {
 			continue
 		}
-		if target := t.getRow(key); target.exists && p.Filter.Matches(target.record.Fields) {
+		if target := t.getRow(key); target.exists && p.Filter.Matches(key, target.record.Fields) {
 			t.state.Version++
 			t.deleteRow(target)
 			progress.DeletedCount++

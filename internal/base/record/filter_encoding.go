@@ -1,0 +1,124 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+// An encoded condition starts with these flags. Version 1 has only hasInFlag.
+const (
+	hasInFlag = 1 << iota
+	version2Flag
+	hasExistsFlag
+	existsFlag
+	conditionFlagLimit
+)
+
+// version2Marker follows the flags of version 2. Releases before 0.4.0 read any flags as
+// hasInFlag, but reject this byte as a value of an unknown type.
+const version2Marker = 3
+
+// NeedsVersion2 reports whether releases before 0.4.0 cannot decode f.
+func (f Filter) NeedsVersion2() bool {
+	for i := range f {
+		if f[i].needsVersion2() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Condition) needsVersion2() bool { return c.Field >= KeyField || c.HasExists || len(c.All) > 0 }
+
+// Encode returns the bytes that DecodeFilter reads. Each condition has the oldest version that can hold it.
+func (f Filter) Encode() []byte {
+	var buffer Fields
+	for i := range f {
+		buffer = f[i].appendTo(buffer)
+	}
+	return buffer
+}
+
+func getFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func (c *Condition) appendTo(buffer Fields) Fields {
+	isVersion2 := c.needsVersion2()
+	buffer = append(buffer, getFlag(c.HasIn, hasInFlag)|getFlag(isVersion2, version2Flag)|
+		getFlag(c.HasExists, hasExistsFlag)|getFlag(c.HasExists && c.Exists, existsFlag))
+	if isVersion2 {
+		buffer = append(buffer, version2Marker)
+	}
+	for _, bound := range []Bound{c.Lower, c.Upper} {
+		buffer = wire.AppendBool(buffer.Append(c.Field, bound.Value), bound.Inclusive)
+	}
+	buffer = appendValues(appendValues(buffer, c.In), c.NotIn)
+	if isVersion2 {
+		buffer = binary.AppendUvarint(appendValues(buffer, c.All), uint64(len(c.Alternatives)))
+		for _, alternative := range c.Alternatives {
+			buffer = wire.AppendBytes(buffer, alternative.Encode())
+		}
+	}
+	return buffer
+}
+
+func appendValues(buffer Fields, values []Value) Fields {
+	buffer = binary.AppendUvarint(buffer, uint64(len(values)))
+	for _, value := range values {
+		buffer = buffer.Append(0, value)
+	}
+	return buffer
+}
+
+// DecodeFilter decodes a filter whose keywords alias data.
+func DecodeFilter(data []byte) (Filter, error) { return decodeFilter(data, 0) }
+
+func decodeFilter(data []byte, depth int) (Filter, error) {
+	if depth > MaxAlternatives {
+		return nil, wire.ErrMalformed
+	}
+	var filter Filter
+	decoder := wire.NewDecoder(data)
+	for decoder.HasMore() {
+		filter = append(filter, readCondition(&decoder, depth))
+	}
+	return filter, decoder.Err()
+}
+
+func readCondition(decoder *wire.Decoder, depth int) Condition {
+	flags := decoder.ReadUint8()
+	isVersion2 := flags&version2Flag != 0
+	if flags >= conditionFlagLimit || isVersion2 && decoder.ReadUint8() != version2Marker {
+		decoder.Fail()
+	}
+	c := Condition{HasIn: flags&hasInFlag != 0, HasExists: flags&hasExistsFlag != 0, Exists: flags&existsFlag != 0}
+	for _, bound := range []*Bound{&c.Lower, &c.Upper} {
+		c.Field, bound.Value = readField(decoder)
+		bound.Inclusive = decoder.ReadBool()
+	}
+	c.In, c.NotIn = readValues(decoder), readValues(decoder)
+	if isVersion2 {
+		c.All = readValues(decoder)
+		for range decoder.ReadCount() {
+			alternative, err := decodeFilter(decoder.ReadBytes(), depth+1)
+			if err != nil {
+				decoder.Fail()
+			}
+			c.Alternatives = append(c.Alternatives, alternative)
+		}
+	}
+	return c
+}
+
+func readValues(decoder *wire.Decoder) (values []Value) {
+	for range decoder.ReadCount() {
+		_, value := readField(decoder)
+		values = append(values, value)
+	}
+	return values
+}
