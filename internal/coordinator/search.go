@@ -41,6 +41,9 @@ func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataC
 		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
 		Limit: uint32(plan.limit), Exact: r.Exact || plan.continued,
 	}
+	if !plan.isWidened {
+		message.ExpectedCount = float32(float64(r.K) * plan.share)
+	}
 	if r.Ef > 0 {
 		message.ClientEf = uint32(max(r.Ef, r.K))
 	}

@@ -98,6 +98,7 @@ func measureCandidates(candidates []rank) int {
 // Only past the largest limit does it resume.
 func (s *source) planWiderScan(neededCount int, canResume bool) (wider scan, isDue bool) {
 	wider = s.scan
+	wider.isWidened = true
 	if s.limit < peerpb.MaxCandidateCount {
 		wider.limit = min(peerpb.MaxCandidateCount, 2*s.limit+computeShareLimit(neededCount, s.share))
 		return wider, s.next > len(s.candidates)*3/4
