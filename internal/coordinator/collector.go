@@ -49,6 +49,10 @@ type collector struct {
 	// readsOnlyNearTies ends the first batch after resultLimit candidates and
 	// the near ties of the last one.
 	readsOnlyNearTies bool
+	// earlier, if not nil, holds the records of a search's earlier pages.
+	earlier *request.SearchCursor
+	// groups, if not nil, limits the hits that share a value.
+	groups *groupLimiter
 
 	sources []source
 	// seen holds every key that was taken, so a rescan yields no duplicate.
@@ -68,6 +72,7 @@ type collector struct {
 func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) error {
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
 	c.distanceErrors = lowestErrors{math.Inf(1), math.Inf(1)}
+	c.groups.resetCounts()
 	if err := c.openSources(ctx, assignments); err != nil {
 		return err
 	}
@@ -81,7 +86,9 @@ func (c *collector) collect(ctx context.Context, assignments []routing.Assignmen
 		}
 		best, frontier := c.findFrontier()
 		if best == nil || len(c.hits) == c.resultLimit && c.isResultFinal(frontier) {
-			return nil
+			if hasMore, err := c.fetchMissingSpares(ctx); !hasMore || err != nil {
+				return err
+			}
 		}
 		// Batches grow with the wasted reads, so that n stale candidates take about
 		// log n rounds.
@@ -106,7 +113,8 @@ func (c *collector) findFrontier() (best *source, frontier rank) {
 	for i := range c.sources {
 		current := &c.sources[i]
 		for !current.isExhausted() {
-			if _, isSeen := c.seen[current.candidates[current.next].Key]; !isSeen {
+			candidate := &current.candidates[current.next]
+			if _, isSeen := c.seen[candidate.Key]; !isSeen && !c.earlier.Excludes(candidate.Key, candidate.group) {
 				break
 			}
 			current.next++
@@ -140,11 +148,14 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 		if c.readsOnlyNearTies && len(c.seen) == len(keys) && len(keys) >= c.resultLimit && !vector.IsNearTie(c.takenDistances[c.resultLimit-1], candidate.distance) {
 			break
 		}
+		if c.groups.countCandidate(candidate.group) && count < maxBatchSize {
+			count++
+		}
 		best.next++
 		c.seen[candidate.Key] = struct{}{}
 		keys, c.takenDistances = append(keys, candidate.Key), append(c.takenDistances, candidate.distance)
 	}
-	return keys, c.memory.charge(len(keys) * seenKeyBytes)
+	return keys, c.memory.charge(len(keys) * c.groups.getBytesPerKey())
 }
 
 // validateCandidates reads keys from the nodes that proposed them, and keeps the
@@ -166,6 +177,9 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 }
 
 func (c *collector) insertHit(ctx context.Context, inserted hit, base record.Record, stored *peerpb.StoredRecord) error {
+	if c.groups != nil && !c.makeRoomInGroup(inserted.rank) {
+		return nil
+	}
 	c.matchCount++
 	index := len(c.hits)
 	if index > 0 && c.ranking.compareRanks(inserted.rank, c.hits[index-1].rank) < 0 {

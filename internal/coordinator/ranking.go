@@ -12,6 +12,7 @@ import (
 type rank struct {
 	record.Position
 	distance float32
+	group    record.Group
 }
 
 // scan is what one node is asked for.
@@ -25,6 +26,8 @@ type scan struct {
 	// starts after the given rank, or at the beginning if that is nil.
 	continued bool
 	after     *rank
+	// spareShift multiplies the spare candidates of each group by that power of two.
+	spareShift int
 }
 
 // scanReply is a node's candidates, best first.
@@ -33,6 +36,10 @@ type scanReply struct {
 	candidates []rank
 	watermarks []*peerpb.Watermark
 	startToken []byte
+	// spareCount of the candidates do not count toward the limit.
+	spareCount int
+	// groupEnds holds the index of the last candidate of each group that the node has cut off.
+	groupEnds []int
 }
 
 // ranking is what differs between a search and a query.

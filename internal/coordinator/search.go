@@ -39,9 +39,9 @@ func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataC
 	// candidates goes on as one.
 	message := &peerpb.SearchRequest{
 		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
-		Limit: uint32(plan.limit), Exact: r.Exact || plan.continued,
+		Limit: uint32(plan.limit), Exact: r.Exact || plan.continued, Grouping: r.newGrouping(plan),
 	}
-	if !plan.isWidened {
+	if !plan.isWidened && r.Cursor == nil && r.Grouping == nil {
 		message.ExpectedCount = float32(float64(r.K) * plan.share)
 	}
 	if r.Ef > 0 {
@@ -61,10 +61,13 @@ func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataC
 	for i, distance := range response.Distances {
 		reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), distance
 	}
-	return reply, response.Refusals, nil
+	err = reply.assignGroups(message.Grouping, response.Groups)
+	return reply, response.Refusals, err
 }
 
-func (r *searchRanking) canResume(plan scan) bool { return r.Exact || plan.continued }
+func (r *searchRanking) canResume(plan scan) bool {
+	return r.Exact && r.Grouping == nil || plan.continued
+}
 
 func (r *searchRanking) compareRanks(a, b rank) int {
 	if a.distance != b.distance {
@@ -75,7 +78,7 @@ func (r *searchRanking) compareRanks(a, b rank) int {
 
 func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *peerpb.StoredRecord) (rank, bool) {
 	matches := base.HasEmbedding && (r.LikeID == "" || key != r.likeKey) && r.Filter.Matches(key, base.Fields)
-	return rank{Position: record.Position{Key: key}, distance: stored.Distance}, matches
+	return rank{Position: record.Position{Key: key}, distance: stored.Distance, group: r.Grouping.FindGroup(base.Fields)}, matches
 }
 
 // isResultFinal reads on while the errors seen so far could put an unread candidate
@@ -106,7 +109,7 @@ func (r *searchRanking) isStillImproving(progress readProgress) bool {
 
 // newSearchRanking validates message, and looks up the embedding of like_id.
 func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.SearchRequest) (*searchRanking, error) {
-	search, err := request.ParseSearch(s.schema, message)
+	search, err := request.ParseSearch(s.schema, s.clusterID, message)
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +146,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 		session: session, ranking: ranking, callTimeout: session.indexTimeout,
 		read:        baseRead{withEmbedding: message.WithEmbedding, distanceFrom: ranking.Embedding},
 		resultLimit: ranking.K, firstBatchSize: ranking.rerankCount, firstScanLimit: ranking.rerankCount,
+		earlier: ranking.Cursor, groups: newGroupLimiter(ranking.Search),
 	}
 	if ranking.Exact {
 		// A longer list costs little beside a second scan of every row.
@@ -150,7 +154,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	} else {
 		// A client that limits the effort accepts a second round of reads if a candidate is
 		// stale. With like_id, the nearest candidate is always rejected.
-		collector.readsOnlyNearTies = ranking.Ef > 0 && ranking.Ef < planner.DefaultEf && ranking.LikeID == ""
+		collector.readsOnlyNearTies = ranking.Ef > 0 && ranking.Ef < planner.DefaultEf && ranking.LikeID == "" && ranking.Grouping == nil
 	}
 	response := &lagboundv1.SearchResponse{}
 	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(ctx context.Context, assignments []routing.Assignment) error {
@@ -159,6 +163,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	if err != nil {
 		return nil, err
 	}
+	response.NextCursor, response.Offset = encodeNextSearchCursor(ranking.Search, collector.hits), new(uint32(ranking.Cursor.GetDepth()))
 	if response.Records, err = collector.convertHits(ctx); err != nil {
 		return nil, err
 	}

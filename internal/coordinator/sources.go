@@ -17,12 +17,16 @@ type source struct {
 	scanReply
 	// next is the index of the first candidate that was not taken.
 	next int
+	// needsSpares says that a group was cut off before a record that may belong in the result.
+	needsSpares bool
 }
 
 func (s *source) isExhausted() bool { return s.next == len(s.candidates) }
 
 // isComplete reports whether the index has no match beyond the candidates.
-func (s *source) isComplete() bool { return len(s.candidates) < s.limit }
+func (s *source) isComplete() bool {
+	return len(s.candidates) < min(s.limit+s.spareCount, peerpb.MaxCandidateCount) && !s.needsSpares
+}
 
 func sumFractions(ranges []record.Range) (sum float64) {
 	for _, keyRange := range ranges {
@@ -49,7 +53,7 @@ func (c *collector) openSources(ctx context.Context, assignments []routing.Assig
 	}
 	parts, failures := c.scanIndexes(ctx, assignments, func(ranges []record.Range) scan {
 		share := min(1, sumFractions(ranges)/totalFraction)
-		return scan{limit: computeShareLimit(totalLimit, share), share: share}
+		return scan{limit: computeShareLimit(totalLimit, share) + c.earlier.CountRecords(ranges), share: share}
 	})
 	if err := c.checkFailures(failures); err != nil {
 		return err
@@ -99,6 +103,10 @@ func measureCandidates(candidates []rank) int {
 func (s *source) planWiderScan(neededCount int, canResume bool) (wider scan, isDue bool) {
 	wider = s.scan
 	wider.isWidened = true
+	if s.needsSpares {
+		wider.spareShift += spareShiftStep
+		return wider, true
+	}
 	if s.limit < peerpb.MaxCandidateCount {
 		wider.limit = min(peerpb.MaxCandidateCount, 2*s.limit+computeShareLimit(neededCount, s.share))
 		return wider, s.next > len(s.candidates)*3/4
@@ -123,7 +131,7 @@ func (c *collector) widenSources(ctx context.Context, neededCount int) error {
 		if isDue {
 			assignments, scans = append(assignments, current.Assignment), append(scans, wider)
 			c.memory.uncharge(measureCandidates(current.candidates))
-			size += wider.limit * candidateBytes
+			size += (wider.limit + current.spareCount<<spareShiftStep) * candidateBytes
 		}
 		return isDue
 	})

@@ -87,6 +87,7 @@ func (c *cellSearch) advance() {
 	}
 	c.results.compact()
 	slices.SortStableFunc(c.findings, func(a, b planner.Finding) int { return cmp.Compare(a.Distance, b.Distance) })
+	c.dropSpareFindings()
 	c.findings = c.findings[:min(len(c.findings), c.plan.CountFindings())]
 	c.sortedCount = len(c.findings)
 	c.isDone = c.results.getLast() != nil && !progress.IsUnresolved && c.plan.IsCellWorkSufficient(work, c.findings)
@@ -94,6 +95,7 @@ func (c *cellSearch) advance() {
 
 // rerankBatch measures the next proposed rows, and reports false if there were none.
 func (c *cellSearch) rerankBatch(work float64) bool {
+	c.dropCandidatesOfFullGroups()
 	*c.rows = slices.Grow((*c.rows)[:0], rerankBatchSize)
 	rows := c.cursor.PopCandidates((*c.rows)[:0:rerankBatchSize], c.getMaxDistance())
 	if len(rows) == 0 {

@@ -44,7 +44,7 @@ func (s *Scope) estimateScratchBytes() int {
 
 // estimateScanBytes returns the scratch memory of each goroutine that scans for r.
 func (r *SearchRequest) estimateScanBytes() int {
-	return r.estimateScratchBytes() + r.Limit*candidateBytes
+	return r.estimateScratchBytes() + r.Limit*candidateBytes + r.estimateGroupingBytes()
 }
 
 func (x *Index) estimateSearchBytes(r *SearchRequest) int {

@@ -29,6 +29,8 @@ type SearchRequest struct {
 	Exact bool
 	// After, which requires Exact, is the last candidate of the previous page.
 	After *Candidate
+	// Grouping, if not nil, limits the candidates that share a value.
+	Grouping *Grouping
 }
 
 // Candidate is a search result.
@@ -36,6 +38,8 @@ type Candidate struct {
 	Key record.Key
 	// Distance is computed from the row's code, so it is approximate.
 	Distance float32
+	// Group is set in a search with a Grouping.
+	Group record.Group
 }
 
 func compareCandidates(a, b Candidate) int {
@@ -60,6 +64,8 @@ type search struct {
 	*reader
 	request *SearchRequest
 	results topN[Candidate]
+	// groups is nil without a Grouping.
+	groups *groupSelector
 
 	collection collectionPlan
 	plan       planner.Search
@@ -106,6 +112,9 @@ func newSearch(source *reader, request *SearchRequest) *search {
 func (s *search) makePlans() error {
 	s.maxMatchesPerSlice = min(s.maxMatchesPerSlice, scanBytesPerSlice/len(s.request.Embedding))
 	return s.begin(s.request.Scope, func() error {
+		if err := s.startGrouping(); err != nil {
+			return err
+		}
 		matchCount := s.matcher.Estimate()
 		s.collection = s.planCollection()
 		s.plan = planner.Search{
@@ -185,7 +194,9 @@ func (s *search) getMaxDistance() float32 {
 }
 
 func (s *search) offerRow(row uint32, distance float32) {
-	if candidate := (Candidate{Key: s.index.table.GetKey(row), Distance: distance}); s.results.accepts(candidate) {
+	if s.groups != nil {
+		s.offerGroupedRow(row, distance)
+	} else if candidate := (Candidate{Key: s.index.table.GetKey(row), Distance: distance}); s.results.accepts(candidate) {
 		s.results.add(candidate)
 	}
 }

@@ -17,9 +17,14 @@ type topN[T any] struct {
 	getRank func(T) uint64
 	// after, if not nil, excludes itself and every item before it.
 	after *T
+	// selectItems, if not nil, replaces the cut at limit. It compacts sorted items with distinct keys to the
+	// results, and reports whether no item after them can be a result.
+	selectItems func(items []T) (_ []T, isFull bool)
 
 	items []T
-	// isFull means that the first limit items are sorted and have distinct keys.
+	// The first keptCount items are sorted and have distinct keys.
+	keptCount int
+	// isFull means that no item after those can be a result.
 	isFull bool
 	keys   map[record.Key]struct{}
 	ranks  []uint64
@@ -30,17 +35,17 @@ func (t *topN[T]) getLast() *T {
 	if !t.isFull {
 		return nil
 	}
-	return &t.items[t.limit-1]
+	return &t.items[t.keptCount-1]
 }
 
 // accepts reports whether item can be a result.
 func (t *topN[T]) accepts(item T) bool {
-	return (!t.isFull || t.compare(item, t.items[t.limit-1]) < 0) && (t.after == nil || t.compare(item, *t.after) > 0)
+	return (!t.isFull || t.compare(item, t.items[t.keptCount-1]) < 0) && (t.after == nil || t.compare(item, *t.after) > 0)
 }
 
 // add stores an accepted item.
 func (t *topN[T]) add(item T) {
-	if t.items = append(t.items, item); len(t.items)/2 >= max(t.limit, 8) {
+	if t.items = append(t.items, item); len(t.items)/2 >= max(t.limit, t.keptCount, 8) {
 		t.compact()
 	}
 }
@@ -54,7 +59,7 @@ func (t *topN[T]) compactIfFillable() {
 
 // compact returns the results so far, in order.
 func (t *topN[T]) compact() []T {
-	if t.isFull && len(t.items) == t.limit {
+	if t.isFull && len(t.items) == t.keptCount {
 		return t.items
 	}
 	t.sortItems()
@@ -67,12 +72,16 @@ func (t *topN[T]) compact() []T {
 		if t.keys[t.getKey(item)] = struct{}{}; len(t.keys) > len(kept) {
 			kept = append(kept, item)
 		}
-		if len(kept) == t.limit {
+		if len(kept) == t.limit && t.selectItems == nil {
 			break
 		}
 	}
 	t.items, t.isFull = kept, len(kept) == t.limit
-	return kept
+	if t.selectItems != nil {
+		t.items, t.isFull = t.selectItems(kept)
+	}
+	t.keptCount = len(t.items)
+	return t.items
 }
 
 // sortItems sorts integers that hold the leading bits of a rank and an item's

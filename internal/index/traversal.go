@@ -57,6 +57,9 @@ func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor,
 			}
 		}
 	}
+	if s.groups != nil && !s.offerGroupedBeam(&beam, neighbors, matches) {
+		return s.plan.PlanWithoutGraph()
+	}
 	if len(neighbors) > 0 {
 		s.measureBeam(&beam, searcher, neighbors)
 		beam.SingleLinkCount = searcher.CountSingleLinks(neighbors, beam.CountCheckedSlots())

@@ -2024,6 +2024,370 @@ func (x *CountResponse) GetMissingShards() []uint64 {
 	return nil
 }
 
+// Facet says how to count one field.
+type Facet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a keyword or keyword_list field: the number of values. Defaults to 10.
+	Limit *uint32 `protobuf:"varint,1,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// For an int64 field: ascending values, each of which ends one bucket and starts the next.
+	Boundaries    []int64 `protobuf:"varint,2,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Facet) Reset() {
+	*x = Facet{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Facet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Facet) ProtoMessage() {}
+
+func (x *Facet) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Facet.ProtoReflect.Descriptor instead.
+func (*Facet) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Facet) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *Facet) GetBoundaries() []int64 {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
+}
+
+type FacetsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Filter map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By field name.
+	Facets        map[string]*Facet `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Consistency   Consistency       `protobuf:"varint,3,opt,name=consistency,proto3,enum=lagbound.v1.Consistency" json:"consistency,omitempty"`
+	AllowPartial  bool              `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetsRequest) Reset() {
+	*x = FacetsRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetsRequest) ProtoMessage() {}
+
+func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
+func (*FacetsRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FacetsRequest) GetFilter() map[string]*Condition {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *FacetsRequest) GetFacets() map[string]*Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *FacetsRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *FacetsRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+// FacetBucket counts the matches with one keyword, or in one range of integers.
+type FacetBucket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value *string                `protobuf:"bytes,1,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// The first range has no gte, and the last no lt.
+	Gte           *int64 `protobuf:"varint,2,opt,name=gte,proto3,oneof" json:"gte,omitempty"`
+	Lt            *int64 `protobuf:"varint,3,opt,name=lt,proto3,oneof" json:"lt,omitempty"`
+	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetBucket) Reset() {
+	*x = FacetBucket{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetBucket) ProtoMessage() {}
+
+func (x *FacetBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetBucket.ProtoReflect.Descriptor instead.
+func (*FacetBucket) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FacetBucket) GetValue() string {
+	if x != nil && x.Value != nil {
+		return *x.Value
+	}
+	return ""
+}
+
+func (x *FacetBucket) GetGte() int64 {
+	if x != nil && x.Gte != nil {
+		return *x.Gte
+	}
+	return 0
+}
+
+func (x *FacetBucket) GetLt() int64 {
+	if x != nil && x.Lt != nil {
+		return *x.Lt
+	}
+	return 0
+}
+
+func (x *FacetBucket) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type FacetBuckets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keywords come by falling count, then by value. Ranges ascend.
+	Buckets       []*FacetBucket `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetBuckets) Reset() {
+	*x = FacetBuckets{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetBuckets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetBuckets) ProtoMessage() {}
+
+func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetBuckets.ProtoReflect.Descriptor instead.
+func (*FacetBuckets) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *FacetBuckets) GetBuckets() []*FacetBucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+type FacetsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of matches.
+	Count  uint64                   `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Facets map[string]*FacetBuckets `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The fields for which an omitted value may have a higher count than a returned one.
+	IncompleteFacets []string `protobuf:"bytes,3,rep,name=incomplete_facets,json=incompleteFacets,proto3" json:"incomplete_facets,omitempty"`
+	MissingShards    []uint64 `protobuf:"varint,4,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FacetsResponse) Reset() {
+	*x = FacetsResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetsResponse) ProtoMessage() {}
+
+func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
+func (*FacetsResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *FacetsResponse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FacetsResponse) GetFacets() map[string]*FacetBuckets {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *FacetsResponse) GetIncompleteFacets() []string {
+	if x != nil {
+		return x.IncompleteFacets
+	}
+	return nil
+}
+
+func (x *FacetsResponse) GetMissingShards() []uint64 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return nil
+}
+
+// GroupBy limits the results that share a value of a keyword or int64 field.
+// Records without a value are not limited.
+type GroupBy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	// Defaults to 1. It holds for all pages together.
+	Limit         *uint32 `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupBy) Reset() {
+	*x = GroupBy{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupBy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupBy) ProtoMessage() {}
+
+func (x *GroupBy) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupBy.ProtoReflect.Descriptor instead.
+func (*GroupBy) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GroupBy) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *GroupBy) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of embedding and like_id is set.
@@ -2039,13 +2403,16 @@ type SearchRequest struct {
 	Consistency   Consistency `protobuf:"varint,7,opt,name=consistency,proto3,enum=lagbound.v1.Consistency" json:"consistency,omitempty"`
 	AllowPartial  bool        `protobuf:"varint,8,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	WithEmbedding bool        `protobuf:"varint,9,opt,name=with_embedding,json=withEmbedding,proto3" json:"with_embedding,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor        string   `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	GroupBy       *GroupBy `protobuf:"bytes,11,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2424,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2437,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SearchRequest) GetEmbedding() []float32 {
@@ -2136,17 +2503,36 @@ func (x *SearchRequest) GetWithEmbedding() bool {
 	return false
 }
 
+func (x *SearchRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetGroupBy() *GroupBy {
+	if x != nil {
+		return x.GroupBy
+	}
+	return nil
+}
+
 type SearchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	MissingShards []uint64               `protobuf:"varint,2,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	// Set on a full page, until the pages hold 1,000 records.
+	NextCursor string `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The number of records on earlier pages. Only a node of release 0.3.0, which
+	// ignores cursor and group_by, leaves it unset.
+	Offset        *uint32 `protobuf:"varint,4,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2544,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2557,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -2188,6 +2574,20 @@ func (x *SearchResponse) GetMissingShards() []uint64 {
 	return nil
 }
 
+func (x *SearchResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *SearchResponse) GetOffset() uint32 {
+	if x != nil && x.Offset != nil {
+		return *x.Offset
+	}
+	return 0
+}
+
 type CreatePurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On expires_at or the scheduled expiry field, a range that has no lower bound and includes 1 starts at 1.
@@ -2199,7 +2599,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2611,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2624,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -2252,7 +2652,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2664,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2677,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -2303,7 +2703,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2715,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2728,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -2348,7 +2748,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2760,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2773,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -2399,7 +2799,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2811,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2824,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -2444,7 +2844,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2856,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2869,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -2494,7 +2894,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2906,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2919,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -2538,7 +2938,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2950,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2963,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -2649,7 +3049,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +3061,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +3074,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2807,7 +3207,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +3219,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +3232,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -2868,7 +3268,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3280,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3293,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -2937,7 +3337,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3349,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3362,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -2997,7 +3397,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3409,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3422,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -3054,7 +3454,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3466,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3479,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 type StatusResponse struct {
@@ -3109,7 +3509,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3521,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3534,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -3229,7 +3629,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3641,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3654,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -3270,7 +3670,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3682,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3695,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -3326,7 +3726,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3738,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3751,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -3392,7 +3792,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3804,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3817,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -3465,7 +3865,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3877,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3890,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -3509,7 +3909,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3921,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3934,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -3552,7 +3952,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3964,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3977,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 type RecoverRequest struct {
@@ -3592,7 +3992,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +4004,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +4017,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -3648,7 +4048,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +4060,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +4073,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -3711,7 +4111,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +4123,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +4136,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -3783,7 +4183,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +4195,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +4208,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -3863,7 +4263,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +4275,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +4288,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -3933,7 +4333,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4345,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4358,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -3995,7 +4395,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4407,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4420,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -4053,7 +4453,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4465,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4478,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -4122,7 +4522,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4534,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4547,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -4183,7 +4583,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4595,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4608,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -4236,7 +4636,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4648,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4661,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -4286,7 +4686,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4698,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4711,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 type FinishRestoreRequest struct {
@@ -4325,7 +4725,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4737,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4750,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -4376,7 +4776,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4788,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4801,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -4424,7 +4824,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +4836,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +4849,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -4484,7 +4884,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4896,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4909,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -4534,7 +4934,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4546,7 +4946,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4559,7 +4959,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 type DropIndexRequest struct {
@@ -4571,7 +4971,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4983,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4996,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -4614,7 +5014,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +5026,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +5039,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -4660,7 +5060,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +5072,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +5085,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -4731,7 +5131,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +5143,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +5156,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Expiry) GetField() string {
@@ -4803,7 +5203,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +5215,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +5228,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -4846,7 +5246,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4858,7 +5258,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4871,7 +5271,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 type ClearExpiryResponse struct {
@@ -4882,7 +5282,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5294,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5307,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -5061,7 +5461,46 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"L\n" +
 	"\rCountResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12%\n" +
-	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"\xac\x03\n" +
+	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"L\n" +
+	"\x05Facet\x12\x19\n" +
+	"\x05limit\x18\x01 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"boundaries\x18\x02 \x03(\x03R\n" +
+	"boundariesB\b\n" +
+	"\x06_limit\"\x92\x03\n" +
+	"\rFacetsRequest\x12>\n" +
+	"\x06filter\x18\x01 \x03(\v2&.lagbound.v1.FacetsRequest.FilterEntryR\x06filter\x12>\n" +
+	"\x06facets\x18\x02 \x03(\v2&.lagbound.v1.FacetsRequest.FacetsEntryR\x06facets\x12:\n" +
+	"\vconsistency\x18\x03 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
+	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\x1aQ\n" +
+	"\vFilterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aM\n" +
+	"\vFacetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.FacetR\x05value:\x028\x01\"\x83\x01\n" +
+	"\vFacetBucket\x12\x19\n" +
+	"\x05value\x18\x01 \x01(\tH\x00R\x05value\x88\x01\x01\x12\x15\n" +
+	"\x03gte\x18\x02 \x01(\x03H\x01R\x03gte\x88\x01\x01\x12\x13\n" +
+	"\x02lt\x18\x03 \x01(\x03H\x02R\x02lt\x88\x01\x01\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05countB\b\n" +
+	"\x06_valueB\x06\n" +
+	"\x04_gteB\x05\n" +
+	"\x03_lt\"B\n" +
+	"\fFacetBuckets\x122\n" +
+	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\x91\x02\n" +
+	"\x0eFacetsResponse\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12?\n" +
+	"\x06facets\x18\x02 \x03(\v2'.lagbound.v1.FacetsResponse.FacetsEntryR\x06facets\x12+\n" +
+	"\x11incomplete_facets\x18\x03 \x03(\tR\x10incompleteFacets\x12%\n" +
+	"\x0emissing_shards\x18\x04 \x03(\x04R\rmissingShards\x1aT\n" +
+	"\vFacetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01\"D\n" +
+	"\aGroupBy\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x19\n" +
+	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_limit\"\xf5\x03\n" +
 	"\rSearchRequest\x12\x1c\n" +
 	"\tembedding\x18\x01 \x03(\x02R\tembedding\x12\x17\n" +
 	"\alike_id\x18\x02 \x01(\tR\x06likeId\x12\x11\n" +
@@ -5071,15 +5510,22 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05exact\x18\x06 \x01(\bR\x05exact\x12:\n" +
 	"\vconsistency\x18\a \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
 	"\rallow_partial\x18\b \x01(\bR\fallowPartial\x12%\n" +
-	"\x0ewith_embedding\x18\t \x01(\bR\rwithEmbedding\x1aQ\n" +
+	"\x0ewith_embedding\x18\t \x01(\bR\rwithEmbedding\x12\x16\n" +
+	"\x06cursor\x18\n" +
+	" \x01(\tR\x06cursor\x12/\n" +
+	"\bgroup_by\x18\v \x01(\v2\x14.lagbound.v1.GroupByR\agroupBy\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\x04\n" +
 	"\x02_kB\x05\n" +
-	"\x03_ef\"f\n" +
+	"\x03_ef\"\xaf\x01\n" +
 	"\x0eSearchResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
-	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"\xc5\x01\n" +
+	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
+	"\vnext_cursor\x18\x03 \x01(\tR\n" +
+	"nextCursor\x12\x1b\n" +
+	"\x06offset\x18\x04 \x01(\rH\x00R\x06offset\x88\x01\x01B\t\n" +
+	"\a_offset\"\xc5\x01\n" +
 	"\x12CreatePurgeRequest\x12C\n" +
 	"\x06filter\x18\x01 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x1aQ\n" +
@@ -5326,7 +5772,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xb4\x0f\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xf7\x0f\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -5336,6 +5782,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x04Read\x12\x18.lagbound.v1.ReadRequest\x1a\x19.lagbound.v1.ReadResponse\x12>\n" +
 	"\x05Query\x12\x19.lagbound.v1.QueryRequest\x1a\x1a.lagbound.v1.QueryResponse\x12>\n" +
 	"\x05Count\x12\x19.lagbound.v1.CountRequest\x1a\x1a.lagbound.v1.CountResponse\x12A\n" +
+	"\x06Facets\x12\x1a.lagbound.v1.FacetsRequest\x1a\x1b.lagbound.v1.FacetsResponse\x12A\n" +
 	"\x06Search\x12\x1a.lagbound.v1.SearchRequest\x1a\x1b.lagbound.v1.SearchResponse\x12P\n" +
 	"\vCreatePurge\x12\x1f.lagbound.v1.CreatePurgeRequest\x1a .lagbound.v1.CreatePurgeResponse\x12G\n" +
 	"\bGetPurge\x12\x1c.lagbound.v1.GetPurgeRequest\x1a\x1d.lagbound.v1.GetPurgeResponse\x12P\n" +
@@ -5370,7 +5817,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
 	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
@@ -5404,73 +5851,82 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*QueryResponse)(nil),          // 29: lagbound.v1.QueryResponse
 	(*CountRequest)(nil),           // 30: lagbound.v1.CountRequest
 	(*CountResponse)(nil),          // 31: lagbound.v1.CountResponse
-	(*SearchRequest)(nil),          // 32: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),         // 33: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),     // 34: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),    // 35: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),        // 36: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),       // 37: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),     // 38: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),    // 39: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),          // 40: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 41: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),             // 42: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),          // 43: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),            // 44: lagbound.v1.ShardStatus
-	(*Schema)(nil),                 // 45: lagbound.v1.Schema
-	(*PurgeStatus)(nil),            // 46: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),          // 47: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),         // 48: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),       // 49: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                  // 50: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),      // 51: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),            // 52: lagbound.v1.InitRequest
-	(*InitResponse)(nil),           // 53: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),    // 54: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),   // 55: lagbound.v1.DecommissionResponse
-	(*RecoverRequest)(nil),         // 56: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 57: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),         // 58: lagbound.v1.RecoveredShard
-	(*ReadChangesRequest)(nil),     // 59: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                 // 60: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),    // 61: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),      // 62: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),     // 63: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),    // 64: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),   // 65: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),  // 66: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil), // 67: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),   // 68: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),  // 69: lagbound.v1.FinishRestoreResponse
-	(*IndexStatus)(nil),            // 70: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),        // 71: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),       // 72: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),       // 73: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),      // 74: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),       // 75: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                 // 76: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),      // 77: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),     // 78: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),    // 79: lagbound.v1.ClearExpiryResponse
-	nil,                            // 80: lagbound.v1.Record.FieldsEntry
-	nil,                            // 81: lagbound.v1.PutRequest.FieldsEntry
-	nil,                            // 82: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                            // 83: lagbound.v1.Operation.FieldsEntry
-	nil,                            // 84: lagbound.v1.QueryRequest.FilterEntry
-	nil,                            // 85: lagbound.v1.CountRequest.FilterEntry
-	nil,                            // 86: lagbound.v1.SearchRequest.FilterEntry
-	nil,                            // 87: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 88: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 89: lagbound.v1.Schema.FieldsEntry
+	(*Facet)(nil),                  // 32: lagbound.v1.Facet
+	(*FacetsRequest)(nil),          // 33: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),            // 34: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),           // 35: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),         // 36: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                // 37: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),          // 38: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),         // 39: lagbound.v1.SearchResponse
+	(*CreatePurgeRequest)(nil),     // 40: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),    // 41: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),        // 42: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),       // 43: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),     // 44: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),    // 45: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),          // 46: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 47: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),             // 48: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),          // 49: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),            // 50: lagbound.v1.ShardStatus
+	(*Schema)(nil),                 // 51: lagbound.v1.Schema
+	(*PurgeStatus)(nil),            // 52: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),          // 53: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),         // 54: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),       // 55: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                  // 56: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),      // 57: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),            // 58: lagbound.v1.InitRequest
+	(*InitResponse)(nil),           // 59: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),    // 60: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),   // 61: lagbound.v1.DecommissionResponse
+	(*RecoverRequest)(nil),         // 62: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 63: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),         // 64: lagbound.v1.RecoveredShard
+	(*ReadChangesRequest)(nil),     // 65: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                 // 66: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),    // 67: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),      // 68: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),     // 69: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),    // 70: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),   // 71: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),  // 72: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil), // 73: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),   // 74: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),  // 75: lagbound.v1.FinishRestoreResponse
+	(*IndexStatus)(nil),            // 76: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),        // 77: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),       // 78: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),       // 79: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),      // 80: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),       // 81: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                 // 82: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),      // 83: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),     // 84: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),    // 85: lagbound.v1.ClearExpiryResponse
+	nil,                            // 86: lagbound.v1.Record.FieldsEntry
+	nil,                            // 87: lagbound.v1.PutRequest.FieldsEntry
+	nil,                            // 88: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                            // 89: lagbound.v1.Operation.FieldsEntry
+	nil,                            // 90: lagbound.v1.QueryRequest.FilterEntry
+	nil,                            // 91: lagbound.v1.CountRequest.FilterEntry
+	nil,                            // 92: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                            // 93: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                            // 94: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                            // 95: lagbound.v1.SearchRequest.FilterEntry
+	nil,                            // 96: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                            // 97: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 98: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,  // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
-	80, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	81, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	82, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	86, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	87, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	88, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	9,  // 4: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	1,  // 5: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	83, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	89, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	18, // 7: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	7,  // 8: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	20, // 9: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -5484,107 +5940,118 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	8,  // 17: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
 	8,  // 18: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
 	8,  // 19: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	84, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	90, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	27, // 21: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	2,  // 22: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	9,  // 23: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	85, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	91, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	2,  // 25: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	86, // 26: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	2,  // 27: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	9,  // 28: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	87, // 29: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	3,  // 30: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	3,  // 31: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	4,  // 32: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	88, // 33: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	5,  // 34: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	43, // 35: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	89, // 36: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	3,  // 37: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	42, // 38: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	44, // 39: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	45, // 40: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	70, // 41: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	76, // 42: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	46, // 43: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	50, // 44: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	45, // 45: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	58, // 46: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	9,  // 47: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	60, // 48: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	9,  // 49: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	45, // 50: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	9,  // 51: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	6,  // 52: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	76, // 53: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	8,  // 54: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 55: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 56: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 57: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	26, // 58: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 59: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 60: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 61: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10, // 62: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	12, // 63: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	14, // 64: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	16, // 65: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	19, // 66: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	22, // 67: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	28, // 68: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	30, // 69: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	32, // 70: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	34, // 71: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	36, // 72: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	38, // 73: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	40, // 74: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	47, // 75: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	49, // 76: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	52, // 77: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	54, // 78: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	56, // 79: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	59, // 80: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	62, // 81: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	64, // 82: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	66, // 83: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	68, // 84: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	71, // 85: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	73, // 86: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	75, // 87: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	78, // 88: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	11, // 89: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	13, // 90: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	15, // 91: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	17, // 92: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	21, // 93: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	24, // 94: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	29, // 95: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	31, // 96: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	33, // 97: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	35, // 98: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	37, // 99: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	39, // 100: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	41, // 101: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	48, // 102: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	51, // 103: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	53, // 104: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	55, // 105: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	57, // 106: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	61, // 107: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	63, // 108: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	65, // 109: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	67, // 110: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	69, // 111: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	72, // 112: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	74, // 113: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	77, // 114: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	79, // 115: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	89, // [89:116] is the sub-list for method output_type
-	62, // [62:89] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	92, // 26: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	93, // 27: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	2,  // 28: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	34, // 29: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	94, // 30: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	95, // 31: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	2,  // 32: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	37, // 33: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	9,  // 34: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	96, // 35: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	3,  // 36: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	3,  // 37: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	4,  // 38: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	97, // 39: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	5,  // 40: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	49, // 41: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	98, // 42: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	3,  // 43: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	48, // 44: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	50, // 45: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	51, // 46: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	76, // 47: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	82, // 48: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	52, // 49: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	56, // 50: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	51, // 51: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	64, // 52: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	9,  // 53: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	66, // 54: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	9,  // 55: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	51, // 56: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	9,  // 57: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	6,  // 58: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	82, // 59: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	8,  // 60: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 61: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 62: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,  // 63: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	26, // 64: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 65: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 66: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	32, // 67: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	35, // 68: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	26, // 69: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	26, // 70: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10, // 71: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	12, // 72: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	14, // 73: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	16, // 74: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	19, // 75: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	22, // 76: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	28, // 77: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	30, // 78: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	33, // 79: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	38, // 80: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	40, // 81: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	42, // 82: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	44, // 83: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	46, // 84: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	53, // 85: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	55, // 86: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	58, // 87: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	60, // 88: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	62, // 89: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	65, // 90: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	68, // 91: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	70, // 92: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	72, // 93: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	74, // 94: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	77, // 95: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	79, // 96: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	81, // 97: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	84, // 98: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	11, // 99: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	13, // 100: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	15, // 101: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	17, // 102: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	21, // 103: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	24, // 104: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	29, // 105: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	31, // 106: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	36, // 107: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	39, // 108: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	41, // 109: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	43, // 110: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	45, // 111: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	47, // 112: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	54, // 113: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	57, // 114: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	59, // 115: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	61, // 116: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	63, // 117: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	67, // 118: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	69, // 119: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	71, // 120: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	73, // 121: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	75, // 122: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	78, // 123: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	80, // 124: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	83, // 125: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	85, // 126: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	99, // [99:127] is the sub-list for method output_type
+	71, // [71:99] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -5603,15 +6070,19 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[11].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[51].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[52].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[27].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[31].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[57].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   83,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

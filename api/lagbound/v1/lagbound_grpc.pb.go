@@ -27,6 +27,7 @@ const (
 	Lagbound_Read_FullMethodName           = "/lagbound.v1.Lagbound/Read"
 	Lagbound_Query_FullMethodName          = "/lagbound.v1.Lagbound/Query"
 	Lagbound_Count_FullMethodName          = "/lagbound.v1.Lagbound/Count"
+	Lagbound_Facets_FullMethodName         = "/lagbound.v1.Lagbound/Facets"
 	Lagbound_Search_FullMethodName         = "/lagbound.v1.Lagbound/Search"
 	Lagbound_CreatePurge_FullMethodName    = "/lagbound.v1.Lagbound/CreatePurge"
 	Lagbound_GetPurge_FullMethodName       = "/lagbound.v1.Lagbound/GetPurge"
@@ -71,6 +72,8 @@ type LagboundClient interface {
 	Query(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*QueryResponse, error)
 	// Count counts the records that match a filter.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Facets counts the records that match a filter, by the values of some fields.
+	Facets(ctx context.Context, in *FacetsRequest, opts ...grpc.CallOption) (*FacetsResponse, error)
 	// Search returns the records nearest to an embedding.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	// CreatePurge starts a durable job that deletes the records matching a filter.
@@ -194,6 +197,16 @@ func (c *lagboundClient) Count(ctx context.Context, in *CountRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CountResponse)
 	err := c.cc.Invoke(ctx, Lagbound_Count_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) Facets(ctx context.Context, in *FacetsRequest, opts ...grpc.CallOption) (*FacetsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FacetsResponse)
+	err := c.cc.Invoke(ctx, Lagbound_Facets_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -413,6 +426,8 @@ type LagboundServer interface {
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 	// Count counts the records that match a filter.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Facets counts the records that match a filter, by the values of some fields.
+	Facets(context.Context, *FacetsRequest) (*FacetsResponse, error)
 	// Search returns the records nearest to an embedding.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	// CreatePurge starts a durable job that deletes the records matching a filter.
@@ -485,6 +500,9 @@ func (UnimplementedLagboundServer) Query(context.Context, *QueryRequest) (*Query
 }
 func (UnimplementedLagboundServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedLagboundServer) Facets(context.Context, *FacetsRequest) (*FacetsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Facets not implemented")
 }
 func (UnimplementedLagboundServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
@@ -704,6 +722,24 @@ func _Lagbound_Count_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LagboundServer).Count(ctx, req.(*CountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_Facets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FacetsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).Facets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_Facets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).Facets(ctx, req.(*FacetsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1088,6 +1124,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Lagbound_Count_Handler,
+		},
+		{
+			MethodName: "Facets",
+			Handler:    _Lagbound_Facets_Handler,
 		},
 		{
 			MethodName: "Search",

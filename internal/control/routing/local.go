@@ -32,6 +32,10 @@ func (c localClient) Count(ctx context.Context, request *peerpb.CountRequest, _ 
 	return c.server.Count(ctx, request)
 }
 
+func (c localClient) Facets(ctx context.Context, request *peerpb.FacetsRequest, _ ...grpc.CallOption) (*peerpb.FacetsResponse, error) {
+	return c.server.Facets(ctx, request)
+}
+
 func (c localClient) StepPurge(ctx context.Context, request *peerpb.StepPurgeRequest, _ ...grpc.CallOption) (*peerpb.StepPurgeResponse, error) {
 	return c.server.StepPurge(ctx, request)
 }

@@ -28,7 +28,7 @@ func GetClass(rpcName string) Class {
 		return Write
 	case "Delete":
 		return Delete
-	case "Get", "Read", "Query", "Count", "Search", "ReadChanges", "ReadBackup":
+	case "Get", "Read", "Query", "Count", "Facets", "Search", "ReadChanges", "ReadBackup":
 		return Read
 	default:
 		return Control

@@ -99,11 +99,16 @@ type Search struct {
 	// Ef is 0 for the default.
 	Ef    int
 	Exact bool
+	// Grouping is nil without group_by, and Cursor on the first page.
+	Grouping *record.Grouping
+	Cursor   *SearchCursor
+	// clusterID and fingerprint tie a cursor to its search.
+	clusterID, fingerprint uint64
 }
 
 // ParseSearch validates message.
-func ParseSearch(schema *record.Schema, message *lagboundv1.SearchRequest) (*Search, error) {
-	search := &Search{LikeID: message.LikeId, Exact: message.Exact}
+func ParseSearch(schema *record.Schema, clusterID uint64, message *lagboundv1.SearchRequest) (*Search, error) {
+	search := &Search{LikeID: message.LikeId, Exact: message.Exact, clusterID: clusterID}
 	var err error
 	switch hasEmbedding := len(message.Embedding) > 0; {
 	case hasEmbedding && message.LikeId != "":
@@ -127,6 +132,15 @@ func ParseSearch(schema *record.Schema, message *lagboundv1.SearchRequest) (*Sea
 	}
 	if search.Selection, err = ParseSelection(schema, message); err != nil {
 		return nil, err
+	}
+	if search.Grouping, err = parseGroupBy(schema, message.GroupBy); err != nil {
+		return nil, err
+	}
+	search.fingerprint = search.computeFingerprint()
+	if message.Cursor != "" {
+		if search.Cursor, err = search.decodeCursor(message.Cursor); err != nil {
+			return nil, err
+		}
 	}
 	return search, nil
 }

@@ -67,7 +67,7 @@ func TestInvalidInputNamesParameterValueAndLimit(t *testing.T) {
 	checkPayload := func(text string) error { return checkOperation(&operationMessage{Op: put, Id: "a", Payload: text}) }
 	checkQuery := func(message *lagboundv1.QueryRequest) error { return getError(ParseQuery(schema, 1, message)) }
 	checkFilter := func(filter filterMap) error { return checkQuery(&lagboundv1.QueryRequest{Filter: filter}) }
-	checkSearch := func(message *lagboundv1.SearchRequest) error { return getError(ParseSearch(schema, message)) }
+	checkSearch := func(message *lagboundv1.SearchRequest) error { return getError(ParseSearch(schema, 1, message)) }
 	long, unit := strings.Repeat("x", 257), []float32{1, 0}
 	tooManyValues := newList(slices.Repeat([]*lagboundv1.Value{newInt64(1)}, 1001)...)
 	largeOperations := slices.Repeat([]*operationMessage{{Payload: strings.Repeat("1", 1<<16)}}, 257)

@@ -13,6 +13,7 @@ import (
 const (
 	backupCursorFormat = 0x81
 	changeCursorFormat = 0x82
+	searchCursorFormat = 0x83
 )
 
 func encodeToken(format byte, clusterID uint64, content []byte) string {

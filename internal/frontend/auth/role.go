@@ -18,7 +18,7 @@ func (r Role) String() string {
 }
 
 var requiredRoles = map[string]Role{
-	"Get": Read, "Read": Read, "Query": Read, "Count": Read, "Search": Read,
+	"Get": Read, "Read": Read, "Query": Read, "Count": Read, "Facets": Read, "Search": Read,
 	"GetPurge": Read, "Status": Read, "GetRoutes": Read, "ReadChanges": Read,
 
 	"Put": Write, "Patch": Write, "Delete": Write, "Write": Write,

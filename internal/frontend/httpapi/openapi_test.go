@@ -92,6 +92,10 @@ func (sampleService) Count(context.Context, *lagboundv1.CountRequest) (*lagbound
 	return newSample[lagboundv1.CountResponse](), nil
 }
 
+func (sampleService) Facets(context.Context, *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error) {
+	return newSample[lagboundv1.FacetsResponse](), nil
+}
+
 func (sampleService) Search(context.Context, *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
 	return newSample[lagboundv1.SearchResponse](), nil
 }

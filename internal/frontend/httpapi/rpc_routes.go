@@ -29,6 +29,7 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPost, "/v1/read", "Read", newBodyParser(jsonapi.DecodeReadRequest), service.Read),
 		newRPCRoute(http.MethodPost, "/v1/query", "Query", newBodyParser(jsonapi.DecodeQueryRequest), service.Query),
 		newRPCRoute(http.MethodPost, "/v1/count", "Count", newBodyParser(jsonapi.DecodeCountRequest), service.Count),
+		newRPCRoute(http.MethodPost, "/v1/facets", "Facets", newBodyParser(jsonapi.DecodeFacetsRequest), service.Facets),
 		newRPCRoute(http.MethodPost, "/v1/search", "Search", newBodyParser(jsonapi.DecodeSearchRequest), service.Search),
 		newRPCRoute(http.MethodPost, "/v1/purges", "CreatePurge", newBodyParser(jsonapi.DecodeCreatePurgeRequest), service.CreatePurge),
 		newRPCRoute(http.MethodGet, purgePath, "GetPurge", parseGetPurge, service.GetPurge),

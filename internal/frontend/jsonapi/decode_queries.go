@@ -11,7 +11,7 @@ var (
 	orderKeys    = []string{"field", "descending"}
 	queryKeys    = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
 	countKeys    = []string{"filter", "consistency", "allow_partial", "with_embedding"}
-	searchKeys   = []string{"embedding", "like_id", "k", "filter", "ef", "exact", "consistency", "allow_partial", "with_embedding"}
+	searchKeys   = []string{"embedding", "like_id", "k", "filter", "ef", "exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding"}
 
 	consistencies = map[string]lagboundv1.Consistency{
 		"bounded": lagboundv1.Consistency_CONSISTENCY_BOUNDED, "strong": lagboundv1.Consistency_CONSISTENCY_STRONG,
@@ -176,6 +176,10 @@ func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
 				request.K, err = readOptionalUnsigned[uint32](d)
 			case "ef":
 				request.Ef, err = readOptionalUnsigned[uint32](d)
+			case "cursor":
+				request.Cursor, err = d.readString()
+			case "group_by":
+				request.GroupBy, err = d.readGroupBy()
 			case "exact":
 				request.Exact, err = d.readBool()
 			default:

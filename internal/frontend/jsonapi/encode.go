@@ -166,6 +166,13 @@ func encodeList[T any](e *encoder, prefix string, elements []T, appendElement fu
 	e.appendText("]")
 }
 
+// recordPage is a QueryResponse or a SearchResponse.
+type recordPage interface {
+	GetRecords() []*lagboundv1.Record
+	GetNextCursor() string
+	GetMissingShards() []uint64
+}
+
 func (e *encoder) encodeResponse(response proto.Message) {
 	switch response := response.(type) {
 	case *lagboundv1.GetResponse:
@@ -177,15 +184,14 @@ func (e *encoder) encodeResponse(response proto.Message) {
 		encodeList(e, `{"records":`, response.GetRecords(), func(buffer []byte, result *lagboundv1.ReadResult) []byte {
 			return e.appendLoadedRecord(buffer, result.GetRecord())
 		})
-	case *lagboundv1.QueryResponse:
+	case recordPage:
 		encodeList(e, `{"records":`, response.GetRecords(), e.appendLoadedRecord)
 		if response.GetNextCursor() != "" {
 			e.buffer = appendString(append(e.buffer, `,"next_cursor":`...), response.GetNextCursor())
 		}
 		encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
-	case *lagboundv1.SearchResponse:
-		encodeList(e, `{"records":`, response.GetRecords(), e.appendLoadedRecord)
-		encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
+	case *lagboundv1.FacetsResponse:
+		e.encodeFacets(response)
 	case *lagboundv1.ReadChangesResponse:
 		e.encodeChangePage(response)
 	case *lagboundv1.ReadBackupResponse:

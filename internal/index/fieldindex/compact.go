@@ -108,6 +108,7 @@ func (d *dictionary) renumberKeyword(from, to uint32) bool {
 		return false
 	}
 	*link = to
+	d.logIDChange(from, to)
 	d.epoch++
 	return true
 }

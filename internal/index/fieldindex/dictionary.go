@@ -52,6 +52,8 @@ type dictionary struct {
 	seed         maphash.Seed
 	// epoch changes whenever an ID is assigned or freed.
 	epoch uint64
+	// idChanges is the end of the log of freed and renumbered IDs.
+	idChanges *idLog
 }
 
 // GetKeywordCost returns the bytes that a new keyword of length bytes adds to a
@@ -65,7 +67,7 @@ func getMaxCells(budget *memory.Budget) int {
 }
 
 func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err error) {
-	d.cells, d.seed = cells, maphash.MakeSeed()
+	d.cells, d.seed, d.idChanges = cells, maphash.MakeSeed(), &idLog{}
 	if d.buckets, err = memory.NewArray[uint32](budget, getMaxCells(budget)); err != nil {
 		return err
 	}
@@ -246,6 +248,7 @@ func (d *dictionary) release(id uint32) {
 	}
 	*d.findLink(id) = head.nextInBucket
 	d.releaseCells(id)
+	d.logIDChange(id, noKeyword)
 	d.keywordCount--
 	d.epoch++
 }

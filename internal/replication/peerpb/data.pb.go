@@ -916,7 +916,8 @@ type SearchRequest struct {
 	// The ef that the client chose, or 0. It scales the search's effort.
 	ClientEf uint32 `protobuf:"varint,8,opt,name=client_ef,json=clientEf,proto3" json:"client_ef,omitempty"`
 	// The mean number of the client's results that the scope holds, or 0 if all of limit may be needed.
-	ExpectedCount float32 `protobuf:"fixed32,9,opt,name=expected_count,json=expectedCount,proto3" json:"expected_count,omitempty"`
+	ExpectedCount float32   `protobuf:"fixed32,9,opt,name=expected_count,json=expectedCount,proto3" json:"expected_count,omitempty"`
+	Grouping      *Grouping `protobuf:"bytes,20,opt,name=grouping,proto3" json:"grouping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,8 +1008,80 @@ func (x *SearchRequest) GetExpectedCount() float32 {
 	return 0
 }
 
+func (x *SearchRequest) GetGrouping() *Grouping {
+	if x != nil {
+		return x.Grouping
+	}
+	return nil
+}
+
+// Grouping limits the candidates that share a value of a field.
+type Grouping struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field uint32                 `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
+	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// A group may have this many further candidates, which do not count toward
+	// SearchRequest.limit. A response still ends at 32,768 candidates.
+	SpareLimit    uint32 `protobuf:"varint,3,opt,name=spare_limit,json=spareLimit,proto3" json:"spare_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grouping) Reset() {
+	*x = Grouping{}
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grouping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grouping) ProtoMessage() {}
+
+func (x *Grouping) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
+func (*Grouping) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Grouping) GetField() uint32 {
+	if x != nil {
+		return x.Field
+	}
+	return 0
+}
+
+func (x *Grouping) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Grouping) GetSpareLimit() uint32 {
+	if x != nil {
+		return x.SpareLimit
+	}
+	return 0
+}
+
 type SearchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// With grouping, each candidate's record.Group. Release 0.3.0 leaves it empty, and limits no group.
+	Groups []uint64 `protobuf:"fixed64,20,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// Concatenated 16-byte keys, ordered by distance. Fewer than limit means that
 	// no other row matches.
 	Keys      []byte     `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -1022,7 +1095,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1107,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1120,14 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{15}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SearchResponse) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 func (x *SearchResponse) GetKeys() []byte {
@@ -1093,7 +1173,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1185,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1198,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{16}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QueryRequest) GetScope() *Scope {
@@ -1171,7 +1251,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1263,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1276,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QueryResponse) GetPositions() []byte {
@@ -1236,7 +1316,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1328,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1341,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{18}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountRequest) GetScope() *Scope {
@@ -1281,7 +1361,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1373,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1386,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{19}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -1317,6 +1397,244 @@ func (x *CountResponse) GetCount() uint64 {
 }
 
 func (x *CountResponse) GetRefusals() []*Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+// Facet has boundaries for an int64 field, and otherwise a limit or values.
+type Facet struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Field      uint32                 `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
+	Boundaries []int64                `protobuf:"varint,2,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
+	// Asks for the most frequent values.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Asks for the counts of these values.
+	Values        []string `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Facet) Reset() {
+	*x = Facet{}
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Facet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Facet) ProtoMessage() {}
+
+func (x *Facet) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Facet.ProtoReflect.Descriptor instead.
+func (*Facet) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Facet) GetField() uint32 {
+	if x != nil {
+		return x.Field
+	}
+	return 0
+}
+
+func (x *Facet) GetBoundaries() []int64 {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
+}
+
+func (x *Facet) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Facet) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type FacetsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         *Scope                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Facets        []*Facet               `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetsRequest) Reset() {
+	*x = FacetsRequest{}
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetsRequest) ProtoMessage() {}
+
+func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
+func (*FacetsRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FacetsRequest) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *FacetsRequest) GetFacets() []*Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+type FacetCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One element for each range or value.
+	Counts []uint32 `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// With a limit: the values, by falling count and then bytewise. Fewer than the
+	// limit means that the matches have no other value.
+	Values        []string `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetCounts) Reset() {
+	*x = FacetCounts{}
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetCounts) ProtoMessage() {}
+
+func (x *FacetCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetCounts.ProtoReflect.Descriptor instead.
+func (*FacetCounts) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FacetCounts) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *FacetCounts) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type FacetsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Facets        []*FacetCounts         `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty"`
+	Refusals      []*Refusal             `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetsResponse) Reset() {
+	*x = FacetsResponse{}
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetsResponse) ProtoMessage() {}
+
+func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
+func (*FacetsResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FacetsResponse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FacetsResponse) GetFacets() []*FacetCounts {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *FacetsResponse) GetRefusals() []*Refusal {
 	if x != nil {
 		return x.Refusals
 	}
@@ -1339,7 +1657,7 @@ type StepPurgeRequest struct {
 
 func (x *StepPurgeRequest) Reset() {
 	*x = StepPurgeRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1669,7 @@ func (x *StepPurgeRequest) String() string {
 func (*StepPurgeRequest) ProtoMessage() {}
 
 func (x *StepPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1682,7 @@ func (x *StepPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepPurgeRequest.ProtoReflect.Descriptor instead.
 func (*StepPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{20}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StepPurgeRequest) GetRange() *Range {
@@ -1408,7 +1726,7 @@ type StepPurgeResponse struct {
 
 func (x *StepPurgeResponse) Reset() {
 	*x = StepPurgeResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1738,7 @@ func (x *StepPurgeResponse) String() string {
 func (*StepPurgeResponse) ProtoMessage() {}
 
 func (x *StepPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1751,7 @@ func (x *StepPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepPurgeResponse.ProtoReflect.Descriptor instead.
 func (*StepPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{21}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StepPurgeResponse) GetRefusal() *Refusal {
@@ -1468,7 +1786,7 @@ type StartChecksumRequest struct {
 
 func (x *StartChecksumRequest) Reset() {
 	*x = StartChecksumRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1798,7 @@ func (x *StartChecksumRequest) String() string {
 func (*StartChecksumRequest) ProtoMessage() {}
 
 func (x *StartChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1811,7 @@ func (x *StartChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartChecksumRequest.ProtoReflect.Descriptor instead.
 func (*StartChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{22}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StartChecksumRequest) GetRange() *Range {
@@ -1521,7 +1839,7 @@ type StartChecksumResponse struct {
 
 func (x *StartChecksumResponse) Reset() {
 	*x = StartChecksumResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1851,7 @@ func (x *StartChecksumResponse) String() string {
 func (*StartChecksumResponse) ProtoMessage() {}
 
 func (x *StartChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1864,7 @@ func (x *StartChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartChecksumResponse.ProtoReflect.Descriptor instead.
 func (*StartChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{23}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StartChecksumResponse) GetRefusal() *Refusal {
@@ -1575,7 +1893,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1905,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1918,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VerifyRequest) GetChecksumId() uint64 {
@@ -1628,7 +1946,7 @@ type ShardChecksum struct {
 
 func (x *ShardChecksum) Reset() {
 	*x = ShardChecksum{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1958,7 @@ func (x *ShardChecksum) String() string {
 func (*ShardChecksum) ProtoMessage() {}
 
 func (x *ShardChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1971,7 @@ func (x *ShardChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChecksum.ProtoReflect.Descriptor instead.
 func (*ShardChecksum) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardChecksum) GetShardId() uint64 {
@@ -1690,7 +2008,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +2020,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +2033,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerifyResponse) GetChecksums() []*ShardChecksum {
@@ -1765,7 +2083,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2095,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2108,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SplitRequest) GetRange() *Range {
@@ -1816,7 +2134,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2146,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2159,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SplitResponse) GetRefusal() *Refusal {
@@ -1859,7 +2177,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2189,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2202,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{34}
 }
 
 type ReplicaReport struct {
@@ -1924,7 +2242,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2254,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2267,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaReport) GetShard() *ShardInfo {
@@ -2096,7 +2414,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2426,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2439,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeReport) GetNode() uint64 {
@@ -2337,7 +2655,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0emin_watermarks\x18\x04 \x03(\v2\x1b.lagbound.peer.v1.WatermarkR\rminWatermarks\"V\n" +
 	"\tWatermark\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x96\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xce\x02\n" +
 	"\rSearchRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12\x1c\n" +
 	"\tembedding\x18\x02 \x01(\fR\tembedding\x12\x14\n" +
@@ -2346,8 +2664,15 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0eafter_distance\x18\x06 \x01(\x02R\rafterDistance\x12\x1b\n" +
 	"\tafter_key\x18\a \x01(\fR\bafterKey\x12\x1b\n" +
 	"\tclient_ef\x18\b \x01(\rR\bclientEf\x12%\n" +
-	"\x0eexpected_count\x18\t \x01(\x02R\rexpectedCountJ\x04\b\x04\x10\x05\"\x9a\x01\n" +
-	"\x0eSearchResponse\x12\x12\n" +
+	"\x0eexpected_count\x18\t \x01(\x02R\rexpectedCount\x126\n" +
+	"\bgrouping\x18\x14 \x01(\v2\x1a.lagbound.peer.v1.GroupingR\bgroupingJ\x04\b\x04\x10\x05\"W\n" +
+	"\bGrouping\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\rR\x05field\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vspare_limit\x18\x03 \x01(\rR\n" +
+	"spareLimit\"\xb2\x01\n" +
+	"\x0eSearchResponse\x12\x16\n" +
+	"\x06groups\x18\x14 \x03(\x06R\x06groups\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x1c\n" +
 	"\tdistances\x18\x02 \x03(\x02R\tdistances\x125\n" +
 	"\brefusals\x18\x03 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\x12\x1f\n" +
@@ -2375,7 +2700,24 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\"\\\n" +
 	"\rCountResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x125\n" +
-	"\brefusals\x18\x02 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\"\x8c\x01\n" +
+	"\brefusals\x18\x02 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\"k\n" +
+	"\x05Facet\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\rR\x05field\x12\x1e\n" +
+	"\n" +
+	"boundaries\x18\x02 \x03(\x03R\n" +
+	"boundaries\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06values\x18\x04 \x03(\tR\x06values\"o\n" +
+	"\rFacetsRequest\x12-\n" +
+	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12/\n" +
+	"\x06facets\x18\x02 \x03(\v2\x17.lagbound.peer.v1.FacetR\x06facets\"=\n" +
+	"\vFacetCounts\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\rR\x06counts\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\"\x94\x01\n" +
+	"\x0eFacetsResponse\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x125\n" +
+	"\x06facets\x18\x02 \x03(\v2\x1d.lagbound.peer.v1.FacetCountsR\x06facets\x125\n" +
+	"\brefusals\x18\x03 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\"\x8c\x01\n" +
 	"\x10StepPurgeRequest\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12\x19\n" +
 	"\bpurge_id\x18\x02 \x01(\x04R\apurgeId\x12\x16\n" +
@@ -2467,13 +2809,14 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x13\n" +
-	"\x11_spare_disk_bytesJ\x04\b\x13\x10\x142\x96\x06\n" +
+	"\x11_spare_disk_bytesJ\x04\b\x13\x10\x142\xe3\x06\n" +
 	"\x04Data\x12H\n" +
 	"\x05Write\x12\x1e.lagbound.peer.v1.WriteRequest\x1a\x1f.lagbound.peer.v1.WriteResponse\x12E\n" +
 	"\x04Read\x12\x1d.lagbound.peer.v1.ReadRequest\x1a\x1e.lagbound.peer.v1.ReadResponse\x12K\n" +
 	"\x06Search\x12\x1f.lagbound.peer.v1.SearchRequest\x1a .lagbound.peer.v1.SearchResponse\x12H\n" +
 	"\x05Query\x12\x1e.lagbound.peer.v1.QueryRequest\x1a\x1f.lagbound.peer.v1.QueryResponse\x12H\n" +
-	"\x05Count\x12\x1e.lagbound.peer.v1.CountRequest\x1a\x1f.lagbound.peer.v1.CountResponse\x12T\n" +
+	"\x05Count\x12\x1e.lagbound.peer.v1.CountRequest\x1a\x1f.lagbound.peer.v1.CountResponse\x12K\n" +
+	"\x06Facets\x12\x1f.lagbound.peer.v1.FacetsRequest\x1a .lagbound.peer.v1.FacetsResponse\x12T\n" +
 	"\tStepPurge\x12\".lagbound.peer.v1.StepPurgeRequest\x1a#.lagbound.peer.v1.StepPurgeResponse\x12`\n" +
 	"\rStartChecksum\x12&.lagbound.peer.v1.StartChecksumRequest\x1a'.lagbound.peer.v1.StartChecksumResponse\x12K\n" +
 	"\x06Verify\x12\x1f.lagbound.peer.v1.VerifyRequest\x1a .lagbound.peer.v1.VerifyResponse\x12H\n" +
@@ -2492,7 +2835,7 @@ func file_lagbound_peer_v1_data_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_data_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_lagbound_peer_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_lagbound_peer_v1_data_proto_goTypes = []any{
 	(*Range)(nil),                 // 0: lagbound.peer.v1.Range
 	(*Member)(nil),                // 1: lagbound.peer.v1.Member
@@ -2509,34 +2852,39 @@ var file_lagbound_peer_v1_data_proto_goTypes = []any{
 	(*Scope)(nil),                 // 12: lagbound.peer.v1.Scope
 	(*Watermark)(nil),             // 13: lagbound.peer.v1.Watermark
 	(*SearchRequest)(nil),         // 14: lagbound.peer.v1.SearchRequest
-	(*SearchResponse)(nil),        // 15: lagbound.peer.v1.SearchResponse
-	(*QueryRequest)(nil),          // 16: lagbound.peer.v1.QueryRequest
-	(*QueryResponse)(nil),         // 17: lagbound.peer.v1.QueryResponse
-	(*CountRequest)(nil),          // 18: lagbound.peer.v1.CountRequest
-	(*CountResponse)(nil),         // 19: lagbound.peer.v1.CountResponse
-	(*StepPurgeRequest)(nil),      // 20: lagbound.peer.v1.StepPurgeRequest
-	(*StepPurgeResponse)(nil),     // 21: lagbound.peer.v1.StepPurgeResponse
-	(*StartChecksumRequest)(nil),  // 22: lagbound.peer.v1.StartChecksumRequest
-	(*StartChecksumResponse)(nil), // 23: lagbound.peer.v1.StartChecksumResponse
-	(*VerifyRequest)(nil),         // 24: lagbound.peer.v1.VerifyRequest
-	(*ShardChecksum)(nil),         // 25: lagbound.peer.v1.ShardChecksum
-	(*VerifyResponse)(nil),        // 26: lagbound.peer.v1.VerifyResponse
-	(*SplitRequest)(nil),          // 27: lagbound.peer.v1.SplitRequest
-	(*SplitResponse)(nil),         // 28: lagbound.peer.v1.SplitResponse
-	(*GetReportRequest)(nil),      // 29: lagbound.peer.v1.GetReportRequest
-	(*ReplicaReport)(nil),         // 30: lagbound.peer.v1.ReplicaReport
-	(*NodeReport)(nil),            // 31: lagbound.peer.v1.NodeReport
-	nil,                           // 32: lagbound.peer.v1.NodeReport.RefusalCountsEntry
-	(*v1.Error)(nil),              // 33: lagbound.v1.Error
+	(*Grouping)(nil),              // 15: lagbound.peer.v1.Grouping
+	(*SearchResponse)(nil),        // 16: lagbound.peer.v1.SearchResponse
+	(*QueryRequest)(nil),          // 17: lagbound.peer.v1.QueryRequest
+	(*QueryResponse)(nil),         // 18: lagbound.peer.v1.QueryResponse
+	(*CountRequest)(nil),          // 19: lagbound.peer.v1.CountRequest
+	(*CountResponse)(nil),         // 20: lagbound.peer.v1.CountResponse
+	(*Facet)(nil),                 // 21: lagbound.peer.v1.Facet
+	(*FacetsRequest)(nil),         // 22: lagbound.peer.v1.FacetsRequest
+	(*FacetCounts)(nil),           // 23: lagbound.peer.v1.FacetCounts
+	(*FacetsResponse)(nil),        // 24: lagbound.peer.v1.FacetsResponse
+	(*StepPurgeRequest)(nil),      // 25: lagbound.peer.v1.StepPurgeRequest
+	(*StepPurgeResponse)(nil),     // 26: lagbound.peer.v1.StepPurgeResponse
+	(*StartChecksumRequest)(nil),  // 27: lagbound.peer.v1.StartChecksumRequest
+	(*StartChecksumResponse)(nil), // 28: lagbound.peer.v1.StartChecksumResponse
+	(*VerifyRequest)(nil),         // 29: lagbound.peer.v1.VerifyRequest
+	(*ShardChecksum)(nil),         // 30: lagbound.peer.v1.ShardChecksum
+	(*VerifyResponse)(nil),        // 31: lagbound.peer.v1.VerifyResponse
+	(*SplitRequest)(nil),          // 32: lagbound.peer.v1.SplitRequest
+	(*SplitResponse)(nil),         // 33: lagbound.peer.v1.SplitResponse
+	(*GetReportRequest)(nil),      // 34: lagbound.peer.v1.GetReportRequest
+	(*ReplicaReport)(nil),         // 35: lagbound.peer.v1.ReplicaReport
+	(*NodeReport)(nil),            // 36: lagbound.peer.v1.NodeReport
+	nil,                           // 37: lagbound.peer.v1.NodeReport.RefusalCountsEntry
+	(*v1.Error)(nil),              // 38: lagbound.v1.Error
 }
 var file_lagbound_peer_v1_data_proto_depIdxs = []int32{
 	0,  // 0: lagbound.peer.v1.ShardInfo.range:type_name -> lagbound.peer.v1.Range
 	1,  // 1: lagbound.peer.v1.ShardInfo.members:type_name -> lagbound.peer.v1.Member
 	0,  // 2: lagbound.peer.v1.Refusal.range:type_name -> lagbound.peer.v1.Range
-	33, // 3: lagbound.peer.v1.Refusal.error:type_name -> lagbound.v1.Error
+	38, // 3: lagbound.peer.v1.Refusal.error:type_name -> lagbound.v1.Error
 	2,  // 4: lagbound.peer.v1.Refusal.shards:type_name -> lagbound.peer.v1.ShardInfo
 	4,  // 5: lagbound.peer.v1.WriteRequest.writes:type_name -> lagbound.peer.v1.ShardWrite
-	33, // 6: lagbound.peer.v1.OperationError.error:type_name -> lagbound.v1.Error
+	38, // 6: lagbound.peer.v1.OperationError.error:type_name -> lagbound.v1.Error
 	3,  // 7: lagbound.peer.v1.ShardWriteResult.refusal:type_name -> lagbound.peer.v1.Refusal
 	6,  // 8: lagbound.peer.v1.ShardWriteResult.errors:type_name -> lagbound.peer.v1.OperationError
 	7,  // 9: lagbound.peer.v1.WriteResponse.results:type_name -> lagbound.peer.v1.ShardWriteResult
@@ -2546,48 +2894,55 @@ var file_lagbound_peer_v1_data_proto_depIdxs = []int32{
 	13, // 13: lagbound.peer.v1.Scope.min_watermarks:type_name -> lagbound.peer.v1.Watermark
 	0,  // 14: lagbound.peer.v1.Watermark.range:type_name -> lagbound.peer.v1.Range
 	12, // 15: lagbound.peer.v1.SearchRequest.scope:type_name -> lagbound.peer.v1.Scope
-	3,  // 16: lagbound.peer.v1.SearchResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	12, // 17: lagbound.peer.v1.QueryRequest.scope:type_name -> lagbound.peer.v1.Scope
-	13, // 18: lagbound.peer.v1.QueryResponse.watermarks:type_name -> lagbound.peer.v1.Watermark
-	3,  // 19: lagbound.peer.v1.QueryResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	12, // 20: lagbound.peer.v1.CountRequest.scope:type_name -> lagbound.peer.v1.Scope
-	3,  // 21: lagbound.peer.v1.CountResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	0,  // 22: lagbound.peer.v1.StepPurgeRequest.range:type_name -> lagbound.peer.v1.Range
-	3,  // 23: lagbound.peer.v1.StepPurgeResponse.refusal:type_name -> lagbound.peer.v1.Refusal
-	0,  // 24: lagbound.peer.v1.StartChecksumRequest.range:type_name -> lagbound.peer.v1.Range
-	3,  // 25: lagbound.peer.v1.StartChecksumResponse.refusal:type_name -> lagbound.peer.v1.Refusal
-	2,  // 26: lagbound.peer.v1.StartChecksumResponse.shard:type_name -> lagbound.peer.v1.ShardInfo
-	25, // 27: lagbound.peer.v1.VerifyResponse.checksums:type_name -> lagbound.peer.v1.ShardChecksum
-	0,  // 28: lagbound.peer.v1.SplitRequest.range:type_name -> lagbound.peer.v1.Range
-	3,  // 29: lagbound.peer.v1.SplitResponse.refusal:type_name -> lagbound.peer.v1.Refusal
-	2,  // 30: lagbound.peer.v1.ReplicaReport.shard:type_name -> lagbound.peer.v1.ShardInfo
-	30, // 31: lagbound.peer.v1.NodeReport.replicas:type_name -> lagbound.peer.v1.ReplicaReport
-	32, // 32: lagbound.peer.v1.NodeReport.refusal_counts:type_name -> lagbound.peer.v1.NodeReport.RefusalCountsEntry
-	5,  // 33: lagbound.peer.v1.Data.Write:input_type -> lagbound.peer.v1.WriteRequest
-	9,  // 34: lagbound.peer.v1.Data.Read:input_type -> lagbound.peer.v1.ReadRequest
-	14, // 35: lagbound.peer.v1.Data.Search:input_type -> lagbound.peer.v1.SearchRequest
-	16, // 36: lagbound.peer.v1.Data.Query:input_type -> lagbound.peer.v1.QueryRequest
-	18, // 37: lagbound.peer.v1.Data.Count:input_type -> lagbound.peer.v1.CountRequest
-	20, // 38: lagbound.peer.v1.Data.StepPurge:input_type -> lagbound.peer.v1.StepPurgeRequest
-	22, // 39: lagbound.peer.v1.Data.StartChecksum:input_type -> lagbound.peer.v1.StartChecksumRequest
-	24, // 40: lagbound.peer.v1.Data.Verify:input_type -> lagbound.peer.v1.VerifyRequest
-	27, // 41: lagbound.peer.v1.Data.Split:input_type -> lagbound.peer.v1.SplitRequest
-	29, // 42: lagbound.peer.v1.Data.GetReport:input_type -> lagbound.peer.v1.GetReportRequest
-	8,  // 43: lagbound.peer.v1.Data.Write:output_type -> lagbound.peer.v1.WriteResponse
-	11, // 44: lagbound.peer.v1.Data.Read:output_type -> lagbound.peer.v1.ReadResponse
-	15, // 45: lagbound.peer.v1.Data.Search:output_type -> lagbound.peer.v1.SearchResponse
-	17, // 46: lagbound.peer.v1.Data.Query:output_type -> lagbound.peer.v1.QueryResponse
-	19, // 47: lagbound.peer.v1.Data.Count:output_type -> lagbound.peer.v1.CountResponse
-	21, // 48: lagbound.peer.v1.Data.StepPurge:output_type -> lagbound.peer.v1.StepPurgeResponse
-	23, // 49: lagbound.peer.v1.Data.StartChecksum:output_type -> lagbound.peer.v1.StartChecksumResponse
-	26, // 50: lagbound.peer.v1.Data.Verify:output_type -> lagbound.peer.v1.VerifyResponse
-	28, // 51: lagbound.peer.v1.Data.Split:output_type -> lagbound.peer.v1.SplitResponse
-	31, // 52: lagbound.peer.v1.Data.GetReport:output_type -> lagbound.peer.v1.NodeReport
-	43, // [43:53] is the sub-list for method output_type
-	33, // [33:43] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 16: lagbound.peer.v1.SearchRequest.grouping:type_name -> lagbound.peer.v1.Grouping
+	3,  // 17: lagbound.peer.v1.SearchResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	12, // 18: lagbound.peer.v1.QueryRequest.scope:type_name -> lagbound.peer.v1.Scope
+	13, // 19: lagbound.peer.v1.QueryResponse.watermarks:type_name -> lagbound.peer.v1.Watermark
+	3,  // 20: lagbound.peer.v1.QueryResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	12, // 21: lagbound.peer.v1.CountRequest.scope:type_name -> lagbound.peer.v1.Scope
+	3,  // 22: lagbound.peer.v1.CountResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	12, // 23: lagbound.peer.v1.FacetsRequest.scope:type_name -> lagbound.peer.v1.Scope
+	21, // 24: lagbound.peer.v1.FacetsRequest.facets:type_name -> lagbound.peer.v1.Facet
+	23, // 25: lagbound.peer.v1.FacetsResponse.facets:type_name -> lagbound.peer.v1.FacetCounts
+	3,  // 26: lagbound.peer.v1.FacetsResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	0,  // 27: lagbound.peer.v1.StepPurgeRequest.range:type_name -> lagbound.peer.v1.Range
+	3,  // 28: lagbound.peer.v1.StepPurgeResponse.refusal:type_name -> lagbound.peer.v1.Refusal
+	0,  // 29: lagbound.peer.v1.StartChecksumRequest.range:type_name -> lagbound.peer.v1.Range
+	3,  // 30: lagbound.peer.v1.StartChecksumResponse.refusal:type_name -> lagbound.peer.v1.Refusal
+	2,  // 31: lagbound.peer.v1.StartChecksumResponse.shard:type_name -> lagbound.peer.v1.ShardInfo
+	30, // 32: lagbound.peer.v1.VerifyResponse.checksums:type_name -> lagbound.peer.v1.ShardChecksum
+	0,  // 33: lagbound.peer.v1.SplitRequest.range:type_name -> lagbound.peer.v1.Range
+	3,  // 34: lagbound.peer.v1.SplitResponse.refusal:type_name -> lagbound.peer.v1.Refusal
+	2,  // 35: lagbound.peer.v1.ReplicaReport.shard:type_name -> lagbound.peer.v1.ShardInfo
+	35, // 36: lagbound.peer.v1.NodeReport.replicas:type_name -> lagbound.peer.v1.ReplicaReport
+	37, // 37: lagbound.peer.v1.NodeReport.refusal_counts:type_name -> lagbound.peer.v1.NodeReport.RefusalCountsEntry
+	5,  // 38: lagbound.peer.v1.Data.Write:input_type -> lagbound.peer.v1.WriteRequest
+	9,  // 39: lagbound.peer.v1.Data.Read:input_type -> lagbound.peer.v1.ReadRequest
+	14, // 40: lagbound.peer.v1.Data.Search:input_type -> lagbound.peer.v1.SearchRequest
+	17, // 41: lagbound.peer.v1.Data.Query:input_type -> lagbound.peer.v1.QueryRequest
+	19, // 42: lagbound.peer.v1.Data.Count:input_type -> lagbound.peer.v1.CountRequest
+	22, // 43: lagbound.peer.v1.Data.Facets:input_type -> lagbound.peer.v1.FacetsRequest
+	25, // 44: lagbound.peer.v1.Data.StepPurge:input_type -> lagbound.peer.v1.StepPurgeRequest
+	27, // 45: lagbound.peer.v1.Data.StartChecksum:input_type -> lagbound.peer.v1.StartChecksumRequest
+	29, // 46: lagbound.peer.v1.Data.Verify:input_type -> lagbound.peer.v1.VerifyRequest
+	32, // 47: lagbound.peer.v1.Data.Split:input_type -> lagbound.peer.v1.SplitRequest
+	34, // 48: lagbound.peer.v1.Data.GetReport:input_type -> lagbound.peer.v1.GetReportRequest
+	8,  // 49: lagbound.peer.v1.Data.Write:output_type -> lagbound.peer.v1.WriteResponse
+	11, // 50: lagbound.peer.v1.Data.Read:output_type -> lagbound.peer.v1.ReadResponse
+	16, // 51: lagbound.peer.v1.Data.Search:output_type -> lagbound.peer.v1.SearchResponse
+	18, // 52: lagbound.peer.v1.Data.Query:output_type -> lagbound.peer.v1.QueryResponse
+	20, // 53: lagbound.peer.v1.Data.Count:output_type -> lagbound.peer.v1.CountResponse
+	24, // 54: lagbound.peer.v1.Data.Facets:output_type -> lagbound.peer.v1.FacetsResponse
+	26, // 55: lagbound.peer.v1.Data.StepPurge:output_type -> lagbound.peer.v1.StepPurgeResponse
+	28, // 56: lagbound.peer.v1.Data.StartChecksum:output_type -> lagbound.peer.v1.StartChecksumResponse
+	31, // 57: lagbound.peer.v1.Data.Verify:output_type -> lagbound.peer.v1.VerifyResponse
+	33, // 58: lagbound.peer.v1.Data.Split:output_type -> lagbound.peer.v1.SplitResponse
+	36, // 59: lagbound.peer.v1.Data.GetReport:output_type -> lagbound.peer.v1.NodeReport
+	49, // [49:60] is the sub-list for method output_type
+	38, // [38:49] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_data_proto_init() }
@@ -2595,16 +2950,16 @@ func file_lagbound_peer_v1_data_proto_init() {
 	if File_lagbound_peer_v1_data_proto != nil {
 		return
 	}
-	file_lagbound_peer_v1_data_proto_msgTypes[16].OneofWrappers = []any{}
-	file_lagbound_peer_v1_data_proto_msgTypes[30].OneofWrappers = []any{}
-	file_lagbound_peer_v1_data_proto_msgTypes[31].OneofWrappers = []any{}
+	file_lagbound_peer_v1_data_proto_msgTypes[17].OneofWrappers = []any{}
+	file_lagbound_peer_v1_data_proto_msgTypes[35].OneofWrappers = []any{}
+	file_lagbound_peer_v1_data_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_data_proto_rawDesc), len(file_lagbound_peer_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

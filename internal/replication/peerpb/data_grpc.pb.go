@@ -24,6 +24,7 @@ const (
 	Data_Search_FullMethodName        = "/lagbound.peer.v1.Data/Search"
 	Data_Query_FullMethodName         = "/lagbound.peer.v1.Data/Query"
 	Data_Count_FullMethodName         = "/lagbound.peer.v1.Data/Count"
+	Data_Facets_FullMethodName        = "/lagbound.peer.v1.Data/Facets"
 	Data_StepPurge_FullMethodName     = "/lagbound.peer.v1.Data/StepPurge"
 	Data_StartChecksum_FullMethodName = "/lagbound.peer.v1.Data/StartChecksum"
 	Data_Verify_FullMethodName        = "/lagbound.peer.v1.Data/Verify"
@@ -49,6 +50,8 @@ type DataClient interface {
 	Query(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*QueryResponse, error)
 	// Count counts matches once the index has reached a read barrier.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Facets is Count, also by the values of some fields.
+	Facets(ctx context.Context, in *FacetsRequest, opts ...grpc.CallOption) (*FacetsResponse, error)
 	// StepPurge advances one shard's part of a purge, at its leader.
 	StepPurge(ctx context.Context, in *StepPurgeRequest, opts ...grpc.CallOption) (*StepPurgeResponse, error)
 	// StartChecksum, at a leader, makes every replica hash its data at one log index.
@@ -113,6 +116,16 @@ func (c *dataClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CountResponse)
 	err := c.cc.Invoke(ctx, Data_Count_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) Facets(ctx context.Context, in *FacetsRequest, opts ...grpc.CallOption) (*FacetsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FacetsResponse)
+	err := c.cc.Invoke(ctx, Data_Facets_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -187,6 +200,8 @@ type DataServer interface {
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 	// Count counts matches once the index has reached a read barrier.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Facets is Count, also by the values of some fields.
+	Facets(context.Context, *FacetsRequest) (*FacetsResponse, error)
 	// StepPurge advances one shard's part of a purge, at its leader.
 	StepPurge(context.Context, *StepPurgeRequest) (*StepPurgeResponse, error)
 	// StartChecksum, at a leader, makes every replica hash its data at one log index.
@@ -221,6 +236,9 @@ func (UnimplementedDataServer) Query(context.Context, *QueryRequest) (*QueryResp
 }
 func (UnimplementedDataServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedDataServer) Facets(context.Context, *FacetsRequest) (*FacetsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Facets not implemented")
 }
 func (UnimplementedDataServer) StepPurge(context.Context, *StepPurgeRequest) (*StepPurgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StepPurge not implemented")
@@ -348,6 +366,24 @@ func _Data_Count_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_Facets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FacetsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).Facets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_Facets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).Facets(ctx, req.(*FacetsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_StepPurge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StepPurgeRequest)
 	if err := dec(in); err != nil {
@@ -464,6 +500,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Data_Count_Handler,
+		},
+		{
+			MethodName: "Facets",
+			Handler:    _Data_Facets_Handler,
 		},
 		{
 			MethodName: "StepPurge",

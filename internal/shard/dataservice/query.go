@@ -20,6 +20,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 		Exact:     request.GetExact(),
 
 		ExpectedCount: float64(request.GetExpectedCount()),
+		Grouping:      decodeGrouping(request.GetGrouping()),
 	}
 	if len(request.GetAfterKey()) == record.KeySize {
 		search.After = &index.Candidate{Key: record.Key(request.GetAfterKey()), Distance: request.GetAfterDistance()}
@@ -27,7 +28,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 	var candidates []index.Candidate
 	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), nil, func(current *index.Index, scope index.Scope) (err error) {
 		search.Scope = scope
-		candidates, err = current.Search(ctx, search)
+		candidates, err = s.searchIndex(ctx, current, search)
 		return err
 	})
 	if err != nil {
@@ -35,7 +36,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 	}
 	response := &peerpb.SearchResponse{
 		Keys: make([]byte, 0, len(candidates)*record.KeySize), Distances: make([]float32, len(candidates)), Refusals: outcome.refusals,
-		StartToken: startToken,
+		StartToken: startToken, Groups: encodeGroups(search.Grouping, candidates),
 	}
 	for i := range candidates {
 		response.Keys, response.Distances[i] = append(response.Keys, candidates[i].Key[:]...), candidates[i].Distance

@@ -1,0 +1,39 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Group is a hash that identifies the records with one value of a field. Nodes exchange it, and search cursors hold it.
+type Group uint64
+
+// NoGroup is the Group of a record without a value. Such records are not limited.
+const NoGroup Group = 0
+
+// NewGroup returns the group of a keyword, an integer or Null.
+func NewGroup(value Value) Group {
+	if value.Type == Null {
+		return NoGroup
+	}
+	data := value.Keyword
+	if value.Type == Int64 {
+		data = binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(value.Int64))
+	}
+	return max(1, Group(xxhash.Sum64(data)))
+}
+
+// Grouping allows at most Limit results for each value of Field.
+type Grouping struct {
+	Field FieldID
+	Limit int
+}
+
+// FindGroup returns the group of a record with fields, or NoGroup if g is nil.
+func (g *Grouping) FindGroup(fields Fields) Group {
+	if g == nil {
+		return NoGroup
+	}
+	return NewGroup(fields.Get(g.Field))
+}

@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+// valueTally bounds the count of one keyword. The bounds differ if a node may have omitted it.
+type valueTally struct {
+	value           string
+	count, maxCount uint64
+}
+
+// facetTally merges the replies of several nodes to one facet.
+type facetTally struct {
+	request.Facet
+	rangeCounts []uint64
+	// values is in the order of the result.
+	values []valueTally
+	// maxUnlistedCount bounds the count of each keyword that is not in values.
+	maxUnlistedCount uint64
+	replyCount       int
+}
+
+// newRequest asks for at least one value beyond the limit, whose count bounds those of the omitted ones.
+func (t *facetTally) newRequest(extraCount int) *peerpb.Facet {
+	facet := &peerpb.Facet{Field: uint32(t.Field.ID), Boundaries: t.Boundaries}
+	if t.Limit > 0 {
+		facet.Limit = uint32(t.Limit + max(1, extraCount))
+	}
+	return facet
+}
+
+// addReplies takes the replies of all nodes to facet. They replace any earlier counts of the same values.
+func (t *facetTally) addReplies(facet *peerpb.Facet, replies []*peerpb.FacetCounts) {
+	switch {
+	case len(facet.Boundaries) > 0:
+		t.rangeCounts = sumCounts(replies, len(facet.Boundaries)+1)
+	case facet.Limit > 0:
+		t.mergeValues(replies, int(facet.Limit))
+	default:
+		t.setExactCounts(facet.Values, sumCounts(replies, len(facet.Values)))
+	}
+	slices.SortFunc(t.values, func(a, b valueTally) int {
+		return cmp.Or(cmp.Compare(b.count, a.count), strings.Compare(a.value, b.value))
+	})
+}
+
+func sumCounts(replies []*peerpb.FacetCounts, length int) []uint64 {
+	sums := make([]uint64, length)
+	for _, reply := range replies {
+		for i, count := range reply.Counts {
+			sums[i] += uint64(count)
+		}
+	}
+	return sums
+}
+
+func (t *facetTally) mergeValues(replies []*peerpb.FacetCounts, limit int) {
+	getMaxOmittedCount := func(reply *peerpb.FacetCounts) uint64 {
+		if len(reply.Counts) < limit {
+			return 0
+		}
+		return uint64(reply.Counts[limit-1])
+	}
+	t.values, t.maxUnlistedCount, t.replyCount = nil, 0, len(replies)
+	for _, reply := range replies {
+		t.maxUnlistedCount += getMaxOmittedCount(reply)
+	}
+	indexes := map[string]int{}
+	for _, reply := range replies {
+		for i, value := range reply.Values {
+			index, exists := indexes[value]
+			if !exists {
+				index, indexes[value] = len(t.values), len(t.values)
+				t.values = append(t.values, valueTally{value: value, maxCount: t.maxUnlistedCount})
+			}
+			t.values[index].count += uint64(reply.Counts[i])
+			t.values[index].maxCount += uint64(reply.Counts[i]) - getMaxOmittedCount(reply)
+		}
+	}
+}
+
+// setExactCounts leaves only the values whose count is exact and above 0.
+func (t *facetTally) setExactCounts(values []string, counts []uint64) {
+	exactCounts := make(map[string]uint64, len(values))
+	for i, value := range values {
+		exactCounts[value] = counts[i]
+	}
+	kept := t.values[:0]
+	for _, tally := range t.values {
+		if count, exists := exactCounts[tally.value]; exists {
+			tally.count, tally.maxCount = count, count
+		}
+		if tally.count < tally.maxCount {
+			t.maxUnlistedCount = max(t.maxUnlistedCount, tally.maxCount)
+		} else if tally.count > 0 {
+			kept = append(kept, tally)
+		}
+	}
+	t.values = kept
+}
+
+// getLastCount returns the count of the result's last value, or 0 if the result has room for another.
+func (t *facetTally) getLastCount() uint64 {
+	if len(t.values) < max(1, t.Limit) {
+		return 0
+	}
+	return t.values[t.Limit-1].count
+}
+
+// needsMoreValues reports whether a keyword that no node has listed may belong in the result.
+func (t *facetTally) needsMoreValues() bool {
+	return t.replyCount > 1 && t.maxUnlistedCount >= max(1, t.getLastCount())
+}
+
+// listInexactValues returns the keywords that may belong in the result and lack an exact count, likeliest first.
+func (t *facetTally) listInexactValues() (values []string) {
+	for _, tally := range t.values {
+		if tally.count < tally.maxCount && tally.maxCount >= t.getLastCount() {
+			values = append(values, tally.value)
+		}
+	}
+	return values
+}
+
+// isProven reports, after the last round, whether no omitted keyword can have a higher count than a returned one.
+func (t *facetTally) isProven() bool { return t.maxUnlistedCount <= t.getLastCount() }
+
+func (t *facetTally) listBuckets() (buckets []*lagboundv1.FacetBucket) {
+	for _, tally := range t.values[:min(len(t.values), t.Limit)] {
+		buckets = append(buckets, &lagboundv1.FacetBucket{Value: new(tally.value), Count: tally.count})
+	}
+	for i, count := range t.rangeCounts {
+		bucket := &lagboundv1.FacetBucket{Count: count}
+		if i > 0 {
+			bucket.Gte = new(t.Boundaries[i-1])
+		}
+		if i < len(t.Boundaries) {
+			bucket.Lt = new(t.Boundaries[i])
+		}
+		buckets = append(buckets, bucket)
+	}
+	return buckets
+}

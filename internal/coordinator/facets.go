@@ -1,0 +1,155 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+const (
+	// maxExtraFacetValues bounds the values that one response holds beyond the facets' limits.
+	maxExtraFacetValues = 4096
+	// facetValueBytes estimates a value of a response and its tally, without the text.
+	facetValueBytes = 160
+)
+
+// Facets implements lagboundv1.LagboundServer.
+func (s Service) Facets(ctx context.Context, message *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error) {
+	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Facets, message)
+}
+
+// Facets counts the records that match a filter, by the values of some fields.
+func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error) {
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	defer session.memory.release()
+	selection, err := request.ParseSelection(session.schema, message)
+	if err != nil {
+		return nil, err
+	}
+	facets, err := request.ParseFacets(session.schema, message.Facets)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkFacetSupport(session.router.GetTable().State); err != nil {
+		return nil, err
+	}
+	// As in a count, no base record is read.
+	selection.Strong = true
+	var response *lagboundv1.FacetsResponse
+	missingShards, err := session.runOnAvailableShards(ctx, &selection, func(ctx context.Context, assignments []routing.Assignment) (err error) {
+		counter := facetCounter{session: session, selection: &selection, assignments: assignments}
+		response, err = counter.countFacets(ctx, facets)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.MissingShards = missingShards
+	return response, nil
+}
+
+// facetCounter adds up the facets of several nodes. journal/facets.md explains its rounds.
+type facetCounter struct {
+	*session
+	selection   *request.Selection
+	assignments []routing.Assignment
+}
+
+// countFacets asks each node for its most frequent values. If those do not prove the result, it asks for many more.
+// Last, it asks for the counts of the values that may belong in the result and that some node has omitted.
+func (c *facetCounter) countFacets(ctx context.Context, facets []request.Facet) (*lagboundv1.FacetsResponse, error) {
+	tallies := make([]*facetTally, len(facets))
+	for i, facet := range facets {
+		tallies[i] = &facetTally{Facet: facet}
+	}
+	extraCount := min(maxExtraFacetValues, int(c.memory.budget.Limit())/4/facetValueBytes/max(1, len(c.assignments)))
+	matchCount, err := c.runRound(ctx, tallies, func(tally *facetTally) *peerpb.Facet {
+		return tally.newRequest(min(3*tally.Limit+32, extraCount/len(tallies)))
+	})
+	if err != nil {
+		return nil, err
+	}
+	unproven := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool { return !tally.needsMoreValues() })
+	_, err = c.runRound(ctx, unproven, func(tally *facetTally) *peerpb.Facet { return tally.newRequest(extraCount / len(unproven)) })
+	if err != nil {
+		return nil, err
+	}
+	inexact := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool { return len(tally.listInexactValues()) == 0 })
+	_, err = c.runRound(ctx, inexact, func(tally *facetTally) *peerpb.Facet {
+		values := tally.listInexactValues()
+		return &peerpb.Facet{Field: uint32(tally.Field.ID), Values: values[:min(len(values), tally.Limit+extraCount/len(inexact))]}
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &lagboundv1.FacetsResponse{Count: matchCount, Facets: make(map[string]*lagboundv1.FacetBuckets, len(tallies))}
+	for _, tally := range tallies {
+		response.Facets[tally.Field.Name] = &lagboundv1.FacetBuckets{Buckets: tally.listBuckets()}
+		if !tally.isProven() {
+			response.IncompleteFacets = append(response.IncompleteFacets, tally.Field.Name)
+		}
+	}
+	return response, nil
+}
+
+// runRound sends one facet for each of tallies to all nodes, and adds their counts. It returns the number of matches.
+func (c *facetCounter) runRound(ctx context.Context, tallies []*facetTally, newFacet func(*facetTally) *peerpb.Facet) (matchCount uint64, _ error) {
+	if len(tallies) == 0 {
+		return 0, nil
+	}
+	facets, responseBytes := make([]*peerpb.Facet, len(tallies)), 0
+	for i, tally := range tallies {
+		facets[i] = newFacet(tally)
+		responseBytes += facetValueBytes*int(1+facets[i].Limit) + 4*(len(facets[i].Values)+len(facets[i].Boundaries))
+	}
+	if err := c.memory.reserveHeadroom(min(responseBytes*len(c.assignments), int(c.memory.budget.Limit()/4))); err != nil {
+		return 0, err
+	}
+	gather := routing.Gather[*peerpb.FacetsResponse]{
+		Router: c.router, PassesBarrier: true, CallTimeout: c.indexTimeout, RetryTimeout: c.retryTimeout,
+		Budget: c.memory.budget, HedgeBytes: min(int64(responseBytes), c.memory.budget.Limit()/8),
+		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (*peerpb.FacetsResponse, []*peerpb.Refusal, error) {
+			response, err := client.Facets(ctx, &peerpb.FacetsRequest{Scope: newScope(c.selection, ranges), Facets: facets})
+			return response, response.GetRefusals(), err
+		},
+	}
+	parts, failures := gather.Run(ctx, c.assignments)
+	if err := c.checkFailures(failures); err != nil {
+		return 0, err
+	}
+	replies, size := make([][]*peerpb.FacetCounts, len(facets)), 0
+	for _, part := range parts {
+		if !slices.EqualFunc(facets, part.Response.Facets, isReplyToFacet) {
+			return 0, newMalformedResponseError("facets")
+		}
+		matchCount += part.Response.Count
+		for i, reply := range part.Response.Facets {
+			replies[i] = append(replies[i], reply)
+			for _, value := range reply.Values {
+				size += facetValueBytes + len(value)
+			}
+		}
+	}
+	if err := c.memory.charge(size); err != nil {
+		return 0, err
+	}
+	for i, tally := range tallies {
+		tally.addReplies(facets[i], replies[i])
+	}
+	return matchCount, nil
+}
+
+func isReplyToFacet(facet *peerpb.Facet, reply *peerpb.FacetCounts) bool {
+	if len(facet.Boundaries) > 0 {
+		return len(reply.Counts) == len(facet.Boundaries)+1
+	}
+	return len(reply.Values) <= int(facet.Limit) && len(reply.Counts) == len(reply.Values)+len(facet.Values)
+}

@@ -1,0 +1,176 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+const (
+	// A node returns this many candidates beyond a group's limit at first. An exact search needs more,
+	// because its candidates have only lower bounds.
+	firstSpareLimit, firstExactSpareLimit = 2, 16
+	// spareShiftStep makes each further scan for spares return eight times as many.
+	spareShiftStep = 3
+)
+
+// groupLimiter is the state of a search with group_by. The collector enforces the limit on current versions.
+// That the indexes apply it too only saves reads.
+type groupLimiter struct {
+	limit   int
+	isExact bool
+	// takenCounts holds the number of candidates that were taken from each group.
+	takenCounts map[record.Group]int
+	// outranked holds the group of each record that was read, and whose group has better ones.
+	outranked map[record.Key]record.Group
+}
+
+// newGroupLimiter returns nil for a search without group_by.
+func newGroupLimiter(search *request.Search) *groupLimiter {
+	if search.Grouping == nil {
+		return nil
+	}
+	return &groupLimiter{limit: search.Grouping.Limit, isExact: search.Exact}
+}
+
+func (g *groupLimiter) resetCounts() {
+	if g != nil {
+		g.takenCounts, g.outranked = map[record.Group]int{}, map[record.Key]record.Group{}
+	}
+}
+
+// getBytesPerKey estimates the entries that a collector and its limiter, which may be nil, hold for a key that was taken.
+func (g *groupLimiter) getBytesPerKey() int {
+	if g == nil {
+		return seenKeyBytes
+	}
+	return 3 * seenKeyBytes
+}
+
+// countCandidate counts a candidate that was taken, and reports whether it exceeds the limit of its group.
+func (g *groupLimiter) countCandidate(group record.Group) (isSpare bool) {
+	if group == record.NoGroup {
+		return false
+	}
+	g.takenCounts[group]++
+	return g.takenCounts[group] > g.limit
+}
+
+// newGrouping returns nil for a continued scan, which can resume only if it omits no row.
+func (r *searchRanking) newGrouping(plan scan) *peerpb.Grouping {
+	if r.Grouping == nil || plan.continued {
+		return nil
+	}
+	spareLimit := firstSpareLimit + r.Grouping.Limit/4
+	if r.Exact {
+		spareLimit = firstExactSpareLimit + r.Grouping.Limit
+	}
+	if r.LikeID != "" {
+		spareLimit++
+	}
+	return &peerpb.Grouping{
+		Field: uint32(r.Grouping.Field), Limit: uint32(r.Grouping.Limit),
+		SpareLimit: uint32(min(spareLimit<<plan.spareShift, peerpb.MaxCandidateCount)),
+	}
+}
+
+// assignGroups completes a reply with its candidates' groups. A node that returns none has limited none.
+func (r *scanReply) assignGroups(grouping *peerpb.Grouping, groups []uint64) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	if grouping == nil || len(groups) != len(r.candidates) {
+		return newMalformedResponseError("search groups")
+	}
+	counts := make(map[record.Group]uint32, len(groups))
+	for i := range groups {
+		group := record.Group(groups[i])
+		if group == record.NoGroup {
+			continue
+		}
+		count := counts[group] + 1
+		r.candidates[i].group, counts[group] = group, count
+		if count > grouping.Limit {
+			r.spareCount++
+		}
+		if count == grouping.Limit+grouping.SpareLimit {
+			r.groupEnds = append(r.groupEnds, i)
+		}
+	}
+	return nil
+}
+
+// findLastOfFullGroup reports whether group has reached its limit. index is then that of its last hit, or -1
+// if the earlier pages hold all of it.
+func (c *collector) findLastOfFullGroup(group record.Group) (index int, isFull bool) {
+	index, count := -1, c.earlier.GetGroupCount(group)
+	for i := range c.hits {
+		if c.hits[i].group == group {
+			index = i
+			count++
+		}
+	}
+	return index, group != record.NoGroup && count >= c.groups.limit
+}
+
+// makeRoomInGroup reports whether a record is among the best of its group, and removes the hit that it displaces.
+func (c *collector) makeRoomInGroup(inserted rank) bool {
+	index, isFull := c.findLastOfFullGroup(inserted.group)
+	if !isFull {
+		return true
+	}
+	if index < 0 || c.ranking.compareRanks(inserted, c.hits[index].rank) > 0 {
+		c.groups.outranked[inserted.Key] = inserted.group
+		return false
+	}
+	c.groups.outranked[c.hits[index].Key] = inserted.group
+	c.memory.uncharge(c.hits[index].measure())
+	c.hits = slices.Delete(c.hits, index, index+1)
+	c.matchCount--
+	return true
+}
+
+// fetchMissingSpares asks again wherever a node has cut off a group before a record that may belong in the
+// result, as when the group's candidates were deleted. It reports whether it has asked.
+func (c *collector) fetchMissingSpares(ctx context.Context) (hasAsked bool, _ error) {
+	for i := range c.sources {
+		current := &c.sources[i]
+		current.needsSpares = slices.ContainsFunc(current.groupEnds, func(end int) bool {
+			return end < current.next && !c.isGroupFinal(current.candidates[end])
+		})
+		hasAsked = hasAsked || current.needsSpares
+	}
+	if !hasAsked {
+		return false, nil
+	}
+	return true, c.widenSources(ctx, 0)
+}
+
+// isGroupFinal reports whether no record of a group that follows its candidate end can be a hit.
+func (c *collector) isGroupFinal(end rank) bool {
+	index, isFull := c.findLastOfFullGroup(end.group)
+	if isFull && index < 0 || !c.groups.isExact && c.groups.outranked[end.Key] == end.group {
+		return true
+	}
+	if !isFull {
+		index, isFull = len(c.hits)-1, len(c.hits) == c.resultLimit
+	}
+	return isFull && c.hits[index].Key != end.Key && c.ranking.compareRanks(c.hits[index].rank, end) < 0
+}
+
+// encodeNextSearchCursor returns "" unless page is full.
+func encodeNextSearchCursor(search *request.Search, page []hit) string {
+	if len(page) < search.K {
+		return ""
+	}
+	return search.EncodeCursor(func(yield func(record.Key, record.Group) bool) {
+		for i := range page {
+			if !yield(page[i].Key, page[i].group) {
+				return
+			}
+		}
+	})
+}

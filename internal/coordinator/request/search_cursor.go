@@ -1,0 +1,150 @@
+package request
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+const (
+	// maxSearchDepth is the number of records after which a search has no further page.
+	maxSearchDepth       = record.MaxResultCount
+	maxSearchCursorBytes = 32 << 10
+)
+
+// SearchCursor lists the records of a search's earlier pages. No position could replace the list, because
+// an edit moves a record, and an approximate search finds some records late. It is nil on the first page.
+//
+// Its token holds the search's fingerprint, and for each record the hash of its key and, with group_by, its group.
+type SearchCursor struct {
+	// encodedRecords is the end of the token's content.
+	encodedRecords []byte
+	// keyHashes is sorted.
+	keyHashes   []uint64
+	groupCounts map[record.Group]int
+	groupLimit  int
+}
+
+// GetDepth returns the number of records.
+func (c *SearchCursor) GetDepth() int {
+	if c == nil {
+		return 0
+	}
+	return len(c.keyHashes)
+}
+
+// CountRecords returns the number of records in ranges, which are disjoint.
+func (c *SearchCursor) CountRecords(ranges []record.Range) (count int) {
+	if c == nil {
+		return 0
+	}
+	for _, keyRange := range ranges {
+		start, _ := slices.BinarySearch(c.keyHashes, keyRange.First)
+		for ; start < len(c.keyHashes) && c.keyHashes[start] <= keyRange.Last; start++ {
+			count++
+		}
+	}
+	return count
+}
+
+// GetGroupCount returns the number of records in group.
+func (c *SearchCursor) GetGroupCount(group record.Group) int {
+	if c == nil {
+		return 0
+	}
+	return c.groupCounts[group]
+}
+
+// Excludes reports whether the earlier pages hold the record with key, or the limit of its group.
+func (c *SearchCursor) Excludes(key record.Key, group record.Group) bool {
+	if c == nil {
+		return false
+	}
+	_, isReturned := slices.BinarySearch(c.keyHashes, key.Hash())
+	return isReturned || group != record.NoGroup && c.groupCounts[group] >= c.groupLimit
+}
+
+func parseGroupBy(schema *record.Schema, message *lagboundv1.GroupBy) (grouping *record.Grouping, _ error) {
+	if message == nil {
+		return grouping, nil
+	}
+	field, err := findIndexedField(schema, "group_by.field", message.Field)
+	if err != nil {
+		return nil, err
+	}
+	if field.Type != record.Keyword && field.Type != record.Int64 {
+		return nil, newInvalidError("group_by.field names the %s field %q, expected a keyword or int64 field", field.Type, field.Name)
+	}
+	limit, err := parseCount("group_by.limit", message.Limit, 1, record.MaxResultCount)
+	return &record.Grouping{Field: field.ID, Limit: limit}, err
+}
+
+// computeFingerprint hashes what must stay the same from page to page.
+func (s *Search) computeFingerprint() uint64 {
+	header := binary.BigEndian.AppendUint64(make([]byte, 0, 32), xxhash.Sum64(s.Embedding))
+	header = binary.BigEndian.AppendUint64(header, xxhash.Sum64String(s.LikeID))
+	header = binary.BigEndian.AppendUint64(header, xxhash.Sum64(s.EncodedFilter))
+	if s.Grouping != nil {
+		header = binary.BigEndian.AppendUint16(header, uint16(s.Grouping.Field))
+		header = binary.BigEndian.AppendUint16(header, uint16(s.Grouping.Limit))
+	}
+	return xxhash.Sum64(header)
+}
+
+// EncodeCursor returns the text that continues s after a full page, or "" at the maximum depth.
+func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
+	depth := s.Cursor.GetDepth() + s.K
+	if depth >= maxSearchDepth {
+		return ""
+	}
+	content := binary.BigEndian.AppendUint64(make([]byte, 0, 8+16*depth), s.fingerprint)
+	if s.Cursor != nil {
+		content = append(content, s.Cursor.encodedRecords...)
+	}
+	for key, group := range page {
+		content = binary.BigEndian.AppendUint64(content, key.Hash())
+		if s.Grouping != nil {
+			content = binary.BigEndian.AppendUint64(content, uint64(group))
+		}
+	}
+	return encodeToken(searchCursorFormat, s.clusterID, content)
+}
+
+func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
+	if len(text) > maxSearchCursorBytes {
+		return nil, newTooLargeError("cursor", len(text), maxSearchCursorBytes)
+	}
+	var fingerprint uint64
+	cursor := &SearchCursor{}
+	err := decodeToken(searchCursorFormat, s.clusterID, text, func(decoder *wire.Decoder) {
+		fingerprint = decoder.ReadUint64()
+		cursor.encodedRecords = decoder.ReadFixed(uint64(len(decoder.Remaining())))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if fingerprint != s.fingerprint {
+		return nil, newInvalidError("cursor %.32q belongs to another embedding, like_id, filter or group_by, expected those of the first page", text)
+	}
+	if s.Grouping != nil {
+		cursor.groupCounts, cursor.groupLimit = map[record.Group]int{}, s.Grouping.Limit
+	}
+	decoder := wire.NewDecoder(cursor.encodedRecords)
+	for decoder.HasMore() {
+		cursor.keyHashes = append(cursor.keyHashes, decoder.ReadUint64())
+		if s.Grouping != nil {
+			cursor.groupCounts[record.Group(decoder.ReadUint64())]++
+		}
+	}
+	if decoder.Err() != nil || len(cursor.keyHashes) >= maxSearchDepth {
+		return nil, newMalformedCursorError(text)
+	}
+	slices.Sort(cursor.keyHashes)
+	return cursor, nil
+}

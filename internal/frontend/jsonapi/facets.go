@@ -1,0 +1,88 @@
+package jsonapi
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+var (
+	facetsKeys  = []string{"filter", "facets", "consistency", "allow_partial"}
+	facetKeys   = []string{"limit", "boundaries"}
+	groupByKeys = []string{"field", "limit"}
+)
+
+// DecodeFacetsRequest decodes the body of a request for facets.
+func DecodeFacetsRequest(input Input) (*lagboundv1.FacetsRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.FacetsRequest) error {
+		var options queryOptions
+		err := d.readOptions(facetsKeys, func(key string) (err error) {
+			if key != "facets" {
+				return d.readQueryOption(key, &options)
+			}
+			request.Facets, err = readFieldMap(d, (*decoder).readFacet)
+			return err
+		})
+		request.Filter, request.Consistency, request.AllowPartial = options.filter, options.consistency, options.allowPartial
+		return err
+	})
+}
+
+func (d *decoder) readFacet() (*lagboundv1.Facet, error) {
+	facet := &lagboundv1.Facet{}
+	return facet, d.readOptions(facetKeys, func(key string) (err error) {
+		if key == "limit" {
+			facet.Limit, err = readOptionalUnsigned[uint32](d)
+			return err
+		}
+		return d.readArray(record.MaxFilterValues, func() error {
+			boundary, err := d.readInt64()
+			if err != nil {
+				return err
+			}
+			facet.Boundaries = append(facet.Boundaries, boundary)
+			return d.charge(16)
+		})
+	})
+}
+
+func (d *decoder) readGroupBy() (*lagboundv1.GroupBy, error) {
+	groupBy := &lagboundv1.GroupBy{}
+	return groupBy, d.readOptions(groupByKeys, func(key string) (err error) {
+		if key == "field" {
+			groupBy.Field, err = d.readString()
+		} else {
+			groupBy.Limit, err = readOptionalUnsigned[uint32](d)
+		}
+		return err
+	})
+}
+
+// encodeFacets omits the closing brace.
+func (e *encoder) encodeFacets(response *lagboundv1.FacetsResponse) {
+	e.buffer = appendUint64(append(e.buffer, `{"count":`...), response.GetCount())
+	e.appendText(`,"facets":{`)
+	for i, name := range slices.Sorted(maps.Keys(response.GetFacets())) {
+		e.buffer = appendString(appendSeparator(e.buffer, i), name)
+		encodeList(e, ":", response.GetFacets()[name].GetBuckets(), appendFacetBucket)
+	}
+	encodeList(e, `},"incomplete_facets":`, response.GetIncompleteFacets(), appendString)
+	encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
+}
+
+func appendFacetBucket(buffer []byte, bucket *lagboundv1.FacetBucket) []byte {
+	buffer = append(buffer, '{')
+	if bucket.Value != nil {
+		buffer = append(appendString(append(buffer, `"value":`...), *bucket.Value), ',')
+	}
+	if bucket.Gte != nil {
+		buffer = append(strconv.AppendInt(append(buffer, `"gte":`...), *bucket.Gte, 10), ',')
+	}
+	if bucket.Lt != nil {
+		buffer = append(strconv.AppendInt(append(buffer, `"lt":`...), *bucket.Lt, 10), ',')
+	}
+	return append(appendUint64(append(buffer, `"count":`...), bucket.Count), '}')
+}

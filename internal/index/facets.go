@@ -1,0 +1,177 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
+)
+
+// maxShortFacetValues is the number of values that are counted in about the time of a search.
+const maxShortFacetValues = 128 << 10
+
+// ErrFacetTooLarge reports a field with more keywords than Config.ScanBudget has room to count.
+var ErrFacetTooLarge = errors.New("a facet's counters exceed this node's scan memory")
+
+// Facet says how to count one field.
+type Facet = fieldindex.Facet
+
+// FacetResult is the number of rows in a scope, and the counts of each Facet.
+type FacetResult struct {
+	Count  int
+	Facets []fieldindex.FacetCounts
+}
+
+// CountFacets counts the rows in scope by the values of some fields. Like Count, it counts each row once.
+// If the counters of all facets exceed half of Config.ScanBudget, it reads the rows several times.
+func (x *Index) CountFacets(ctx context.Context, scope Scope, facets []Facet) (FacetResult, error) {
+	size, limit := scope.estimateScratchBytes(), int(x.config.ScanBudget.Limit())
+	counterBytes := 0
+	err := x.runShortRead(func() error {
+		size += x.table.GetRowLimit() / 8
+		for i := range facets {
+			counterBytes += x.table.EstimateFacetBytes(&facets[i])
+		}
+		return nil
+	})
+	if err != nil {
+		return FacetResult{}, err
+	}
+	if counterBytes > limit/2 && len(facets) > 1 {
+		first, err := x.CountFacets(ctx, scope, facets[:len(facets)/2])
+		if err != nil {
+			return FacetResult{}, err
+		}
+		second, err := x.CountFacets(ctx, scope, facets[len(facets)/2:])
+		return FacetResult{Count: first.Count, Facets: append(first.Facets, second.Facets...)}, err
+	}
+	if counterBytes > limit {
+		return FacetResult{}, fmt.Errorf("%w: they need %d bytes, and --memory-limit allows %d", ErrFacetTooLarge, counterBytes, limit)
+	}
+	r, err := x.openReader(ctx, size+counterBytes)
+	if err != nil {
+		return FacetResult{}, err
+	}
+	defer r.close()
+	scan := facetScan{reader: r, facets: facets}
+	if err := scan.countMatches(scope); err != nil {
+		return FacetResult{}, err
+	}
+	return scan.selectCounts()
+}
+
+// facetScan is the state of one pass of CountFacets.
+type facetScan struct {
+	*reader
+	facets     []Facet
+	counters   []fieldindex.FacetCounter
+	matchCount int
+}
+
+func (s *facetScan) countMatches(scope Scope) error {
+	var plan collectionPlan
+	isLong := false
+	err := s.begin(scope, func() error {
+		valueCount := s.matcher.Estimate() * len(s.facets)
+		plan = s.planCollection()
+		isLong = valueCount+plan.cost > maxShortFacetValues
+		// The values of a walk's rows are scattered in memory, and a scan reads them in order.
+		if (plan.cost+valueCount/2)*walkRowNanoseconds > s.matcher.EstimateScanNanoseconds() {
+			plan.walk = nil
+		}
+		return s.resetCounters()
+	})
+	if err == nil && isLong && s.onLongRead != nil {
+		err = s.onLongRead()
+	}
+	if err == nil && plan.walk != nil {
+		if complete, err := s.countWalk(plan); complete || err != nil {
+			return err
+		}
+		err = s.begin(scope, s.resetCounters)
+	}
+	if err != nil {
+		return err
+	}
+	return s.scanRows(s.countRows)
+}
+
+func (s *facetScan) resetCounters() error {
+	s.counters, s.matchCount = nil, 0
+	for i := range s.facets {
+		counter, err := s.matcher.NewFacetCounter(&s.facets[i])
+		if err != nil {
+			return err
+		}
+		s.counters = append(s.counters, counter)
+	}
+	return nil
+}
+
+func (s *facetScan) countRows(rows []uint32) {
+	s.matchCount += len(rows)
+	for _, counter := range s.counters {
+		counter.CountRows(rows)
+	}
+}
+
+// countWalk skips the rows that an edit makes the walk repeat. It reports false if rows get new numbers.
+func (s *facetScan) countWalk(plan collectionPlan) (complete bool, err error) {
+	counted, hasMoves := rowSet{rowLimit: s.rowLimit}, false
+	err = s.collectRows(plan, func(rows []uint32) {
+		hasMoves = s.rowMoves.next != nil
+		s.countRows(counted.addNewRows(rows))
+	})
+	return !hasMoves, err
+}
+
+func (s *facetScan) selectCounts() (FacetResult, error) {
+	result := FacetResult{Count: s.matchCount, Facets: make([]fieldindex.FacetCounts, len(s.counters))}
+	for i, counter := range s.counters {
+		for isDone := false; !isDone; {
+			if err := s.runSlice(func() { result.Facets[i], isDone = counter.SelectCounts() }); err != nil {
+				return FacetResult{}, err
+			}
+		}
+	}
+	return result, nil
+}
+
+// rowSet is a set of the rows below rowLimit. It is a map until a bitmap is cheaper.
+type rowSet struct {
+	rowLimit int
+	sparse   map[uint32]bool
+	words    []uint64
+}
+
+// addNewRows compacts rows to those below the limit that were not in the set, and adds them.
+func (s *rowSet) addNewRows(rows []uint32) []uint32 {
+	// An insert into the map takes as long as allocating this many bits.
+	const bitsPerInsert = 4096
+	if s.words == nil && (len(s.sparse)+len(rows))*bitsPerInsert > s.rowLimit {
+		s.words = make([]uint64, s.rowLimit/64+1)
+		for row := range s.sparse {
+			s.addRow(row)
+		}
+	} else if s.sparse == nil {
+		s.sparse = map[uint32]bool{}
+	}
+	added := rows[:0]
+	for _, row := range rows {
+		if int(row) < s.rowLimit && s.addRow(row) {
+			added = append(added, row)
+		}
+	}
+	return added
+}
+
+func (s *rowSet) addRow(row uint32) (isNew bool) {
+	if s.words == nil {
+		isNew, s.sparse[row] = !s.sparse[row], true
+		return isNew
+	}
+	isNew = s.words[row/64]>>(row%64)&1 == 0
+	s.words[row/64] |= 1 << (row % 64)
+	return isNew
+}

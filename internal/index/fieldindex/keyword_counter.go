@@ -1,0 +1,136 @@
+package fieldindex
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"strings"
+)
+
+// One call of SelectCounts reads the counts of idsPerSelection IDs, and the keywords of about keywordsPerSelection.
+const idsPerSelection, keywordsPerSelection = 256 << 10, 4096
+
+type keywordCount struct {
+	value string
+	count uint32
+}
+
+// keywordCounter counts keywords by their IDs, and reads the text only of those that may be the most frequent.
+type keywordCounter struct {
+	column     *column
+	dictionary *dictionary
+	facet      *Facet
+	counts     idCounts
+	idChanges  idLogCursor
+	ids        []uint32
+
+	// nextSlot and nextID are the first parts of counts that SelectCounts has not read.
+	nextSlot, nextID int
+	// selected holds up to twice the limit. Once it has held the limit, no result ranks after last.
+	selected []keywordCount
+	last     keywordCount
+	buffer   keywordBuffer
+}
+
+func newKeywordCounter(c *column, facet *Facet) *keywordCounter {
+	d := c.dictionary
+	return &keywordCounter{column: c, dictionary: d, facet: facet, counts: newIDCounts(), idChanges: d.newIDLogCursor()}
+}
+
+func (k *keywordCounter) CountRows(rows []uint32) {
+	k.idChanges.visitChanges(k.counts.applyChange)
+	for batch := range slices.Chunk(rows, facetBatchSize) {
+		k.gatherIDs(batch)
+		k.counts.countIDs(k.ids, k.dictionary.cells.GetLimit())
+	}
+}
+
+// gatherIDs sets ids to the keywords of rows, in a loop whose cache misses overlap.
+func (k *keywordCounter) gatherIDs(rows []uint32) {
+	ids, items := slices.Grow(k.ids[:0], len(rows))[:len(rows)], k.column.keywordIDs.Items
+	for i, row := range rows {
+		ids[i] = items[row]
+	}
+	k.ids = ids
+}
+
+// SelectCounts removes each count that it reads, so a keyword that gets a new ID is selected once.
+func (k *keywordCounter) SelectCounts() (result FacetCounts, isDone bool) {
+	k.idChanges.visitChanges(func(change idChange) {
+		k.counts.applyChange(change)
+		if change.to != noKeyword {
+			k.nextSlot = 0
+		}
+	})
+	if k.facet.Limit == 0 {
+		for _, value := range k.facet.Values {
+			id := k.dictionary.find([]byte(value))
+			result.Counts = append(result.Counts, k.counts.removeCount(id)*uint32(convertToInt(id != noKeyword)))
+		}
+		return result, true
+	}
+	// The table comes first, because it holds the high counts, which rule out most of the others.
+	if !k.selectFromTable() || !k.selectFromLowBytes() {
+		return result, false
+	}
+	k.sortSelected()
+	for _, entry := range k.selected {
+		result.Values, result.Counts = append(result.Values, entry.value), append(result.Counts, entry.count)
+	}
+	return result, true
+}
+
+func (k *keywordCounter) selectFromTable() (isDone bool) {
+	slots := k.counts.table.slots
+	for offeredCount := 0; k.nextSlot < len(slots) && offeredCount < keywordsPerSelection; k.nextSlot++ {
+		if slot := &slots[k.nextSlot]; slot.count > 0 {
+			k.offerKeyword(slot.id, slot.count+k.counts.removeLowByte(slot.id))
+			slot.count = 0
+			offeredCount++
+		}
+	}
+	return k.nextSlot == len(slots)
+}
+
+func (k *keywordCounter) selectFromLowBytes() (isDone bool) {
+	lowBytes := k.counts.lowBytes
+	if k.last.count >= byteCountLimit {
+		return true
+	}
+	end := min(len(lowBytes), k.nextID+idsPerSelection)
+	for offeredCount := 0; k.nextID < end && offeredCount < keywordsPerSelection; k.nextID += 8 {
+		// A count that reaches the last one has its highest bit, or a higher one.
+		highBits := 0x0101010101010101 * uint64(uint8(0xff)<<bits.Len32(k.last.count/2))
+		for word := binary.LittleEndian.Uint64(lowBytes[k.nextID:]) & highBits; word != 0; offeredCount++ {
+			offset := bits.TrailingZeros64(word) / 8
+			word &^= 0xff << (8 * offset)
+			id := uint32(k.nextID + offset)
+			k.offerKeyword(id, k.counts.removeLowByte(id))
+		}
+	}
+	return k.nextID == len(lowBytes)
+}
+
+func (k *keywordCounter) offerKeyword(id, count uint32) {
+	if count < k.last.count || id == noKeyword {
+		return
+	}
+	keyword := k.dictionary.getBytes(id, &k.buffer)
+	if count == k.last.count && string(keyword) > k.last.value {
+		return
+	}
+	k.selected = append(k.selected, keywordCount{value: string(keyword), count: count})
+	if len(k.selected) == 2*k.facet.Limit {
+		k.sortSelected()
+	}
+}
+
+func (k *keywordCounter) sortSelected() {
+	slices.SortFunc(k.selected, func(a, b keywordCount) int {
+		return cmp.Or(cmp.Compare(b.count, a.count), strings.Compare(a.value, b.value))
+	})
+	if limit := k.facet.Limit; len(k.selected) >= limit {
+		k.selected, k.last = k.selected[:limit], k.selected[limit-1]
+	}
+}

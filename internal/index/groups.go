@@ -1,0 +1,185 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/planner"
+)
+
+// groupSelectorBytes covers a groupSelector's buffers, and groupBytes its state for each group.
+const groupSelectorBytes, groupBytes = 256 << 10, 96
+
+// Grouping limits the candidates of a search that share a value. journal/groups.md explains the design.
+type Grouping struct {
+	record.Grouping
+	// SpareLimit further candidates of each group are returned, in case the first are stale or misordered.
+	// They do not count toward SearchRequest.Limit.
+	SpareLimit int
+	// MaxCandidateCount bounds all candidates together.
+	MaxCandidateCount int
+}
+
+func (r *SearchRequest) estimateGroupingBytes() int {
+	g := r.Grouping
+	if g == nil {
+		return 0
+	}
+	return groupSelectorBytes + r.Limit*groupBytes + min(g.MaxCandidateCount, r.Limit/max(1, g.Limit)*g.SpareLimit)*candidateBytes
+}
+
+// groupSelector applies a Grouping to the results of a search.
+type groupSelector struct {
+	*Grouping
+	resultLimit int
+	reader      *fieldindex.GroupReader
+
+	// The next fields describe the results as of the last selectCandidates.
+	counts map[record.Group]int
+	// maxDistances holds the last distance of each full group, which has all of its spares.
+	maxDistances map[record.Group]float32
+	// countedDistances holds, in order, the distances of the results that are not spares.
+	countedDistances []float32
+
+	// The cells' candidates were last screened at screenedCellCount cells and screenedGroupCount full groups.
+	screenedCellCount, screenedGroupCount int
+	groups                                []record.Group
+}
+
+// startGrouping runs in the first slice of a search.
+func (s *search) startGrouping() error {
+	grouping := s.request.Grouping
+	if grouping == nil {
+		return nil
+	}
+	if grouping.Limit < 1 || grouping.SpareLimit < 0 || s.request.After != nil {
+		return fmt.Errorf("grouping is %+v, expected a limit of at least 1, a spare limit of at least 0, and no After", *grouping)
+	}
+	reader, err := s.matcher.NewGroupReader(grouping.Field)
+	s.groups = &groupSelector{
+		Grouping: grouping, resultLimit: s.request.Limit, reader: reader,
+		counts: make(map[record.Group]int, s.request.Limit), maxDistances: map[record.Group]float32{},
+	}
+	s.results.selectItems = s.groups.selectCandidates
+	// A row that changes its group stays in both, so a group that has rejected a row remains full.
+	s.results.getKey = func(candidate Candidate) record.Key {
+		binary.BigEndian.PutUint64(candidate.Key[:], candidate.Key.Hash()^uint64(candidate.Group))
+		return candidate.Key
+	}
+	return err
+}
+
+// selectCandidates is topN.selectItems.
+func (g *groupSelector) selectCandidates(candidates []Candidate) (_ []Candidate, isFull bool) {
+	clear(g.counts)
+	clear(g.maxDistances)
+	kept := candidates[:0]
+	g.countedDistances = g.countedDistances[:0]
+	for _, candidate := range candidates {
+		count := 1
+		if candidate.Group != record.NoGroup {
+			count += g.counts[candidate.Group]
+			g.counts[candidate.Group] = count
+			if count == g.Limit+g.SpareLimit {
+				g.maxDistances[candidate.Group] = candidate.Distance
+			}
+		}
+		if count <= g.Limit {
+			g.countedDistances = append(g.countedDistances, candidate.Distance)
+		}
+		if count <= g.Limit+g.SpareLimit {
+			kept = append(kept, candidate)
+		}
+		if len(g.countedDistances) == g.resultLimit || len(kept) == g.MaxCandidateCount {
+			return kept, true
+		}
+	}
+	return kept, false
+}
+
+// getMaxDistance returns a distance beyond which group has no room for a row.
+func (g *groupSelector) getMaxDistance(group record.Group) float32 {
+	if distance, isFull := g.maxDistances[group]; isFull {
+		return distance
+	}
+	return math.MaxFloat32
+}
+
+func (s *search) offerGroupedRow(row uint32, distance float32) {
+	g := s.groups
+	g.groups = g.reader.AppendGroups(g.groups[:0], []uint32{row})
+	if distance > g.getMaxDistance(g.groups[0]) {
+		return
+	}
+	if candidate := (Candidate{Key: s.index.table.GetKey(row), Distance: distance, Group: g.groups[0]}); s.results.accepts(candidate) {
+		s.results.add(candidate)
+	}
+}
+
+// offerGroupedBeam offers the rows of matches, and makes beam count only those that are within their group's limit.
+// It reports false if the graph cannot answer.
+func (s *search) offerGroupedBeam(beam *planner.Beam, neighbors, matches []hnsw.Neighbor) bool {
+	rows := s.listFirstRows(matches[:min(len(matches), 2*s.request.Limit)])
+	s.index.table.PrefetchKeys(rows)
+	s.groups.groups = s.groups.reader.AppendGroups(s.groups.groups[:0], rows) // This fills the reader's cache.
+	remainingRows := maxSharedRows + len(matches)
+	for _, match := range matches {
+		if match.Distance > s.getMaxDistance() {
+			break
+		}
+		isExhaustive := s.visitSharedRows(s.index.links.getFirstRow(match.Slot), &remainingRows, func(row uint32) bool {
+			s.offerGroupedRow(row, match.Distance)
+			return true
+		})
+		if !isExhaustive {
+			return false
+		}
+	}
+	s.results.compact()
+	beam.MatchCount, beam.ResultEnd = len(s.groups.countedDistances), 0
+	if beam.MatchCount < s.request.Limit {
+		return beam.Length == beam.Width
+	}
+	maxDistance := s.getMaxDistance()
+	beam.ResultEnd = sort.Search(len(neighbors), func(i int) bool { return neighbors[i].Distance > maxDistance })
+	return true
+}
+
+// dropCandidatesOfFullGroups saves measuring the proposed rows that cannot improve on their group.
+func (c *cellSearch) dropCandidatesOfFullGroups() {
+	g := c.groups
+	if g == nil {
+		return
+	}
+	cellCount, groupCount := c.cursor.GetProgress().CellCount, len(g.maxDistances)
+	if groupCount == 0 || cellCount == g.screenedCellCount && groupCount <= g.screenedGroupCount {
+		return
+	}
+	g.screenedCellCount, g.screenedGroupCount = cellCount, groupCount
+	*c.rows = c.cursor.AppendCandidateRows((*c.rows)[:0])
+	g.groups = g.reader.AppendGroups(g.groups[:0], *c.rows)
+	c.distances = c.distances[:0]
+	for _, group := range g.groups {
+		c.distances = append(c.distances, g.getMaxDistance(group))
+	}
+	c.cursor.DropCandidates(c.distances)
+}
+
+// dropSpareFindings removes the findings that exceed their group's limit, and so say nothing about missed results.
+func (c *cellSearch) dropSpareFindings() {
+	if c.groups == nil {
+		return
+	}
+	maxDistance := c.getMaxDistance()
+	c.findings = slices.DeleteFunc(c.findings, func(finding planner.Finding) bool {
+		_, isCounted := slices.BinarySearchFunc(c.groups.countedDistances, finding.Distance, cmp.Compare)
+		return !isCounted && finding.Distance < maxDistance
+	})
+}

@@ -1,0 +1,42 @@
+package dataservice
+
+import (
+	"context"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+func decodeGrouping(message *peerpb.Grouping) *index.Grouping {
+	if message == nil {
+		return nil
+	}
+	return &index.Grouping{
+		Grouping:   record.Grouping{Field: record.FieldID(message.GetField()), Limit: int(message.GetLimit())},
+		SpareLimit: int(message.GetSpareLimit()), MaxCandidateCount: peerpb.MaxCandidateCount,
+	}
+}
+
+func encodeGroups(grouping *index.Grouping, candidates []index.Candidate) []uint64 {
+	if grouping == nil {
+		return nil
+	}
+	groups := make([]uint64, len(candidates))
+	for i := range candidates {
+		groups[i] = uint64(candidates[i].Group)
+	}
+	return groups
+}
+
+// searchIndex is current.Search, and also requires that the index has every value of the grouping's field.
+func (s *Service) searchIndex(ctx context.Context, current *index.Index, search index.SearchRequest) (candidates []index.Candidate, err error) {
+	if search.Grouping == nil {
+		return current.Search(ctx, search)
+	}
+	err = s.data.Load().Builder.ReadIndex(record.NewFieldSet(search.Grouping.Field), func(*index.Index) (err error) {
+		candidates, err = current.Search(ctx, search)
+		return err
+	})
+	return candidates, err
+}
