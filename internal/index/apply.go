@@ -13,9 +13,10 @@ import (
 
 const (
 	// maxRetainedChanges bounds the scratch memory that outlives a call of Apply.
-	maxRetainedChanges = 8192
+	maxRetainedChanges = 16384
 	// minLookupsPerWorker makes a worker's share outweigh the cost of waking it.
 	minLookupsPerWorker = 768
+	lookupsPerItem      = 256
 )
 
 // Change is the new state of one record.
@@ -136,9 +137,8 @@ func (c *Change) getEmbedding() record.Embedding {
 func (x *Index) findRows() {
 	b := &x.batch
 	b.rows = slices.Grow(b.rows[:0], len(b.keys))[:len(b.keys)]
-	concurrent.RunParts(len(b.keys), concurrent.CountParts(len(b.keys), minLookupsPerWorker, x.config.Workers), func(_, start, end int) {
-		x.table.FindRows(b.keys[start:end], b.rows[start:end])
-	})
+	loop := concurrent.Loop{Length: len(b.keys), ItemLength: lookupsPerItem, MaxWorkers: len(b.keys) / minLookupsPerWorker}
+	x.GetWorkerPool().Run(loop, func(_, start, end int) { x.table.FindRows(b.keys[start:end], b.rows[start:end]) })
 }
 
 // classifyChanges finds each key's row and assigns its change to a list.

@@ -221,7 +221,7 @@ func (x *Index) createCells() error {
 }
 
 func (x *Index) installCells(partition *cells.Partition) error {
-	partition.SetWorkerCount(x.config.Workers)
+	partition.SetWorkerPool(x.GetWorkerPool())
 	return x.runExclusive(func() error {
 		x.cells.partition = partition
 		return partition.SetColumns(x.cells.columns)

@@ -186,11 +186,14 @@ func (x *Index) SetWorkerCount(count int) error {
 		x.config.Workers = count
 		x.graph.SetWorkerCount(count)
 		if x.cells.partition != nil {
-			x.cells.partition.SetWorkerCount(count)
+			x.cells.partition.SetWorkerPool(x.GetWorkerPool())
 		}
 		return nil
 	})
 }
+
+// GetWorkerPool returns the writer's workers until the next SetWorkerCount. Other goroutines may run urgent loops on them.
+func (x *Index) GetWorkerPool() *concurrent.WorkerPool { return x.graph.GetWorkerPool() }
 
 // SetFields sets the indexed fields. A new field is absent in every row until
 // Apply supplies its values, and a dropped field frees its memory. On an error

@@ -16,9 +16,9 @@ const (
 	minOverlappedChanges = 128
 	// The rows of a chunk of embeddings are written while the next is linked. A worker's share of a chunk
 	// outweighs its wait for the slowest worker.
-	minChunkLength, chunkLengthPerWorker = 512, 64
-	// maxChunkBytes bounds the embeddings of a chunk, and so the memory of their codes.
-	maxChunkBytes = 3 << 20
+	minChunkLength, chunkLengthPerWorker = 512, 128
+	// maxChunkBytes bounds the codes of a chunk.
+	maxChunkBytes = 2 << 20
 	// maxOverlappedReclaim bounds a slice of the sweep beside a row writer that is blocked.
 	maxOverlappedReclaim = 50 * time.Millisecond
 )
@@ -32,7 +32,7 @@ func (x *Index) getSpareSlotCount() int {
 // batch's changes that need no slot. It returns the rest.
 func (x *Index) insertEmbeddings(changes []netChange, mayReclaim bool) ([]netChange, error) {
 	b := &x.batch
-	isOverlapped := x.config.Workers > 1 && (len(b.deletes)+len(b.writes) >= minOverlappedChanges || len(changes) > x.getChunkLength())
+	isOverlapped := x.config.Workers > 1 && (len(b.deletes)+len(b.writes) >= minOverlappedChanges || len(changes) > minChunkLength)
 	if !isOverlapped {
 		if err := x.writeOtherRows(); err != nil {
 			return nil, err
@@ -45,7 +45,7 @@ func (x *Index) insertEmbeddings(changes []netChange, mayReclaim bool) ([]netCha
 			memory.ErrExhausted, len(changes), stats.SlotCount, stats.LiveCount, stats.TombstoneCount)
 	}
 	if isOverlapped {
-		return changes[count:], x.linkAndWriteRows(changes[:count], mayReclaim && count > x.getChunkLength())
+		return changes[count:], x.linkAndWriteRows(changes[:count], mayReclaim && count > minChunkLength)
 	}
 	count = min(count, x.getChunkLength())
 	if err := x.linkEmbeddings(changes[:count]); err != nil {
@@ -57,7 +57,7 @@ func (x *Index) insertEmbeddings(changes []netChange, mayReclaim bool) ([]netCha
 
 // getChunkLength returns the most embeddings in one call of linkEmbeddings.
 func (x *Index) getChunkLength() int {
-	return min(max(minChunkLength, chunkLengthPerWorker*x.config.Workers), maxChunkBytes/(4*x.config.Schema.Dimensions))
+	return min(max(minChunkLength, chunkLengthPerWorker*x.config.Workers), maxChunkBytes/x.config.Schema.Dimensions)
 }
 
 // linkAndWriteRows is a pipeline. One goroutine links the chunks of changes in the
@@ -69,10 +69,13 @@ func (x *Index) linkAndWriteRows(changes []netChange, mayReclaim bool) error {
 		linkErr, writeErr error
 		isWriterDone      atomic.Bool
 	)
-	linked := make(chan []netChange, len(changes)/x.getChunkLength()+1)
+	linked := make(chan []netChange, len(changes)/min(minChunkLength, x.getChunkLength())+1)
 	linkChunks := func() {
 		defer close(linked)
-		for chunk := range slices.Chunk(changes, x.getChunkLength()) {
+		for rest := changes; len(rest) > 0; {
+			// The chunks shrink, because nothing is linked while the rows of the last one are written.
+			chunk := rest[:min(len(rest), x.getChunkLength(), max(minChunkLength, len(rest)/2))]
+			rest = rest[len(chunk):]
 			if linkErr = x.linkEmbeddings(chunk); linkErr != nil {
 				return
 			}

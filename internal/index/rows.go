@@ -11,9 +11,9 @@ import (
 const (
 	// changesPerSlice keeps the lock for under 0.1 ms at a time.
 	changesPerSlice = fieldindex.MaxPrefetchCount
-	// From minParallelWorkers on, plus one per dimensionsPerWorker, the graph's workers would wait for the rows,
+	// From minParallelWorkers on, the graph's workers would wait for the rows,
 	// so the ordered indexes of a large batch are updated in parallel. See journal/builder-pipeline.md.
-	minParallelWorkers, dimensionsPerWorker = 6, 192
+	minParallelWorkers = 4
 	// Such a slice outweighs the cost of waking goroutines, and keeps the lock for about 1 ms.
 	changesPerParallelSlice = 384
 )
@@ -53,17 +53,16 @@ func (x *Index) writeRows(changes []netChange) error {
 }
 
 func (x *Index) canWriteInParallel(count int) bool {
-	return x.config.Workers >= minParallelWorkers+x.config.Schema.Dimensions/dimensionsPerWorker &&
-		count >= 2*changesPerSlice && x.table.ReserveParallelWrites(count) == nil
+	return x.config.Workers >= minParallelWorkers && count >= 2*changesPerSlice && x.table.ReserveParallelWrites(count) == nil
 }
 
 func (x *Index) writeParallelSlice(slice []netChange) error {
-	writes := x.planWrites(slice)
+	writes := x.table.PlanParallelWrites(x.planWrites(slice))
 	for group := range slices.Chunk(slice, changesPerSlice) {
 		x.prefetchLinks(group)
 	}
 	return x.runExclusive(func() (err error) {
-		x.table.WriteInParallel(writes, func() { err = x.writeEachRow(slice) })
+		writes.Perform(x.GetWorkerPool(), func() { err = x.writeEachRow(slice) })
 		return err
 	})
 }
@@ -100,11 +99,18 @@ func (x *Index) prefetchLinks(slice []netChange) {
 		}
 	}
 	x.links.prefetchRows(movedRows)
-	if x.cells.partition != nil {
-		for i, net := range slice {
-			rowBuffer[i] = net.row
-		}
-		x.cells.partition.PrefetchRows(rowBuffer[:len(slice)])
+	if x.cells.partition == nil {
+		return
+	}
+	rows := rowBuffer[:len(slice)]
+	for i, net := range slice {
+		rows[i] = net.row
+	}
+	// A slice has either only deletes or none.
+	if x.batch.changes[slice[0].last].Deleted {
+		x.cells.partition.PrefetchRemovals(rows)
+	} else {
+		x.cells.partition.PrefetchRows(rows)
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	rowsPerSlice = 128
 	// prefetchRows embeddings are loaded together.
 	prefetchRows = 8
+	// A worker takes rowsPerItem rows at a time.
+	rowsPerItem = 2 * prefetchRows
 	// A row goes to the nearest of the cells of its near rows, if minNearRows of them have one.
 	// Otherwise all centroids are ranked.
 	minNearRows = 4
@@ -37,15 +39,20 @@ type worker struct {
 	ranking    ranking
 	candidates []uint32
 	products   []int32
-	yielder    concurrent.Yielder
 }
 
-// SetWorkerCount sets the maximum parallelism of the writer.
-func (p *Partition) SetWorkerCount(count int) {
-	p.workers = make([]*worker, max(1, count))
+// SetWorkerPool sets the workers of the writer.
+func (p *Partition) SetWorkerPool(pool *concurrent.WorkerPool) {
+	p.pool, p.workers = pool, make([]*worker, pool.GetWorkerCount())
 	for i := range p.workers {
 		p.workers[i] = &worker{Partition: p, point: newPoint(p.space.getLength())}
 	}
+}
+
+// runLoop precedes the graph's loops, which may run beside it unless there is only one worker.
+func (p *Partition) runLoop(loop concurrent.Loop, work func(w *worker, start, end int)) {
+	loop.IsUrgent = len(p.workers) > 1
+	p.pool.Run(loop, func(workerIndex, start, end int) { work(p.workers[workerIndex], start, end) })
 }
 
 // Assign moves each of rows, which have an embedding, to a near cell. After an error, such as
@@ -71,25 +78,25 @@ func (p *Partition) Assign(rows []uint32) error {
 	return nil
 }
 
-// assignRows considers extraCells for every row.
+// assignRows chooses the cells of rows and encodes them in parallel, and then stores them. It considers
+// extraCells for every row.
 func (p *Partition) assignRows(rows, extraCells []uint32) error {
-	return p.moveRows(rows, func(w *worker, row uint32) uint32 { return w.chooseCell(row, extraCells) })
-}
-
-// moveRows encodes rows in parallel, and stores them. getCell is called with the row in the worker's point.
-func (p *Partition) moveRows(rows []uint32, getCell func(w *worker, row uint32) uint32) error {
 	b := &p.batch
 	for batch := range slices.Chunk(rows, maxBatchRows) {
 		b.cells = slices.Grow(b.cells[:0], len(batch))[:len(batch)]
 		b.records = slices.Grow(b.records[:0], len(batch)*p.recordBytes)[:len(batch)*p.recordBytes]
-		p.visitInParallel(p.workers, batch, func(w *worker, i int) {
-			w.loadPoint(batch[i], w.point)
-			id := getCell(w, batch[i])
-			b.cells[i] = id
-			w.point.encode(b.records[i*p.recordBytes:][:p.recordBytes], p.cells[id].centroid, p.getCentroidComponents(id))
+		loop := concurrent.Loop{Length: len(batch), ItemLength: rowsPerItem, MaxWorkers: len(batch) / minRowsPerWorker}
+		p.runLoop(loop, func(w *worker, start, end int) {
+			w.visitPoints(batch[start:end], func(i int) {
+				id := w.chooseCell(batch[start+i], extraCells)
+				b.cells[start+i] = id
+				w.point.encode(p.getBatchRecord(start+i), p.cells[id].centroid, p.getCentroidComponents(id))
+			})
 		})
 		for start := 0; start < len(batch); start += rowsPerSlice {
 			slice := batch[start:min(len(batch), start+rowsPerSlice)]
+			p.PrefetchRemovals(slice)
+			p.prefetchCellEnds(b.cells[start:][:len(slice)])
 			err := p.config.Host.RunExclusive(func() error { return p.storeSlice(slice, start) })
 			if err != nil {
 				return err
@@ -99,26 +106,26 @@ func (p *Partition) moveRows(rows []uint32, getCell func(w *worker, row uint32) 
 	return nil
 }
 
-// visitInParallel calls visit with the index of each of rows, after prefetching its embedding.
-func (p *Partition) visitInParallel(workers []*worker, rows []uint32, visit func(w *worker, index int)) {
-	partCount := concurrent.CountParts(len(rows), minRowsPerWorker, len(workers))
-	concurrent.RunParts(len(rows), partCount, func(part, start, end int) {
-		w := workers[part]
-		for i := start; i < end; i++ {
-			if (i-start)%prefetchRows == 0 {
-				w.yielder.YieldIfDue()
-				p.config.Host.PrefetchEmbeddings(rows[i:min(end, i+prefetchRows)])
-			}
-			visit(w, i)
+func (p *Partition) getBatchRecord(index int) []byte {
+	return p.batch.records[index*p.recordBytes:][:p.recordBytes]
+}
+
+// visitPoints calls visit with the index of each of rows, and that row in the worker's point.
+func (w *worker) visitPoints(rows []uint32, visit func(index int)) {
+	for i, row := range rows {
+		if i%prefetchRows == 0 {
+			w.config.Host.PrefetchEmbeddings(rows[i:min(len(rows), i+prefetchRows)])
 		}
-	})
+		w.loadPoint(row, w.point)
+		visit(i)
+	}
 }
 
 // storeSlice stores rows, whose cells and records are in the batch from index start on.
 func (p *Partition) storeSlice(rows []uint32, start int) error {
 	b := &p.batch
 	for i, row := range rows {
-		if err := p.moveRow(row, b.cells[start+i], b.records[(start+i)*p.recordBytes:][:p.recordBytes]); err != nil {
+		if err := p.moveRow(row, b.cells[start+i], p.getBatchRecord(start+i)); err != nil {
 			return err
 		}
 	}

@@ -102,10 +102,12 @@ func (p *Partition) replaceCells(group []replacement) error {
 	if len(group) == 0 {
 		return nil
 	}
-	concurrent.RunParts(len(p.workers), len(group), func(i, start, end int) {
+	p.runLoop(concurrent.Loop{Length: len(group), MaxWorkers: len(group)}, func(w *worker, i, _ int) {
 		r := &group[i]
 		r.rows = p.listRows(r.id)
-		r.centers = p.computeCenters(p.workers[start:end], r.rows, r.successorCount)
+		r.centers = w.computeCenters(r.rows, r.successorCount)
+		// Removing the last row of a cell moves no other.
+		slices.Reverse(r.rows)
 	})
 	var (
 		rows    []uint32
@@ -148,16 +150,15 @@ type sample struct {
 	indexes    []uint32
 }
 
-func (p *Partition) drawSample(workers []*worker, rows []uint32) *sample {
-	length := p.space.getLength()
+func (w *worker) drawSample(rows []uint32) *sample {
+	length := w.space.getLength()
 	count := min(len(rows), sampleBytes/length)
 	s := &sample{length, make([]byte, count*length), make([]float32, count), make([]uint32, count)}
 	sampledRows := make([]uint32, count)
 	for i := range sampledRows {
 		sampledRows[i], s.indexes[i] = rows[i*len(rows)/count], uint32(i)
 	}
-	p.visitInParallel(workers, sampledRows, func(w *worker, i int) {
-		w.loadPoint(sampledRows[i], w.point)
+	w.visitPoints(sampledRows, func(i int) {
 		copy(s.components[i*length:], w.point.components)
 		s.steps[i] = w.point.step
 	})
@@ -170,11 +171,11 @@ func (s *sample) addTo(sum []float32, index int, weight float32) {
 }
 
 // computeCenters returns the means of count clusters of rows, for a count of at most 2.
-func (p *Partition) computeCenters(workers []*worker, rows []uint32, count int) []*point {
+func (w *worker) computeCenters(rows []uint32, count int) []*point {
 	if count == 0 {
 		return nil
 	}
-	s := p.drawSample(workers, rows)
+	s := w.drawSample(rows)
 	sums, sizes := [2][]float32{make([]float32, s.length), make([]float32, s.length)}, [2]float32{}
 	sides := make([]int, len(s.steps))
 	for i := range sides {

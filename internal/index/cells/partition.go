@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
@@ -102,6 +103,7 @@ type Partition struct {
 
 	// queue holds the cells that Maintain must examine.
 	queue   []uint32
+	pool    *concurrent.WorkerPool
 	workers []*worker
 	batch   assignments
 }
@@ -160,7 +162,7 @@ func newInSpace(config Config, space *space) (*Partition, error) {
 		p.Close()
 		return nil, err
 	}
-	p.SetWorkerCount(1)
+	p.SetWorkerPool(concurrent.NewWorkerPool(1))
 	return p, nil
 }
 
@@ -347,7 +349,9 @@ func (p *Partition) Remove(row uint32) bool {
 	_, scale := readFactors(p.getRecord(position)[p.recordBytes-factorBytes:])
 	c.rowCount, c.scaleSum, p.rowCount = c.rowCount-1, max(0, c.scaleSum-float64(scale)), p.rowCount-1
 	last := c.getPosition(c.rowCount)
-	p.copyPosition(last, position)
+	if last != position {
+		p.copyPosition(last, position)
+	}
 	p.positions.Set(row, 0)
 	p.changedRows.Add(row)
 	if c.rowCount%blockRows == 0 {

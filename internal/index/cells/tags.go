@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // cellsPerWord cells share each word of a summary.
@@ -161,28 +160,6 @@ func (p *Partition) UpdateTags(row uint32) {
 			p.countStaleTag(id)
 		}
 	}
-}
-
-// PrefetchRows loads what UpdateTags and Remove access first. It overwrites rows.
-func (p *Partition) PrefetchRows(rows []uint32) {
-	blocks := p.findBlocks(rows)
-	vector.PrefetchRows(p.owners.Items, 1, blocks)
-	for _, c := range p.columns {
-		vector.PrefetchRows(c.tags.Items, blockRows, blocks)
-	}
-}
-
-// findBlocks replaces rows with the blocks of those that are in a cell.
-func (p *Partition) findBlocks(rows []uint32) []uint32 {
-	rows = slices.DeleteFunc(rows, func(row uint32) bool { return int(row) >= p.rowLimit })
-	p.positions.Gather(rows, rows)
-	blocks := rows[:0]
-	for _, link := range rows {
-		if link != 0 {
-			blocks = append(blocks, (link-1)/blockRows)
-		}
-	}
-	return blocks
 }
 
 // countStaleTag computes a cell's summaries again once a third of the tags in them may be stale.

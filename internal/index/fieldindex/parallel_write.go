@@ -16,7 +16,7 @@ func (t *Table) listIndexes() []*orderedIndex {
 	return indexes
 }
 
-// ReserveParallelWrites reserves the index memory of a WriteInParallel of up to count writes, within EstimateBytes.
+// ReserveParallelWrites reserves the index memory of up to count ParallelWrites, within EstimateBytes.
 func (t *Table) ReserveParallelWrites(count int) (err error) {
 	rowCount := min(t.GetRowCount()+count, t.maxRows)
 	for _, x := range t.listIndexes() {
@@ -26,27 +26,41 @@ func (t *Table) ReserveParallelWrites(count int) (err error) {
 	return err
 }
 
-// WriteInParallel calls perform, which makes some or all of the calls that writes describe, and updates each ordered
-// index on a goroutine of its own: it removes the changing rows before perform, and inserts them afterwards.
-// writes have distinct keys. perform must read no ordered index. It requires a preceding ReserveParallelWrites.
-func (t *Table) WriteInParallel(writes []PlannedWrite, perform func()) {
-	indexes, values := t.listIndexes(), t.decodeWrites(writes)
-	defer clear(values)
-	changedRows := make([][]uint32, len(indexes))
-	for i := range writes {
-		t.appendChangedRow(changedRows, &writes[i], values[i*len(t.columns):])
+// ParallelWrites is a group of writes whose ordered indexes are updated in parallel.
+type ParallelWrites struct {
+	table *Table
+	// changedRows holds the existing rows that change in each of listIndexes.
+	changedRows [][]uint32
+}
+
+// PlanParallelWrites takes the cache misses of writes, which have distinct keys. Like PrefetchWrites, it may
+// run beside readers. The table must not change until Perform.
+func (t *Table) PlanParallelWrites(writes []PlannedWrite) ParallelWrites {
+	changedRows := make([][]uint32, len(t.listIndexes()))
+	for group := range slices.Chunk(writes, MaxPrefetchCount) {
+		values := t.prefetchValues(group)
+		for i := range group {
+			t.appendChangedRow(changedRows, &group[i], values[i*len(t.columns):])
+		}
+		clear(values)
 	}
-	if slices.ContainsFunc(changedRows, func(rows []uint32) bool { return len(rows) > 0 }) {
-		concurrent.RunParallelForwardingPanic(len(indexes), func(i int) {
-			indexes[i].changeRows(changedRows[i], indexes[i].remove)
-		})
+	return ParallelWrites{t, changedRows}
+}
+
+// Perform calls write, which makes some or all of the planned calls, and must read no ordered index. It removes the
+// changing rows from those before write, and inserts them afterwards. It requires a preceding ReserveParallelWrites.
+func (w ParallelWrites) Perform(pool *concurrent.WorkerPool, write func()) {
+	t, indexes := w.table, w.table.listIndexes()
+	loop := concurrent.Loop{Length: len(indexes), MaxWorkers: len(indexes), IsUrgent: true}
+	if slices.ContainsFunc(w.changedRows, func(rows []uint32) bool { return len(rows) > 0 }) {
+		pool.Run(loop, func(_, i, _ int) { indexes[i].changeRows(w.changedRows[i], indexes[i].remove) })
 	}
 	t.isIndexingDeferred, t.insertedRows = true, t.insertedRows[:0]
-	perform()
+	write()
 	t.isIndexingDeferred = false
-	concurrent.RunParallelForwardingPanic(len(indexes), func(i int) {
+	pool.Run(loop, func(_, i, _ int) {
 		// An insert may have reused the row of a delete.
-		rows := slices.Concat(changedRows[i], t.insertedRows)
+		rows := slices.DeleteFunc(slices.Concat(w.changedRows[i], t.insertedRows), func(row uint32) bool { return !t.IsLive(row) })
 		slices.Sort(rows)
 		indexes[i].changeRows(slices.Compact(rows), indexes[i].insert)
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -39,7 +40,7 @@ func TestParallelWritesMayStopEarlyAndReuseRows(t *testing.T) {
 			writes = append(writes, write)
 		}
 		require.NoError(t, table.ReserveParallelWrites(writeCount))
-		table.WriteInParallel(writes, func() {
+		table.PlanParallelWrites(writes).Perform(concurrent.NewWorkerPool(3), func() {
 			for _, write := range writes[:writeCount-random.IntN(100)] {
 				require.NoError(t, performWrite(write))
 			}

@@ -36,13 +36,29 @@ type prefetchScratch struct {
 // use, so it may run beside them, but only on the goroutine that writes.
 func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 	s := &t.prefetch
-	rows, keys := s.rows[:0], s.keys[:0]
+	values, keys := t.prefetchValues(writes), s.keys[:0]
+	for i := range writes {
+		if writes[i].Row == NoRow || writes[i].Deleted {
+			keys = append(keys, splitKey(writes[i].Key))
+		}
+	}
+	t.keyIndex.prepareWrites(keys, s.locations[:])
+	for columnIndex, c := range t.columns {
+		keys = keys[:0]
+		for i := range writes {
+			keys = c.appendChangedKeys(keys, &writes[i], &s.values[i*len(t.columns)+columnIndex])
+		}
+		c.index.prepareWrites(keys, s.locations[:])
+	}
+	clear(values)
+}
+
+// prefetchValues is PrefetchWrites without the ordered indexes. It returns the result of decodeWrites.
+func (t *Table) prefetchValues(writes []PlannedWrite) []record.Value {
+	rows := t.prefetch.rows[:0]
 	for i := range writes {
 		if writes[i].Row != NoRow {
 			rows = append(rows, writes[i].Row)
-		}
-		if writes[i].Row == NoRow || writes[i].Deleted {
-			keys = append(keys, splitKey(writes[i].Key))
 		}
 	}
 	oldRowCount := len(rows)
@@ -52,20 +68,13 @@ func (t *Table) PrefetchWrites(writes []PlannedWrite) {
 	for _, c := range t.columns {
 		c.prefetchValues(rows)
 	}
-	t.keyIndex.prepareWrites(keys, s.locations[:])
-
-	t.decodeWrites(writes)
+	values := t.decodeWrites(writes)
 	for columnIndex, c := range t.columns {
 		if c.dictionary != nil {
 			t.prefetchKeywords(columnIndex, rows[:oldRowCount])
 		}
-		keys = keys[:0]
-		for i := range writes {
-			keys = c.appendChangedKeys(keys, &writes[i], &s.values[i*len(t.columns)+columnIndex])
-		}
-		c.index.prepareWrites(keys, s.locations[:])
 	}
-	clear(s.values)
+	return values
 }
 
 // decodeWrites sets and returns the scratch values.

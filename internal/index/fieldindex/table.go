@@ -47,7 +47,7 @@ type Table struct {
 	columns  []*column // by field ID
 	// cells holds the keywords of all columns.
 	cells pool[cell]
-	// cellMutex serializes the releases of cells by the goroutines of WriteInParallel.
+	// cellMutex serializes the releases of cells by the goroutines of ParallelWrites.
 	cellMutex sync.Mutex
 	// insertCount is the number of rows ever inserted.
 	insertCount uint64
@@ -59,7 +59,7 @@ type Table struct {
 
 	prefetch prefetchScratch
 
-	// While isIndexingDeferred, writes leave the ordered indexes to WriteInParallel, and list their insertedRows.
+	// While isIndexingDeferred, writes leave the ordered indexes to ParallelWrites, and list their insertedRows.
 	isIndexingDeferred bool
 	insertedRows       []uint32
 }

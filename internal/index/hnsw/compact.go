@@ -17,8 +17,9 @@ func (g *Graph) CopyHighestSlots(slotLimit, maxCount int) (sources, copies []uin
 			break
 		}
 		code := g.codes.GetCode(uint32(source))
-		g.initializeSlot(slot, &code, g.codes.ComputeSlotHash(uint32(source)))
-		sources, b.hints = append(sources, uint32(source)), append(b.hints, nil)
+		g.initializeSlot(slot, &code)
+		g.duplicates.add(slot)
+		sources, b.newSlots, b.hints = append(sources, uint32(source)), append(b.newSlots, slot), append(b.hints, nil)
 	}
 	if len(sources) > 0 {
 		g.publishNewSlots()

@@ -42,10 +42,33 @@ func (d *duplicateIndex) grow(slotCount int) error {
 	}
 	for d.bucketCount < countBuckets(slotCount) {
 		splitBucket := uint32(d.bucketCount - 1<<(bits.Len(uint(d.bucketCount))-1))
+		if splitBucket%lookupCount == 0 {
+			d.prefetchChains(splitBucket)
+		}
 		d.bucketCount++
 		d.rehashBucket(splitBucket)
 	}
 	return nil
+}
+
+// prefetchChains loads the chains of lookupCount buckets from firstBucket on, one step of all at a time.
+func (d *duplicateIndex) prefetchChains(firstBucket uint32) {
+	var buffer [lookupCount]uint32
+	links := buffer[:min(lookupCount, d.bucketCount-int(firstBucket))]
+	for i := range links {
+		links[i] = d.buckets.Get(firstBucket + uint32(i))
+	}
+	for len(links) > 0 {
+		slots := links[:0]
+		for _, link := range links {
+			if link != 0 {
+				slots = append(slots, link-1)
+			}
+		}
+		d.codes.PrefetchHashes(slots)
+		d.links.Gather(slots, slots)
+		links = slots
+	}
 }
 
 // shrink requires that no slot from slotCount on is in the index.
@@ -127,6 +150,14 @@ func (d *duplicateIndex) addHashed(slot, hash uint32) {
 	bucket := d.getBucket(hash)
 	d.links.Set(slot, d.buckets.Get(bucket))
 	d.buckets.Set(bucket, slot+1)
+}
+
+// addGroup adds up to lookupCount slots, whose codes have hashes.
+func (d *duplicateIndex) addGroup(slots, hashes []uint32) {
+	d.prefetchLinks(slots, hashes)
+	for i, slot := range slots {
+		d.addHashed(slot, hashes[i])
+	}
 }
 
 // prefetchLinks starts loading the links of slots, and the buckets of up to lookupCount hashes.

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
@@ -67,6 +68,7 @@ type Graph struct {
 	readers   readerEpochs
 	searchers sync.Pool
 
+	pool         *concurrent.WorkerPool
 	workers      []*worker
 	sweep        sweep
 	reachability reachabilityScan
@@ -116,11 +118,15 @@ func New(config Config) (*Graph, error) {
 
 // SetWorkerCount replaces Config.Workers. It is a writer method.
 func (g *Graph) SetWorkerCount(count int) {
-	g.workers = make([]*worker, max(1, count))
+	g.pool = concurrent.NewWorkerPool(count)
+	g.workers = make([]*worker, g.pool.GetWorkerCount())
 	for i := range g.workers {
 		g.workers[i] = newWorker(g)
 	}
 }
+
+// GetWorkerPool returns the pool that runs the graph's loops until the next SetWorkerCount.
+func (g *Graph) GetWorkerPool() *concurrent.WorkerPool { return g.pool }
 
 // Close releases the graph's memory. Every Searcher must have been released.
 func (g *Graph) Close() {
@@ -131,11 +137,14 @@ func (g *Graph) Close() {
 	g.reachability.close()
 }
 
-// addSlot appends a free slot, or returns memory.ErrExhausted.
-func (g *Graph) addSlot() error {
-	err := g.growArrays(g.slots.getCount() + 1)
+// growSlots appends free slots until there are slotCount, or returns memory.ErrExhausted.
+func (g *Graph) growSlots(slotCount int) error {
+	if slotCount <= g.slots.getCount() {
+		return nil
+	}
+	err := g.growArrays(slotCount)
 	if err == nil {
-		g.slots.count.Add(1)
+		g.slots.count.Store(int64(slotCount))
 	}
 	return err
 }

@@ -173,7 +173,7 @@ func TestEstimateBytesEqualsCharges(t *testing.T) {
 		config.MaxSlots += i
 		f := newFixture(t, config)
 		f.slots.count.Store(slotCount - 1)
-		require.NoError(t, f.addSlot())
+		require.NoError(t, f.growSlots(f.slots.getCount()+1))
 		require.Equal(t, config.EstimateBytes(slotCount), config.Budget.Used())
 	}
 }
@@ -216,15 +216,4 @@ func TestCountUnreachableIsExactWhileGraphChanges(t *testing.T) {
 		}))
 	}
 	require.Greater(t, yieldCount, 50)
-}
-
-func TestWorkerPanicReachesCaller(t *testing.T) {
-	f := newFixture(t, newConfig(vector.L2, 8))
-	require.Panics(t, func() {
-		f.runWorkers(2, func(w *worker) {
-			if w != f.workers[0] {
-				panic("failure in another goroutine")
-			}
-		})
-	})
 }

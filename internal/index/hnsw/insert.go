@@ -9,13 +9,13 @@ import (
 )
 
 // These make a worker's share outweigh the cost of waking it.
-const minGroupsPerWorker, minCodeBytesPerWorker = 3, 24 << 10
+const minGroupsPerWorker, minCodeBytesPerWorker = 3, 12 << 10
 
 // encodedEmbedding is what a worker computes for an embedding before the graph changes.
 type encodedEmbedding struct {
 	code vector.Code
 	hash uint32
-	// slot is the live slot with the same code, or NoSlot.
+	// slot is the slot with the same code, or NoSlot.
 	slot     uint32
 	hasVoted bool
 	err      error
@@ -26,7 +26,8 @@ type insertBatch struct {
 	encoded []encodedEmbedding
 	// newSlots is a prefix of freeSlots.
 	newSlots, freeSlots []uint32
-	// newHashes holds the low 31 bits of the hash of each of newSlots.
+	// sources holds the embedding of each of newSlots, and newHashes the low 31 bits of their hashes.
+	sources   []*encodedEmbedding
 	newHashes slotSet
 	// hints holds the hint of each of newSlots.
 	hints []Hint
@@ -45,23 +46,14 @@ func (g *Graph) InsertBatch(embeddings [][]float32, hints []Hint, slots []uint32
 	if len(slots) < len(embeddings) {
 		return fmt.Errorf("slots has length %d, expected at least %d", len(slots), len(embeddings))
 	}
-	b := &g.batch
-	b.newSlots, b.hints = b.newSlots[:0], b.hints[:0]
-	b.freeSlots = g.slots.appendFree(b.freeSlots[:0], len(embeddings))
-	b.newHashes.reset(2*len(embeddings) + 1)
 	g.encodeEmbeddings(embeddings)
 	if g.electCenters(embeddings) {
 		g.encodeEmbeddings(embeddings)
 	}
-	for start := 0; start < len(embeddings); start += lookupCount {
-		end := min(start+lookupCount, len(embeddings))
-		if err := g.assignSlots(b.encoded[start:end], hints[min(start, len(hints)):], slots[start:]); err != nil {
-			for _, slot := range b.newSlots {
-				g.duplicates.remove(slot, g.codes.ComputeSlotHash(slot))
-			}
-			return fmt.Errorf("insert embeddings %d to %d of %d: %w", start, end-1, len(embeddings), err)
-		}
+	if err := g.assignSlots(hints, slots); err != nil {
+		return fmt.Errorf("insert %d embeddings: %w", len(embeddings), err)
 	}
+	g.storeNewSlots()
 	g.publishNewSlots()
 	return nil
 }
@@ -82,23 +74,18 @@ func (g *Graph) publishNewSlots() {
 	clear(b.hints)
 }
 
-// runParts divides count items, each of which costs about as much as encoding an embedding, among the workers.
-func (g *Graph) runParts(count int, work func(w *worker, start, end int)) {
-	partCount := concurrent.CountParts(count*g.codes.GetCodeLength(), minCodeBytesPerWorker, len(g.workers))
-	if partCount == 1 {
-		work(g.workers[0], 0, count)
-		return
-	}
-	concurrent.RunParts(count, partCount, func(part, start, end int) { work(g.workers[part], start, end) })
+// runGroups calls work for groups of up to lookupCount of count items, each of which costs about as much as
+// encoding an embedding.
+func (g *Graph) runGroups(count int, work func(w *worker, start, end int)) {
+	workerCount := count * g.codes.GetCodeLength() / minCodeBytesPerWorker
+	g.runLoop(concurrent.Loop{Length: count, ItemLength: lookupCount, MaxWorkers: workerCount}, work)
 }
 
 // encodeEmbeddings sets the batch's encoded embeddings.
 func (g *Graph) encodeEmbeddings(embeddings [][]float32) {
 	g.batch.encoded = slices.Grow(g.batch.encoded[:0], len(embeddings))[:len(embeddings)]
-	g.runParts(len(embeddings), func(w *worker, start, end int) {
-		for ; start < end; start += lookupCount {
-			w.encodeGroup(embeddings[start:min(end, start+lookupCount)], g.batch.encoded[start:])
-		}
+	g.runGroups(len(embeddings), func(w *worker, start, end int) {
+		w.encodeGroup(embeddings[start:end], g.batch.encoded[start:])
 	})
 }
 
@@ -129,64 +116,71 @@ func (g *Graph) electCenters(embeddings [][]float32) (hasElected bool) {
 	return hasElected
 }
 
-// assignSlots stores the slots of up to lookupCount embeddings. It loads their
-// memory first, so that the cache misses overlap.
-func (g *Graph) assignSlots(encoded []encodedEmbedding, hints []Hint, slots []uint32) (err error) {
+// assignSlots stores the slot of each encoded embedding, and lists and reserves the new ones.
+func (g *Graph) assignSlots(hints []Hint, slots []uint32) error {
 	b := &g.batch
-	var hashes [lookupCount]uint32
-	for i := range encoded {
-		hashes[i] = encoded[i].hash
-	}
-	freeSlots := b.freeSlots[len(b.newSlots):][:len(encoded)]
-	existingCount, _ := slices.BinarySearch(freeSlots, uint32(g.slots.getCount()))
-	freeSlots = freeSlots[:existingCount]
-	g.codes.Prefetch(freeSlots)
-	g.edges.prefetch(freeSlots, 0)
-	g.duplicates.prefetchLinks(freeSlots, hashes[:len(encoded)])
-	for i := range encoded {
-		slots[i], err = g.assignSlot(&encoded[i])
-		if err != nil {
-			return err
+	b.newSlots, b.hints, b.sources = b.newSlots[:0], b.hints[:0], b.sources[:0]
+	b.freeSlots = g.slots.appendFree(b.freeSlots[:0], len(b.encoded))
+	b.newHashes.reset(2*len(b.encoded) + 1)
+	slotCount := 0
+	for i := range b.encoded {
+		e := &b.encoded[i]
+		if e.err != nil {
+			return fmt.Errorf("embedding %d: %w", i, e.err)
 		}
-		if len(b.hints) < len(b.newSlots) {
-			b.hints = append(b.hints, nil)
+		if e.slot == NoSlot && !b.newHashes.add(e.hash&SlotLimit) {
+			e.slot = b.findNewSlot(e)
+		}
+		if e.slot == NoSlot {
+			e.slot = b.freeSlots[len(b.newSlots)]
+			b.newSlots, b.sources, b.hints = append(b.newSlots, e.slot), append(b.sources, e), append(b.hints, nil)
 			if len(hints) > 0 {
 				b.hints[len(b.hints)-1] = hints[i]
 			}
+			slotCount = int(e.slot) + 1
 		}
+		slots[i] = e.slot
 	}
-	return nil
+	return g.growSlots(slotCount)
 }
 
-// assignSlot returns the slot that has the code, allocating one without edges if
-// there is none.
-func (g *Graph) assignSlot(encoded *encodedEmbedding) (uint32, error) {
-	code := &encoded.code
-	if encoded.slot == NoSlot && !g.batch.newHashes.add(encoded.hash&SlotLimit) {
-		encoded.slot = g.duplicates.find(code, encoded.hash)
-	}
-	if encoded.slot != NoSlot || encoded.err != nil {
-		return encoded.slot, encoded.err
-	}
-	slot := g.batch.freeSlots[len(g.batch.newSlots)]
-	if int(slot) == g.slots.getCount() {
-		if err := g.addSlot(); err != nil {
-			return NoSlot, err
+// findNewSlot returns the new slot that has the code of e, or NoSlot.
+func (b *insertBatch) findNewSlot(e *encodedEmbedding) uint32 {
+	for _, source := range b.sources {
+		if source.hash == e.hash && source.code.Equal(&e.code) {
+			return source.slot
 		}
 	}
-	g.initializeSlot(slot, code, encoded.hash)
-	return slot, nil
+	return NoSlot
 }
 
-// initializeSlot gives a free slot a code and no edges, and adds it to the batch's new slots.
-func (g *Graph) initializeSlot(slot uint32, code *vector.Code, hash uint32) {
+// storeNewSlots initializes the new slots in parallel, which also divides their page faults.
+func (g *Graph) storeNewSlots() {
+	b := &g.batch
+	g.runGroups(len(b.newSlots), func(_ *worker, start, end int) {
+		g.codes.Prefetch(b.newSlots[start:end])
+		g.edges.prefetch(b.newSlots[start:end], 0)
+		for _, source := range b.sources[start:end] {
+			g.initializeSlot(source.slot, &source.code)
+		}
+	})
+	var hashes [lookupCount]uint32
+	for start := 0; start < len(b.newSlots); start += lookupCount {
+		slots := b.newSlots[start:min(len(b.newSlots), start+lookupCount)]
+		for i := range slots {
+			hashes[i] = b.sources[start+i].hash
+		}
+		g.duplicates.addGroup(slots, hashes[:len(slots)])
+	}
+}
+
+// initializeSlot gives a free slot a code and no edges.
+func (g *Graph) initializeSlot(slot uint32, code *vector.Code) {
 	g.codes.SetCode(slot, code)
 	for layer := range g.edges.getLevel(slot) + 1 {
 		g.edges.getRow(slot, layer).setEdges(nil)
 	}
-	g.duplicates.addHashed(slot, hash)
 	g.reachability.forgetSlot(slot)
-	g.batch.newSlots = append(g.batch.newSlots, slot)
 }
 
 // linkNewSlots first links the slots that replace the root, so that the root is
@@ -212,7 +206,6 @@ func (g *Graph) linkNewSlots() {
 	searchedCount, hintedCount := countGroups(b.searched), countGroups(b.hinted)
 	workerCount := max(1, min(len(g.workers), (searchedCount+hintedCount/hintSpeedup)/minGroupsPerWorker))
 	g.runForEach(searchedCount+hintedCount, workerCount, func(w *worker, groupIndex int) {
-		w.yielder.YieldIfDue()
 		if groupIndex < searchedCount {
 			w.insertGroup(b.searched, nil, groupIndex*groupSize, workerCount*groupSize)
 		} else {

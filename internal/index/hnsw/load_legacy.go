@@ -129,7 +129,7 @@ func (g *Graph) readBlocks(reader io.Reader, codeSize int) error {
 		}
 		return block
 	}
-	g.runWorkers(len(g.workers), func(*worker) {
+	g.runForEach(len(g.workers), len(g.workers), func(*worker, int) {
 		buffer := make([]byte, maxBlockBytes)
 		for block := readNext(buffer, nil); len(block.data) > 0; {
 			block = readNext(buffer, g.parseBlock(block, codeSize))
@@ -147,13 +147,12 @@ func (g *Graph) readBlock(reader io.Reader, buffer []byte, codeSize int) (loaded
 	for rest := block.data; err == nil && len(rest) > 0; slot++ {
 		rest, err = g.skipSlot(slot, rest, codeSize)
 	}
-	if err == nil && slot > block.firstSlot {
-		err = g.growArrays(int(slot))
+	if err == nil {
+		err = g.growSlots(int(slot))
 	}
 	if err != nil {
 		return loadedBlock{}, err
 	}
-	g.slots.count.Store(int64(slot))
 	return block, nil
 }
 

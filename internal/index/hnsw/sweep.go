@@ -3,6 +3,8 @@ package hnsw
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 // A sweep retires the tombstones that exist when it starts, and then passes
@@ -24,13 +26,15 @@ const (
 	// A sweep gets one worker for each multiple of these limits.
 	minRetiredPerWorker  = 64
 	minDurationPerWorker = 100 * time.Microsecond
+	// A worker takes wordsPerItem words of a bitset at a time.
+	wordsPerItem = 8
 	// drainPause keeps a caller that retries Reclaim from spinning.
 	drainPause = 200 * time.Microsecond
 )
 
 type sweep struct {
 	phase        atomic.Uint32
-	nextWord     atomic.Int64 // the phase's cursor in the slot bitsets
+	nextWord     int // the phase's cursor in the slot bitsets
 	wordCount    int
 	retiredCount int
 	number       uint64
@@ -44,7 +48,7 @@ func (s *sweep) getPhase() uint32 { return s.phase.Load() }
 
 func (s *sweep) enterPhase(phase uint32) {
 	s.phase.Store(phase)
-	s.nextWord.Store(0)
+	s.nextWord = 0
 }
 
 // Reclaim runs the repair sweep for about maxDuration, starting one if there
@@ -126,22 +130,24 @@ func (g *Graph) runScan(deadline time.Time, shouldStop func() bool) bool {
 // whether it reached the end.
 func (g *Graph) runPhase(deadline time.Time, shouldStop func() bool, slots *bitset, processWord func(w *worker, wordIndex int)) bool {
 	s := &g.sweep
-	workerCount := min(s.retiredCount/minRetiredPerWorker, int(time.Until(deadline)/minDurationPerWorker))
-	g.runWorkers(workerCount, func(w *worker) {
-		for {
-			wordIndex := int(s.nextWord.Add(1)) - 1
-			if wordIndex >= s.wordCount {
-				return
-			}
-			if slots.words[wordIndex].Load() == 0 {
-				continue
-			}
-			processWord(w, wordIndex)
-			w.yielder.YieldIfDue()
-			if time.Until(deadline) <= 0 || shouldStop() {
-				return
+	itemLength := wordsPerItem
+	if slots == &g.slots.retired {
+		// Most words of a sparse set are empty.
+		itemLength = max(wordsPerItem, s.wordCount/s.retiredCount)
+	}
+	var hasProgressed atomic.Bool
+	count := g.runLoop(concurrent.Loop{
+		Length: s.wordCount - s.nextWord, ItemLength: itemLength,
+		MaxWorkers: min(s.retiredCount/minRetiredPerWorker, int(time.Until(deadline)/minDurationPerWorker)),
+		ShouldStop: func() bool { return hasProgressed.Load() && (time.Until(deadline) <= 0 || shouldStop()) },
+	}, func(w *worker, start, end int) {
+		for wordIndex := s.nextWord + start; wordIndex < s.nextWord+end; wordIndex++ {
+			if slots.words[wordIndex].Load() != 0 {
+				processWord(w, wordIndex)
+				hasProgressed.Store(true)
 			}
 		}
 	})
-	return int(s.nextWord.Load()) >= s.wordCount
+	s.nextWord += count
+	return s.nextWord == s.wordCount
 }

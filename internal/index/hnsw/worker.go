@@ -2,7 +2,6 @@ package hnsw
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -14,7 +13,6 @@ const maxRankedCount = max(upperConstructionWidth, 2*maxDegree)
 // worker holds the scratch memory of one goroutine of a writer method.
 type worker struct {
 	*Graph
-	yielder      concurrent.Yielder
 	voter        *vector.Voter
 	linkers      [groupSize]linker
 	neighborhood neighborhood
@@ -35,26 +33,15 @@ func newWorker(g *Graph) *worker {
 	return w
 }
 
-// runWorkers calls work on up to workerCount workers, one of them on the
-// calling goroutine, to which it forwards any panic.
-func (g *Graph) runWorkers(workerCount int, work func(w *worker)) {
-	workerCount = min(workerCount, len(g.workers))
-	if workerCount <= 1 {
-		work(g.workers[0])
-		return
-	}
-	concurrent.RunParallelForwardingPanic(workerCount, func(index int) { work(g.workers[index]) })
+// runLoop is concurrent.WorkerPool.Run with the workers' scratch memory.
+func (g *Graph) runLoop(loop concurrent.Loop, work func(w *worker, start, end int)) int {
+	return g.pool.Run(loop, func(workerIndex, start, end int) { work(g.workers[workerIndex], start, end) })
 }
 
 // runForEach calls work for each index below count, in ascending order of
 // start, on up to workerCount workers.
 func (g *Graph) runForEach(count, workerCount int, work func(w *worker, index int)) {
-	var next atomic.Int64
-	g.runWorkers(workerCount, func(w *worker) {
-		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-			work(w, index)
-		}
-	})
+	g.runLoop(concurrent.Loop{Length: count, MaxWorkers: workerCount}, func(w *worker, index, _ int) { work(w, index) })
 }
 
 // measureSlots returns the distances from source to slots, valid until the
