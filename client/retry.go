@@ -83,7 +83,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 		ctx, cancel = c.applyDefaultTimeout(ctx)
 		defer cancel()
 	}
-	remote := rpc[Request, Response]{method: method, request: request, isMutation: policy.isMutation}
+	remote := rpc[Request, Response]{method: method, request: guardFilter(request), isMutation: policy.isMutation}
 	retries := retrier{client: c}
 	silenceTimeout := initialSilenceTimeout
 	var target *endpoint

@@ -5,7 +5,8 @@ import lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 // Fields maps field names to values.
 type Fields = map[string]*lagboundv1.Value
 
-// Filter maps field names to conditions, all of which must hold.
+// Filter maps field names to conditions, all of which must hold. The name "$id"
+// stands for the record's id, and "$or" takes the result of AnyOf.
 type Filter = map[string]*lagboundv1.Condition
 
 // Scalar is a Go type that converts to a field value.
@@ -19,6 +20,12 @@ func Keyword(value string) *lagboundv1.Value {
 // Int64 returns a value for an int64 field.
 func Int64(value int64) *lagboundv1.Value {
 	return &lagboundv1.Value{Kind: &lagboundv1.Value_Int64{Int64: value}}
+}
+
+// KeywordList returns a value for a keyword_list field.
+func KeywordList(keywords ...string) *lagboundv1.Value {
+	list := &lagboundv1.KeywordList{Keywords: keywords}
+	return &lagboundv1.Value{Kind: &lagboundv1.Value_KeywordList{KeywordList: list}}
 }
 
 // Null returns the value that clears a field in a patch.
@@ -43,19 +50,36 @@ func newValueList[T Scalar](values []T) *lagboundv1.ValueList {
 	return list
 }
 
-// Equal matches a field that equals value.
+// Equal matches a field that equals value, or a list that has it.
 func Equal[T Scalar](value T) *lagboundv1.Condition {
 	return &lagboundv1.Condition{Eq: newValue(value)}
 }
 
-// In matches a field that equals one of values.
+// In matches a field that equals one of values, or a list that has one.
 func In[T Scalar](values ...T) *lagboundv1.Condition {
 	return &lagboundv1.Condition{In: newValueList(values)}
 }
 
-// NotIn matches a field that is absent or equals none of values.
+// NotIn matches a field that is absent or equals none of values, or a list that has none.
 func NotIn[T Scalar](values ...T) *lagboundv1.Condition {
 	return &lagboundv1.Condition{NotIn: newValueList(values)}
+}
+
+// All matches a list that has every one of keywords.
+func All(keywords ...string) *lagboundv1.Condition {
+	return &lagboundv1.Condition{All: newValueList(keywords)}
+}
+
+// Exists matches a field that has a value or, if exists is false, one that is absent or an empty list.
+func Exists(exists bool) *lagboundv1.Condition { return &lagboundv1.Condition{Exists: &exists} }
+
+// AnyOf is the condition of "$or". It matches a record that matches at least one of filters.
+func AnyOf(filters ...Filter) *lagboundv1.Condition {
+	condition := &lagboundv1.Condition{}
+	for _, filter := range filters {
+		condition.AnyOf = append(condition.AnyOf, &lagboundv1.Filter{Conditions: filter})
+	}
+	return condition
 }
 
 // GreaterThan matches field > value.

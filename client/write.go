@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
@@ -111,7 +112,7 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 	lastGroups := make(map[string]*idGroup, len(operations))
 	for index, operation := range operations {
 		state := &w.operations[index]
-		operation = keepUnreadParts(operation)
+		operation = guardLists(keepUnreadParts(operation))
 		byteCount := proto.Size(operation) + operationFramingBytes
 		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
 		group := lastGroups[operation.GetId()]
@@ -144,12 +145,15 @@ func checkEncodable(operation *lagboundv1.Operation, byteCount int) *Error {
 		return newError(InvalidArgument, "payload is not valid UTF-8")
 	}
 	for name, value := range operation.GetFields() {
-		if !utf8.ValidString(name) || !utf8.ValidString(value.GetKeyword()) {
+		keywords := value.GetKeywordList().GetKeywords()
+		if isInvalidText(name) || isInvalidText(value.GetKeyword()) || slices.ContainsFunc(keywords, isInvalidText) {
 			return newError(InvalidArgument, "the name or value of field %.64q is not valid UTF-8", name)
 		}
 	}
 	return nil
 }
+
+func isInvalidText(text string) bool { return !utf8.ValidString(text) }
 
 // runStage sends the groups whose preceding operations succeeded, and fails the rest.
 func (w *writeCall) runStage(ctx context.Context, key string, groups []*idGroup) {

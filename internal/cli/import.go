@@ -23,6 +23,7 @@ type importCommand struct {
 	Mode           rowformat.Mode `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
 	IgnoreColumns  []string       `placeholder:"NAME" help:"Columns to drop."`
 	PayloadColumns []string       `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
+	ListSeparator  string         `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
 	DryRun         bool           `help:"Check every row, and write nothing."`
 	MaxErrors      uint32         `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
 	Checkpoint     string         `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for -."`
@@ -56,6 +57,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		config.Cluster, config.Schema = connection, schema
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
+			ListSeparator: c.ListSeparator,
 		}
 		if isDirectory {
 			config.Input, err = transfer.OpenParquetDirectory(c.File, options)

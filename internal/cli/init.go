@@ -19,7 +19,7 @@ const defaultReplicaCount = 3
 type initFlags struct {
 	Dimensions  *uint32        `group:"New cluster" placeholder:"N" help:"Length of every embedding (default 64)."`
 	Metric      *string        `group:"New cluster" enum:"cosine,l2,dot" placeholder:"NAME" help:"Distance: cosine (default), l2 or dot."`
-	Schema      string         `group:"New cluster" placeholder:"FILE" help:"JSON file such as {\"fields\": {\"brand\": \"keyword\", \"price\": \"int64\"}} (default: seller, category, price, expires_at)."`
+	Schema      string         `group:"New cluster" placeholder:"FILE" help:"JSON file such as {\"fields\": {\"brand\": \"keyword\", \"sizes\": \"keyword_list\", \"price\": \"int64\"}} (default: seller, category, price, expires_at)."`
 	Shards      *uint32        `group:"New cluster" placeholder:"N" help:"Number of shards (default: one per node)."`
 	Replicas    *uint32        `group:"New cluster" placeholder:"N" help:"Replicas of each shard (default 3)."`
 	LagBound    *time.Duration `group:"New cluster" placeholder:"DURATION" help:"How far indexes may lag behind writes (default 5s)."`

@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 const (
@@ -52,6 +53,8 @@ func formatValue(value *lagboundv1.Value) string {
 		return kind.Keyword
 	case *lagboundv1.Value_Int64:
 		return strconv.FormatInt(kind.Int64, 10)
+	case *lagboundv1.Value_KeywordList:
+		return string(jsonapi.AppendKeywords(nil, kind.KeywordList.GetKeywords()))
 	default:
 		return absentCell
 	}

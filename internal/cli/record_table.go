@@ -31,7 +31,7 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 	}
 	columns = append(columns, recordColumn{"VERSION", func(r *lagboundv1.Record) any { return r.GetVersion() }})
 	for _, name := range slices.Sorted(maps.Keys(fieldNames)) {
-		columns = append(columns, recordColumn{name, func(r *lagboundv1.Record) any { return formatValue(r.GetFields()[name]) }})
+		columns = append(columns, recordColumn{name, func(r *lagboundv1.Record) any { return formatFieldCell(r.GetFields()[name]) }})
 	}
 	if hasEmbedding {
 		columns = append(columns, recordColumn{"EMBEDDING", func(r *lagboundv1.Record) any { return truncateCell(formatEmbedding(r.GetEmbedding())) }})
@@ -40,6 +40,13 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 		columns = append(columns, recordColumn{"PAYLOAD", func(r *lagboundv1.Record) any { return truncateCell(r.GetPayload()) }})
 	}
 	return columns
+}
+
+func formatFieldCell(value *lagboundv1.Value) string {
+	if value.GetKeywordList() != nil {
+		return truncateCell(formatValue(value))
+	}
+	return formatValue(value)
 }
 
 func formatRecords(records []*lagboundv1.Record) string {

@@ -10,6 +10,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
 // writeFlags are the flags that put, patch and delete share.
@@ -24,7 +25,7 @@ type writeFlags struct {
 type changeFlags struct {
 	writeFlags
 	Body      string   `arg:"" optional:"" help:"The change in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
-	Field     []string `short:"f" sep:"none" placeholder:"NAME=VALUE" help:"A field, typed by the cluster's schema. Repeatable."`
+	Field     []string `short:"f" sep:"none" placeholder:"NAME=VALUE" help:"A field, typed by the cluster's schema. A list is comma-separated or a JSON array. Repeatable."`
 	Embedding *string  `placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
 	Payload   *string  `placeholder:"JSON" help:"Any JSON value, or @FILE, or - for standard input."`
 }
@@ -72,6 +73,12 @@ func parseFields(assignments []string, fieldTypes map[string]string) (client.Fie
 		switch {
 		case !hasValue:
 			return nil, newInvalidArgument("--field is %q, expected NAME=VALUE", assignment)
+		case fieldTypes[name] == record.KeywordList.String():
+			keywords, err := rowformat.ParseKeywordList(text, ",")
+			if err != nil {
+				return nil, newInvalidArgument("--field %s%v", name, err)
+			}
+			fields[name] = client.KeywordList(slices.Concat(fields[name].GetKeywordList().GetKeywords(), keywords)...)
 		case fields[name] != nil:
 			return nil, newInvalidArgument("--field %s is given twice", name)
 		case fieldTypes[name] == record.Keyword.String():

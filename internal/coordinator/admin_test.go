@@ -19,6 +19,7 @@ func TestStatusCountsRecordsOnceAndMarksDownNodes(t *testing.T) {
 	status, err := f.Status(t.Context(), &lagboundv1.StatusRequest{})
 	require.NoError(t, err)
 	require.EqualValues(t, 100, status.RecordCount)
+	require.Empty(t, status.MissingShards)
 	require.EqualValues(t, 4, status.TombstoneCount)
 	require.EqualValues(t, 2, status.MaxIndexLagMs)
 	require.Equal(t, lagboundv1.NodeState_NODE_STATE_DOWN, status.Nodes[2].State)
@@ -30,6 +31,23 @@ func TestStatusCountsRecordsOnceAndMarksDownNodes(t *testing.T) {
 		require.Equal(t, lagboundv1.ReplicaState_REPLICA_STATE_DOWN, shard.Replicas[2].State)
 	}
 	require.Equal(t, []string{"n1", "n2", "", "n1"}, leaders)
+}
+
+func TestStatusNamesTheShardsThatItsRecordCountOmits(t *testing.T) {
+	newReplicas := func(state lagboundv1.ReplicaState) []*lagboundv1.ReplicaStatus {
+		return []*lagboundv1.ReplicaStatus{{State: state}}
+	}
+	status := &lagboundv1.StatusResponse{Shards: []*lagboundv1.ShardStatus{
+		{Id: 1, RecordCount: 1, Replicas: newReplicas(lagboundv1.ReplicaState_REPLICA_STATE_SERVING)},
+		{Id: 2, RecordCount: 10, Replicas: newReplicas(lagboundv1.ReplicaState_REPLICA_STATE_RECOVERING), Leader: "n1"},
+		{Id: 3, RecordCount: 100, Replicas: newReplicas(lagboundv1.ReplicaState_REPLICA_STATE_RECOVERING)},
+		{Id: 4, Replicas: newReplicas(lagboundv1.ReplicaState_REPLICA_STATE_DOWN)},
+	}}
+	addShardTotals(status)
+	require.EqualValues(t, 11, status.RecordCount)
+	require.Equal(t, []uint64{3, 4}, status.MissingShards)
+	require.Len(t, status.Warnings, 1)
+	require.Contains(t, status.Warnings[0], "record_count leaves out 2 of 4 shards")
 }
 
 func TestGetRoutesNamesCurrentLeaders(t *testing.T) {

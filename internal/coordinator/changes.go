@@ -207,7 +207,8 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 		r.changes = append(r.changes, &lagboundv1.Change{
 			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
 		})
-		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload)
+		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload) +
+			base.Fields.MeasureListOverhead()
 		position.Sequence = logged.Sequence
 	}
 	position.Sequence = page.LastSequence

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -43,12 +44,8 @@ func (c *Coordinator) Status(ctx context.Context, _ *lagboundv1.StatusRequest) (
 	for i := range table.Shards {
 		shard := describeShard(table, &table.Shards[i], reports)
 		response.Shards = append(response.Shards, shard)
-		response.RecordCount += shard.RecordCount
 		for _, replica := range shard.Replicas {
 			replicaCounts[replica.Node]++
-			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
-				response.MaxIndexLagMs = max(response.MaxIndexLagMs, replica.IndexLagMs)
-			}
 		}
 	}
 	for _, member := range table.State.Nodes {
@@ -59,7 +56,32 @@ func (c *Coordinator) Status(ctx context.Context, _ *lagboundv1.StatusRequest) (
 	}
 	slices.SortFunc(response.Nodes, func(a, b *lagboundv1.NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	slices.SortFunc(response.Shards, func(a, b *lagboundv1.ShardStatus) int { return cmp.Compare(a.Id, b.Id) })
+	addShardTotals(response)
 	return response, nil
+}
+
+// addShardTotals sets the figures that cover all shards. It leaves out the record count of
+// a shard that has neither a leader nor a serving replica, which may be empty or outdated.
+func addShardTotals(response *lagboundv1.StatusResponse) {
+	for _, shard := range response.Shards {
+		hasRecordCount := shard.Leader != ""
+		for _, replica := range shard.Replicas {
+			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
+				hasRecordCount = true
+				response.MaxIndexLagMs = max(response.MaxIndexLagMs, replica.IndexLagMs)
+			}
+		}
+		if hasRecordCount {
+			response.RecordCount += shard.RecordCount
+		} else {
+			response.MissingShards = append(response.MissingShards, shard.Id)
+		}
+	}
+	if missingCount := len(response.MissingShards); missingCount > 0 {
+		response.Warnings = append(response.Warnings, fmt.Sprintf(
+			"record_count leaves out %d of %d shards, which have neither a leader nor a serving replica",
+			missingCount, len(response.Shards)))
+	}
 }
 
 func describeSchema(schema *record.Schema) *lagboundv1.Schema {

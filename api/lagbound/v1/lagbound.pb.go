@@ -477,6 +477,7 @@ type Value struct {
 	//
 	//	*Value_Keyword
 	//	*Value_Int64
+	//	*Value_KeywordList
 	Kind          isValue_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -537,6 +538,15 @@ func (x *Value) GetInt64() int64 {
 	return 0
 }
 
+func (x *Value) GetKeywordList() *KeywordList {
+	if x != nil {
+		if x, ok := x.Kind.(*Value_KeywordList); ok {
+			return x.KeywordList
+		}
+	}
+	return nil
+}
+
 type isValue_Kind interface {
 	isValue_Kind()
 }
@@ -549,9 +559,60 @@ type Value_Int64 struct {
 	Int64 int64 `protobuf:"varint,2,opt,name=int64,proto3,oneof"`
 }
 
+type Value_KeywordList struct {
+	KeywordList *KeywordList `protobuf:"bytes,3,opt,name=keyword_list,json=keywordList,proto3,oneof"`
+}
+
 func (*Value_Keyword) isValue_Kind() {}
 
 func (*Value_Int64) isValue_Kind() {}
+
+func (*Value_KeywordList) isValue_Kind() {}
+
+// KeywordList holds up to 64 keywords.
+type KeywordList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keywords      []string               `protobuf:"bytes,1,rep,name=keywords,proto3" json:"keywords,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeywordList) Reset() {
+	*x = KeywordList{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeywordList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeywordList) ProtoMessage() {}
+
+func (x *KeywordList) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeywordList.ProtoReflect.Descriptor instead.
+func (*KeywordList) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeywordList) GetKeywords() []string {
+	if x != nil {
+		return x.Keywords
+	}
+	return nil
+}
 
 type Record struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -571,7 +632,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +644,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +657,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{2}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Record) GetId() string {
@@ -664,7 +725,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +737,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +750,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutRequest) GetId() string {
@@ -743,7 +804,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +816,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +829,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutResponse) GetVersion() uint64 {
@@ -798,7 +859,7 @@ type PatchRequest struct {
 
 func (x *PatchRequest) Reset() {
 	*x = PatchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +871,7 @@ func (x *PatchRequest) String() string {
 func (*PatchRequest) ProtoMessage() {}
 
 func (x *PatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +884,7 @@ func (x *PatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchRequest.ProtoReflect.Descriptor instead.
 func (*PatchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PatchRequest) GetId() string {
@@ -905,7 +966,7 @@ type PatchResponse struct {
 
 func (x *PatchResponse) Reset() {
 	*x = PatchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +978,7 @@ func (x *PatchResponse) String() string {
 func (*PatchResponse) ProtoMessage() {}
 
 func (x *PatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +991,7 @@ func (x *PatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchResponse.ProtoReflect.Descriptor instead.
 func (*PatchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PatchResponse) GetVersion() uint64 {
@@ -951,7 +1012,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1024,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1037,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -1010,7 +1071,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1083,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1096,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{8}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1061,7 +1122,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1134,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1147,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{9}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1105,7 +1166,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1178,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1191,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{10}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResponse) GetRecord() *Record {
@@ -1160,7 +1221,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1233,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1246,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{11}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operation) GetOp() OperationKind {
@@ -1274,7 +1335,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1347,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1360,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{12}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteRequest) GetOperations() []*Operation {
@@ -1335,7 +1396,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1408,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1421,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{13}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1393,7 +1454,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1466,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1479,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{14}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteResponse) GetResults() []*OperationResult {
@@ -1438,7 +1499,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1511,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1524,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{15}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetIds() []string {
@@ -1490,7 +1551,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1563,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1576,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{16}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadResult) GetRecord() *Record {
@@ -1534,7 +1595,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1607,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1620,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadResponse) GetRecords() []*ReadResult {
@@ -1578,7 +1639,7 @@ type ValueList struct {
 
 func (x *ValueList) Reset() {
 	*x = ValueList{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1651,7 @@ func (x *ValueList) String() string {
 func (*ValueList) ProtoMessage() {}
 
 func (x *ValueList) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1664,7 @@ func (x *ValueList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueList.ProtoReflect.Descriptor instead.
 func (*ValueList) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ValueList) GetValues() []*Value {
@@ -1613,24 +1674,34 @@ func (x *ValueList) GetValues() []*Value {
 	return nil
 }
 
-// Condition restricts one field. All its parts must hold. An absent field
-// matches only not_in.
+// Condition restricts one field or, under the name "$id", the id. All its parts must
+// hold. An absent field matches only not_in and exists = false. On a keyword list,
+// eq and in need one element to match, and not_in needs that none does.
+//
+// Release 0.3.0 drops all, exists and keyword_list. To make it refuse a request instead, add the key
+// "$requires_release_0.4.0", which later releases ignore, to the request's filter or fields.
 type Condition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Eq            *Value                 `protobuf:"bytes,1,opt,name=eq,proto3" json:"eq,omitempty"`
-	In            *ValueList             `protobuf:"bytes,2,opt,name=in,proto3" json:"in,omitempty"`
-	NotIn         *ValueList             `protobuf:"bytes,3,opt,name=not_in,json=notIn,proto3" json:"not_in,omitempty"`
-	Gt            *Value                 `protobuf:"bytes,4,opt,name=gt,proto3" json:"gt,omitempty"`
-	Gte           *Value                 `protobuf:"bytes,5,opt,name=gte,proto3" json:"gte,omitempty"`
-	Lt            *Value                 `protobuf:"bytes,6,opt,name=lt,proto3" json:"lt,omitempty"`
-	Lte           *Value                 `protobuf:"bytes,7,opt,name=lte,proto3" json:"lte,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Eq    *Value                 `protobuf:"bytes,1,opt,name=eq,proto3" json:"eq,omitempty"`
+	In    *ValueList             `protobuf:"bytes,2,opt,name=in,proto3" json:"in,omitempty"`
+	NotIn *ValueList             `protobuf:"bytes,3,opt,name=not_in,json=notIn,proto3" json:"not_in,omitempty"`
+	Gt    *Value                 `protobuf:"bytes,4,opt,name=gt,proto3" json:"gt,omitempty"`
+	Gte   *Value                 `protobuf:"bytes,5,opt,name=gte,proto3" json:"gte,omitempty"`
+	Lt    *Value                 `protobuf:"bytes,6,opt,name=lt,proto3" json:"lt,omitempty"`
+	Lte   *Value                 `protobuf:"bytes,7,opt,name=lte,proto3" json:"lte,omitempty"`
+	// The keyword list has every one of these values.
+	All *ValueList `protobuf:"bytes,8,opt,name=all,proto3" json:"all,omitempty"`
+	// Whether the field has a value. An empty list has none.
+	Exists *bool `protobuf:"varint,9,opt,name=exists,proto3,oneof" json:"exists,omitempty"`
+	// At least one of these 1 to 16 filters holds. It is the only part of the condition named "$or".
+	AnyOf         []*Filter `protobuf:"bytes,10,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1713,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1726,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Condition) GetEq() *Value {
@@ -1707,6 +1778,72 @@ func (x *Condition) GetLte() *Value {
 	return nil
 }
 
+func (x *Condition) GetAll() *ValueList {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+func (x *Condition) GetExists() bool {
+	if x != nil && x.Exists != nil {
+		return *x.Exists
+	}
+	return false
+}
+
+func (x *Condition) GetAnyOf() []*Filter {
+	if x != nil {
+		return x.AnyOf
+	}
+	return nil
+}
+
+// Filter is one alternative of "$or".
+type Filter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Conditions    map[string]*Condition  `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filter) Reset() {
+	*x = Filter{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filter) ProtoMessage() {}
+
+func (x *Filter) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filter.ProtoReflect.Descriptor instead.
+func (*Filter) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Filter) GetConditions() map[string]*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 type OrderBy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
@@ -1717,7 +1854,7 @@ type OrderBy struct {
 
 func (x *OrderBy) Reset() {
 	*x = OrderBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1866,7 @@ func (x *OrderBy) String() string {
 func (*OrderBy) ProtoMessage() {}
 
 func (x *OrderBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1879,7 @@ func (x *OrderBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderBy.ProtoReflect.Descriptor instead.
 func (*OrderBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OrderBy) GetField() string {
@@ -1775,7 +1912,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1924,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1937,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QueryRequest) GetFilter() map[string]*Condition {
@@ -1863,7 +2000,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2012,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2025,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *QueryResponse) GetRecords() []*Record {
@@ -1923,7 +2060,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2072,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2085,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountRequest) GetFilter() map[string]*Condition {
@@ -1982,7 +2119,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2131,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2144,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -2037,7 +2174,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2186,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2199,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Facet) GetLimit() uint32 {
@@ -2092,7 +2229,7 @@ type FacetsRequest struct {
 
 func (x *FacetsRequest) Reset() {
 	*x = FacetsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2241,7 @@ func (x *FacetsRequest) String() string {
 func (*FacetsRequest) ProtoMessage() {}
 
 func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2254,7 @@ func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
 func (*FacetsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FacetsRequest) GetFilter() map[string]*Condition {
@@ -2162,7 +2299,7 @@ type FacetBucket struct {
 
 func (x *FacetBucket) Reset() {
 	*x = FacetBucket{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2311,7 @@ func (x *FacetBucket) String() string {
 func (*FacetBucket) ProtoMessage() {}
 
 func (x *FacetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2324,7 @@ func (x *FacetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBucket.ProtoReflect.Descriptor instead.
 func (*FacetBucket) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FacetBucket) GetValue() string {
@@ -2228,7 +2365,7 @@ type FacetBuckets struct {
 
 func (x *FacetBuckets) Reset() {
 	*x = FacetBuckets{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2377,7 @@ func (x *FacetBuckets) String() string {
 func (*FacetBuckets) ProtoMessage() {}
 
 func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2390,7 @@ func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBuckets.ProtoReflect.Descriptor instead.
 func (*FacetBuckets) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FacetBuckets) GetBuckets() []*FacetBucket {
@@ -2277,7 +2414,7 @@ type FacetsResponse struct {
 
 func (x *FacetsResponse) Reset() {
 	*x = FacetsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2426,7 @@ func (x *FacetsResponse) String() string {
 func (*FacetsResponse) ProtoMessage() {}
 
 func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2439,7 @@ func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
 func (*FacetsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FacetsResponse) GetCount() uint64 {
@@ -2346,7 +2483,7 @@ type GroupBy struct {
 
 func (x *GroupBy) Reset() {
 	*x = GroupBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2495,7 @@ func (x *GroupBy) String() string {
 func (*GroupBy) ProtoMessage() {}
 
 func (x *GroupBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2508,7 @@ func (x *GroupBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBy.ProtoReflect.Descriptor instead.
 func (*GroupBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GroupBy) GetField() string {
@@ -2412,7 +2549,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2561,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2574,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SearchRequest) GetEmbedding() []float32 {
@@ -2532,7 +2669,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2681,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2694,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -2599,7 +2736,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2748,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2761,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -2652,7 +2789,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2801,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2814,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -2703,7 +2840,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2852,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2865,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -2748,7 +2885,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2897,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2910,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -2799,7 +2936,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2948,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2961,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -2844,7 +2981,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2993,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3006,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -2894,7 +3031,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3043,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3056,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -2938,7 +3075,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3087,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3100,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -3049,7 +3186,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3198,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3211,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3207,7 +3344,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3356,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3369,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3268,7 +3405,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3417,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3430,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -3329,7 +3466,7 @@ type Schema struct {
 	Dimensions uint32                 `protobuf:"varint,1,opt,name=dimensions,proto3" json:"dimensions,omitempty"`
 	// "cosine", "l2" or "dot".
 	Metric string `protobuf:"bytes,2,opt,name=metric,proto3" json:"metric,omitempty"`
-	// Maps each field name to "keyword" or "int64".
+	// Maps each field name to "keyword", "keyword_list" or "int64".
 	Fields        map[string]string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3337,7 +3474,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3486,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3499,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -3397,7 +3534,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3546,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3559,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -3454,7 +3591,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3603,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,12 +3616,12 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Incomplete while a shard has neither a leader nor a serving replica.
+	// Leaves out missing_shards.
 	RecordCount uint64 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// The highest lag among serving replicas, or 0 if none serves.
 	MaxIndexLagMs  uint64         `protobuf:"varint,2,opt,name=max_index_lag_ms,json=maxIndexLagMs,proto3" json:"max_index_lag_ms,omitempty"`
@@ -3503,13 +3640,15 @@ type StatusResponse struct {
 	Purges []*PurgeStatus `protobuf:"bytes,12,rep,name=purges,proto3" json:"purges,omitempty"`
 	// The backup whose restore has begun and not finished, or empty.
 	RestoringBackupId string `protobuf:"bytes,13,opt,name=restoring_backup_id,json=restoringBackupId,proto3" json:"restoring_backup_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The shards whose record count is unknown, because they have neither a leader nor a serving replica.
+	MissingShards []uint64 `protobuf:"varint,14,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3660,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3673,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -3621,6 +3760,13 @@ func (x *StatusResponse) GetRestoringBackupId() string {
 	return ""
 }
 
+func (x *StatusResponse) GetMissingShards() []uint64 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return nil
+}
+
 type GetRoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3629,7 +3775,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3787,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3800,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -3670,7 +3816,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3828,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3841,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -3726,7 +3872,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3884,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3897,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -3792,7 +3938,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3950,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3963,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -3865,7 +4011,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +4023,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +4036,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -3909,7 +4055,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4067,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4080,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -3952,7 +4098,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4110,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4123,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 type RecoverRequest struct {
@@ -3992,7 +4138,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4150,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4163,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -4048,7 +4194,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4206,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4219,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -4111,7 +4257,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4269,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4282,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -4183,7 +4329,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4341,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4354,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -4263,7 +4409,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4421,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4434,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -4333,7 +4479,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4491,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4504,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -4395,7 +4541,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4553,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4566,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -4453,7 +4599,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4611,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4624,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -4522,7 +4668,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4680,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4693,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -4583,7 +4729,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4741,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4754,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -4636,7 +4782,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +4794,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +4807,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -4686,7 +4832,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4844,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4857,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 type FinishRestoreRequest struct {
@@ -4725,7 +4871,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4883,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4896,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -4776,7 +4922,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4788,7 +4934,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4801,7 +4947,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -4824,7 +4970,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4836,7 +4982,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4995,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -4876,7 +5022,7 @@ func (x *IndexStatus) GetProgress() float64 {
 type AddIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
-	// "keyword" or "int64".
+	// "keyword", "keyword_list" or "int64".
 	Type          string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4884,7 +5030,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +5042,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +5055,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -4934,7 +5080,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4946,7 +5092,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4959,7 +5105,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 type DropIndexRequest struct {
@@ -4971,7 +5117,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5129,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5142,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -5014,7 +5160,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5172,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +5185,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -5060,7 +5206,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5218,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5231,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -5131,7 +5277,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5143,7 +5289,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5156,7 +5302,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Expiry) GetField() string {
@@ -5203,7 +5349,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5215,7 +5361,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5228,7 +5374,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -5246,7 +5392,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5258,7 +5404,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5417,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 type ClearExpiryResponse struct {
@@ -5282,7 +5428,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5440,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5453,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -5318,11 +5464,14 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.lagbound.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"C\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x82\x01\n" +
 	"\x05Value\x12\x1a\n" +
 	"\akeyword\x18\x01 \x01(\tH\x00R\akeyword\x12\x16\n" +
-	"\x05int64\x18\x02 \x01(\x03H\x00R\x05int64B\x06\n" +
-	"\x04kind\"\xc9\x02\n" +
+	"\x05int64\x18\x02 \x01(\x03H\x00R\x05int64\x12=\n" +
+	"\fkeyword_list\x18\x03 \x01(\v2\x18.lagbound.v1.KeywordListH\x00R\vkeywordListB\x06\n" +
+	"\x04kind\")\n" +
+	"\vKeywordList\x12\x1a\n" +
+	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"\xc9\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
@@ -5421,7 +5570,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\fReadResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.lagbound.v1.ReadResultR\arecords\"7\n" +
 	"\tValueList\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\x9a\x02\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\x98\x03\n" +
 	"\tCondition\x12\"\n" +
 	"\x02eq\x18\x01 \x01(\v2\x12.lagbound.v1.ValueR\x02eq\x12&\n" +
 	"\x02in\x18\x02 \x01(\v2\x16.lagbound.v1.ValueListR\x02in\x12-\n" +
@@ -5429,7 +5578,19 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x02gt\x18\x04 \x01(\v2\x12.lagbound.v1.ValueR\x02gt\x12$\n" +
 	"\x03gte\x18\x05 \x01(\v2\x12.lagbound.v1.ValueR\x03gte\x12\"\n" +
 	"\x02lt\x18\x06 \x01(\v2\x12.lagbound.v1.ValueR\x02lt\x12$\n" +
-	"\x03lte\x18\a \x01(\v2\x12.lagbound.v1.ValueR\x03lte\"?\n" +
+	"\x03lte\x18\a \x01(\v2\x12.lagbound.v1.ValueR\x03lte\x12(\n" +
+	"\x03all\x18\b \x01(\v2\x16.lagbound.v1.ValueListR\x03all\x12\x1b\n" +
+	"\x06exists\x18\t \x01(\bH\x00R\x06exists\x88\x01\x01\x12*\n" +
+	"\x06any_of\x18\n" +
+	" \x03(\v2\x13.lagbound.v1.FilterR\x05anyOfB\t\n" +
+	"\a_exists\"\xa4\x01\n" +
+	"\x06Filter\x12C\n" +
+	"\n" +
+	"conditions\x18\x01 \x03(\v2#.lagbound.v1.Filter.ConditionsEntryR\n" +
+	"conditions\x1aU\n" +
+	"\x0fConditionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"?\n" +
 	"\aOrderBy\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1e\n" +
 	"\n" +
@@ -5605,7 +5766,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
 	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\"\x0f\n" +
-	"\rStatusRequest\"\x94\x04\n" +
+	"\rStatusRequest\"\xbb\x04\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -5620,7 +5781,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06expiry\x18\n" +
 	" \x01(\v2\x13.lagbound.v1.ExpiryR\x06expiry\x120\n" +
 	"\x06purges\x18\f \x03(\v2\x18.lagbound.v1.PurgeStatusR\x06purges\x12.\n" +
-	"\x13restoring_backup_id\x18\r \x01(\tR\x11restoringBackupId\"\x12\n" +
+	"\x13restoring_backup_id\x18\r \x01(\tR\x11restoringBackupId\x12%\n" +
+	"\x0emissing_shards\x18\x0e \x03(\x04R\rmissingShards\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -5817,7 +5979,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
 	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
@@ -5828,230 +5990,238 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(IndexState)(0),                // 6: lagbound.v1.IndexState
 	(*Error)(nil),                  // 7: lagbound.v1.Error
 	(*Value)(nil),                  // 8: lagbound.v1.Value
-	(*Record)(nil),                 // 9: lagbound.v1.Record
-	(*PutRequest)(nil),             // 10: lagbound.v1.PutRequest
-	(*PutResponse)(nil),            // 11: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),           // 12: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),          // 13: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),          // 14: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 15: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),             // 16: lagbound.v1.GetRequest
-	(*GetResponse)(nil),            // 17: lagbound.v1.GetResponse
-	(*Operation)(nil),              // 18: lagbound.v1.Operation
-	(*WriteRequest)(nil),           // 19: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),        // 20: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),          // 21: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),            // 22: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),             // 23: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),           // 24: lagbound.v1.ReadResponse
-	(*ValueList)(nil),              // 25: lagbound.v1.ValueList
-	(*Condition)(nil),              // 26: lagbound.v1.Condition
-	(*OrderBy)(nil),                // 27: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),           // 28: lagbound.v1.QueryRequest
-	(*QueryResponse)(nil),          // 29: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),           // 30: lagbound.v1.CountRequest
-	(*CountResponse)(nil),          // 31: lagbound.v1.CountResponse
-	(*Facet)(nil),                  // 32: lagbound.v1.Facet
-	(*FacetsRequest)(nil),          // 33: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),            // 34: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),           // 35: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),         // 36: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                // 37: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),          // 38: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),         // 39: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),     // 40: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),    // 41: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),        // 42: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),       // 43: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),     // 44: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),    // 45: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),          // 46: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 47: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),             // 48: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),          // 49: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),            // 50: lagbound.v1.ShardStatus
-	(*Schema)(nil),                 // 51: lagbound.v1.Schema
-	(*PurgeStatus)(nil),            // 52: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),          // 53: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),         // 54: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),       // 55: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                  // 56: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),      // 57: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),            // 58: lagbound.v1.InitRequest
-	(*InitResponse)(nil),           // 59: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),    // 60: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),   // 61: lagbound.v1.DecommissionResponse
-	(*RecoverRequest)(nil),         // 62: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 63: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),         // 64: lagbound.v1.RecoveredShard
-	(*ReadChangesRequest)(nil),     // 65: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                 // 66: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),    // 67: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),      // 68: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),     // 69: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),    // 70: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),   // 71: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),  // 72: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil), // 73: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),   // 74: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),  // 75: lagbound.v1.FinishRestoreResponse
-	(*IndexStatus)(nil),            // 76: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),        // 77: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),       // 78: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),       // 79: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),      // 80: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),       // 81: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                 // 82: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),      // 83: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),     // 84: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),    // 85: lagbound.v1.ClearExpiryResponse
-	nil,                            // 86: lagbound.v1.Record.FieldsEntry
-	nil,                            // 87: lagbound.v1.PutRequest.FieldsEntry
-	nil,                            // 88: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                            // 89: lagbound.v1.Operation.FieldsEntry
-	nil,                            // 90: lagbound.v1.QueryRequest.FilterEntry
-	nil,                            // 91: lagbound.v1.CountRequest.FilterEntry
-	nil,                            // 92: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                            // 93: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                            // 94: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                            // 95: lagbound.v1.SearchRequest.FilterEntry
-	nil,                            // 96: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 97: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 98: lagbound.v1.Schema.FieldsEntry
+	(*KeywordList)(nil),            // 9: lagbound.v1.KeywordList
+	(*Record)(nil),                 // 10: lagbound.v1.Record
+	(*PutRequest)(nil),             // 11: lagbound.v1.PutRequest
+	(*PutResponse)(nil),            // 12: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),           // 13: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),          // 14: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),          // 15: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 16: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),             // 17: lagbound.v1.GetRequest
+	(*GetResponse)(nil),            // 18: lagbound.v1.GetResponse
+	(*Operation)(nil),              // 19: lagbound.v1.Operation
+	(*WriteRequest)(nil),           // 20: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),        // 21: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),          // 22: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),            // 23: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),             // 24: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),           // 25: lagbound.v1.ReadResponse
+	(*ValueList)(nil),              // 26: lagbound.v1.ValueList
+	(*Condition)(nil),              // 27: lagbound.v1.Condition
+	(*Filter)(nil),                 // 28: lagbound.v1.Filter
+	(*OrderBy)(nil),                // 29: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),           // 30: lagbound.v1.QueryRequest
+	(*QueryResponse)(nil),          // 31: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),           // 32: lagbound.v1.CountRequest
+	(*CountResponse)(nil),          // 33: lagbound.v1.CountResponse
+	(*Facet)(nil),                  // 34: lagbound.v1.Facet
+	(*FacetsRequest)(nil),          // 35: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),            // 36: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),           // 37: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),         // 38: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                // 39: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),          // 40: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),         // 41: lagbound.v1.SearchResponse
+	(*CreatePurgeRequest)(nil),     // 42: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),    // 43: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),        // 44: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),       // 45: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),     // 46: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),    // 47: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),          // 48: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 49: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),             // 50: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),          // 51: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),            // 52: lagbound.v1.ShardStatus
+	(*Schema)(nil),                 // 53: lagbound.v1.Schema
+	(*PurgeStatus)(nil),            // 54: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),          // 55: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),         // 56: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),       // 57: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                  // 58: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),      // 59: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),            // 60: lagbound.v1.InitRequest
+	(*InitResponse)(nil),           // 61: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),    // 62: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),   // 63: lagbound.v1.DecommissionResponse
+	(*RecoverRequest)(nil),         // 64: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 65: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),         // 66: lagbound.v1.RecoveredShard
+	(*ReadChangesRequest)(nil),     // 67: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                 // 68: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),    // 69: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),      // 70: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),     // 71: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),    // 72: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),   // 73: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),  // 74: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil), // 75: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),   // 76: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),  // 77: lagbound.v1.FinishRestoreResponse
+	(*IndexStatus)(nil),            // 78: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),        // 79: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),       // 80: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),       // 81: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),      // 82: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),       // 83: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                 // 84: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),      // 85: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),     // 86: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),    // 87: lagbound.v1.ClearExpiryResponse
+	nil,                            // 88: lagbound.v1.Record.FieldsEntry
+	nil,                            // 89: lagbound.v1.PutRequest.FieldsEntry
+	nil,                            // 90: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                            // 91: lagbound.v1.Operation.FieldsEntry
+	nil,                            // 92: lagbound.v1.Filter.ConditionsEntry
+	nil,                            // 93: lagbound.v1.QueryRequest.FilterEntry
+	nil,                            // 94: lagbound.v1.CountRequest.FilterEntry
+	nil,                            // 95: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                            // 96: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                            // 97: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                            // 98: lagbound.v1.SearchRequest.FilterEntry
+	nil,                            // 99: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                            // 100: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 101: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
-	0,  // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
-	86, // 1: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	87, // 2: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	88, // 3: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	9,  // 4: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
-	1,  // 5: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	89, // 6: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	18, // 7: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	7,  // 8: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	20, // 9: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	9,  // 10: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	23, // 11: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	8,  // 12: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	8,  // 13: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	25, // 14: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	25, // 15: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	8,  // 16: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	8,  // 17: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	8,  // 18: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	8,  // 19: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	90, // 20: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	27, // 21: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	2,  // 22: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	9,  // 23: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	91, // 24: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	2,  // 25: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	92, // 26: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	93, // 27: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	2,  // 28: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	34, // 29: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	94, // 30: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	95, // 31: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	2,  // 32: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	37, // 33: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	9,  // 34: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	96, // 35: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	3,  // 36: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	3,  // 37: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	4,  // 38: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	97, // 39: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	5,  // 40: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	49, // 41: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	98, // 42: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	3,  // 43: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	48, // 44: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	50, // 45: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	51, // 46: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	76, // 47: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	82, // 48: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	52, // 49: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	56, // 50: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	51, // 51: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	64, // 52: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	9,  // 53: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	66, // 54: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	9,  // 55: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	51, // 56: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	9,  // 57: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	6,  // 58: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	82, // 59: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	8,  // 60: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 61: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 62: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,  // 63: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	26, // 64: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 65: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 66: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	32, // 67: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	35, // 68: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	26, // 69: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	26, // 70: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10, // 71: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	12, // 72: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	14, // 73: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	16, // 74: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	19, // 75: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	22, // 76: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	28, // 77: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	30, // 78: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	33, // 79: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	38, // 80: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	40, // 81: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	42, // 82: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	44, // 83: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	46, // 84: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	53, // 85: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	55, // 86: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	58, // 87: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	60, // 88: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	62, // 89: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	65, // 90: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	68, // 91: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	70, // 92: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	72, // 93: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	74, // 94: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	77, // 95: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	79, // 96: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	81, // 97: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	84, // 98: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	11, // 99: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	13, // 100: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	15, // 101: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	17, // 102: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	21, // 103: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	24, // 104: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	29, // 105: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	31, // 106: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	36, // 107: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	39, // 108: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	41, // 109: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	43, // 110: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	45, // 111: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	47, // 112: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	54, // 113: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	57, // 114: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	59, // 115: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	61, // 116: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	63, // 117: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	67, // 118: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	69, // 119: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	71, // 120: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	73, // 121: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	75, // 122: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	78, // 123: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	80, // 124: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	83, // 125: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	85, // 126: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	99, // [99:127] is the sub-list for method output_type
-	71, // [71:99] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
+	9,   // 1: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
+	88,  // 2: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	89,  // 3: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	90,  // 4: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	10,  // 5: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
+	1,   // 6: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
+	91,  // 7: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	19,  // 8: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	7,   // 9: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	21,  // 10: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	10,  // 11: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	24,  // 12: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	8,   // 13: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	8,   // 14: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	26,  // 15: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	26,  // 16: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	8,   // 17: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	8,   // 18: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	8,   // 19: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	8,   // 20: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	26,  // 21: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	28,  // 22: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	92,  // 23: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	93,  // 24: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	29,  // 25: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	2,   // 26: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 27: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	94,  // 28: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	2,   // 29: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	95,  // 30: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	96,  // 31: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	2,   // 32: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	36,  // 33: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	97,  // 34: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	98,  // 35: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	2,   // 36: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	39,  // 37: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	10,  // 38: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	99,  // 39: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	3,   // 40: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	3,   // 41: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	4,   // 42: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	100, // 43: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	5,   // 44: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	51,  // 45: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	101, // 46: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	3,   // 47: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	50,  // 48: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	52,  // 49: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	53,  // 50: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	78,  // 51: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	84,  // 52: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	54,  // 53: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	58,  // 54: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	53,  // 55: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	66,  // 56: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	10,  // 57: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	68,  // 58: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	10,  // 59: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	53,  // 60: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	10,  // 61: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	6,   // 62: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	84,  // 63: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	8,   // 64: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,   // 65: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,   // 66: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,   // 67: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	27,  // 68: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 69: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 70: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 71: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	34,  // 72: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	37,  // 73: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	27,  // 74: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 75: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 76: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	13,  // 77: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	15,  // 78: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	17,  // 79: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	20,  // 80: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	23,  // 81: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	30,  // 82: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	32,  // 83: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	35,  // 84: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	40,  // 85: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	42,  // 86: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	44,  // 87: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	46,  // 88: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	48,  // 89: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	55,  // 90: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	57,  // 91: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	60,  // 92: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	62,  // 93: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	64,  // 94: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	67,  // 95: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	70,  // 96: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	72,  // 97: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	74,  // 98: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	76,  // 99: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	79,  // 100: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	81,  // 101: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	83,  // 102: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	86,  // 103: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	12,  // 104: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	14,  // 105: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	16,  // 106: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	18,  // 107: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	22,  // 108: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	25,  // 109: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	31,  // 110: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	33,  // 111: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	38,  // 112: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	41,  // 113: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	43,  // 114: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	45,  // 115: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	47,  // 116: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	49,  // 117: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	56,  // 118: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	59,  // 119: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	61,  // 120: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	63,  // 121: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	65,  // 122: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	69,  // 123: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	71,  // 124: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	73,  // 125: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	75,  // 126: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	77,  // 127: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	80,  // 128: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	82,  // 129: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	85,  // 130: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	87,  // 131: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	104, // [104:132] is the sub-list for method output_type
+	76,  // [76:104] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -6062,27 +6232,29 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[1].OneofWrappers = []any{
 		(*Value_Keyword)(nil),
 		(*Value_Int64)(nil),
+		(*Value_KeywordList)(nil),
 	}
-	file_lagbound_v1_lagbound_proto_msgTypes[2].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[3].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[5].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[7].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[11].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[4].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[6].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[8].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[12].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[20].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[23].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[27].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[31].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[57].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[58].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[59].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   92,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -198,10 +198,7 @@ func (c *snapshotCopy) addRecords(records []*lagboundv1.Record) error {
 			return err
 		}
 		for name, value := range message.GetFields() {
-			c.fields[name] = record.Int64.String()
-			if _, isKeyword := value.GetKind().(*lagboundv1.Value_Keyword); isKeyword {
-				c.fields[name] = record.Keyword.String()
-			}
+			c.fields[name] = value.GetTypeName()
 		}
 	}
 	return nil

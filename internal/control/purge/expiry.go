@@ -193,6 +193,12 @@ func newIntervalFilter(field record.Field, lower, upper int64) record.Filter {
 // defaultExpiryField, values below 1 mean "never", so a range up to a time starts at 1 by default.
 func ExcludeNonExpiring(state *cluster.State, filter record.Filter) record.Filter {
 	filter = slices.Clone(filter)
+	for i, condition := range filter {
+		filter[i].Alternatives = nil
+		for _, alternative := range condition.Alternatives {
+			filter[i].Alternatives = append(filter[i].Alternatives, ExcludeNonExpiring(state, alternative))
+		}
+	}
 	firstTime := record.NewInt64(1)
 	for _, name := range []string{defaultExpiryField, state.Expiry.Field} {
 		field, found := state.Schema.FindField(name)

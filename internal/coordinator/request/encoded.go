@@ -9,7 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-// The tags of Record, its map entries and Value.
+// The tags of Record, its map entries, Value and KeywordList.
 const (
 	idTag        = 1<<3 | byte(protowire.BytesType)
 	versionTag   = 2<<3 | byte(protowire.VarintType)
@@ -20,6 +20,8 @@ const (
 	valueTag     = 2<<3 | byte(protowire.BytesType)
 	keywordTag   = 1<<3 | byte(protowire.BytesType)
 	int64Tag     = 2<<3 | byte(protowire.VarintType)
+	listTag      = 3<<3 | byte(protowire.BytesType)
+	elementTag   = 1<<3 | byte(protowire.BytesType)
 )
 
 // RecordConverter is NewRecordMessage or NewEncodedRecord.
@@ -77,15 +79,32 @@ func appendDelimited(buffer []byte, tag byte, value []byte) []byte {
 	return append(appendHeader(buffer, tag, len(value)), value...)
 }
 
-func appendMapEntry(buffer []byte, name string, value record.Value) []byte {
-	valueSize := 1 + protowire.SizeVarint(uint64(value.Int64))
-	if value.Type == record.Keyword {
-		valueSize = measureDelimited(len(value.Keyword))
-	}
+func appendEntryHeader(buffer []byte, name string, valueSize int) []byte {
 	buffer = appendHeader(buffer, fieldsTag, measureDelimited(len(name))+measureDelimited(valueSize))
-	buffer = appendHeader(protowire.AppendString(append(buffer, nameTag), name), valueTag, valueSize)
-	if value.Type == record.Keyword {
+	return appendHeader(protowire.AppendString(append(buffer, nameTag), name), valueTag, valueSize)
+}
+
+func appendMapEntry(buffer []byte, name string, value record.Value) []byte {
+	switch value.Type {
+	case record.Keyword:
+		buffer = appendEntryHeader(buffer, name, measureDelimited(len(value.Keyword)))
 		return appendDelimited(buffer, keywordTag, value.Keyword)
+	case record.KeywordList:
+		return appendListEntry(buffer, name, value)
+	default:
+		buffer = appendEntryHeader(buffer, name, 1+protowire.SizeVarint(uint64(value.Int64)))
+		return protowire.AppendVarint(append(buffer, int64Tag), uint64(value.Int64))
 	}
-	return protowire.AppendVarint(append(buffer, int64Tag), uint64(value.Int64))
+}
+
+func appendListEntry(buffer []byte, name string, list record.Value) []byte {
+	size := 0
+	for keyword := range list.Keywords() {
+		size += measureDelimited(len(keyword))
+	}
+	buffer = appendHeader(appendEntryHeader(buffer, name, measureDelimited(size)), listTag, size)
+	for keyword := range list.Keywords() {
+		buffer = appendDelimited(buffer, elementTag, keyword)
+	}
+	return buffer
 }

@@ -11,15 +11,52 @@ import (
 // parseFilter returns a filter in canonical form: conditions by field ID, and
 // value lists sorted.
 func parseFilter(schema *record.Schema, messages map[string]*lagboundv1.Condition) (record.Filter, error) {
-	filter := make(record.Filter, 0, min(len(messages), len(schema.Fields)))
+	parser := filterParser{schema: schema}
+	filter, err := parser.parseConjunction(messages)
+	if err != nil {
+		return nil, addParameter(err, "filter")
+	}
+	return filter, nil
+}
+
+// ParsePurgeFilter is like the filter of a query, but must exclude some possible record.
+func ParsePurgeFilter(schema *record.Schema, messages map[string]*lagboundv1.Condition) (record.Filter, error) {
+	filter, err := parseFilter(schema, messages)
+	switch {
+	case err != nil || !isUnrestricted(filter):
+		return filter, err
+	case messages[lagboundv1.OrKey] != nil:
+		return nil, newInvalidError("filter.$or has an empty alternative and would purge every record, " +
+			"expected at least 1 condition with a value in each")
+	}
+	return nil, newInvalidError("filter is empty and would purge every record, expected at least 1 condition with a value")
+}
+
+// isUnrestricted reports whether filter matches every record for lack of values.
+func isUnrestricted(filter record.Filter) bool {
+	return !slices.ContainsFunc(filter, func(c record.Condition) bool {
+		if c.Field == record.OrField {
+			return !slices.ContainsFunc(c.Alternatives, isUnrestricted)
+		}
+		return c.HasExists || len(c.NotIn) > 0 || !c.Matches(record.Value{})
+	})
+}
+
+// filterParser parses one filter. The caller of a method names the parameter with addParameter.
+type filterParser struct {
+	schema           *record.Schema
+	alternativeCount int
+}
+
+func (p *filterParser) parseConjunction(messages map[string]*lagboundv1.Condition) (record.Filter, error) {
+	filter := make(record.Filter, 0, min(len(messages), len(p.schema.Fields)))
 	for name, message := range messages {
-		field, err := findIndexedField(schema, "filter", name)
+		if name == lagboundv1.ReleaseKey {
+			continue
+		}
+		condition, err := p.parseEntry(name, message)
 		if err != nil {
 			return nil, err
-		}
-		condition, err := parseCondition(field, message)
-		if err != nil {
-			return nil, addParameter(err, "filter.%s", name)
 		}
 		filter = append(filter, condition)
 	}
@@ -27,89 +64,44 @@ func parseFilter(schema *record.Schema, messages map[string]*lagboundv1.Conditio
 	return filter, nil
 }
 
-// ParsePurgeFilter is like the filter of a query, but must restrict a field.
-func ParsePurgeFilter(schema *record.Schema, messages map[string]*lagboundv1.Condition) (record.Filter, error) {
-	filter, err := parseFilter(schema, messages)
+func (p *filterParser) parseEntry(name string, message *lagboundv1.Condition) (condition record.Condition, err error) {
+	switch name {
+	case lagboundv1.OrKey:
+		condition, err = p.parseDisjunction(message)
+	case lagboundv1.IDKey:
+		condition, err = parseCondition(idField, message)
+	default:
+		field, lookupError := findIndexedField(p.schema, "", name)
+		if lookupError != nil {
+			return condition, lookupError
+		}
+		condition, err = parseCondition(field, message)
+	}
 	if err != nil {
-		return nil, err
-	}
-	for _, condition := range filter {
-		if len(condition.NotIn) > 0 || !condition.Matches(record.Value{}) {
-			return filter, nil
-		}
-	}
-	return nil, newInvalidError("filter is empty and would purge every record, expected at least 1 condition with a value")
-}
-
-func parseCondition(field record.Field, message *lagboundv1.Condition) (record.Condition, error) {
-	condition := record.Condition{Field: field.ID, HasIn: message.GetIn() != nil}
-	var err error
-	if condition.In, err = parseValueList(field, ".in", message.GetIn()); err != nil {
-		return condition, err
-	}
-	if condition.NotIn, err = parseValueList(field, ".not_in", message.GetNotIn()); err != nil {
-		return condition, err
-	}
-	hasOperator := condition.HasIn || message.GetNotIn() != nil
-	operators := [...]string{"", ".gt", ".gte", ".lt", ".lte"}
-	for i, operand := range [...]*lagboundv1.Value{message.GetEq(), message.GetGt(), message.GetGte(), message.GetLt(), message.GetLte()} {
-		if operand == nil {
-			continue
-		}
-		hasOperator = true
-		value, err := parseOperand(field, operand)
-		if err != nil {
-			return condition, addParameter(err, "%s", operators[i])
-		}
-		switch operator := operators[i]; operator {
-		case ".gt", ".gte":
-			tightenBound(&condition.Lower, record.Bound{Value: value, Inclusive: operator == ".gte"}, 1)
-		case ".lt", ".lte":
-			tightenBound(&condition.Upper, record.Bound{Value: value, Inclusive: operator == ".lte"}, -1)
-		default:
-			matches := condition.Matches(value)
-			condition.HasIn, condition.In = true, nil
-			if matches {
-				condition.In = []record.Value{value}
-			}
-		}
-	}
-	if !hasOperator {
-		return condition, newInvalidError(" has no operator, expected a value or one of in, not_in, gt, gte, lt, lte")
+		return condition, addParameter(err, ".%s", name)
 	}
 	return condition, nil
 }
 
-// tightenBound replaces an open bound, or one that candidate's value is on the
-// sign side of. Exclusive bounds are parsed first, so they win ties.
-func tightenBound(bound *record.Bound, candidate record.Bound, sign int) {
-	if bound.Value.Type == record.Null || candidate.Value.Compare(bound.Value) == sign {
-		*bound = candidate
+func (p *filterParser) parseDisjunction(message *lagboundv1.Condition) (record.Condition, error) {
+	condition := record.Condition{Field: record.OrField}
+	if len(message.GetAnyOf()) == 0 {
+		return condition, newInvalidError(" has no alternative, expected 1 to %d filters", record.MaxAlternatives)
 	}
-}
-
-func parseOperand(field record.Field, message *lagboundv1.Value) (record.Value, error) {
-	value, err := parseValue(field, message, nil)
-	if err == nil && value.Type == record.Null {
-		err = newInvalidError(" is null, expected a value of type %s", field.Type)
+	if err := checkOperators(message, anyOfOperator, "a disjunction"); err != nil {
+		return condition, err
 	}
-	return value, err
-}
-
-func parseValueList(field record.Field, operator string, list *lagboundv1.ValueList) ([]record.Value, error) {
-	if list == nil {
-		return nil, nil
+	p.alternativeCount += len(message.AnyOf)
+	if p.alternativeCount > record.MaxAlternatives {
+		return condition, newInvalidError(" gives the filter %d alternatives, above the limit of %d",
+			p.alternativeCount, record.MaxAlternatives)
 	}
-	if len(list.Values) > record.MaxFilterValues {
-		return nil, newInvalidError("%s has %d values, above the limit of %d", operator, len(list.Values), record.MaxFilterValues)
-	}
-	values := make([]record.Value, len(list.Values))
-	for i, message := range list.Values {
-		var err error
-		if values[i], err = parseOperand(field, message); err != nil {
-			return nil, addParameter(err, "%s[%d]", operator, i)
+	for i, alternative := range message.AnyOf {
+		filter, err := p.parseConjunction(alternative.GetConditions())
+		if err != nil {
+			return condition, addParameter(err, "[%d]", i)
 		}
+		condition.Alternatives = append(condition.Alternatives, filter)
 	}
-	slices.SortFunc(values, record.Value.Compare)
-	return slices.CompactFunc(values, func(a, b record.Value) bool { return a.Compare(b) == 0 }), nil
+	return condition, nil
 }

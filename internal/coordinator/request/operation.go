@@ -29,7 +29,7 @@ func MeasureOperations(operations []*lagboundv1.Operation) (int, error) {
 // buffers. It is not safe for concurrent use.
 type OperationEncoder struct {
 	id        [record.MaxIDBytes]byte
-	keyword   [record.MaxKeywordBytes]byte
+	keywords  []byte
 	fields    record.Fields
 	embedding record.Embedding
 	payload   []byte
@@ -114,6 +114,9 @@ func (e *OperationEncoder) setContent(operation *record.Operation, schema *recor
 func (e *OperationEncoder) encodeFields(schema *record.Schema, values map[string]*lagboundv1.Value, keepNulls bool) error {
 	e.fields = e.fields[:0]
 	remainingCount := len(values)
+	if _, isMarked := values[lagboundv1.ReleaseKey]; isMarked {
+		remainingCount--
+	}
 	for i := 0; i < len(schema.Fields) && remainingCount > 0; i++ {
 		field := schema.Fields[i]
 		message, found := values[field.Name]
@@ -121,9 +124,12 @@ func (e *OperationEncoder) encodeFields(schema *record.Schema, values map[string
 			continue
 		}
 		remainingCount--
-		value, err := parseValue(field, message, e.keyword[:0])
+		value, err := parseValue(field, message, e.keywords[:0])
 		if err != nil {
 			return addParameter(err, "fields.%s", field.Name)
+		}
+		if cap(value.Keyword) > cap(e.keywords) {
+			e.keywords = value.Keyword
 		}
 		if keepNulls || value.Type != record.Null {
 			e.fields = e.fields.Append(field.ID, value)
@@ -131,7 +137,7 @@ func (e *OperationEncoder) encodeFields(schema *record.Schema, values map[string
 	}
 	if remainingCount > 0 {
 		for name := range values {
-			if _, err := findField(schema, "fields", name); err != nil {
+			if _, err := findField(schema, "fields", name); err != nil && name != lagboundv1.ReleaseKey {
 				return err
 			}
 		}

@@ -1,6 +1,8 @@
 package request
 
 import (
+	"strings"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -35,16 +37,31 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 			return nil, newUnknownFieldError(base.ID, id)
 		}
 		field := &fields[len(message.Fields)]
-		if value.Type == record.Keyword {
+		switch value.Type {
+		case record.Keyword:
 			field.keyword.Keyword = string(value.Keyword)
 			field.value.Kind = &field.keyword
-		} else {
+		case record.KeywordList:
+			field.value.Kind = &lagboundv1.Value_KeywordList{KeywordList: newKeywordListMessage(value)}
+		default:
 			field.integer.Int64 = value.Int64
 			field.value.Kind = &field.integer
 		}
 		message.Fields[schema.Fields[id].Name] = &field.value
 	}
 	return message, nil
+}
+
+// newKeywordListMessage returns a list whose keywords share one allocation.
+func newKeywordListMessage(list record.Value) *lagboundv1.KeywordList {
+	var text strings.Builder
+	text.Grow(len(list.Keyword))
+	keywords := make([]string, 0, list.CountKeywords())
+	for keyword := range list.Keywords() {
+		text.Write(keyword)
+		keywords = append(keywords, text.String()[text.Len()-len(keyword):])
+	}
+	return &lagboundv1.KeywordList{Keywords: keywords}
 }
 
 func newUnknownFieldError(recordID []byte, field record.FieldID) error {

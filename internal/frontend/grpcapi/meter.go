@@ -3,10 +3,12 @@ package grpcapi
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -17,6 +19,15 @@ const (
 	fieldHeapBytes   = 16
 	mapHeapBytes     = 272
 )
+
+// maxMessageDepth bounds the recursion. Each level of "$or" is a map entry, a Condition and a Filter.
+const maxMessageDepth = 3 * (record.MaxAlternatives + 2)
+
+// closedMessages may have no unknown field, because dropping one would widen a filter or clear a value.
+var closedMessages = []protoreflect.MessageDescriptor{
+	new(lagboundv1.Condition).ProtoReflect().Descriptor(), new(lagboundv1.Filter).ProtoReflect().Descriptor(),
+	new(lagboundv1.Value).ProtoReflect().Descriptor(),
+}
 
 var errMalformedMessage = apierror.New(apierror.InvalidArgument, "the request is not a well-formed protocol buffer message")
 
@@ -58,6 +69,7 @@ type messageMeter struct {
 	packedBytes  int64
 	hasMap       bool
 	elementCount int
+	depth        int
 }
 
 // measureRequestFields measures the complete fields at the start of data, and
@@ -105,6 +117,10 @@ func (m *messageMeter) countElement(field wireField) error {
 	limit := record.MaxBatchSize
 	if field.descriptor.IsMap() {
 		limit = record.MaxFieldCount
+		key, _, _ := consumeField(field.descriptor.Message(), field.content) // measureField reports an error.
+		if lagboundv1.IsReservedKey(string(key.content)) {
+			return nil
+		}
 	}
 	if m.elementCount++; m.elementCount > limit {
 		return apierror.New(apierror.InvalidArgument, "%s has more than the limit of %d elements", field.descriptor.Name(), limit)
@@ -139,7 +155,10 @@ func (m *messageMeter) measureField(field wireField) error {
 }
 
 func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, data []byte) error {
-	nested := messageMeter{heapBytes: m.heapBytes + messageHeapBytes}
+	if m.depth == maxMessageDepth {
+		return apierror.New(apierror.InvalidArgument, "filter.$or has more than the limit of %d levels", record.MaxAlternatives)
+	}
+	nested := messageMeter{heapBytes: m.heapBytes + messageHeapBytes, depth: m.depth + 1}
 	if !message.IsMapEntry() {
 		nested.heapBytes += int64(fieldHeapBytes * message.Fields().Len())
 	}
@@ -147,6 +166,11 @@ func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, da
 		field, length, err := consumeField(message, data)
 		if err != nil {
 			return errMalformedMessage
+		}
+		if field.descriptor == nil && slices.Contains(closedMessages, message) {
+			number, _, _ := protowire.ConsumeTag(data)
+			return apierror.New(apierror.InvalidArgument, "a %s has field number %d, which this node's release does not support",
+				message.Name(), number)
 		}
 		if err := nested.measureField(field); err != nil {
 			return err

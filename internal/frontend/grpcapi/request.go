@@ -20,7 +20,7 @@ const (
 	// chunkBytes is how much of a request is read and decoded at a time.
 	chunkBytes = 256 << 10
 	// maxFieldBytes bounds one top-level field, such as an operation, which is
-	// buffered whole. No valid field comes near it.
+	// buffered whole. Only an "$or" with thousands of long values reaches it.
 	maxFieldBytes = 1 << 20
 	// maxDecodedBytes exceeds the heap size of every valid request.
 	maxDecodedBytes = 2 * record.MaxRequestBytes

@@ -26,9 +26,10 @@ const (
 	drainTimeout           = 2 * time.Second
 
 	// Heap sizes of a response's parts, with their share of the output buffer.
-	recordHeapBytes = 768
-	fieldHeapBytes  = 160
-	resultHeapBytes = 128
+	recordHeapBytes  = 768
+	fieldHeapBytes   = 160
+	elementHeapBytes = 16
+	resultHeapBytes  = 128
 )
 
 var statusCodes = map[apierror.Code]int{
@@ -98,6 +99,9 @@ func estimateRecordBytes(listing *lagboundv1.Record) int64 {
 	size := recordHeapBytes + len(listing.GetId()) + 4*len(listing.GetEmbedding()) + len(listing.GetPayload())
 	for _, value := range listing.GetFields() {
 		size += fieldHeapBytes + len(value.GetKeyword())
+		for _, keyword := range value.GetKeywordList().GetKeywords() {
+			size += elementHeapBytes + len(keyword)
+		}
 	}
 	return int64(size)
 }

@@ -6,77 +6,16 @@ import (
 )
 
 var (
-	operatorKeys = []string{"in", "not_in", "gt", "gte", "lt", "lte"}
-	readKeys     = []string{"ids", "with_embedding"}
-	orderKeys    = []string{"field", "descending"}
-	queryKeys    = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
-	countKeys    = []string{"filter", "consistency", "allow_partial", "with_embedding"}
-	searchKeys   = []string{"embedding", "like_id", "k", "filter", "ef", "exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding"}
+	readKeys   = []string{"ids", "with_embedding"}
+	orderKeys  = []string{"field", "descending"}
+	queryKeys  = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
+	countKeys  = []string{"filter", "consistency", "allow_partial", "with_embedding"}
+	searchKeys = []string{"embedding", "like_id", "k", "filter", "ef", "exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding"}
 
 	consistencies = map[string]lagboundv1.Consistency{
 		"bounded": lagboundv1.Consistency_CONSISTENCY_BOUNDED, "strong": lagboundv1.Consistency_CONSISTENCY_STRONG,
 	}
 )
-
-// DecodeFilter decodes a filter. Empty data is the filter that matches everything.
-func DecodeFilter(data []byte) (map[string]*lagboundv1.Condition, error) {
-	filter, err := decode(NewInput(data), func(d *decoder, filter *map[string]*lagboundv1.Condition) (err error) {
-		*filter, err = d.readFilter()
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return *filter, nil
-}
-
-func (d *decoder) readFilter() (map[string]*lagboundv1.Condition, error) {
-	return readFieldMap(d, (*decoder).readCondition)
-}
-
-func (d *decoder) readCondition() (condition *lagboundv1.Condition, err error) {
-	condition = &lagboundv1.Condition{}
-	switch d.tokens.PeekKind() {
-	case '"', '0':
-		condition.Eq, err = d.readValue()
-		return condition, err
-	case '{':
-	default:
-		return nil, d.rejectValue(`a string, an integer or an object of operators such as {"in": [...]}`)
-	}
-	isEmpty := true
-	err = d.readObject(operatorKeys, func(key string) (err error) {
-		isEmpty = false
-		switch key {
-		case "in":
-			condition.In, err = d.readValueList()
-		case "not_in":
-			condition.NotIn, err = d.readValueList()
-		case "gt":
-			condition.Gt, err = d.readValue()
-		case "gte":
-			condition.Gte, err = d.readValue()
-		case "lt":
-			condition.Lt, err = d.readValue()
-		case "lte":
-			condition.Lte, err = d.readValue()
-		}
-		return err
-	})
-	if err == nil && isEmpty {
-		return nil, d.newError(" is {}, expected at least one operator")
-	}
-	return condition, err
-}
-
-func (d *decoder) readValueList() (*lagboundv1.ValueList, error) {
-	list := &lagboundv1.ValueList{}
-	return list, d.readArray(record.MaxFilterValues, func() error {
-		value, err := d.readValue()
-		list.Values = append(list.Values, value)
-		return err
-	})
-}
 
 // queryOptions holds the keys that query, count and search share.
 type queryOptions struct {

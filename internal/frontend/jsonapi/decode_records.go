@@ -150,6 +150,8 @@ func (d *decoder) readNullableValue() (*lagboundv1.Value, error) {
 		return nil, err
 	case isNull:
 		return &lagboundv1.Value{}, d.charge(valueHeapBytes)
+	case d.tokens.PeekKind() == '[':
+		return d.readKeywordList()
 	default:
 		return d.readValue()
 	}

@@ -222,7 +222,7 @@ func (d *decoder) readContainer(kind jsontext.Kind, readElement func() error) er
 }
 
 // readArray reads an array of at most limit elements.
-func (d *decoder) readArray(limit int, readElement func() error) error { //nolint:unparam // The callers' limits are independent.
+func (d *decoder) readArray(limit int, readElement func() error) error {
 	count := 0
 	return d.readContainer('[', func() error {
 		if count++; count > limit {

@@ -96,11 +96,22 @@ func appendFields(buffer []byte, fields map[string]*lagboundv1.Value) []byte {
 			buffer = appendString(buffer, kind.Keyword)
 		case *lagboundv1.Value_Int64:
 			buffer = strconv.AppendInt(buffer, kind.Int64, 10)
+		case *lagboundv1.Value_KeywordList:
+			buffer = AppendKeywords(buffer, kind.KeywordList.GetKeywords())
 		default:
 			buffer = append(buffer, "null"...)
 		}
 	}
 	return append(buffer, '}')
+}
+
+// AppendKeywords appends an array of strings.
+func AppendKeywords(buffer []byte, keywords []string) []byte {
+	buffer = append(buffer, '[')
+	for i, keyword := range keywords {
+		buffer = appendString(appendSeparator(buffer, i), keyword)
+	}
+	return append(buffer, ']')
 }
 
 func appendSeparator(buffer []byte, index int) []byte {

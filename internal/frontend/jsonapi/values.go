@@ -19,6 +19,7 @@ const (
 	mapHeapBytes       = 272
 	mapEntryHeapBytes  = 64
 	operationHeapBytes = 160
+	conditionHeapBytes = 160
 )
 
 const maxInternedNameCount = 2 * record.MaxFieldCount
@@ -88,9 +89,29 @@ func (d *decoder) readValue() (*lagboundv1.Value, error) {
 	}
 }
 
+// readKeywordList reads an array of strings.
+func (d *decoder) readKeywordList() (*lagboundv1.Value, error) {
+	if err := d.charge(2 * valueHeapBytes); err != nil {
+		return nil, err
+	}
+	keywords := make([]string, 0, record.MaxListLength)
+	err := d.readArray(record.MaxListLength, func() error {
+		keyword, err := d.readString()
+		keywords = append(keywords, keyword)
+		return err
+	})
+	list := &lagboundv1.KeywordList{Keywords: append([]string(nil), keywords...)}
+	return &lagboundv1.Value{Kind: &lagboundv1.Value_KeywordList{KeywordList: list}}, err
+}
+
 // readFieldMap reads an object whose keys are field names.
 func readFieldMap[V any](d *decoder, readValue func(*decoder) (V, error)) (map[string]V, error) {
-	entries := map[string]V{}
+	return readNamedValues(d, func(string) (V, error) { return readValue(d) })
+}
+
+// readNamedValues is readFieldMap for values whose form depends on their name.
+func readNamedValues[V any](d *decoder, readValue func(name string) (V, error)) (map[string]V, error) {
+	entries, fieldCount := map[string]V{}, 0
 	if err := d.charge(mapHeapBytes); err != nil {
 		return nil, err
 	}
@@ -102,10 +123,13 @@ func readFieldMap[V any](d *decoder, readValue func(*decoder) (V, error)) (map[s
 		if _, exists := entries[name]; exists {
 			return d.newError(" is a duplicate key")
 		}
-		if len(entries) == record.MaxFieldCount {
+		if !lagboundv1.IsReservedKey(name) {
+			fieldCount++
+		}
+		if fieldCount > record.MaxFieldCount {
 			return d.newError(" exceeds the limit of %d fields", record.MaxFieldCount)
 		}
-		entries[name], err = readValue(d)
+		entries[name], err = readValue(name)
 		return err
 	})
 }

@@ -30,7 +30,7 @@ class Administration:
         path = f"/v1/indexes/{quote(field, safe='')}"
         self._transport.send(method, path, body, Policy.IDEMPOTENT)
 
-    def add_index(self, field: str, type: Literal["keyword", "int64"]) -> None:
+    def add_index(self, field: str, type: Literal["keyword", "keyword_list", "int64"]) -> None:
         """Declare `field` if it is new, and start building its index.
 
         `get_status()["indexes"]` reports the progress.

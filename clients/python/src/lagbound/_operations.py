@@ -12,8 +12,8 @@ from lagbound._values import (
     Fields,
     Unchanged,
     UnreadEmbedding,
-    check_fields,
     convert_embeddings,
+    convert_fields,
     encode_json,
 )
 
@@ -68,7 +68,7 @@ Operation: TypeAlias = Put | Patch | Delete
 def _convert_content(operation: Put | Patch) -> dict[str, object]:
     content: dict[str, object] = {"op": "patch"}
     if operation.fields is not None:
-        content["fields"] = check_fields(operation.fields)
+        content["fields"] = convert_fields(operation.fields)
     if operation.embedding is None:
         content["embedding"] = None
     elif not isinstance(operation.embedding, (Unchanged, UnreadEmbedding)):

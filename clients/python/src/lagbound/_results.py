@@ -28,7 +28,7 @@ class Record:
 
     id: str
     version: int
-    fields: dict[str, str | int]
+    fields: dict[str, str | int | list[str]]
     embedding: NDArray[np.float32] | None = None
     payload: Any = None
     distance: float | None = None
@@ -119,7 +119,7 @@ class ChangePage:
 class Schema(TypedDict):
     dimensions: int
     metric: Literal["cosine", "l2", "dot"]
-    fields: dict[str, Literal["keyword", "int64"]]
+    fields: dict[str, Literal["keyword", "keyword_list", "int64"]]
 
 
 class NodeStatus(TypedDict):
@@ -178,7 +178,7 @@ class PurgeStatus(TypedDict):
 
 
 class Status(TypedDict):
-    """The response of GET /v1/status."""
+    """The response of GET /v1/status. `record_count` leaves out `missing_shards`."""
 
     record_count: int
     max_index_lag_ms: int
@@ -192,6 +192,7 @@ class Status(TypedDict):
     expiry: Expiry | None
     purges: list[PurgeStatus]
     restoring_backup_id: str
+    missing_shards: list[int]
 
 
 class Verification(TypedDict):

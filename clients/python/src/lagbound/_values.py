@@ -14,7 +14,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from lagbound._errors import InvalidArgumentError
 
-Fields: TypeAlias = Mapping[str, str | int | np.integer[Any] | None]
+Keywords: TypeAlias = list[str] | tuple[str, ...] | set[str] | frozenset[str] | NDArray[Any]
+Fields: TypeAlias = Mapping[str, str | int | np.integer[Any] | Keywords | None]
 Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
@@ -118,16 +119,36 @@ def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray
     return np.ascontiguousarray(array, dtype=np.float32)
 
 
-def check_fields(fields: Fields) -> Fields:
-    """Reject floats and durations. NaN and NaT would be encoded as null, which clears a field."""
+def _convert_keywords(name: str, keywords: Keywords) -> list[str]:
+    elements = keywords.tolist() if isinstance(keywords, np.ndarray) else keywords
+    try:
+        "".join(elements)  # The fastest check that every element is a str.
+    except TypeError as error:
+        raise InvalidArgumentError(f"fields.{name} is not a list of str: {error}") from error
+    # A set's order differs between processes, and a retry must repeat the same operation.
+    return sorted(elements) if isinstance(elements, (set, frozenset)) else list(elements)
+
+
+def convert_fields(fields: Fields) -> Fields:
+    """Convert collections to lists, and reject floats and durations.
+
+    NaN and NaT would be encoded as null, which clears a field.
+    """
+    converted = dict(fields)
     for name, value in fields.items():
-        is_valid = value is None or isinstance(value, (str, int, np.integer))
-        if not is_valid or isinstance(value, np.timedelta64):
+        is_scalar = value is None or isinstance(value, (str, int, np.integer))
+        if is_scalar and not isinstance(value, np.timedelta64):
+            continue
+        if isinstance(value, (list, tuple, set, frozenset)) or (
+            isinstance(value, np.ndarray) and value.ndim == 1
+        ):
+            converted[name] = _convert_keywords(name, value)
+        else:
             raise InvalidArgumentError(
-                f"fields.{name} is {value!r}, expected a str, an int or None: "
+                f"fields.{name} is {value!r}, expected a str, an int, a list of str or None: "
                 "an int64 has no fraction, so give a price in minor units"
             )
-    return fields
+    return converted
 
 
 def reject_table(name: str, column: object) -> None:

@@ -27,16 +27,17 @@ type cell struct {
 type rowBuilder struct {
 	operation *lagboundv1.Operation
 	// payload is the unterminated object of the payload columns.
-	payload []byte
-	err     error
+	payload       []byte
+	listSeparator string
+	err           error
 }
 
-func newRowBuilder(mode Mode) rowBuilder {
+func newRowBuilder(options *ReadOptions) rowBuilder {
 	operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Fields: client.Fields{}}
-	if mode != Replace {
-		operation.Op, operation.Upsert = lagboundv1.OperationKind_OPERATION_KIND_PATCH, mode != Patch
+	if options.Mode != Replace {
+		operation.Op, operation.Upsert = lagboundv1.OperationKind_OPERATION_KIND_PATCH, options.Mode != Patch
 	}
-	return rowBuilder{operation: operation}
+	return rowBuilder{operation: operation, listSeparator: options.ListSeparator}
 }
 
 func (b *rowBuilder) setError(err error) {
@@ -61,6 +62,10 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 		var keyword string
 		keyword, err = parseKeyword(value)
 		b.operation.Fields[destination.name] = client.Keyword(keyword)
+	case listRole:
+		var keywords []string
+		keywords, err = parseListCell(value, b.listSeparator)
+		b.operation.Fields[destination.name] = client.KeywordList(keywords...)
 	case int64Role:
 		var number int64
 		number, err = parseInt64(value.text)
@@ -80,7 +85,7 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 // clearCell makes the patch remove the stored value of destination.
 func (b *rowBuilder) clearCell(destination column) {
 	switch destination.role {
-	case keywordRole, int64Role:
+	case keywordRole, listRole, int64Role:
 		b.operation.Fields[destination.name] = client.Null()
 	case embeddingRole:
 		b.operation.ClearEmbedding = true
@@ -145,15 +150,20 @@ func parseInt64(text string) (int64, error) {
 	return number, nil
 }
 
+// cutBrackets removes a pair of brackets of any kind that encloses text.
+func cutBrackets(text string) (content string, found bool) {
+	if last := len(text) - 1; last > 0 {
+		if kind := strings.IndexByte("[({", text[0]); kind >= 0 && text[last] == "])}"[kind] {
+			return text[1:last], true
+		}
+	}
+	return text, false
+}
+
 // parseEmbedding accepts numbers that commas or white space separate, in optional
 // brackets: the forms of JSON, NumPy, Python tuples and SQL arrays.
 func parseEmbedding(text string) ([]float32, error) {
-	text = strings.TrimSpace(text)
-	if last := len(text) - 1; last > 0 {
-		if kind := strings.IndexByte("[({", text[0]); kind >= 0 && text[last] == "])}"[kind] {
-			text = text[1:last]
-		}
-	}
+	text, _ = cutBrackets(strings.TrimSpace(text))
 	if strings.TrimSpace(text) == "" {
 		return nil, errors.New(" has no numbers, expected a vector, or a null for no embedding")
 	}

@@ -24,8 +24,11 @@ const (
 	payloadRole
 	payloadMemberRole
 	keywordRole
+	listRole
 	int64Role
 )
+
+func (r columnRole) isText() bool { return r == idRole || r == keywordRole || r == listRole }
 
 var reservedRoles = map[string]columnRole{"id": idRole, "embedding": embeddingRole, "payload": payloadRole}
 
@@ -37,10 +40,8 @@ type column struct {
 }
 
 func newFieldColumn(field record.Field) column {
-	if field.Type == record.Int64 {
-		return column{int64Role, field.Name}
-	}
-	return column{keywordRole, field.Name}
+	roles := [...]columnRole{record.Int64: int64Role, record.Keyword: keywordRole, record.KeywordList: listRole}
+	return column{roles[field.Type], field.Name}
 }
 
 // normalizeName maps the spellings of a name, such as " Expires At" and "expiresAt", to one string.
@@ -130,8 +131,7 @@ func getColumnName(field record.Field) string {
 // checkFields fails if a table with the columns of schema would drop a field of source.
 func checkFields(schema *record.Schema, source *lagboundv1.Record) error {
 	for name, value := range source.GetFields() {
-		_, isInt64 := value.GetKind().(*lagboundv1.Value_Int64)
-		if field, found := schema.FindField(name); !found || isInt64 != (field.Type == record.Int64) {
+		if field, found := schema.FindField(name); !found || value.GetTypeName() != field.Type.String() {
 			return fmt.Errorf("field %q of record %q has no column, because the schema changed: restart the export", name, source.GetId())
 		}
 	}

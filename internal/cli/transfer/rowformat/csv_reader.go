@@ -13,8 +13,8 @@ import (
 const csvDelimiters = ",;\t|"
 
 type csvReader struct {
-	rows *csv.Reader
-	mode Mode
+	rows    *csv.Reader
+	options ReadOptions
 	// limit bounds the bytes that rows may read for one row.
 	limit *io.LimitedReader
 	// headerLine is the line of the header. rows counts lines from the one after it.
@@ -31,7 +31,7 @@ type csvReader struct {
 // NewCSVReader reads a table whose first non-blank line is its header. The
 // delimiter is the one of comma, semicolon, tab and | that gives an id column.
 func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
-	r := &csvReader{mode: options.Mode, limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
+	r := &csvReader{options: options, limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
 	buffered := bufio.NewReaderSize(r.limit, 256<<10)
 	line, err := r.readHeaderLine(buffered)
 	if err != nil {
@@ -146,7 +146,7 @@ func (r *csvReader) convertSyntaxError(syntax *csv.ParseError) (Row, error) {
 }
 
 func (r *csvReader) decodeCells(cells []string) Row {
-	builder := newRowBuilder(r.mode)
+	builder := newRowBuilder(&r.options)
 	if len(cells) < r.requiredCount || len(cells) > len(r.columns) && !trimCells(cells[len(r.columns):]) {
 		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: a cell that contains %q must be quoted", len(cells), r.requiredCount, r.rows.Comma))
 	}
@@ -155,7 +155,7 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case text == "":
 		case r.columns[index].role == idRole && isTotalLabel(text):
 			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
-		case (r.columns[index].role == idRole || r.columns[index].role == keywordRole) && isRoundedNumber(text):
+		case r.columns[index].role.isText() && isRoundedNumber(text):
 			builder.setError(fmt.Errorf("%s is %q, which suggests a number that a spreadsheet rounded: load the column as text there, or write the cell as '%[2]s", r.columns[index].name, text))
 		case r.unnamed[index]:
 			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))

@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 // CSVWriter writes the columns id, each field, embedding and payload, without
@@ -65,6 +66,8 @@ func formatField(value *lagboundv1.Value) string {
 	switch kind := value.GetKind().(type) {
 	case *lagboundv1.Value_Keyword:
 		return escapeCell(kind.Keyword)
+	case *lagboundv1.Value_KeywordList:
+		return escapeCell(string(jsonapi.AppendKeywords(nil, kind.KeywordList.GetKeywords())))
 	case *lagboundv1.Value_Int64:
 		return strconv.FormatInt(kind.Int64, 10)
 	}

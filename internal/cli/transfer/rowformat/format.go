@@ -81,6 +81,8 @@ type ReadOptions struct {
 	IgnoredColumns []string
 	// PayloadColumns become the members of a JSON object that is the payload.
 	PayloadColumns []string
+	// ListSeparator is the separator argument of ParseKeywordList.
+	ListSeparator string
 }
 
 // decodeText converts input to UTF-8 as its byte order mark says, if it has one.

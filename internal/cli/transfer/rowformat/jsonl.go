@@ -97,7 +97,7 @@ func decodePage(line []byte) (records []jsontext.Value, isPage bool) {
 }
 
 func (r *jsonLinesReader) decodeRow(object []byte) Row {
-	builder := newRowBuilder(r.options.Mode)
+	builder := newRowBuilder(&r.options)
 	builder.setError(r.decodeLine(object, &builder))
 	return builder.buildRow(r.lineNumber)
 }

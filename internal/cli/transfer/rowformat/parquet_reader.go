@@ -14,10 +14,14 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/x448/float16"
+
+	"github.com/lagbound/lagbound/client"
 )
 
 const (
 	parquetReadRowCount = 64
+	// listPathLength counts a list's column, its repeated group and its element.
+	listPathLength = 3
 	// pandasIndexColumn holds a data frame's unnamed index.
 	pandasIndexColumn = "__index_level_0__"
 )
@@ -25,9 +29,8 @@ const (
 // parquetColumn is a leaf column.
 type parquetColumn struct {
 	column
-	// convertValue is nil for a list of numbers.
 	convertValue func(parquet.Value) cell
-	// elementLevel is the lowest definition level at which a list has an element.
+	// elementLevel is the lowest definition level at which a list has an element. It is 0 for no list.
 	elementLevel int
 }
 
@@ -46,7 +49,7 @@ type partitionCell struct {
 type ParquetReader struct {
 	columns        []parquetColumn
 	partitionCells []partitionCell
-	mode           Mode
+	options        ReadOptions
 	// groups holds the row groups after the one that rows reads.
 	groups          []parquet.RowGroup
 	rows            parquet.Rows
@@ -77,7 +80,7 @@ func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions, partit
 		return nil, err
 	}
 	reader = &ParquetReader{
-		mode: options.Mode, groups: file.RowGroups(), buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows(),
+		options: options, groups: file.RowGroups(), buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows(),
 	}
 	for index, leaf := range leaves {
 		resolved, err := newParquetColumn(columns[index], leaf)
@@ -114,10 +117,15 @@ func collectLeaves(parent *parquet.Column, leaves []*parquet.Column) []*parquet.
 
 // getLeafName names a struct's member by its path, such as fields.price, and a list by its column.
 func getLeafName(leaf *parquet.Column, options ReadOptions) string {
-	if path := leaf.Path(); leaf.MaxRepetitionLevel() > 0 || findName(options.IgnoredColumns, path[0]) >= 0 {
-		return path[0]
+	path := leaf.Path()
+	switch {
+	case findName(options.IgnoredColumns, path[0]) >= 0:
+	case leaf.MaxRepetitionLevel() == 0:
+		return strings.Join(path, ".")
+	case path[0] == "fields" && len(path) > listPathLength:
+		return fieldPrefix + path[1]
 	}
-	return strings.Join(leaf.Path(), ".")
+	return path[0]
 }
 
 func newParquetColumn(destination column, leaf *parquet.Column) (parquetColumn, error) {
@@ -125,15 +133,14 @@ func newParquetColumn(destination column, leaf *parquet.Column) (parquetColumn, 
 	if destination.role == ignoredRole {
 		return result, nil
 	}
-	convertValue := selectConverter(leaf.Type())
-	switch kind := leaf.Type().Kind(); {
-	case convertValue == nil:
+	result.convertValue = selectConverter(leaf.Type())
+	switch {
+	case result.convertValue == nil:
 		return result, fmt.Errorf("has type %s, expected a string, an integer or a floating-point number: cast it, a time to Unix seconds for example", leaf.Type())
 	case leaf.MaxRepetitionLevel() == 0:
-		result.convertValue = convertValue
-	case destination.role != embeddingRole || leaf.MaxRepetitionLevel() > 1:
-		return result, errors.New("is a list, expected one value in each row, or a flat list for embedding")
-	case kind != parquet.Float && kind != parquet.Double && !isFloat16(leaf.Type()) && !isPlainInteger(leaf.Type()):
+	case destination.role != embeddingRole && destination.role != listRole || !isFlatList(leaf):
+		return result, errors.New("is a list, expected one value in each row, or a flat list for embedding or a keyword_list")
+	case destination.role == embeddingRole && !isFloat(leaf.Type()) && !isPlainInteger(leaf.Type()):
 		return result, fmt.Errorf("is a list of %s, expected a list of float16, float32, float64 or integers", leaf.Type())
 	default:
 		if result.elementLevel = leaf.MaxDefinitionLevel(); leaf.Optional() {
@@ -141,6 +148,19 @@ func newParquetColumn(destination column, leaf *parquet.Column) (parquetColumn, 
 		}
 	}
 	return result, nil
+}
+
+// isFlatList is false for a list of lists or structs.
+func isFlatList(leaf *parquet.Column) bool {
+	path := leaf.Path()
+	if path[0] == "fields" {
+		path = path[1:]
+	}
+	return leaf.MaxRepetitionLevel() == 1 && len(path) <= listPathLength
+}
+
+func isFloat(valueType parquet.Type) bool {
+	return valueType.Kind() == parquet.Float || valueType.Kind() == parquet.Double || isFloat16(valueType)
 }
 
 func getLogicalType(valueType parquet.Type) any {
@@ -259,11 +279,13 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 	if err := r.fillPending(); err != nil {
 		return Row{}, err
 	}
-	builder := newRowBuilder(r.mode)
+	builder := newRowBuilder(&r.options)
 	for index, values := range r.pending[0].Range {
 		switch source := &r.columns[index]; {
 		case source.role == ignoredRole:
-		case source.convertValue == nil:
+		case source.elementLevel > 0 && source.role == listRole:
+			source.setKeywordList(&builder, values)
+		case source.elementLevel > 0:
 			source.setEmbedding(&builder, values)
 		case !isMissing(values[0]):
 			builder.setCell(source.column, source.convertValue(values[0]))
@@ -302,6 +324,33 @@ func (r *ParquetReader) fillPending() error {
 		}
 	}
 	return nil
+}
+
+// setKeywordList leaves the field absent for a null, but not for an empty list.
+func (c *parquetColumn) setKeywordList(builder *rowBuilder, values []parquet.Value) {
+	switch level := values[0].DefinitionLevel(); {
+	case level < c.elementLevel-1:
+		return
+	case level < c.elementLevel:
+		values = nil
+	}
+	keywords := make([]string, len(values))
+	for index, value := range values {
+		keyword, err := c.parseElement(value)
+		if err != nil {
+			builder.setError(fmt.Errorf("%s[%d]%w", c.name, index, err))
+			return
+		}
+		keywords[index] = keyword
+	}
+	builder.operation.Fields[c.name] = client.KeywordList(keywords...)
+}
+
+func (c *parquetColumn) parseElement(value parquet.Value) (string, error) {
+	if isMissing(value) {
+		return "", errors.New(" is null, expected a keyword")
+	}
+	return parseKeyword(c.convertValue(value))
 }
 
 // setEmbedding leaves the embedding absent for a null or empty list.

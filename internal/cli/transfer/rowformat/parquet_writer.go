@@ -34,12 +34,12 @@ func NewParquetWriter(output io.Writer, schema *record.Schema) Writer {
 	for name, role := range reservedRoles {
 		columns[name] = column{role, name}
 	}
+	fieldNodes := [...]parquet.Node{
+		record.Int64: parquet.Int(64), record.Keyword: parquet.String(), record.KeywordList: parquet.List(parquet.String()),
+	}
 	for _, field := range schema.Fields {
-		node := parquet.String()
-		if field.Type == record.Int64 {
-			node = parquet.Int(64)
-		}
-		nodes[getColumnName(field)], columns[getColumnName(field)] = parquet.Optional(node), newFieldColumn(field)
+		name := getColumnName(field)
+		nodes[name], columns[name] = parquet.Optional(fieldNodes[field.Type]), newFieldColumn(field)
 	}
 	fileSchema := parquet.NewSchema("record", nodes)
 	w := &parquetWriter{schema: schema, rows: parquet.NewGenericWriter[any](output, fileSchema, parquet.Compression(&parquet.Snappy),
@@ -83,6 +83,15 @@ func appendParquetValues(row parquet.Row, columnIndex int, destination column, s
 		return append(row, parquet.ByteArrayValue([]byte(source.GetPayload())).Level(0, optionalLevel, columnIndex))
 	case destination.role == keywordRole && field != nil:
 		return append(row, parquet.ByteArrayValue([]byte(field.GetKeyword())).Level(0, optionalLevel, columnIndex))
+	case destination.role == listRole && field != nil:
+		keywords := field.GetKeywordList().GetKeywords()
+		if len(keywords) == 0 {
+			return append(row, parquet.NullValue().Level(0, optionalLevel, columnIndex))
+		}
+		for index, keyword := range keywords {
+			row = append(row, parquet.ByteArrayValue([]byte(keyword)).Level(min(index, 1), elementLevel, columnIndex))
+		}
+		return row
 	case destination.role == int64Role && field != nil:
 		return append(row, parquet.Int64Value(field.GetInt64()).Level(0, optionalLevel, columnIndex))
 	case destination.role == embeddingRole && len(source.GetEmbedding()) > 0:

@@ -1,0 +1,28 @@
+package lagboundv1
+
+// These keys of a filter name no field, because no field's name starts with $.
+const (
+	// IDKey holds a condition on the record's id.
+	IDKey = "$id"
+	// OrKey holds a condition that has only AnyOf.
+	OrKey = "$or"
+	// ReleaseKey is ignored, also among the fields of a write. A node of an earlier release refuses it, so
+	// it guards a request with a part that such a node would drop: All, Exists or a KeywordList.
+	ReleaseKey = "$requires_release_0.4.0"
+)
+
+// IsReservedKey reports whether name is one of the keys above.
+func IsReservedKey(name string) bool { return name == IDKey || name == OrKey || name == ReleaseKey }
+
+// GetTypeName returns the type, as a Schema names it, of a field that holds v. It is empty for no kind.
+func (v *Value) GetTypeName() string {
+	switch v.GetKind().(type) {
+	case *Value_Keyword:
+		return "keyword"
+	case *Value_KeywordList:
+		return "keyword_list"
+	case *Value_Int64:
+		return "int64"
+	}
+	return ""
+}

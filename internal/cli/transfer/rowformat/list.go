@@ -1,0 +1,138 @@
+package rowformat
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// defaultListSeparator is the only common separator that keywords such as "41,5" rarely contain.
+const defaultListSeparator = "|"
+
+var (
+	// nullElements are the unquoted forms of a missing element in JSON, SQL, Python and pandas.
+	nullElements = []string{"null", "NULL", "None", "nan", "NaN", "<NA>"}
+	// numberArrayPattern matches what NumPy prints between the brackets of several numbers.
+	numberArrayPattern = regexp.MustCompile(`^-?\d[\d.]*(?:\s+-?\d[\d.]*)+$`)
+)
+
+// ParseKeywordList accepts the bracketed forms of JSON, Python, NumPy, PostgreSQL and DuckDB, and
+// keywords between separators. An empty separator means "|", and rejects text that suggests another.
+// The error continues a sentence that starts with the list's name.
+func ParseKeywordList(text, separator string) ([]string, error) {
+	text = strings.TrimSpace(text)
+	content, isBracketed := cutBrackets(text)
+	switch {
+	case text == "" || text == "set()":
+		return nil, nil
+	case isBracketed && (text[0] != '(' || content == "" || strings.Contains(content, ",")):
+		return parseElements(content, parseUnquotedElement)
+	case strings.ContainsAny(text[:1], "[{") && strings.IndexAny(text, `"'`) == 1:
+		return nil, fmt.Errorf(" is %.64q, expected a closing bracket", text)
+	}
+	other := strings.IndexAny(text, ",;\t\n")
+	if separator == "" && other >= 0 && !strings.Contains(text, defaultListSeparator) {
+		return nil, fmt.Errorf(" is %.64q, which may be one keyword or several: set --list-separator to %q to split it, or to %q",
+			text, text[other:other+1], defaultListSeparator)
+	}
+	keywords := strings.Split(text, cmp.Or(separator, defaultListSeparator))
+	trimCells(keywords)
+	return slices.DeleteFunc(keywords, func(keyword string) bool { return keyword == "" }), nil
+}
+
+// parseListCell is stricter with JSON than with text, because the types of its elements are known.
+func parseListCell(value cell, separator string) ([]string, error) {
+	parseLiteral := func(text string) (string, error) { return parseKeyword(cell{text: text, isJSON: true}) }
+	switch {
+	case !value.isJSON:
+		return ParseKeywordList(value.text, separator)
+	case value.text[0] == '[':
+		return parseElements(value.text[1:len(value.text)-1], parseLiteral)
+	}
+	keyword, err := parseLiteral(value.text)
+	return []string{keyword}, err
+}
+
+// parseElements parses the text between a list's brackets. Commas separate the elements,
+// and so does white space after a quoted element or between numbers.
+func parseElements(text string, parseUnquoted func(string) (string, error)) ([]string, error) {
+	text = strings.TrimSpace(text)
+	commaCount := strings.Count(text, ",")
+	if commaCount == 0 && numberArrayPattern.MatchString(text) {
+		if strings.Contains(text, ".") {
+			return nil, fmt.Errorf(" has the floating-point numbers %.64q, expected strings or integers", text)
+		}
+		return strings.Fields(text), nil
+	}
+	keywords := make([]string, 0, commaCount+1)
+	for text != "" {
+		keyword, rest, err := cutElement(text, parseUnquoted)
+		if err != nil {
+			return nil, fmt.Errorf("[%d]%w", len(keywords), err)
+		}
+		keywords, text = append(keywords, keyword), strings.TrimSpace(rest)
+	}
+	return keywords, nil
+}
+
+// cutElement returns the first element of text, and what follows its separator.
+func cutElement(text string, parseUnquoted func(string) (string, error)) (keyword, rest string, err error) {
+	quote := text[0]
+	if quote != '"' && quote != '\'' {
+		keyword, rest, _ = strings.Cut(text, ",")
+		keyword, err = parseUnquoted(strings.TrimSpace(keyword))
+		return keyword, rest, err
+	}
+	end := 1
+	for ; end < len(text) && text[end] != quote; end++ {
+		if text[end] == '\\' {
+			end++
+		}
+	}
+	if end >= len(text) {
+		return "", "", fmt.Errorf(" is %.64q, expected a closing quote", text)
+	}
+	following := text[end+1:]
+	rest, hasComma := strings.CutPrefix(strings.TrimSpace(following), ",")
+	if !hasComma && rest != "" && (rest == following || !strings.ContainsAny(rest[:1], `"'`)) {
+		return "", "", fmt.Errorf(" is followed by %.64q, expected a comma", rest)
+	}
+	keyword, err = unquoteElement(text[:end+1])
+	return keyword, rest, err
+}
+
+func parseUnquotedElement(text string) (string, error) {
+	switch {
+	case text == "" || slices.Contains(nullElements, text):
+		return "", fmt.Errorf(" is %s, expected a keyword: remove it, or quote it", cmp.Or(text, "empty"))
+	case strings.ContainsAny(text, "[]{}") || strings.IndexAny(text, "“”„‘’") == 0:
+		return "", fmt.Errorf(" is %.64q, expected a flat list with straight quotes", text)
+	}
+	return text, nil
+}
+
+// unquoteElement decodes a string literal of JSON or Python. Their escapes include those of SQL arrays.
+func unquoteElement(quoted string) (string, error) {
+	rest := quoted[1 : len(quoted)-1]
+	if !strings.Contains(rest, `\`) {
+		return rest, nil
+	}
+	if keyword, err := jsontext.AppendUnquote(nil, quoted); err == nil {
+		return string(keyword), nil
+	}
+	var keyword strings.Builder
+	for rest != "" {
+		character, _, tail, err := strconv.UnquoteChar(rest, quoted[0])
+		if err != nil {
+			return "", fmt.Errorf(" has the invalid escape sequence %.6q", rest)
+		}
+		keyword.WriteRune(character)
+		rest = tail
+	}
+	return keyword.String(), nil
+}
