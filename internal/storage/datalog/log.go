@@ -72,9 +72,10 @@ func (s Segment) IsRetired() bool { return s.RetiredAt != Position{} }
 type segmentFile struct {
 	Segment
 	file vfs.File
-	// Log.syncMutex guards these. isUnlisted means that the segment is retired and
-	// that the durable manifest omits it.
+	// Log.syncMutex guards syncedSize.
 	syncedSize uint64
+	// isUnlisted means that the segment is retired and that the durable manifest omits it.
+	// It is set with both of the log's mutexes held. The file may then be closed at any time.
 	isUnlisted bool
 }
 
@@ -98,7 +99,7 @@ type Log struct {
 	segments []*segmentFile
 	end      Position
 
-	// syncMutex precedes mutex, and keeps files open while they are synced.
+	// syncMutex precedes mutex.
 	syncMutex sync.Mutex
 	synced    Position
 	syncError error
@@ -259,7 +260,7 @@ func (l *Log) Retire(number uint64) {
 }
 
 // RemoveRetired deletes the segments whose retirement is durable, except those
-// for which isInUse returns true.
+// for which isInUse returns true. It waits for no write, because that may wait for disk space.
 func (l *Log) RemoveRetired(isInUse func(Segment) bool) (err error) {
 	for _, segment := range l.detachRetired(isInUse) {
 		err = errors.Join(err, segment.file.Close(), l.config.FS.Remove(l.getSegmentPath(segment.Number)))
@@ -268,8 +269,6 @@ func (l *Log) RemoveRetired(isInUse func(Segment) bool) (err error) {
 }
 
 func (l *Log) detachRetired(isInUse func(Segment) bool) (detached []*segmentFile) {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments = slices.DeleteFunc(l.segments, func(segment *segmentFile) bool {

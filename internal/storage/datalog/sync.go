@@ -64,6 +64,8 @@ func (l *Log) Sync(end Position, witnessStamp lineage.Stamp) error {
 	}
 	l.manifest.Store(next)
 	l.synced = end
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for _, file := range unlisted {
 		file.isUnlisted = true
 	}
@@ -84,7 +86,7 @@ func (l *Log) StartWriteback() error {
 	files, segments := l.copySegments()
 	for i, segment := range segments {
 		// The last page is left alone, because an append would wait for its write.
-		if size := segment.Size / pageBytes * pageBytes; size > files[i].syncedSize {
+		if size := segment.Size / pageBytes * pageBytes; size > files[i].syncedSize && !files[i].isUnlisted {
 			if _, err := files[i].file.SyncTo(int64(size)); err != nil {
 				return l.failSyncLocked(err)
 			}

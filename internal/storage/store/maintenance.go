@@ -58,3 +58,12 @@ func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
 	}
 	return hasCleaned, errors.Join(err, cleanError, s.log.RemoveRetired(s.isSegmentPinned), s.results.CompactDeleted(s.ctx))
 }
+
+// runRemoval frees retired segments while runMaintenance is blocked by a write that waits for their space.
+func (s *Store) runRemoval() {
+	for concurrent.WaitForTick(s.ctx, maintenanceInterval) {
+		if err := s.log.RemoveRetired(s.isSegmentPinned); err != nil {
+			s.config.Logger.Warn("could not remove a retired segment", "error", err)
+		}
+	}
+}

@@ -114,6 +114,7 @@ func Open(config Config) (*Store, error) {
 	s.flusher.durable = s.pinCurrent()
 	s.tasks.Go(s.runFlusher)
 	s.tasks.Go(s.runMaintenance)
+	s.tasks.Go(s.runRemoval)
 	return s, nil
 }
 
