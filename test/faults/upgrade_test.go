@@ -4,13 +4,16 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 var previousBinary = flag.String("previous-binary", "", "absolute path of the previous release, built with -tags faults")
@@ -54,15 +57,20 @@ func TestSeededUpgradeSchedules(t *testing.T) {
 			}
 			f.injectFaults(faults)
 		}
-		for _, node := range f.getNodes() {
-			f.WaitUntil("upserts are evaluated", func(ctx context.Context) error {
-				return node.checkUpsertCodes(ctx, checker.VersionConflict)
-			})
-		}
-		f.OmitsUpserts.Store(false)
+		f.waitUntilUpgraded()
 		f.injectFaults([]fault{chooseOne(f.testCluster, faultCatalog...)})
 		f.finishFeatures()
 	})
+}
+
+// waitUntilUpgraded adds upserts to the workload once every node evaluates them.
+func (c *testCluster) waitUntilUpgraded() {
+	for _, node := range c.getNodes() {
+		c.WaitUntil("upserts are evaluated", func(ctx context.Context) error {
+			return node.checkUpsertCodes(ctx, checker.VersionConflict)
+		})
+	}
+	c.OmitsUpserts.Store(false)
 }
 
 // upgrade restarts the node with binary, in one case of three after SIGKILL.
@@ -118,5 +126,66 @@ func TestUpgradedShardMovesToAnOutdatedNode(t *testing.T) {
 	})
 	c.decommission(members[0].Name, func() *testNode { return members[1] })
 	members[0].isDecommissioned.Store(true)
+	c.Converge()
+}
+
+// An outdated node would stop at its first log entry, and drop the metadata that it does not know.
+func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.OmitsUpserts.Store(true)
+	c.StartWorkload()
+	node, outdatedCopy := c.nodes[0], t.TempDir()
+	require.NoError(t, node.stop())
+	require.NoError(t, os.CopyFS(outdatedCopy, os.DirFS(node.DataDirectory)))
+	node.start()
+	for _, node := range c.nodes {
+		c.WaitUntilRepaired()
+		node.upgrade(currentBinary)
+	}
+	c.waitUntilUpgraded()
+
+	requireRefusal := func(process *localcluster.Node) {
+		process.Binary = *previousBinary
+		require.NoError(t, process.Start())
+		defer process.Kill()
+		driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
+			require.ErrorContains(t, process.Wait(ctx), "runs an earlier release")
+		})
+	}
+	added, err := c.processes.AddNode()
+	require.NoError(t, err)
+	requireRefusal(added)
+	require.NoError(t, node.stop())
+	for _, directory := range []string{outdatedCopy, t.TempDir()} {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
+		requireRefusal(node.Node)
+	}
+	node.Binary = currentBinary
+	node.start()
+	c.Converge()
+}
+
+func TestNodeThatMissedTheUpgradeReturns(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.OmitsUpserts.Store(true)
+	absent := c.nodes[0]
+	absent.kill()
+	for _, node := range c.getNodes(absent) {
+		node.upgrade(currentBinary)
+	}
+	c.StartWorkload()
+	c.WaitUntil("upserts are refused", func(ctx context.Context) error {
+		return c.nodes[1].checkUpsertCodes(ctx, checker.InvalidArgument)
+	})
+	time.Sleep(2 * time.Second) // The upgraded members exchange their reports, and log entries.
+	absent.start()
+	c.WaitUntilRepaired()
+	absent.upgrade(currentBinary)
+	c.waitUntilUpgraded()
 	c.Converge()
 }

@@ -135,10 +135,14 @@ func (s *State) WasReplaced(id transport.NodeID) bool {
 // admitNode adds node, or lets it replace deadID, which has the same name. The nodes
 // in downIDs may have lost their disks, so they do not count toward a majority.
 func (s *State) admitNode(node Node, deadID transport.NodeID, downIDs []transport.NodeID) error {
+	if s.FindNode(node.ID) != nil || s.HasDeparted(node.ID) {
+		return nil
+	}
+	if err := s.checkNotOutdated(node); err != nil {
+		return err
+	}
 	namesake := s.FindNodeByName(node.Name)
 	switch {
-	case s.FindNode(node.ID) != nil || s.HasDeparted(node.ID):
-		return nil
 	case namesake == nil && len(s.Nodes) >= maxNodeCount:
 		return apierror.New(apierror.InvalidArgument, "the cluster has reached the limit of %d nodes", maxNodeCount)
 	case namesake == nil:

@@ -167,7 +167,7 @@ func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeReq
 	if len(request.State) == 0 {
 		_, err = group.ReadBarrier(ctx)
 	} else {
-		err = proposeState(ctx, group, request)
+		err = m.proposeState(ctx, group, request)
 	}
 	if errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrDropped) {
 		return response, nil
@@ -187,7 +187,7 @@ func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeReq
 }
 
 // proposeState returns once the request's state is applied or has lost its swap.
-func proposeState(ctx context.Context, group *host.Group, request *peerpb.ExchangeRequest) error {
+func (m *Manager) proposeState(ctx context.Context, group *host.Group, request *peerpb.ExchangeRequest) error {
 	// A command that does not decode would stop every replica.
 	proposal, err := decodeState(request.State)
 	if err != nil {
@@ -195,6 +195,12 @@ func proposeState(ctx context.Context, group *host.Group, request *peerpb.Exchan
 	}
 	if proposal.Version != request.StateVersion+1 {
 		return fmt.Errorf("the proposed state has version %d, expected %d", proposal.Version, request.StateVersion+1)
+	}
+	// A departed node of an earlier release may still run, and its updates drop the fields that it does not know.
+	if current := m.GetState(); current != nil && current.Version <= request.StateVersion {
+		if err := current.checkNotOutdated(proposal.Nodes...); err != nil {
+			return err
+		}
 	}
 	done := make(chan error, 1)
 	group.Propose(request.State, func(_ any, err error) { done <- err })
