@@ -53,15 +53,20 @@ func alterPayloadOnly(batch *store.Batch, _ *store.ShardState, key record.Key, s
 	batch.SetRecord(key, stored)
 }
 
-// alterRecords stops node, and applies alter to the records of startClusterToAlter, which are in every shard.
-func alterRecords(t *testing.T, node *localcluster.Node, alter alteration) {
-	require.NoError(t, node.Stop(newContext(t)))
+func openStore(t *testing.T, node *localcluster.Node) *store.Store {
 	opened, err := store.Open(store.Config{
 		FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "current", "store"), MustExist: true,
 		MemtableBytes: 1 << 20, CacheBytes: 1 << 20,
 		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
+	return opened
+}
+
+// alterRecords stops node, and applies alter to the records of startClusterToAlter, which are in every shard.
+func alterRecords(t *testing.T, node *localcluster.Node, alter alteration) {
+	require.NoError(t, node.Stop(newContext(t)))
+	opened := openStore(t, node)
 	for i := range alteredRecordCount {
 		key, batch, view := record.NewKey(fmt.Sprint("a", i)), opened.NewBatch(), opened.NewView()
 		encoded, err := view.GetRecord(key)

@@ -196,6 +196,59 @@ func TestRecoverFromAnOldCopyIgnoresLostWitnesses(t *testing.T) {
 	require.Empty(t, listRetired(t, survivor, "*"))
 }
 
+// startClusterWithLaggingNode leaves 200 records on the first node, and 100 on the second, which is down.
+func startClusterWithLaggingNode(t *testing.T, replicaCount int) *testCluster {
+	c := newCluster(t, localcluster.Config{NodeCount: replicaCount})
+	require.NoError(t, c.StartNodes())
+	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Replicas: uint32(replicaCount), Schema: &lagboundv1.Schema{Dimensions: 2}})
+	require.NoError(t, err)
+	c.putRecords("a", 100)
+	c.waitUntilConsistent(100)
+	// The remaining nodes are a bare majority, so each of them stores every write.
+	for _, node := range c.nodes[1 : 1+replicaCount/2] {
+		node.Kill()
+	}
+	c.putRecords("b", 100)
+	return c
+}
+
+func TestRecoverKeepsTheLogOfADivergedSurvivor(t *testing.T) {
+	t.Parallel()
+	for name, replicaCount := range map[string]int{"the other survivor is a copy": 3, "the survivors are no majority": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithLaggingNode(t, replicaCount)
+			diverged, lagging, lost := c.nodes[0], c.nodes[1], c.nodes[2:]
+			alterRecords(t, diverged, alterPayload(`"altered"`))
+			c.Kill()
+			opened := openStore(t, diverged)
+			for shardID := range uint64(replicaCount) {
+				require.NoError(t, opened.SetDiverged(shardID+1, true))
+			}
+			require.NoError(t, opened.Close())
+			if replicaCount == 3 {
+				replaceDirectory(t, lagging.DataDirectory, copyDataDirectory(t, lagging))
+			}
+			restartNodes(t, diverged, lagging)
+
+			c.recoverWithout(diverged, lost...)
+			defer c.checkReadsInBackground(diverged)()
+			c.replaceDisks(lost...)
+			require.NoError(t, c.WaitUntilReady(newContext(t)))
+			require.Len(t, c.readVersions("b", 100), 100)
+			c.waitUntilConsistent(200)
+		})
+	}
+}
+
+// restartNodes starts nodes for the second time, and does not wait until they are ready.
+func restartNodes(t *testing.T, nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		require.NoError(t, node.Start())
+		waitForLog(t, node, "(?s)msg=started.*msg=started")
+	}
+}
+
 // A copy that awaits a lost voter never votes, so it cannot be part of a majority.
 func TestRecoverWithACopyThatAwaitsALostVoter(t *testing.T) {
 	t.Parallel()
@@ -210,27 +263,13 @@ func TestRecoverWithACopyThatAwaitsALostVoter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, localcluster.Config{NodeCount: test.replicaCount})
-			require.NoError(t, c.StartNodes())
-			_, err := c.Init(newContext(t),
-				&lagboundv1.InitRequest{Replicas: uint32(test.replicaCount), Schema: &lagboundv1.Schema{Dimensions: 2}})
-			require.NoError(t, err)
+			c := startClusterWithLaggingNode(t, test.replicaCount)
 			current, lagging, lost := c.nodes[0], c.nodes[1], c.nodes[2:]
-			c.putRecords("a", 100)
-			c.waitUntilConsistent(100)
-			// The remaining nodes are a bare majority, so each of them stores every write.
-			for _, node := range c.nodes[1 : 1+test.replicaCount/2] {
-				node.Kill()
-			}
-			c.putRecords("b", 100)
 			c.Kill()
 			for _, i := range test.copiedIndexes {
 				replaceDirectory(t, c.nodes[i].DataDirectory, copyDataDirectory(t, c.nodes[i]))
 			}
-			for _, node := range []*localcluster.Node{current, lagging} {
-				require.NoError(t, node.Start())
-				waitForLog(t, node, "(?s)msg=started.*msg=started")
-			}
+			restartNodes(t, current, lagging)
 
 			c.recoverWithout(current, lost...)
 			c.putRecords("c", 100)

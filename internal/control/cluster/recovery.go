@@ -137,7 +137,7 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 			return r.updateMetadata(ctx, plan)
 		}
 		force := func(ctx context.Context, id uint64) (*peerpb.ForceMembershipResponse, error) {
-			return r.forceMembership(ctx, plan.replicas[id], command)
+			return r.forceMembership(ctx, plan, id, command)
 		}
 		if _, err := callInParallel(ctx, forceTimeout, plan.shardIDs, force); err != nil {
 			return err
@@ -146,13 +146,16 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 }
 
 func (r *recovery) forceMembership(
-	ctx context.Context, replicas []survivingReplica, command []byte,
+	ctx context.Context, plan *recoveryPlan, group uint64, command []byte,
 ) (*peerpb.ForceMembershipResponse, error) {
-	source := replicas[0]
+	source, logSource := plan.replicas[group][0], plan.logSources[group]
 	request := &peerpb.ForceMembershipRequest{
-		Group: source.Shard.GetId(), LastIndex: source.LastIndex, LastTerm: source.LastTerm, Command: command,
+		Group: group, LastIndex: logSource.LastIndex, LastTerm: logSource.LastTerm, Command: command,
 	}
-	for _, replica := range replicas {
+	if logSource.node != source.node {
+		request.LogSource = uint64(logSource.node)
+	}
+	for _, replica := range plan.replicas[group] {
 		// An unconfirmed copy receives no entries, so it would keep awaiting the removed voters.
 		if replica.node == source.node || !replica.UnconfirmedCopy {
 			request.Survivors = append(request.Survivors, uint64(replica.node))
@@ -181,7 +184,7 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan) error
 	if err != nil {
 		return err
 	}
-	if _, err := r.forceMembership(ctx, plan.replicas[uint64(MetadataGroup)], encoded.data); err != nil {
+	if _, err := r.forceMembership(ctx, plan, uint64(MetadataGroup), encoded.data); err != nil {
 		return err
 	}
 	_, err = r.manager.Refresh(ctx)
@@ -190,16 +193,13 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan) error
 
 // describeIn adds the groups that have lost their majority to response.
 func (p *recoveryPlan) describeIn(response *lagboundv1.RecoverResponse) {
-	getName := func(replica survivingReplica) string {
-		return strings.Join(p.state.listNames([]transport.NodeID{replica.node}), "")
-	}
 	if p.isMetadataLost {
-		response.MetadataSourceNode = getName(p.replicas[uint64(MetadataGroup)][0])
+		response.MetadataSourceNode = p.getNodeName(p.replicas[uint64(MetadataGroup)][0])
 	}
 	for _, id := range p.shardIDs {
 		source := p.replicas[id][0]
 		response.Shards = append(response.Shards, &lagboundv1.RecoveredShard{
-			Id: id, SourceNode: getName(source), RecordCount: source.RecordCount, LeaderlessMs: source.LeaderlessMs,
+			Id: id, SourceNode: p.getNodeName(source), RecordCount: source.RecordCount, LeaderlessMs: source.LeaderlessMs,
 		})
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // survivingReplica is a replica on a node that is not lost.
@@ -21,8 +23,10 @@ type survivingReplica struct {
 type recoveryPlan struct {
 	// state is the newest that any of them has.
 	state *State
-	// replicas holds each group's replicas, the one with the most recent log first.
+	// replicas holds each group's usable replicas, the one with the most recent log first.
 	replicas map[uint64][]survivingReplica
+	// logSources holds each group's replica with the most recent log, which may be LogOnly.
+	logSources map[uint64]survivingReplica
 	// shardIDs lists the data shards that have lost their majority.
 	shardIDs       []uint64
 	isMetadataLost bool
@@ -31,7 +35,7 @@ type recoveryPlan struct {
 }
 
 func newRecoveryPlan(responses map[transport.NodeID]*peerpb.InspectSurvivorResponse, lost []transport.NodeID) (*recoveryPlan, error) {
-	plan := &recoveryPlan{replicas: map[uint64][]survivingReplica{}}
+	plan := &recoveryPlan{replicas: map[uint64][]survivingReplica{}, logSources: map[uint64]survivingReplica{}}
 	for node, response := range responses {
 		state, err := decodeState(response.State)
 		if err != nil {
@@ -53,18 +57,64 @@ func newRecoveryPlan(responses map[transport.NodeID]*peerpb.InspectSurvivorRespo
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(plan.replicas)) {
-		slices.SortFunc(plan.replicas[id], func(a, b survivingReplica) int {
-			return cmp.Or(cmp.Compare(b.LastTerm, a.LastTerm), cmp.Compare(b.LastIndex, a.LastIndex), cmp.Compare(a.node, b.node))
-		})
+		plan.selectSources(id)
 		switch {
-		case !hasLostMajority(plan.replicas[id], responses):
+		case len(plan.replicas[id]) == 0 || !hasLostMajority(plan.replicas[id], responses):
 		case id == uint64(MetadataGroup):
 			plan.isMetadataLost = true
 		default:
 			plan.shardIDs = append(plan.shardIDs, id)
 		}
 	}
-	return plan, plan.checkCoverage()
+	return plan, cmp.Or(plan.checkCoverage(), plan.checkLogSources())
+}
+
+func compareLogs(a, b survivingReplica) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
+// selectSources orders the replicas of group id, and sets its element of logSources.
+func (p *recoveryPlan) selectSources(id uint64) {
+	slices.SortFunc(p.replicas[id], func(a, b survivingReplica) int {
+		return cmp.Or(compareLogs(b, a), cmp.Compare(a.node, b.node))
+	})
+	p.logSources[id] = p.replicas[id][0]
+	p.replicas[id] = slices.DeleteFunc(p.replicas[id], survivingReplica.GetLogOnly)
+	if usable := p.replicas[id]; len(usable) > 0 && compareLogs(usable[0], p.logSources[id]) == 0 {
+		p.logSources[id] = usable[0]
+	}
+}
+
+// checkLogSources returns an error if a shard's most recent log starts after the end of every usable replica's.
+func (p *recoveryPlan) checkLogSources() error {
+	for _, id := range p.shardIDs {
+		if source := p.logSources[id]; source.FirstIndex > p.replicas[id][0].LastIndex+1 {
+			return apierror.New(apierror.InvalidArgument,
+				"only %s has the latest writes of shard %d, but its replica is diverged or removed, and its log no longer holds them; "+
+					"to give them up, stop it and add it to lost_nodes", p.getNodeName(source), id)
+		}
+	}
+	return nil
+}
+
+func (p *recoveryPlan) getNodeName(replica survivingReplica) string {
+	return strings.Join(p.state.listNames([]transport.NodeID{replica.node}), "")
+}
+
+// isCreatedBySplit reports whether a usable replica will create shard once it applies the most recent log.
+func (p *recoveryPlan) isCreatedBySplit(shard Shard) bool {
+	for id, replicas := range p.replicas {
+		if len(replicas) == 0 || id == uint64(MetadataGroup) {
+			continue
+		}
+		covers := func(replica survivingReplica) bool {
+			return replica.Shard.GetRange().ToRange().Contains(shard.Range.First)
+		}
+		if slices.Contains(replicas[0].PendingShardIds, shard.ID) || covers(replicas[0]) && !covers(p.logSources[id]) {
+			return true
+		}
+	}
+	return false
 }
 
 // findNewestInfo returns the description of the replica that has applied the most.
@@ -98,18 +148,14 @@ func (p *recoveryPlan) checkCoverage() error {
 	if len(p.replicas[uint64(MetadataGroup)]) == 0 {
 		return apierror.New(apierror.InvalidArgument, "no replica of the metadata group survives; %s", advice)
 	}
-	var pendingIDs []uint64
-	for _, replicas := range p.replicas {
-		pendingIDs = append(pendingIDs, replicas[0].PendingShardIds...)
-	}
 	for _, shard := range p.state.Shards {
-		if len(p.replicas[shard.ID]) == 0 && !slices.Contains(pendingIDs, shard.ID) {
+		if len(p.replicas[shard.ID]) == 0 && !p.isCreatedBySplit(shard) {
 			return apierror.New(apierror.InvalidArgument, "no replica of shard %d survives; %s", shard.ID, advice)
 		}
 		if !slices.Contains(p.shardIDs, shard.ID) {
 			continue
 		}
-		actual := p.replicas[shard.ID][0].Shard.GetRange().ToRange()
+		actual := p.logSources[shard.ID].Shard.GetRange().ToRange()
 		if actual != shard.Range && (shard.SplitID == 0 || actual != shard.Range.Divide(2)[0]) {
 			return apierror.New(apierror.InvalidArgument,
 				"a split of shard %d was lost: its surviving replica has range %s, expected %s; %s", shard.ID, actual, shard.Range, advice)
@@ -132,7 +178,8 @@ func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]su
 	for _, id := range lost {
 		if node := s.FindNode(id); node != nil {
 			vacant := *node
-			vacant.ID = transport.NodeID(rand.Uint64() | 1)
+			// Its successor must know LostNodes, and the entry that the recovery has written.
+			vacant.ID, vacant.EntryVersion = transport.NodeID(rand.Uint64()|1), statemachine.EntryVersion
 			s.replaceNode(node, vacant)
 		}
 		if !slices.Contains(s.LostNodes, id) {

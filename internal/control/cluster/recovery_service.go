@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -36,6 +37,10 @@ func (s *recoveryService) ForceMembership(
 	ctx context.Context, request *peerpb.ForceMembershipRequest,
 ) (*peerpb.ForceMembershipResponse, error) {
 	return serveIfRunning(ctx, s.manager, request, s.manager.serveForceMembership)
+}
+
+func (s *recoveryService) ReadLog(ctx context.Context, request *peerpb.ReadLogRequest) (*peerpb.ReadLogResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.serveReadLog)
 }
 
 func (m *Manager) serveInspectSurvivor(
@@ -94,21 +99,21 @@ func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reporte
 	return err
 }
 
-// inspectGroup visits the unapplied commands. It returns nil if the node has no usable replica.
+// inspectGroup visits the unapplied commands. It returns nil if the node has no running replica.
 func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte) error) (*peerpb.SurvivingReplica, error) {
 	group := m.host.GetGroup(id)
 	if group == nil {
 		return nil, nil
 	}
 	tail, err := group.ScanLogTail(visit)
-	if errors.Is(err, host.ErrNotRecoverable) {
+	if errors.Is(err, replica.ErrStopped) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	survivor := &peerpb.SurvivingReplica{
 		Shard: group.GetStatus().ToShardInfo(uint64(id), nil), LastIndex: tail.State.Index, LastTerm: tail.State.Term,
-		UnconfirmedCopy: group.IsUnconfirmedCopy(),
+		UnconfirmedCopy: group.IsUnconfirmedCopy(), LogOnly: tail.IsLogOnly, FirstIndex: tail.FirstIndex,
 	}
 	if tail.LeaderlessDuration != nil {
 		survivor.LeaderlessMs = new(uint64(tail.LeaderlessDuration.Milliseconds()))
@@ -122,12 +127,48 @@ func (m *Manager) serveBanNodes(_ context.Context, request *peerpb.BanNodesReque
 	return &peerpb.BanNodesResponse{}, err
 }
 
+func (m *Manager) findGroup(id uint64) (*host.Group, error) {
+	if group := m.host.GetGroup(membership.GroupID(id)); group != nil {
+		return group, nil
+	}
+	return nil, fmt.Errorf("node %s has no replica of group %d", m.config.Self.Name, id)
+}
+
+func (m *Manager) serveReadLog(_ context.Context, request *peerpb.ReadLogRequest) (*peerpb.ReadLogResponse, error) {
+	group, err := m.findGroup(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := group.ExportEntries(request.AfterIndex)
+	return &peerpb.ReadLogResponse{Entries: entries}, err
+}
+
+// copyLog makes the log of group equal to the one on request.LogSource.
+func (m *Manager) copyLog(ctx context.Context, group *host.Group, request *peerpb.ForceMembershipRequest) error {
+	source := peerpb.NewRecoveryClient(m.config.Transport.GetConnection(transport.NodeID(request.LogSource)))
+	for index := group.GetStatus().CommitIndex; index < request.LastIndex; {
+		response, err := source.ReadLog(ctx, &peerpb.ReadLogRequest{Group: request.Group, AfterIndex: index})
+		if err != nil {
+			return err
+		}
+		index, err = group.ImportEntries(response.Entries)
+		if err != nil {
+			return err
+		}
+		failpoint.Reach("recover/after-copy")
+	}
+	return nil
+}
+
 func (m *Manager) serveForceMembership(
 	ctx context.Context, request *peerpb.ForceMembershipRequest,
 ) (*peerpb.ForceMembershipResponse, error) {
-	group := m.host.GetGroup(membership.GroupID(request.Group))
-	if group == nil {
-		return nil, fmt.Errorf("node %s has no replica of group %d", m.config.Self.Name, request.Group)
+	group, err := m.findGroup(request.Group)
+	if err == nil && request.LogSource != 0 {
+		err = m.copyLog(ctx, group, request)
+	}
+	if err != nil {
+		return nil, err
 	}
 	last := wal.EntryID{Index: request.LastIndex, Term: request.LastTerm}
 	index, err := group.ForceMembership(last, convertIDs[transport.NodeID](request.Survivors), request.Command)

@@ -5,28 +5,37 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
-// ErrNotRecoverable reports a replica that is stopped or diverged, or whose log removes it from its group.
-var ErrNotRecoverable = errors.New("the replica cannot continue its group")
-
 // LogTail describes a replica as it would be with its whole log applied.
 type LogTail struct {
 	State membership.AppliedState
+	// FirstIndex is the first entry that the log has not discarded.
+	FirstIndex uint64
+	// IsLogOnly means that the replica is diverged, or that its log removes it, so it cannot continue its group.
+	IsLogOnly bool
 	// LeaderlessDuration is nil if the replica has had no leader since the host opened.
 	LeaderlessDuration *time.Duration
 }
 
 // ScanLogTail calls visit for each stored command that is not applied yet, committed or not.
+// It returns replica.ErrStopped unless the replica is running.
 func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err error) {
 	g.mutex.Lock()
 	position := g.replica.GetPosition()
 	g.mutex.Unlock()
-	tail.State = position.Applied
+	if len(position.Applied.Members) == 0 {
+		return tail, replica.ErrStopped
+	}
+	base, _ := g.log.GetBounds()
+	tail.State, tail.FirstIndex = position.Applied, base.Index+1
 	if position.LeaderTick != 0 {
 		tail.LeaderlessDuration = new(time.Duration(g.host.tick.Load()-position.LeaderTick) * g.host.config.TickInterval)
 	}
@@ -47,10 +56,48 @@ func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err
 			return tail, fmt.Errorf("scan the log of group %d: %w", g.id, err)
 		}
 	}
-	if tail.State.FindReplica(g.replicaID).ReplicaID == 0 || g.isDiverged.Load() {
-		return tail, ErrNotRecoverable
-	}
+	tail.IsLogOnly = tail.State.FindReplica(g.replicaID).ReplicaID == 0 || g.isDiverged.Load()
 	return tail, nil
+}
+
+// ExportEntries encodes the first stored entries after afterIndex, for ImportEntries of another replica.
+func (g *Group) ExportEntries(afterIndex uint64) ([]byte, error) {
+	const maxExportedBytes = 1 << 20
+	base, last := g.log.GetBounds()
+	afterIndex = max(afterIndex, base.Index)
+	if afterIndex >= last.Index {
+		return nil, fmt.Errorf("the log of group %d has no entry after index %d", g.id, afterIndex)
+	}
+	term, termErr := g.log.Term(afterIndex)
+	entries, err := g.log.Entries(afterIndex+1, last.Index+1, maxExportedBytes)
+	if err := errors.Join(termErr, err); err != nil {
+		return nil, fmt.Errorf("read the log of group %d: %w", g.id, err)
+	}
+	return proto.Marshal(&raftpb.Message{Index: &afterIndex, LogTerm: &term, Entries: entries})
+}
+
+// ImportEntries durably appends the result of ExportEntries, and returns the index of its last entry.
+// They replace conflicting entries, so the exported log must be the more recent one. Every survivor
+// must have called BanNodes for the lost members.
+func (g *Group) ImportEntries(exported []byte) (uint64, error) {
+	message := &raftpb.Message{}
+	if err := proto.Unmarshal(exported, message); err != nil {
+		return 0, err
+	}
+	previous, entries := wal.EntryID{Index: message.GetIndex(), Term: message.GetLogTerm()}, message.GetEntries()
+	if len(entries) == 0 {
+		return 0, fmt.Errorf("the exported log of group %d has no entries", g.id)
+	}
+	g.step(replica.Import{Previous: previous, Entries: entries})
+	if err := g.host.log.Sync(); err != nil {
+		return 0, err
+	}
+	last := entries[len(entries)-1]
+	if term, err := g.log.Term(last.GetIndex()); err != nil || term != last.GetTerm() {
+		return 0, fmt.Errorf("the log of group %d lacks entry %d of term %d, which the exported entries follow",
+			g.id, previous.Index, previous.Term)
+	}
+	return last.GetIndex(), nil
 }
 
 // ForceMembership commits, without a majority, the replica's whole log, the removal of every
@@ -63,6 +110,9 @@ func (g *Group) ForceMembership(last wal.EntryID, survivors []transport.NodeID, 
 	tail, err := g.ScanLogTail(func([]byte) error { return nil })
 	if err != nil {
 		return 0, err
+	}
+	if tail.IsLogOnly {
+		return 0, fmt.Errorf("the replica of group %d is diverged, or its log removes it", g.id)
 	}
 	var index uint64
 	if last == (wal.EntryID{Index: tail.State.Index, Term: tail.State.Term}) {

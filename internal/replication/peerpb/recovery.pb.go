@@ -149,8 +149,12 @@ type SurvivingReplica struct {
 	LeaderlessMs *uint64 `protobuf:"varint,6,opt,name=leaderless_ms,json=leaderlessMs,proto3,oneof" json:"leaderless_ms,omitempty"`
 	// The log is a copy, and the replica does not vote until every other voter has confirmed it.
 	UnconfirmedCopy bool `protobuf:"varint,7,opt,name=unconfirmed_copy,json=unconfirmedCopy,proto3" json:"unconfirmed_copy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The replica is diverged, or its log removes it from the group. Another replica can continue from its log.
+	LogOnly bool `protobuf:"varint,8,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
+	// The first entry that the log has not discarded.
+	FirstIndex    uint64 `protobuf:"varint,9,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurvivingReplica) Reset() {
@@ -230,6 +234,20 @@ func (x *SurvivingReplica) GetUnconfirmedCopy() bool {
 		return x.UnconfirmedCopy
 	}
 	return false
+}
+
+func (x *SurvivingReplica) GetLogOnly() bool {
+	if x != nil {
+		return x.LogOnly
+	}
+	return false
+}
+
+func (x *SurvivingReplica) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
 }
 
 type BanNodesRequest struct {
@@ -312,6 +330,103 @@ func (*BanNodesResponse) Descriptor() ([]byte, []int) {
 	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
+type ReadLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogRequest) Reset() {
+	*x = ReadLogRequest{}
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogRequest) ProtoMessage() {}
+
+func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadLogRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+type ReadLogResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A raftpb.Message with only index, logTerm and entries.
+	Entries       []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogResponse) Reset() {
+	*x = ReadLogResponse{}
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogResponse) ProtoMessage() {}
+
+func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
+func (*ReadLogResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadLogResponse) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type ForceMembershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -321,14 +436,16 @@ type ForceMembershipRequest struct {
 	// The nodes whose replicas stay members.
 	Survivors []uint64 `protobuf:"fixed64,4,rep,packed,name=survivors,proto3" json:"survivors,omitempty"`
 	// The command that follows the membership changes.
-	Command       []byte `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	Command []byte `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	// The node whose log is copied first, or 0.
+	LogSource     uint64 `protobuf:"fixed64,6,opt,name=log_source,json=logSource,proto3" json:"log_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForceMembershipRequest) Reset() {
 	*x = ForceMembershipRequest{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +457,7 @@ func (x *ForceMembershipRequest) String() string {
 func (*ForceMembershipRequest) ProtoMessage() {}
 
 func (x *ForceMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +470,7 @@ func (x *ForceMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ForceMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForceMembershipRequest) GetGroup() uint64 {
@@ -391,6 +508,13 @@ func (x *ForceMembershipRequest) GetCommand() []byte {
 	return nil
 }
 
+func (x *ForceMembershipRequest) GetLogSource() uint64 {
+	if x != nil {
+		return x.LogSource
+	}
+	return 0
+}
+
 type ForceMembershipResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -399,7 +523,7 @@ type ForceMembershipResponse struct {
 
 func (x *ForceMembershipResponse) Reset() {
 	*x = ForceMembershipResponse{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +535,7 @@ func (x *ForceMembershipResponse) String() string {
 func (*ForceMembershipResponse) ProtoMessage() {}
 
 func (x *ForceMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +548,7 @@ func (x *ForceMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceMembershipResponse.ProtoReflect.Descriptor instead.
 func (*ForceMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 var File_lagbound_peer_v1_recovery_proto protoreflect.FileDescriptor
@@ -440,7 +564,7 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\".lagbound.peer.v1.SurvivingReplicaR\breplicas\x12)\n" +
 	"\x10responsive_nodes\x18\x03 \x03(\x06R\x0fresponsiveNodes\x12\x1d\n" +
 	"\n" +
-	"has_banned\x18\x04 \x01(\bR\thasBanned\"\xb7\x02\n" +
+	"has_banned\x18\x04 \x01(\bR\thasBanned\"\xf3\x02\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -449,23 +573,35 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\x11pending_shard_ids\x18\x04 \x03(\x04R\x0fpendingShardIds\x12!\n" +
 	"\frecord_count\x18\x05 \x01(\x04R\vrecordCount\x12(\n" +
 	"\rleaderless_ms\x18\x06 \x01(\x04H\x00R\fleaderlessMs\x88\x01\x01\x12)\n" +
-	"\x10unconfirmed_copy\x18\a \x01(\bR\x0funconfirmedCopyB\x10\n" +
+	"\x10unconfirmed_copy\x18\a \x01(\bR\x0funconfirmedCopy\x12\x19\n" +
+	"\blog_only\x18\b \x01(\bR\alogOnly\x12\x1f\n" +
+	"\vfirst_index\x18\t \x01(\x04R\n" +
+	"firstIndexB\x10\n" +
 	"\x0e_leaderless_ms\"0\n" +
 	"\x0fBanNodesRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\x06R\tlostNodes\"\x12\n" +
-	"\x10BanNodesResponse\"\xa2\x01\n" +
+	"\x10BanNodesResponse\"G\n" +
+	"\x0eReadLogRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\"+\n" +
+	"\x0fReadLogResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\"\xc1\x01\n" +
 	"\x16ForceMembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1c\n" +
 	"\tsurvivors\x18\x04 \x03(\x06R\tsurvivors\x12\x18\n" +
-	"\acommand\x18\x05 \x01(\fR\acommand\"\x19\n" +
-	"\x17ForceMembershipResponse2\xad\x02\n" +
+	"\acommand\x18\x05 \x01(\fR\acommand\x12\x1d\n" +
+	"\n" +
+	"log_source\x18\x06 \x01(\x06R\tlogSource\"\x19\n" +
+	"\x17ForceMembershipResponse2\xfd\x02\n" +
 	"\bRecovery\x12f\n" +
 	"\x0fInspectSurvivor\x12(.lagbound.peer.v1.InspectSurvivorRequest\x1a).lagbound.peer.v1.InspectSurvivorResponse\x12Q\n" +
-	"\bBanNodes\x12!.lagbound.peer.v1.BanNodesRequest\x1a\".lagbound.peer.v1.BanNodesResponse\x12f\n" +
+	"\bBanNodes\x12!.lagbound.peer.v1.BanNodesRequest\x1a\".lagbound.peer.v1.BanNodesResponse\x12N\n" +
+	"\aReadLog\x12 .lagbound.peer.v1.ReadLogRequest\x1a!.lagbound.peer.v1.ReadLogResponse\x12f\n" +
 	"\x0fForceMembership\x12(.lagbound.peer.v1.ForceMembershipRequest\x1a).lagbound.peer.v1.ForceMembershipResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
 var (
@@ -480,28 +616,32 @@ func file_lagbound_peer_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_recovery_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
 	(*InspectSurvivorRequest)(nil),  // 0: lagbound.peer.v1.InspectSurvivorRequest
 	(*InspectSurvivorResponse)(nil), // 1: lagbound.peer.v1.InspectSurvivorResponse
 	(*SurvivingReplica)(nil),        // 2: lagbound.peer.v1.SurvivingReplica
 	(*BanNodesRequest)(nil),         // 3: lagbound.peer.v1.BanNodesRequest
 	(*BanNodesResponse)(nil),        // 4: lagbound.peer.v1.BanNodesResponse
-	(*ForceMembershipRequest)(nil),  // 5: lagbound.peer.v1.ForceMembershipRequest
-	(*ForceMembershipResponse)(nil), // 6: lagbound.peer.v1.ForceMembershipResponse
-	(*ShardInfo)(nil),               // 7: lagbound.peer.v1.ShardInfo
+	(*ReadLogRequest)(nil),          // 5: lagbound.peer.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),         // 6: lagbound.peer.v1.ReadLogResponse
+	(*ForceMembershipRequest)(nil),  // 7: lagbound.peer.v1.ForceMembershipRequest
+	(*ForceMembershipResponse)(nil), // 8: lagbound.peer.v1.ForceMembershipResponse
+	(*ShardInfo)(nil),               // 9: lagbound.peer.v1.ShardInfo
 }
 var file_lagbound_peer_v1_recovery_proto_depIdxs = []int32{
 	2, // 0: lagbound.peer.v1.InspectSurvivorResponse.replicas:type_name -> lagbound.peer.v1.SurvivingReplica
-	7, // 1: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
+	9, // 1: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
 	0, // 2: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
 	3, // 3: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
-	5, // 4: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
-	1, // 5: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
-	4, // 6: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
-	6, // 7: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	5, // 4: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
+	7, // 5: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
+	1, // 6: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
+	4, // 7: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
+	6, // 8: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
+	8, // 9: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -520,7 +660,7 @@ func file_lagbound_peer_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_recovery_proto_rawDesc), len(file_lagbound_peer_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

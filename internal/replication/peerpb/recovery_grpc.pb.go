@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Recovery_InspectSurvivor_FullMethodName = "/lagbound.peer.v1.Recovery/InspectSurvivor"
 	Recovery_BanNodes_FullMethodName        = "/lagbound.peer.v1.Recovery/BanNodes"
+	Recovery_ReadLog_FullMethodName         = "/lagbound.peer.v1.Recovery/ReadLog"
 	Recovery_ForceMembership_FullMethodName = "/lagbound.peer.v1.Recovery/ForceMembership"
 )
 
@@ -34,6 +35,8 @@ type RecoveryClient interface {
 	InspectSurvivor(ctx context.Context, in *InspectSurvivorRequest, opts ...grpc.CallOption) (*InspectSurvivorResponse, error)
 	// BanNodes durably ends the node's Raft traffic from the lost nodes.
 	BanNodes(ctx context.Context, in *BanNodesRequest, opts ...grpc.CallOption) (*BanNodesResponse, error)
+	// ReadLog returns the next entries of the log of the node's replica, committed or not.
+	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 	// ForceMembership commits the log of the node's replica without a majority, and returns once it is applied.
 	ForceMembership(ctx context.Context, in *ForceMembershipRequest, opts ...grpc.CallOption) (*ForceMembershipResponse, error)
 }
@@ -66,6 +69,16 @@ func (c *recoveryClient) BanNodes(ctx context.Context, in *BanNodesRequest, opts
 	return out, nil
 }
 
+func (c *recoveryClient) ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadLogResponse)
+	err := c.cc.Invoke(ctx, Recovery_ReadLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recoveryClient) ForceMembership(ctx context.Context, in *ForceMembershipRequest, opts ...grpc.CallOption) (*ForceMembershipResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ForceMembershipResponse)
@@ -86,6 +99,8 @@ type RecoveryServer interface {
 	InspectSurvivor(context.Context, *InspectSurvivorRequest) (*InspectSurvivorResponse, error)
 	// BanNodes durably ends the node's Raft traffic from the lost nodes.
 	BanNodes(context.Context, *BanNodesRequest) (*BanNodesResponse, error)
+	// ReadLog returns the next entries of the log of the node's replica, committed or not.
+	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	// ForceMembership commits the log of the node's replica without a majority, and returns once it is applied.
 	ForceMembership(context.Context, *ForceMembershipRequest) (*ForceMembershipResponse, error)
 	mustEmbedUnimplementedRecoveryServer()
@@ -103,6 +118,9 @@ func (UnimplementedRecoveryServer) InspectSurvivor(context.Context, *InspectSurv
 }
 func (UnimplementedRecoveryServer) BanNodes(context.Context, *BanNodesRequest) (*BanNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BanNodes not implemented")
+}
+func (UnimplementedRecoveryServer) ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
 }
 func (UnimplementedRecoveryServer) ForceMembership(context.Context, *ForceMembershipRequest) (*ForceMembershipResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceMembership not implemented")
@@ -164,6 +182,24 @@ func _Recovery_BanNodes_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recovery_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryServer).ReadLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recovery_ReadLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryServer).ReadLog(ctx, req.(*ReadLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recovery_ForceMembership_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ForceMembershipRequest)
 	if err := dec(in); err != nil {
@@ -196,6 +232,10 @@ var Recovery_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BanNodes",
 			Handler:    _Recovery_BanNodes_Handler,
+		},
+		{
+			MethodName: "ReadLog",
+			Handler:    _Recovery_ReadLog_Handler,
 		},
 		{
 			MethodName: "ForceMembership",

@@ -97,6 +97,12 @@ type (
 	}
 	// HandOver makes a leader transfer its leadership to the best other voter.
 	HandOver struct{ event }
+	// Import appends at least one entry of a more recent log, without a leader. It is refused unless the log has Previous.
+	Import struct {
+		event
+		Previous wal.EntryID
+		Entries  []*raftpb.Entry
+	}
 	// Force commits, without a majority, the whole log, the removal of every member that is not on
 	// one of Survivors, and Command. It is refused unless the log ends at Tail.Index.
 	Force struct {

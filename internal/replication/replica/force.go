@@ -47,16 +47,25 @@ func (r *Replica) handleForce(e Force) {
 		entries = append(entries, wal.NewEntry(next, raftpb.EntryConfChange, data))
 		next.Index++
 	}
-	// Raft takes the entries from a leader that does not exist.
-	r.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(membership.MaxRaftValue)), To: &r.id, Term: &next.Term,
-		Index: new(e.Tail.Index), LogTerm: new(e.Tail.Term), Commit: &next.Index,
-		Entries: append(entries, wal.NewEntry(next, raftpb.EntryNormal, e.Command)),
-	})
-	r.collectReady()
+	entries = append(entries, wal.NewEntry(next, raftpb.EntryNormal, e.Command))
+	r.appendWithoutLeader(wal.EntryID{Index: e.Tail.Index, Term: e.Tail.Term}, entries, next.Index)
 	if r.hardState.Commit == next.Index {
 		r.effects.ForcedIndex = next.Index
 	}
+}
+
+func (r *Replica) handleImport(e Import) {
+	r.appendWithoutLeader(e.Previous, e.Entries, r.hardState.Commit)
+}
+
+// appendWithoutLeader makes Raft take entries from a leader that does not exist.
+func (r *Replica) appendWithoutLeader(previous wal.EntryID, entries []*raftpb.Entry, commitIndex uint64) {
+	term := max(r.hardState.Term, entries[len(entries)-1].GetTerm())
+	r.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(membership.MaxRaftValue)), To: &r.id, Term: &term,
+		Index: &previous.Index, LogTerm: &previous.Term, Commit: &commitIndex, Entries: entries,
+	})
+	r.collectReady()
 	r.suspectLeader()
 }
 

@@ -161,6 +161,8 @@ func (r *Replica) handleWhileRunning(input Event) {
 		r.scheduleFirstCampaign()
 	case HandOver:
 		r.effects.IsHandingOver = r.handOverLeadership()
+	case Import:
+		r.handleImport(e)
 	case Force:
 		r.handleForce(e)
 	case Truncate:
