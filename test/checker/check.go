@@ -149,7 +149,9 @@ func (a *analysis) checkCodes() {
 		}
 	}
 	for _, purge := range a.history.Purges {
-		a.checkCode("purge", purge.Call)
+		if !a.isIndexRefusal(purge.Call) {
+			a.checkCode("purge", purge.Call)
+		}
 	}
 }
 

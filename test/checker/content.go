@@ -6,13 +6,19 @@ import (
 	"slices"
 )
 
-// Content is a record under the default schema, without its id and version. The
+// FieldTypes is the default schema and a list. A cluster needs sizes only if a history uses it.
+var FieldTypes = map[string]string{
+	"seller": "keyword", "category": "keyword", "price": "int64", "expires_at": "int64", "sizes": "keyword_list",
+}
+
+// Content is a record with FieldTypes, without its id and version. The
 // zero value of each part means that the part is absent.
 type Content struct {
 	Seller    string    `json:",omitempty"`
 	Category  string    `json:",omitempty"`
 	Price     int64     `json:",omitempty"`
 	ExpiresAt int64     `json:",omitempty"`
+	Sizes     List      `json:",omitempty"`
 	Embedding Embedding `json:",omitempty"`
 	Payload   string    `json:",omitempty"`
 }
@@ -28,6 +34,7 @@ const (
 	ExpiresAtPart
 	EmbeddingPart
 	PayloadPart
+	SizesPart
 )
 
 // applyPatch returns c with the named parts taken from patch.
@@ -38,6 +45,7 @@ func (c Content) applyPatch(patch Content, parts Parts) Content {
 	copyIf(parts&ExpiresAtPart != 0, &c.ExpiresAt, patch.ExpiresAt)
 	copyIf(parts&EmbeddingPart != 0, &c.Embedding, patch.Embedding)
 	copyIf(parts&PayloadPart != 0, &c.Payload, patch.Payload)
+	copyIf(parts&SizesPart != 0, &c.Sizes, patch.Sizes)
 	return c
 }
 
@@ -45,27 +53,6 @@ func copyIf[T any](condition bool, target *T, value T) {
 	if condition {
 		*target = value
 	}
-}
-
-// Filter is a conjunction. A zero field is no condition.
-type Filter struct {
-	Seller         string   `json:",omitempty"`
-	ExcludedSeller string   `json:",omitempty"`
-	Categories     []string `json:",omitempty"`
-	// MinPrice is inclusive and PriceBelow is exclusive.
-	MinPrice   int64 `json:",omitempty"`
-	PriceBelow int64 `json:",omitempty"`
-	ExpiresAt  int64 `json:",omitempty"`
-}
-
-// Matches reports whether content meets every condition.
-func (f *Filter) Matches(content *Content) bool {
-	return (f.Seller == "" || content.Seller == f.Seller) &&
-		(f.ExcludedSeller == "" || content.Seller != f.ExcludedSeller) &&
-		(f.Categories == nil || slices.Contains(f.Categories, content.Category)) &&
-		(f.MinPrice == 0 || content.Price != 0 && content.Price >= f.MinPrice) &&
-		(f.PriceBelow == 0 || content.Price != 0 && content.Price < f.PriceBelow) &&
-		(f.ExpiresAt == 0 || content.ExpiresAt == f.ExpiresAt)
 }
 
 // Embedding is the seed of a generated vector, from 1 to MaxEmbedding. Seeds that

@@ -96,7 +96,7 @@ func (k *keyHistory) listMutations() []*step {
 	}
 	for _, purge := range k.purges {
 		// A purge evaluates the record at least once, and may delete it again after each put or upsert.
-		evaluation := &step{start: purge.Start, end: purge.getEnd(), purge: &purge.Filter}
+		evaluation := &step{start: purge.Start, end: purge.getEnd(), purge: &purge.Filter, id: k.id}
 		steps = append(steps, evaluation)
 		for _, write := range k.writes {
 			result := write.GetAcknowledgment()

@@ -33,6 +33,7 @@ func (w *Write) encode() *lagboundv1.Operation {
 		{"category", CategoryPart, client.Keyword(content.Category), content.Category == ""},
 		{"price", PricePart, client.Int64(content.Price), content.Price == 0},
 		{"expires_at", ExpiresAtPart, client.Int64(content.ExpiresAt), content.ExpiresAt == 0},
+		{"sizes", SizesPart, client.KeywordList(content.Sizes.listKeywords()...), content.Sizes == ""},
 	} {
 		if !field.isAbsent {
 			operation.Fields[field.name] = field.value
@@ -44,35 +45,6 @@ func (w *Write) encode() *lagboundv1.Operation {
 	operation.ClearEmbedding = w.Parts&EmbeddingPart != 0 && content.Embedding == 0
 	operation.ClearPayload = w.Parts&PayloadPart != 0 && content.Payload == ""
 	return operation
-}
-
-func (f *Filter) encode() client.Filter {
-	filter := client.Filter{}
-	getCondition := func(name string) *lagboundv1.Condition {
-		if filter[name] == nil {
-			filter[name] = &lagboundv1.Condition{}
-		}
-		return filter[name]
-	}
-	if f.Seller != "" {
-		getCondition("seller").Eq = client.Keyword(f.Seller)
-	}
-	if f.ExcludedSeller != "" {
-		getCondition("seller").NotIn = client.NotIn(f.ExcludedSeller).NotIn
-	}
-	if f.Categories != nil {
-		filter["category"] = client.In(f.Categories...)
-	}
-	if f.MinPrice != 0 {
-		getCondition("price").Gte = client.Int64(f.MinPrice)
-	}
-	if f.PriceBelow != 0 {
-		getCondition("price").Lt = client.Int64(f.PriceBelow)
-	}
-	if f.ExpiresAt != 0 {
-		filter["expires_at"] = client.Equal(f.ExpiresAt)
-	}
-	return filter
 }
 
 func (r *QueryRequest) encodeConsistency() lagboundv1.Consistency {
@@ -88,10 +60,17 @@ func decodeRecord(record *lagboundv1.Record) Record {
 		ID: record.GetId(), Version: record.GetVersion(), Distance: float64(record.GetDistance()),
 		Content: Content{
 			Seller: fields["seller"].GetKeyword(), Category: fields["category"].GetKeyword(),
-			Price: fields["price"].GetInt64(), ExpiresAt: fields["expires_at"].GetInt64(),
+			Price: fields["price"].GetInt64(), ExpiresAt: fields["expires_at"].GetInt64(), Sizes: decodeList(fields["sizes"]),
 			Embedding: identifyEmbedding(record.GetEmbedding()), Payload: record.GetPayload(),
 		},
 	}
+}
+
+func decodeList(value *lagboundv1.Value) List {
+	if value.GetKeywordList() == nil {
+		return ""
+	}
+	return NewList(value.GetKeywordList().GetKeywords()...)
 }
 
 func decodeRecords(messages []*lagboundv1.Record) []Record {

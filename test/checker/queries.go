@@ -60,8 +60,8 @@ func (c *queryCheck) reportQuery(promise Promise, format string, arguments ...an
 		formatJSON(c.query.QueryRequest), c.pages[0].Node, c.start, c.end, fmt.Sprintf(format, arguments...))
 }
 
-func (c *queryCheck) matches(content *Content) bool {
-	return c.query.Filter.Matches(content) && (c.query.Kind != Search || content.Embedding != 0)
+func (c *queryCheck) matches(id string, content *Content) bool {
+	return c.query.Filter.Matches(id, content) && (c.query.Kind != Search || content.Embedding != 0)
 }
 
 // computeRank returns a number that rises along the result, for content that matches.
@@ -94,9 +94,10 @@ func (c *queryCheck) checkCount() {
 	var minimum, maximum int
 	rangeMinimums := make([]int, len(c.history.InitialHashes)+1)
 	for _, key := range c.sortedKeys {
-		if key.mayHold(c.start, c.end, c.matches) {
+		matches := func(content *Content) bool { return c.matches(key.id, content) }
+		if key.mayHold(c.start, c.end, matches) {
 			maximum++
-			if key.alwaysHolds(c.coveredUntil, c.end, c.matches) {
+			if key.alwaysHolds(c.coveredUntil, c.end, matches) {
 				rangeMinimums[c.getRangeIndex(key.id)]++
 			}
 		}
@@ -125,7 +126,7 @@ func (c *queryCheck) checkRecords() (pageIndexes map[string]int, lastRank float6
 				c.reportQuery(P3, "id %q is on page %d and again on page %d", record.ID, previous, pageIndex)
 			}
 			pageIndexes[record.ID] = pageIndex
-			if !c.matches(&record.Content) {
+			if !c.matches(record.ID, &record.Content) {
 				c.reportQuery(P3, "record %s does not match", formatJSON(record))
 				continue
 			}
@@ -150,11 +151,11 @@ func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 	if isTruncated && !c.query.OrderByPrice && !c.query.IsExact {
 		return
 	}
-	isRequired := func(content *Content) bool {
-		return c.matches(content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance)
-	}
 	incompleteRanges := map[int]bool{}
 	for _, key := range c.sortedKeys {
+		isRequired := func(content *Content) bool {
+			return c.matches(key.id, content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance)
+		}
 		if !key.alwaysHolds(c.coveredUntil, c.end, isRequired) {
 			continue
 		}

@@ -26,6 +26,8 @@ type step struct {
 	observed *Record
 	node     string
 	purge    *Filter
+	// id is set with purge.
+	id string
 	// delivered has the id's changes in one page of a feed.
 	delivered []Change
 	// drainedVersion is the last version that a feed returned before an empty page.
@@ -63,7 +65,7 @@ func (r register) apply(s *step) (bool, register) {
 			return change.Version > r.version || change.IsSuperseded && r.exists && r.mayHaveVersion(change.Version)
 		}), r
 	case s.purge != nil:
-		if r.exists && s.purge.Matches(&r.content) {
+		if r.exists && s.purge.Matches(s.id, &r.content) {
 			return true, register{version: r.version}
 		}
 		return true, r

@@ -49,7 +49,7 @@ func (k *keyHistory) buildTimeline() {
 		return cmp.Compare(a.GetAcknowledgment().Version, b.GetAcknowledgment().Version)
 	})
 	k.versions = []version{{states: []possibleState{{end: never}}}}
-	k.versions[0].addUnacknowledgedStates(unknown, k.purges, never)
+	k.versions[0].addUnacknowledgedStates(k.id, unknown, k.purges, never)
 	for _, write := range changes {
 		result := write.GetAcknowledgment()
 		next := version{number: result.Version, start: write.getEarliestEffect()}
@@ -59,7 +59,7 @@ func (k *keyHistory) buildTimeline() {
 				next.addSuccessor(previous, write)
 			}
 		}
-		next.addUnacknowledgedStates(unknown, k.purges, result.End)
+		next.addUnacknowledgedStates(k.id, unknown, k.purges, result.End)
 		k.versions = append(k.versions, next)
 	}
 	supersededAt, earliestStart := never, never
@@ -91,12 +91,12 @@ func (v *version) addState(state possibleState) {
 
 // addUnacknowledgedStates closes the states under the writes with unknown outcomes
 // and the purges, none of which has a known position among the versions.
-func (v *version) addUnacknowledgedStates(unknown []*Write, purges []*Purge, acknowledgedAt time.Duration) {
+func (v *version) addUnacknowledgedStates(id string, unknown []*Write, purges []*Purge, acknowledgedAt time.Duration) {
 	acknowledgedCount := len(v.states)
 	for i := 0; i < len(v.states); i++ { //nolint:intrange // The loop appends to v.states.
 		state := v.states[i]
 		for _, purge := range purges {
-			if state.exists && purge.Filter.Matches(&state.content) && state.start <= purge.getEnd() {
+			if state.exists && purge.Filter.Matches(id, &state.content) && state.start <= purge.getEnd() {
 				if i < acknowledgedCount && acknowledgedAt < purge.Start {
 					v.states[i].end = min(v.states[i].end, purge.getEnd())
 				}

@@ -50,6 +50,8 @@ type Driver[N ComparableNode] struct {
 	RateDivisor, RecordDivisor int
 	// OmitsUpserts restricts the workload to the writes that release 0.3.0 supports.
 	OmitsUpserts atomic.Bool
+	// UsesLists adds the field sizes, and filters with it, exists, $id and $or.
+	UsesLists atomic.Bool
 	// ListNodes returns the nodes that have not been decommissioned, except those in excluded.
 	ListNodes func(excluded ...N) []N
 	// Fatalf must not return.

@@ -34,6 +34,7 @@ type Generator struct {
 	hotSetIndex   int
 	recordDivisor int
 	omitsUpserts  bool
+	usesLists     bool
 }
 
 func (g Generator) scaleCount(count int) int { return count / max(g.recordDivisor, 1) }
@@ -89,6 +90,9 @@ func (g Generator) GenerateContent() checker.Content {
 	if g.IsChosen(92) {
 		content.Embedding = g.GenerateEmbedding()
 	}
+	if g.usesLists {
+		content.Sizes = g.generateList()
+	}
 	return content
 }
 
@@ -120,6 +124,9 @@ func (g Generator) GenerateWrite(id string, lastVersion uint64) *checker.Write {
 	case choice < 85:
 		write.Kind, write.Content = checker.Patch, g.GenerateContent()
 		write.Parts = checker.PayloadPart | patchedParts[g.IntN(len(patchedParts))]
+		if g.usesLists && g.IsChosen(30) {
+			write.Parts |= checker.SizesPart
+		}
 		write.IsUpsert = choice >= 70 && !g.omitsUpserts
 	default:
 		write.Kind = checker.Delete
@@ -132,6 +139,9 @@ func (g Generator) GenerateWrite(id string, lastVersion uint64) *checker.Write {
 
 // GenerateFilter returns a filter, which may be empty.
 func (g Generator) GenerateFilter() checker.Filter {
+	if g.usesLists && g.IsChosen(40) {
+		return g.generateBrowseFilter()
+	}
 	minPrice := 1 + g.Int64N(maxPrice)
 	return []checker.Filter{
 		{},

@@ -159,6 +159,9 @@ func (d *Driver[N]) Converge() {
 	for _, node := range d.ListNodes() {
 		d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true})
 		d.Query(node, checker.QueryRequest{Kind: checker.Search, IsStrong: true, IsExact: true, Limit: 100, Embedding: 1})
+		if d.UsesLists.Load() {
+			d.countBrowseMatches(node)
+		}
 	}
 	d.Query(d.ListNodes()[1], checker.QueryRequest{Kind: checker.FieldQuery, IsStrong: true, Limit: 700, OrderByPrice: true})
 	scan := d.Query(d.ListNodes()[0], checker.QueryRequest{Kind: checker.FieldQuery, IsStrong: true, Limit: MaxBatchSize})

@@ -66,7 +66,7 @@ func (w *Workload[N]) Go(client func()) { w.clients.Go(client) }
 
 func (w *Workload[N]) newGenerator() Generator {
 	w.clientCount++
-	return Generator{Rand: rand.New(rand.NewPCG(w.driver.Seed, w.clientCount)), recordDivisor: w.driver.RecordDivisor}
+	return w.driver.NewGenerator(rand.New(rand.NewPCG(w.driver.Seed, w.clientCount)))
 }
 
 // StartClients starts the writers and readers of node.
@@ -108,10 +108,10 @@ func (w *Workload[N]) StartClient(node N, interval time.Duration, action func(co
 				return
 			case <-time.After(time.Duration(random.Int64N(int64(2 * w.driver.scaleInterval(interval))))):
 			}
+			random = w.driver.NewGenerator(random.Rand)
 			if lifetime := w.driver.HotSetLifetime; lifetime > 0 {
 				random.hotSetIndex = int(w.driver.Recorder.ReadClock() / lifetime)
 			}
-			random.omitsUpserts = w.driver.OmitsUpserts.Load()
 			target := node
 			if target == anyNode {
 				target = w.ChooseNode(random)
@@ -191,12 +191,12 @@ func (w *Workload[N]) sendRead(ctx context.Context, random Generator, node N) {
 }
 
 // advancePurges polls the current purge, or starts the next.
-func (w *Workload[N]) advancePurges(ctx context.Context, _ Generator, node N) {
+func (w *Workload[N]) advancePurges(ctx context.Context, random Generator, node N) {
 	count := len(w.purges)
 	if count > 0 && w.purges[count-1].DoneAt == 0 {
 		node.GetClient().PollPurge(ctx, w.purges[count-1])
 	} else if count < PurgeGroupCount && w.driver.Recorder.ReadClock() >= time.Duration(count)*w.driver.PurgeInterval {
-		if purge := node.GetClient().CreatePurge(ctx, checker.Filter{ExpiresAt: int64(count + 1)}); purge.Code == "" {
+		if purge := node.GetClient().CreatePurge(ctx, random.generatePurgeFilter(count)); purge.Code == "" {
 			w.purges = append(w.purges, purge)
 		}
 	}

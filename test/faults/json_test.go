@@ -53,13 +53,16 @@ func encodeValue(field protoreflect.FieldDescriptor, value protoreflect.Value) a
 		return value.Interface()
 	}
 	object := encodeObject(value.Message())
-	for _, wrapped := range []string{"keyword", "int64", "values", "eq"} {
+	for _, wrapped := range []string{"keyword", "int64", "values", "eq", "keyword_list", "keywords", "any_of", "conditions"} {
 		if content, exists := object[wrapped]; exists {
 			return content
 		}
 	}
-	if field.Message().Name() == "Value" {
+	switch field.Message().Name() {
+	case "Value":
 		return nil
+	case "KeywordList":
+		return []any{}
 	}
 	return object
 }
@@ -72,9 +75,14 @@ func decodeMessage(text json.RawMessage, message protoreflect.Message) error {
 	switch message.Interface().(type) {
 	case *lagboundv1.ReadResult:
 		return decodeField(text, message, "record")
+	case *lagboundv1.KeywordList:
+		return decodeField(text, message, "keywords")
 	case *lagboundv1.Value:
-		if text[0] == '"' {
+		switch text[0] {
+		case '"':
 			return decodeField(text, message, "keyword")
+		case '[':
+			return decodeField(text, message, "keyword_list")
 		}
 		return decodeField(text, message, "int64")
 	}

@@ -1,0 +1,99 @@
+package driver
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/lagbound/lagbound/test/checker"
+)
+
+const (
+	// Most lists have only the common sizes. The rare ones enter and leave the index's dictionary.
+	commonSizeCount, rareSizeCount = 12, 600
+	maxListLength                  = 64
+)
+
+// NewGenerator returns a generator of the requests that the cluster supports now.
+func (d *Driver[N]) NewGenerator(random *rand.Rand) Generator {
+	return Generator{
+		Rand: random, recordDivisor: d.RecordDivisor, omitsUpserts: d.OmitsUpserts.Load(), usesLists: d.UsesLists.Load(),
+	}
+}
+
+// GenerateSizes returns count elements of the field sizes, which may repeat.
+func (g Generator) GenerateSizes(count int) []string {
+	sizes := make([]string, count)
+	for i := range sizes {
+		sizeCount := commonSizeCount
+		if g.IsChosen(10) || i >= commonSizeCount {
+			sizeCount = g.scaleCount(rareSizeCount)
+		}
+		sizes[i] = fmt.Sprint("z", g.IntN(sizeCount))
+	}
+	return sizes
+}
+
+func (g Generator) generateList() checker.List {
+	switch choice := g.IntN(100); {
+	case choice < 10:
+		return ""
+	case choice < 12:
+		return checker.NewList(g.GenerateSizes(maxListLength - g.IntN(2)*g.IntN(maxListLength))...)
+	default:
+		return checker.NewList(g.GenerateSizes(g.IntN(6))...)
+	}
+}
+
+// generateBrowseFilter returns a filter with a list, exists, $id or $or.
+func (g Generator) generateBrowseFilter() checker.Filter {
+	minPrice := 1 + g.Int64N(maxPrice)
+	conjunctions := []checker.Filter{
+		{AnySizes: g.GenerateSizes(1)},
+		{AllSizes: g.GenerateSizes(2)},
+		{AnySizes: g.GenerateSizes(3), ExcludedSizes: g.GenerateSizes(2), Categories: []string{g.GenerateCategory()}},
+		{ExcludedSizes: g.GenerateSizes(4), Seller: g.GenerateSeller()},
+		{HasSizes: new(false)},
+		{HasCategory: new(false), HasSizes: new(true)},
+		{HasPrice: new(g.IsChosen(50)), ExcludedIDs: g.GenerateIDs(40)},
+		{IDs: g.GenerateIDs(40)},
+	}
+	if g.IsChosen(60) {
+		return conjunctions[g.IntN(len(conjunctions))]
+	}
+	conjunctions = append(conjunctions,
+		checker.Filter{Seller: g.GenerateSeller()},
+		checker.Filter{MinPrice: minPrice, PriceBelow: minPrice + 60},
+		checker.Filter{Categories: []string{g.GenerateCategory()}, Alternatives: []checker.Filter{
+			{PriceBelow: minPrice}, {AnySizes: g.GenerateSizes(1)},
+		}})
+	var filter checker.Filter
+	for range 1 + g.IntN(4) {
+		filter.Alternatives = append(filter.Alternatives, conjunctions[g.IntN(len(conjunctions))])
+	}
+	if g.IsChosen(50) {
+		filter.MinPrice = minPrice
+	}
+	return filter
+}
+
+// generatePurgeFilter matches the expiring ids of one group. With lists, every other purge spares some of them.
+func (g Generator) generatePurgeFilter(group int) checker.Filter {
+	filter := checker.Filter{ExpiresAt: int64(group + 1)}
+	if g.usesLists && group%2 == 1 {
+		filter.ExcludedIDs = []string{fmt.Sprint("expiring-", group)}
+		filter.Alternatives = []checker.Filter{
+			{AnySizes: g.GenerateSizes(6)}, {HasSizes: new(false)}, {IDs: []string{fmt.Sprint("expiring-", group+PurgeGroupCount)}},
+		}
+	}
+	return filter
+}
+
+// countBrowseMatches counts the matches of each common size, and of some other filters, through node.
+func (d *Driver[N]) countBrowseMatches(node N) {
+	random := d.NewGenerator(rand.New(rand.NewPCG(d.Seed, 0)))
+	for size := range commonSizeCount {
+		for _, filter := range []checker.Filter{{AnySizes: []string{fmt.Sprint("z", size)}}, random.generateBrowseFilter()} {
+			d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: filter})
+		}
+	}
+}
