@@ -35,9 +35,14 @@ func (c *Client) Count(ctx context.Context, request *lagboundv1.CountRequest) (*
 	return call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Count, request)
 }
 
+// Facets counts the records that match a filter, by the values of some fields.
+func (c *Client) Facets(ctx context.Context, request *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error) {
+	return call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Facets, request)
+}
+
 // Search returns the records nearest to an embedding.
 func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	response, err := call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Search, request)
+	response, err := call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Search, guardSearch(request))
 	markUnreadEmbeddings(request.GetWithEmbedding(), response.GetRecords()...)
 	return response, err
 }

@@ -8,7 +8,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
-// A node of release 0.3.0 drops the parts of a message that it does not know. That would widen a filter,
+// A node of release 0.3.0 drops the parts of a message that it does not know. That would widen a filter, repeat a page
 // or clear a field. The functions here add lagboundv1.ReleaseKey to such requests, so that it refuses them.
 
 type filteredRequest interface {
@@ -30,6 +30,16 @@ func guardFilter[Request any](request Request) Request {
 		}
 	}
 	return request
+}
+
+// guardSearch returns a marked copy of a search that has a Cursor or GroupBy, and any other search as it is.
+func guardSearch(request *lagboundv1.SearchRequest) *lagboundv1.SearchRequest {
+	if request.GetCursor() == "" && request.GetGroupBy() == nil {
+		return request
+	}
+	marked := &lagboundv1.SearchRequest{Filter: Filter{lagboundv1.ReleaseKey: {}}}
+	proto.Merge(marked, request)
+	return marked
 }
 
 // guardLists returns a marked copy of an operation that has a keyword list, and any other operation as it is.

@@ -37,6 +37,7 @@ type commands struct {
 	Delete  deleteCommand  `cmd:"" group:"Read and write" help:"Delete a record."`
 	Query   queryCommand   `cmd:"" group:"Read and write" help:"List the records that match a filter."`
 	Count   countCommand   `cmd:"" group:"Read and write" help:"Count the records that match a filter."`
+	Facets  facetsCommand  `cmd:"" group:"Read and write" help:"Count the records that match a filter, by the values of some fields."`
 	Search  searchCommand  `cmd:"" group:"Read and write" help:"Find the records nearest to an embedding or to a record."`
 	Purge   purgeCommand   `cmd:"" group:"Read and write" help:"Delete every record that matches a filter."`
 	Changes changesCommand `cmd:"" group:"Read and write" help:"Print the changes to all records as they happen." set:"timeout=1m"`

@@ -82,6 +82,14 @@ func TestArgumentsBecomeRequests(t *testing.T) {
 		},
 		{`count --consistency strong --allow-partial`, "", `consistency:2 allow_partial:true`},
 		{`search --like-id a -k 3 --ef 50 --exact`, "", `like_id:"a" k:3 ef:50 exact:true`},
+		{
+			`search --like-id a --group-by seller --group-limit 2 --cursor c`, "",
+			`like_id:"a" group_by{field:"seller" limit:2} cursor:"c" filter{key:"` + lagboundv1.ReleaseKey + `" value{}}`,
+		},
+		{
+			`facets {"facets":{"a":{}}} --values seller=3 --values b --ranges price=-1,5`, "",
+			`facets[{key:"a" value{}}, {key:"b" value{}}, {key:"seller" value{limit:3}}, {key:"price" value{boundaries:[-1,5]}}]`,
+		},
 		{`purge --filter {"seller":"s"} --dry-run`, "", `dry_run:true filter{key:"seller" value{eq{keyword:"s"}}}`},
 		{`purge cancel 7`, "", `purge_id:"7"`},
 		{
@@ -117,6 +125,11 @@ func TestInvalidInputSendsNothing(t *testing.T) {
 		`get a --endpoints localhost`:            "expected host:port",
 		`query --descending`:                     "requires --order-by",
 		`query --filter=`:                        "--filter is empty",
+		`facets`:                                 "expected --values or --ranges",
+		`facets --values a=b`:                    "expected FIELD or FIELD=N",
+		`facets --ranges price`:                  "expected a field and its boundaries",
+		`facets --values a --ranges a=1`:         "twice",
+		`search --like-id a --group-limit 2`:     "requires --group-by",
 		`search`:                                 "expected --embedding or --like-id",
 		`purge`:                                  "the filter is empty",
 		`purge --filter {}`:                      "the filter is empty",

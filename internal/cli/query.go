@@ -29,11 +29,15 @@ func (c *queryCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	streams.warnIfPartial(response.GetMissingShards())
-	text := formatRecords(response.GetRecords())
-	if cursor := response.GetNextCursor(); cursor != "" {
-		text += fmt.Sprintf("\nNext page: --cursor %s\n", escapeText(formatCommand(cursor)))
+	return c.printResponse(streams, response, formatPage(response.GetRecords(), response.GetNextCursor()))
+}
+
+func formatPage(records []*lagboundv1.Record, nextCursor string) string {
+	text := formatRecords(records)
+	if nextCursor != "" {
+		text += fmt.Sprintf("\nNext page: --cursor %s\n", escapeText(formatCommand(nextCursor)))
 	}
-	return c.printResponse(streams, response, text)
+	return text
 }
 
 func (c *queryCommand) buildRequest(streams *streams) (*lagboundv1.QueryRequest, error) {

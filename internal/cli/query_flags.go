@@ -32,7 +32,7 @@ func (f *filterFlag) overrideFilter(streams *streams, filter *map[string]*lagbou
 	return nil
 }
 
-// queryFlags are the flags that query, count and search share.
+// queryFlags are the flags that query, count, facets and search share.
 type queryFlags struct {
 	Body string `arg:"" optional:"" help:"The request in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
 	filterFlag

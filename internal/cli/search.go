@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -16,6 +17,9 @@ type searchCommand struct {
 	K             *uint32 `short:"k" placeholder:"N" help:"Number of results (default 10, at most 1000)."`
 	EF            *uint32 `name:"ef" placeholder:"N" help:"Effort of the search (default: 64). Larger values raise recall and cost."`
 	Exact         bool    `help:"Return the true nearest records instead of searching the graph."`
+	GroupBy       string  `once:"one field" placeholder:"FIELD" help:"Limit the results that share a value of this field."`
+	GroupLimit    *uint32 `placeholder:"N" help:"Results for each value of --group-by (default 1)."`
+	Cursor        string  `help:"Continue from the previous page of the same search."`
 	WithEmbedding bool    `help:"Return embeddings."`
 }
 
@@ -29,7 +33,7 @@ func (c *searchCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	streams.warnIfPartial(response.GetMissingShards())
-	return c.printResponse(streams, response, formatRecords(response.GetRecords()))
+	return c.printResponse(streams, response, formatPage(response.GetRecords(), response.GetNextCursor()))
 }
 
 func (c *searchCommand) buildRequest(streams *streams) (*lagboundv1.SearchRequest, error) {
@@ -46,6 +50,17 @@ func (c *searchCommand) buildRequest(streams *streams) (*lagboundv1.SearchReques
 	if len(request.Embedding) == 0 && request.LikeId == "" {
 		return nil, newInvalidArgument("the search has no target, expected --embedding or --like-id")
 	}
+	if c.GroupBy != "" {
+		request.GroupBy = cmp.Or(request.GroupBy, &lagboundv1.GroupBy{})
+		request.GroupBy.Field = c.GroupBy
+	}
+	if c.GroupLimit != nil {
+		if request.GroupBy == nil {
+			return nil, newInvalidArgument("--group-limit requires --group-by")
+		}
+		request.GroupBy.Limit = c.GroupLimit
+	}
+	overrideWith(&request.Cursor, c.Cursor)
 	overrideWith(&request.K, c.K)
 	overrideWith(&request.Ef, c.EF)
 	overrideWith(&request.Exact, c.Exact)

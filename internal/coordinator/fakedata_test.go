@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -53,6 +54,8 @@ type fakeData struct {
 
 	// frozenIndex, if set, is what index queries see instead of rows.
 	frozenIndex map[record.Key]fakeRow
+	// realIndex, if set, answers facets and grouped searches.
+	realIndex *index.Index
 	// paused nodes answer no call.
 	paused map[transport.NodeID]bool
 	// beforeCall runs when a call arrives, and may pause its node.

@@ -73,6 +73,10 @@ func (s *fakeServer) Count(ctx context.Context, message *peerpb.CountRequest) (*
 // Search gives exact scans lower bounds that are loose enough to scramble the order.
 func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
 	return serveCall(ctx, s, message, func(response *peerpb.SearchResponse) {
+		if message.Grouping != nil && s.data.realIndex != nil {
+			s.searchGroups(message, response)
+			return
+		}
 		var candidates []rank
 		compareRanks := new(searchRanking).compareRanks
 		_, response.Refusals = s.scanIndex(message.Scope, func(key record.Key, row fakeRow) {

@@ -163,7 +163,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	if err != nil {
 		return nil, err
 	}
-	response.NextCursor, response.Offset = encodeNextSearchCursor(ranking.Search, collector.hits), new(uint32(ranking.Cursor.GetDepth()))
+	response.NextCursor = encodeNextSearchCursor(ranking.Search, collector.hits)
 	if response.Records, err = collector.convertHits(ctx); err != nil {
 		return nil, err
 	}

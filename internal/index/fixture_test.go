@@ -240,6 +240,8 @@ func (m *model) requireSameAnswers(t *testing.T, x *Index, scopeCount int) {
 		require.Equal(t, len(matches), count, "scope %+v", scope)
 		m.requireSamePages(t, x, scope, matches)
 		m.requireSameNeighbors(t, x, scope, matches)
+		m.requireSameFacets(t, x, scope, matches)
+		m.requireSameGroups(t, x, scope, matches)
 	}
 }
 

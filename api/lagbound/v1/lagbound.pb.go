@@ -2659,10 +2659,7 @@ type SearchResponse struct {
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	MissingShards []uint64               `protobuf:"varint,2,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// Set on a full page, until the pages hold 1,000 records.
-	NextCursor string `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	// The number of records on earlier pages. Only a node of release 0.3.0, which
-	// ignores cursor and group_by, leaves it unset.
-	Offset        *uint32 `protobuf:"varint,4,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	NextCursor    string `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2716,13 +2713,6 @@ func (x *SearchResponse) GetNextCursor() string {
 		return x.NextCursor
 	}
 	return ""
-}
-
-func (x *SearchResponse) GetOffset() uint32 {
-	if x != nil && x.Offset != nil {
-		return *x.Offset
-	}
-	return 0
 }
 
 type CreatePurgeRequest struct {
@@ -5679,14 +5669,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\x04\n" +
 	"\x02_kB\x05\n" +
-	"\x03_ef\"\xaf\x01\n" +
+	"\x03_ef\"\x87\x01\n" +
 	"\x0eSearchResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
-	"nextCursor\x12\x1b\n" +
-	"\x06offset\x18\x04 \x01(\rH\x00R\x06offset\x88\x01\x01B\t\n" +
-	"\a_offset\"\xc5\x01\n" +
+	"nextCursor\"\xc5\x01\n" +
 	"\x12CreatePurgeRequest\x12C\n" +
 	"\x06filter\x18\x01 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x1aQ\n" +
@@ -6245,7 +6233,6 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[59].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}

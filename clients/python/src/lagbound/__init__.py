@@ -17,6 +17,7 @@ from lagbound._errors import (
     VersionConflictError,
     WriteResult,
 )
+from lagbound._facets import Facet, Facets, RangeCount
 from lagbound._operations import Delete, Operation, Patch, Put
 from lagbound._results import (
     Change,
@@ -45,6 +46,8 @@ __all__ = [
     "CursorExpiredError",
     "Delete",
     "Expiry",
+    "Facet",
+    "Facets",
     "Fields",
     "Filter",
     "InvalidArgumentError",
@@ -57,6 +60,7 @@ __all__ = [
     "PermissionDeniedError",
     "Purge",
     "Put",
+    "RangeCount",
     "Record",
     "Records",
     "Schema",

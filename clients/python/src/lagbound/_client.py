@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote
 
@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from lagbound._administration import Administration
 from lagbound._errors import BatchError, InvalidArgumentError, NotFoundError, WriteResult
+from lagbound._facets import Facet, Facets, decode_facets
 from lagbound._operations import Delete, Operation, Patch, Put
 from lagbound._results import (
     ChangePage,
@@ -271,6 +272,24 @@ class Client(Administration):
         )
         return Count(response["count"], response["missing_shards"])
 
+    def count_facets(
+        self,
+        facets: Mapping[str, Facet],
+        filter: Filter | None = None,
+        *,
+        consistency: Consistency = "bounded",
+        allow_partial: bool = False,
+    ) -> Facets:
+        """Count the records that match `filter`, by the values of the fields in `facets`."""
+        response = self._post(
+            "/v1/facets",
+            facets=facets,
+            filter=filter,
+            consistency=consistency,
+            allow_partial=allow_partial,
+        )
+        return decode_facets(response)
+
     def search(
         self,
         embedding: ArrayLike | None = None,
@@ -280,11 +299,20 @@ class Client(Administration):
         filter: Filter | None = None,
         ef: int | None = None,
         exact: bool = False,
+        group_by: str | None = None,
+        group_limit: int = 1,
+        cursor: str | None = None,
         consistency: Consistency = "bounded",
         allow_partial: bool = False,
         with_embedding: bool = False,
     ) -> Records:
-        """Return the `k` records nearest to `embedding` or to record `like_id`, nearest first."""
+        """Return the `k` records nearest to `embedding` or to record `like_id`, nearest first.
+
+        `cursor` is the `next_cursor` of the previous page. All pages together have at most
+        `group_limit` records for each value of the field `group_by`.
+        """
+        if group_limit != 1 and group_by is None:
+            raise InvalidArgumentError(f"group_limit is {group_limit}, which requires group_by")
         response = self._post(
             "/v1/search",
             embedding=None if embedding is None else convert_embeddings("embedding", embedding, 1),
@@ -293,6 +321,8 @@ class Client(Administration):
             filter=filter,
             ef=ef,
             exact=exact,
+            group_by=None if group_by is None else {"field": group_by, "limit": group_limit},
+            cursor=cursor,
             consistency=consistency,
             allow_partial=allow_partial,
             with_embedding=with_embedding,

@@ -37,7 +37,7 @@ class Record:
 class Records(list[Record]):
     """The records of a query or search.
 
-    `next_cursor` continues a query whose page is full. `missing_shards` lists the shards
+    `next_cursor` continues after a full page. `missing_shards` lists the shards
     that `allow_partial` skipped.
     """
 

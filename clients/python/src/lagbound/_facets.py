@@ -1,0 +1,50 @@
+"""The requests and results of facets."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple, TypedDict
+
+
+class Facet(TypedDict, total=False):
+    """How to count one field: `boundaries` for an int64 field, and otherwise a `limit` (10)."""
+
+    limit: int
+    boundaries: Sequence[int]
+
+
+class RangeCount(NamedTuple):
+    """The number of matches from `gte` up to, but not including, `lt`. None is an open end."""
+
+    gte: int | None
+    lt: int | None
+    record_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class Facets:
+    """The number of matches, and their counts by field.
+
+    `values` has the keyword fields, each ordered by falling count. `ranges` has the int64 fields.
+    For a field in `incomplete_facets`, an omitted value may have a higher count than a listed one.
+    """
+
+    count: int
+    values: dict[str, dict[str, int]]
+    ranges: dict[str, list[RangeCount]]
+    incomplete_facets: Sequence[str]
+    missing_shards: Sequence[int]
+
+
+def decode_facets(response: Mapping[str, Any]) -> Facets:
+    result = Facets(
+        response["count"], {}, {}, response["incomplete_facets"], response["missing_shards"]
+    )
+    for name, buckets in response["facets"].items():
+        if buckets and "value" not in buckets[0]:
+            result.ranges[name] = [
+                RangeCount(bucket.get("gte"), bucket.get("lt"), bucket["count"])
+                for bucket in buckets
+            ]
+        else:
+            result.values[name] = {bucket["value"]: bucket["count"] for bucket in buckets}
+    return result

@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+func newSellerFacet(limit uint32) *lagboundv1.FacetsRequest {
+	return &lagboundv1.FacetsRequest{Facets: map[string]*lagboundv1.Facet{"seller": {Limit: &limit}, "price": {Boundaries: []int64{10}}}}
+}
+
+func TestFacetsAreExactAcrossNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		recordCount, sellerCount, roundCount int
+		isIncomplete                         bool
+	}{
+		"few sellers":                    {recordCount: 2000, sellerCount: 30, roundCount: 1},
+		"skewed sellers":                 {recordCount: 6000, roundCount: 1},
+		"even sellers":                   {recordCount: 3000, sellerCount: 1000, roundCount: 2},
+		"more even sellers than a reply": {recordCount: 60000, sellerCount: 7000, roundCount: 3},
+		"nearly distinct sellers":        {recordCount: 30000, sellerCount: 1 << 28, roundCount: 3, isIncomplete: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, random, counts := newFixture(t, 7), rand.New(rand.NewPCG(1, 2)), map[string]uint64{}
+			zipf := rand.NewZipf(random, 1.2, 1, 1<<20)
+			f.loadSellers(test.recordCount, func(int) string {
+				seller := fmt.Sprint("s", zipf.Uint64())
+				if test.sellerCount > 0 {
+					seller = fmt.Sprint("s", random.IntN(test.sellerCount))
+				}
+				counts[seller]++
+				return seller
+			})
+			f.change(func(data *fakeData) {
+				for key, row := range data.rows {
+					data.rows[key] = fakeRow{base: row.base}
+				}
+			})
+			f.upgradeNodes()
+			response, err := f.Facets(t.Context(), newSellerFacet(10))
+			require.NoError(t, err)
+			require.EqualValues(t, test.recordCount, response.Count)
+			require.EqualValues(t, test.recordCount-10, response.Facets["price"].Buckets[1].Count)
+			require.Equal(t, test.isIncomplete, slices.Equal(response.IncompleteFacets, []string{"seller"}))
+			var sellers []string
+			for _, bucket := range response.Facets["seller"].Buckets {
+				sellers = append(sellers, bucket.GetValue())
+				require.Equal(t, counts[bucket.GetValue()], bucket.Count)
+			}
+			expected := slices.Collect(maps.Keys(counts))
+			if test.isIncomplete {
+				expected = slices.Clone(sellers)
+			}
+			slices.SortFunc(expected, func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), strings.Compare(a, b)) })
+			require.Equal(t, expected[:10], sellers)
+			limits := map[uint32]bool{}
+			for _, call := range slices.Concat(slices.Collect(maps.Values(takeCalls[*peerpb.FacetsRequest](f)))...) {
+				limits[call.Facets[len(call.Facets)-1].Limit] = true
+			}
+			require.LessOrEqual(t, len(limits), test.roundCount)
+		})
+	}
+}
+
+// The nodes' counts are unrelated, and the replies are far shorter than in a cluster.
+func TestFacetTallyClaimsOnlyWhatIsTrue(t *testing.T) {
+	random, provenCount := rand.New(rand.NewPCG(3, 4)), 0
+	for range 3000 {
+		totals, nodes := map[string]uint64{}, make([]map[string]uint32, 1+random.IntN(4))
+		for i := range nodes {
+			nodes[i] = map[string]uint32{}
+			for range random.IntN(60) {
+				value := fmt.Sprint(random.IntN(1 + random.IntN(12)))
+				nodes[i][value]++
+				totals[value]++
+			}
+		}
+		tally := &facetTally{}
+		tally.Limit = 1 + random.IntN(4)
+		runRound := func(facet *peerpb.Facet) {
+			var replies []*peerpb.FacetCounts
+			for _, counts := range nodes {
+				values := slices.Sorted(maps.Keys(counts))
+				slices.SortStableFunc(values, func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
+				reply := &peerpb.FacetCounts{Values: values[:min(len(values), int(facet.Limit))]}
+				for _, value := range slices.Concat(reply.Values, facet.Values) {
+					reply.Counts = append(reply.Counts, counts[value])
+				}
+				replies = append(replies, reply)
+			}
+			tally.addReplies(facet, replies)
+		}
+		runRound(tally.newRequest(random.IntN(4)))
+		if values := tally.listInexactValues(); len(values) > 0 {
+			runRound(&peerpb.Facet{Values: values[:min(len(values), tally.Limit+random.IntN(3))]})
+		}
+		buckets := tally.listBuckets()
+		require.Len(t, buckets, min(tally.Limit, len(totals)))
+		for _, bucket := range buckets {
+			require.Equal(t, totals[bucket.GetValue()], bucket.Count)
+			delete(totals, bucket.GetValue())
+		}
+		require.True(t, tally.isProven() || len(nodes) > 1)
+		if tally.isProven() {
+			provenCount++
+			for _, count := range totals {
+				require.LessOrEqual(t, count, buckets[len(buckets)-1].Count)
+			}
+		}
+	}
+	require.InDelta(t, 2400, provenCount, 550)
+}
+
+func TestFacetsNeedUpgradedNodesAndSurviveRefusals(t *testing.T) {
+	f := newFixture(t, 5)
+	f.loadSellers(500, func(int) string { return "s" })
+	_, err := f.Facets(t.Context(), newSellerFacet(1))
+	require.Contains(t, requireCode(t, apierror.InvalidArgument, err).Message, "no upgrade of n1")
+	f.upgradeNodes()
+	var lostCount uint64
+	f.change(func(data *fakeData) {
+		lostCount = data.countRows(data.shards[1].keyRange)
+		data.refuse = func(node transport.NodeID, shard *fakeShard) *apierror.Error {
+			if shard.id == 2 || node != shard.members[2] {
+				return apierror.New(apierror.Unavailable, "injected")
+			}
+			return nil
+		}
+	})
+	request := newSellerFacet(1)
+	request.AllowPartial = true
+	response, err := f.Facets(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2}, response.MissingShards)
+	require.Equal(t, 500-lostCount, response.Facets["seller"].Buckets[0].Count)
+}
