@@ -73,6 +73,13 @@ func (r Range) Divide(count int) []Range {
 	return parts
 }
 
+// GetLastKey returns the highest key whose hash is in the range.
+func (r Range) GetLastKey() (key Key) {
+	binary.BigEndian.PutUint64(key[:], r.Last)
+	binary.BigEndian.PutUint64(key[8:], math.MaxUint64)
+	return key
+}
+
 func (r Range) String() string { return fmt.Sprintf("%016x-%016x", r.First, r.Last) }
 
 // Complement returns, in order, the parts of FullRange that are in none of the

@@ -1,8 +1,10 @@
 package builder
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -16,14 +18,21 @@ const (
 	indexBytesPerBatchScale = 180 << 20
 	// A catch-up replays larger batches, in which more changes supersede each other. See journal/restart.md.
 	catchUpBatchScale = 4
+	// Each workersPerBatchScale workers get maxBatchChanges, up to catchUpBatchScale times.
+	workersPerBatchScale = 3
 )
 
 type batchLimits struct{ changeCount, byteCount int }
 
+func (l batchLimits) divide(partCount int) batchLimits {
+	return batchLimits{l.changeCount / partCount, l.byteCount / partCount}
+}
+
 func (r *run) getBatchLimits() batchLimits {
 	config := &r.builder.config
 	maxScale := int(max(1, config.Index.Budget.Limit()/indexBytesPerBatchScale))
-	changeScale, byteScale := 1, max(1, config.Index.Workers)
+	changeScale := concurrent.CountParts(config.Index.Workers, workersPerBatchScale, catchUpBatchScale)
+	byteScale := max(1, config.Index.Workers)
 	if r.catchUp.isActive {
 		changeScale, byteScale = catchUpBatchScale, max(catchUpBatchScale, config.getCatchUpWorkerCount())
 	}
@@ -37,10 +46,34 @@ type batch struct {
 	// sequences has an element for each change that is from a change log.
 	sequences []uint64
 	hintArena hnsw.Hint
+	// parts hold the arenas of the changes that other goroutines have read.
+	parts []batch
 }
 
 func (b *batch) reset() {
 	b.changes, b.arena, b.sequences, b.hintArena = b.changes[:0], b.arena[:0], b.sequences[:0], b.hintArena[:0]
+}
+
+// readParts empties the batch, and fills partCount parts in parallel. The first is the batch itself.
+func (b *batch) readParts(pool *concurrent.WorkerPool, partCount int, read func(partIndex int, part *batch) error) error {
+	b.parts = slices.Grow(b.parts[:0], partCount-1)[:partCount-1]
+	errs := make([]error, partCount)
+	pool.Run(concurrent.Loop{Length: partCount, MaxWorkers: partCount, IsUrgent: true}, func(_, i, _ int) {
+		part := b
+		if i > 0 {
+			part = &b.parts[i-1]
+		}
+		part.reset()
+		errs[i] = read(i, part)
+	})
+	return errors.Join(errs...)
+}
+
+// appendPart adds the changes of a part other than the first, and returns the index of its first change.
+func (b *batch) appendPart(partIndex int) int {
+	part, start := &b.parts[partIndex-1], len(b.changes)
+	b.changes, b.sequences = append(b.changes, part.changes...), append(b.sequences, part.sequences...)
+	return start
 }
 
 func (b *batch) add(change index.Change) {

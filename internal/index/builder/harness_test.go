@@ -43,12 +43,16 @@ func startNodeWithRetention(t *testing.T, fs vfs.FS, retention builder.Retention
 }
 
 func startNodeWithBudget(t *testing.T, fs vfs.FS, retention builder.Retention, budgetBytes int64) *testNode {
+	return startNodeWithWorkers(t, fs, retention, budgetBytes, 2)
+}
+
+func startNodeWithWorkers(t *testing.T, fs vfs.FS, retention builder.Retention, budgetBytes int64, workerCount int) *testNode {
 	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
 	n.state = machinetest.LoadState(t, n.store)
 	n.builder = builder.New(builder.Config{
 		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: slog.New(slog.DiscardHandler), CheckpointInterval: time.Hour,
 		Retention: retention,
-		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: 2},
+		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: workerCount},
 	})
 	n.feeds = []*builder.Feed{n.builder.Attach(n.state)}
 	n.machine = machinetest.NewMachine(n.store, n.state, func(commit statemachine.Commit) {

@@ -1,7 +1,6 @@
 package builder
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -9,13 +8,13 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index"
-	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
-	// sliceKeyCount bounds the base records and index rows of one comparison.
+	// sliceKeyCount bounds the base records of one slice of Verify or of a backfill.
 	sliceKeyCount = 1024
+	// Beside ready feeds, slicesPerBatch slices are as large as a batch, so a turn takes some tens of milliseconds.
+	slicesPerBatch = 3
 	// During a catch-up, slices are as large as batches, and a turn repairs them for catchUpTurnDuration.
 	catchUpTurnDuration = 300 * time.Millisecond
 	// exhaustedRetryDelay separates passes over a range that does not fit.
@@ -37,71 +36,21 @@ type reconciliation struct {
 	// pass continues, because the rows that it removes may make room.
 	exhaustion error
 	retryAt    time.Time
-}
-
-// comparison is the result of comparing one slice of a range.
-type comparison struct {
-	// last is the last key compared, unless isFinal.
-	last    record.Key
-	isFinal bool
-	// missing lists the keys in the batch that have no row.
-	missing []record.Key
-}
-
-// compareSlice adds to differences the changes that would make the index equal
-// to the base store, for the keys above after. It compares up to limits.changeCount keys.
-func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, limits batchLimits, differences *batch) (comparison, error) {
-	keyCount := limits.changeCount
-	rows, err := r.index.Query(ctx, index.QueryRequest{
-		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: keyCount, IsMaintenance: true,
-	})
-	if err != nil {
-		return comparison{}, err
-	}
-	result := comparison{isFinal: len(rows) < keyCount}
-	if !result.isFinal {
-		result.last = rows[len(rows)-1].Key
-	}
-	recordCount := 0
-	visit := func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
-		if !result.isFinal && key.Compare(result.last) > 0 {
-			return false, nil
-		}
-		for ; len(rows) > 0 && rows[0].Key.Compare(key) <= 0; rows = rows[1:] {
-			if rows[0].Key != key {
-				differences.add(index.Change{Key: rows[0].Key, Deleted: true})
-			}
-		}
-		outcome, err := r.index.Compare(key, stored.Version, stored.Fields, embedding)
-		if outcome == index.Missing {
-			result.missing = append(result.missing, key)
-		}
-		if outcome != index.Equal {
-			differences.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding})
-		}
-		if recordCount++; recordCount == keyCount || !differences.hasRoom(limits, 1, 1) {
-			result.last, result.isFinal, rows = key, false, nil
-			return false, err
-		}
-		return true, err
-	}
-	err = r.builder.config.Store.WithView(func(view *store.View) error { return view.ScanRecords(keyRange, after, visit) })
-	for _, row := range rows {
-		differences.add(index.Change{Key: row.Key, Deleted: true})
-	}
-	return result, err
+	// partWidth is the span of hashes that one worker compares at a time, or 0 before the first slice.
+	partWidth uint64
 }
 
 // repairSlices repairs at least one slice, and returns the comparison of the last. It compares each
 // further slice while it applies the previous one, and keeps none for a later turn, in which it could be out of date.
 func (r *run) repairSlices(pass *reconciliation) (result comparison, err error) {
-	limits, deadline := sliceLimits, time.Now()
+	limits, deadline := r.getBatchLimits(), time.Now()
 	if r.catchUp.isActive {
-		limits, deadline = r.getBatchLimits(), deadline.Add(catchUpTurnDuration)
+		deadline = deadline.Add(catchUpTurnDuration)
+	} else {
+		limits = limits.divide(slicesPerBatch)
 	}
 	compareNext := func(differences *batch) (err error) {
-		differences.reset()
-		result, err = r.compareSlice(r.ctx, pass.keyRange, result.last, limits, differences)
+		result, err = r.compareInParallel(pass, result.last, limits, differences)
 		return err
 	}
 	result.last = pass.cursor

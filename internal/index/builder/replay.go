@@ -13,6 +13,9 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
+// One goroutine reads changes about as fast as twice workersPerReader workers index them.
+const workersPerReader = 6
+
 // replayStep is one feed's part of a batch.
 type replayStep struct {
 	feed *Feed
@@ -128,8 +131,27 @@ func (r *run) readBatch(target *batch, steps []replayStep) (weight uint64, err e
 	if len(steps) == 0 {
 		return 0, nil
 	}
-	target.reset()
-	limits := r.getBatchLimits()
+	pool := r.index.GetWorkerPool()
+	partCount := concurrent.CountParts(pool.GetWorkerCount(), workersPerReader, len(steps))
+	getSteps := func(i int) []replayStep { return steps[i*len(steps)/partCount : (i+1)*len(steps)/partCount] }
+	limits, weights := r.getBatchLimits().divide(partCount), make([]uint64, partCount)
+	err = target.readParts(pool, partCount, func(i int, part *batch) (err error) {
+		weights[i], err = r.readSteps(part, getSteps(i), limits)
+		return err
+	})
+	weight = weights[0]
+	for i := 1; i < partCount; i++ {
+		start, partSteps := target.appendPart(i), getSteps(i)
+		for j := range partSteps {
+			partSteps[j].firstChange += start
+			partSteps[j].endChange += start
+		}
+		weight += weights[i]
+	}
+	return max(weight, 1), err
+}
+
+func (r *run) readSteps(target *batch, steps []replayStep, limits batchLimits) (weight uint64, err error) {
 	err = r.builder.config.Store.WithView(func(view *store.View) (err error) {
 		for i := range steps {
 			step := &steps[i]
@@ -150,7 +172,7 @@ func (r *run) readBatch(target *batch, steps []replayStep) (weight uint64, err e
 		}
 		return nil
 	})
-	return max(weight, 1), err
+	return weight, err
 }
 
 // applyChanges applies changes, after a sweep or a compaction if it needs their memory.
