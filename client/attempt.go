@@ -14,7 +14,6 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -43,8 +42,7 @@ type method[Request, Response any] func(lagboundv1.LagboundClient, context.Conte
 type rpc[Request, Response any] struct {
 	method  method[Request, Response]
 	request Request
-	// isMutation makes a lost response OutcomeUnknown instead of Unavailable.
-	isMutation bool
+	kind    callKind
 	// findRetryable returns a retryable failure inside a response. It may be nil.
 	findRetryable func(Response) *Error
 }
@@ -59,17 +57,14 @@ type outcome[Response any] struct {
 
 // send makes one gRPC call and updates the health of target.
 func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) outcome[Response] {
-	connection := target.connection
-	if !r.isMutation {
-		connection = target.readConnection
-		defer target.readCount.Add(-1)
-		// gRPC would queue further calls without a limit.
-		if target.readCount.Add(1) > record.MaxCallsPerConnection {
-			failure := newError(Overloaded, "endpoint %s has %d reads of this client in progress, which is the limit", target.address, record.MaxCallsPerConnection)
-			failure.RetryAfter = minBackoff
-			return outcome[Response]{failure: failure}
-		}
+	connection := target.startCall(r.kind)
+	if connection == nil {
+		failure := newError(Overloaded, "endpoint %s has %d reads of this client in progress, which is the limit",
+			target.address, cap(target.readSlots))
+		failure.RetryAfter = minBackoff
+		return outcome[Response]{failure: failure}
 	}
+	defer target.finishCall(r.kind)
 	// gRPC sets receiver only once it has opened a stream. Before that, nothing was sent.
 	var receiver peer.Peer
 	var trailer metadata.MD
@@ -89,7 +84,7 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	if failure = checkRequest(any(r.request).(proto.Message), status.Code(err)); failure != nil {
 		return outcome[Response]{failure: failure}
 	}
-	failure = convertTransportError(err, target.address, r.isMutation && receiver.Addr != nil)
+	failure = convertTransportError(err, target.address, r.kind == mutationCall && receiver.Addr != nil)
 	if cause := context.Cause(ctx); cause != nil {
 		failure.Message = fmt.Sprintf("endpoint %s: %s", target.address, cause)
 	} else if failure.IsRetryable() {
@@ -131,7 +126,7 @@ func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointP
 	hedged := make(chan outcome[Response], 1)
 	// A write usually waits for its leader whichever node receives it.
 	delay := readProbeDelay
-	if r.isMutation {
+	if r.kind == mutationCall {
 		delay = hedgeDelay
 	}
 	timer := time.AfterFunc(delay, func() {
@@ -162,7 +157,7 @@ func (r *rpc[Request, Response]) runHedges(ctx context.Context, pool *endpointPo
 	isDuplicated := false
 	for ctx.Err() == nil {
 		delay := hedgeInterval
-		if target := pool.findHealthy(slow); target != nil {
+		if target := pool.findHealthy(r.kind, slow); target != nil {
 			isDuplicated = true
 			result := r.sendMonitored(ctx, target, initialSilenceTimeout)
 			failure := result.failure

@@ -7,7 +7,7 @@ import (
 )
 
 // repeatablePolicy is for mutations that have the same effect when repeated.
-var repeatablePolicy = callPolicy{isLongRunning: true, isMutation: true}
+var repeatablePolicy = callPolicy{isLongRunning: true, kind: mutationCall}
 
 // ReadBackup opens a snapshot of one shard, or returns the next page of one. It
 // fails with NotFound if the snapshot is lost, and the caller then starts that

@@ -79,7 +79,7 @@ func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
 	remote := rpc[*lagboundv1.GetRequest, *lagboundv1.GetResponse]{method: lagboundv1.LagboundClient.Get, request: &lagboundv1.GetRequest{Id: "a"}}
 	require.Equal(t, NotFound, remote.send(t.Context(), slow).failure.Code)
 	for range pool.configured {
-		require.Same(t, slow, pool.selectEndpoint(nil))
+		require.Same(t, slow, pool.selectEndpoint(readCall, nil))
 	}
 	require.Same(t, slow, routeTable{{leader: slow}}.findLeader("a"))
 	require.Nil(t, routeTable{{leader: silent}}.findLeader("a"))

@@ -84,7 +84,7 @@ func splitIntoBatches(groups []*idGroup) [][]*idGroup {
 func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
 	pool := w.client.pool
 	if target == nil || !target.checkResponsive() {
-		target = pool.selectEndpoint(target)
+		target = pool.selectEndpoint(mutationCall, target)
 	}
 	retries := retrier{client: w.client}
 	for {
@@ -101,7 +101,7 @@ func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint,
 		}
 		if !isOnlyOverloaded {
 			w.client.router.getTable(minRouteAge)
-			target = pool.selectEndpoint(target)
+			target = pool.selectEndpoint(mutationCall, target)
 		}
 		if groups = remaining; len(groups) == 0 || !retries.waitForRetry(ctx, retryAfter) {
 			return
@@ -119,7 +119,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 			states = append(states, state)
 		}
 	}
-	remote := writeRPC{method: lagboundv1.LagboundClient.Write, request: request, isMutation: true, findRetryable: findRetryableResult}
+	remote := writeRPC{method: lagboundv1.LagboundClient.Write, request: request, kind: mutationCall, findRetryable: findRetryableResult}
 	var attempt outcome[*lagboundv1.WriteResponse]
 	if w.client.config.DisableRetries {
 		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)

@@ -33,8 +33,8 @@ type endpoint struct {
 	// Reads have a connection of their own, so that mutations and probes never wait
 	// behind them. Each connection is opened at its first use.
 	connection, readConnection *grpc.ClientConn
-	// readCount counts the reads in progress.
-	readCount atomic.Int32
+	// readSlots has an element for each read in progress.
+	readSlots chan struct{}
 
 	isDown       atomic.Bool
 	isProbing    atomic.Bool
@@ -50,6 +50,39 @@ type endpoint struct {
 }
 
 func (e *endpoint) close() error { return errors.Join(e.connection.Close(), e.readConnection.Close()) }
+
+// callKind selects a call's connection and limit.
+type callKind uint8
+
+const (
+	readCall callKind = iota
+	// A mutationCall whose response is lost has OutcomeUnknown instead of Unavailable.
+	mutationCall
+)
+
+// hasRoom reports whether a call of kind would start. gRPC would queue further reads without a limit.
+func (e *endpoint) hasRoom(kind callKind) bool {
+	return kind == mutationCall || len(e.readSlots) < cap(e.readSlots)
+}
+
+// startCall returns the connection for a call of kind, which finishCall must end, or nil if there is no room.
+func (e *endpoint) startCall(kind callKind) *grpc.ClientConn {
+	if kind == mutationCall {
+		return e.connection
+	}
+	select {
+	case e.readSlots <- struct{}{}:
+		return e.readConnection
+	default:
+		return nil
+	}
+}
+
+func (e *endpoint) finishCall(kind callKind) {
+	if kind == readCall {
+		<-e.readSlots
+	}
+}
 
 func (e *endpoint) recordResponse(trailer metadata.MD) {
 	e.lastResponse.Store(readClock())

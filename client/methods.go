@@ -50,7 +50,7 @@ func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) 
 // CreatePurge starts a durable job that deletes the records matching a filter.
 // It is not retried after OutcomeUnknown, which could start a second job.
 func (c *Client) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
-	policy := callPolicy{isMutation: true, isAtMostOnce: true}
+	policy := callPolicy{kind: mutationCall, isAtMostOnce: true}
 	if request.GetDryRun() {
 		policy = readPolicy
 	}
@@ -64,7 +64,7 @@ func (c *Client) GetPurge(ctx context.Context, request *lagboundv1.GetPurgeReque
 
 // CancelPurge stops a purge. Records that it has deleted stay deleted.
 func (c *Client) CancelPurge(ctx context.Context, request *lagboundv1.CancelPurgeRequest) (*lagboundv1.CancelPurgeResponse, error) {
-	return call(ctx, c, callPolicy{isMutation: true}, lagboundv1.LagboundClient.CancelPurge, request)
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.CancelPurge, request)
 }
 
 // Verify compares every index with its base data, and replicas with each other.
@@ -90,12 +90,15 @@ func (c *Client) Init(ctx context.Context, request *lagboundv1.InitRequest) (*la
 
 // Decommission moves every replica off a node, and returns when none is left.
 func (c *Client) Decommission(ctx context.Context, request *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
-	return call(ctx, c, callPolicy{isLongRunning: true, isMutation: true}, lagboundv1.LagboundClient.Decommission, request)
+	return call(ctx, c, callPolicy{isLongRunning: true, kind: mutationCall}, lagboundv1.LagboundClient.Decommission, request)
 }
 
 // Recover continues the shards that have lost a majority of their replicas for good. It is
 // a dry run unless request accepts the loss of data.
 func (c *Client) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
-	policy := callPolicy{isLongRunning: true, isMutation: request.GetAcceptDataLoss()}
+	policy := callPolicy{isLongRunning: true}
+	if request.GetAcceptDataLoss() {
+		policy.kind = mutationCall
+	}
 	return call(ctx, c, policy, lagboundv1.LagboundClient.Recover, request)
 }

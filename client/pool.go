@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -95,7 +97,10 @@ func (p *endpointPool) dial(address string) (*endpoint, error) {
 		}
 		connections[i] = connection
 	}
-	return &endpoint{address: address, connection: connections[0], readConnection: connections[1]}, nil
+	return &endpoint{
+		address: address, connection: connections[0], readConnection: connections[1],
+		readSlots: make(chan struct{}, record.MaxCallsPerConnection),
+	}, nil
 }
 
 // resolveAddress returns the endpoint at an address from a route, or nil if there
@@ -138,12 +143,13 @@ func (p *endpointPool) removeExpired() {
 	}
 }
 
-// findHealthy returns a healthy endpoint other than excluded, or nil. It rotates
+// findHealthy returns a healthy endpoint other than excluded with room for kind, or nil. It rotates
 // over the configured endpoints, and falls back to the discovered ones, and then to a slow one.
-func (p *endpointPool) findHealthy(excluded *endpoint) *endpoint {
+func (p *endpointPool) findHealthy(kind callKind, excluded *endpoint) *endpoint {
+	isEligible := func(target *endpoint) bool { return target != excluded && target.hasRoom(kind) }
 	start := p.rotation.Add(1)
 	for offset := range uint64(len(p.configured)) {
-		if target := p.configured[(start+offset)%uint64(len(p.configured))]; target != excluded && target.checkHealth() {
+		if target := p.configured[(start+offset)%uint64(len(p.configured))]; isEligible(target) && target.checkHealth() {
 			p.rotation.Add(offset)
 			return target
 		}
@@ -151,12 +157,12 @@ func (p *endpointPool) findHealthy(excluded *endpoint) *endpoint {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, target := range p.discovered {
-		if target != excluded && target.checkHealth() {
+		if isEligible(target) && target.checkHealth() {
 			return target
 		}
 	}
 	for _, target := range p.configured {
-		if target != excluded && !target.isDown.Load() {
+		if isEligible(target) && !target.isDown.Load() {
 			return target
 		}
 	}
@@ -164,8 +170,8 @@ func (p *endpointPool) findHealthy(excluded *endpoint) *endpoint {
 }
 
 // selectEndpoint returns the best endpoint for an attempt, preferring any but previous.
-func (p *endpointPool) selectEndpoint(previous *endpoint) *endpoint {
-	if target := p.findHealthy(previous); target != nil {
+func (p *endpointPool) selectEndpoint(kind callKind, previous *endpoint) *endpoint {
+	if target := p.findHealthy(kind, previous); target != nil {
 		return target
 	}
 	if previous != nil && !previous.isDown.Load() {

@@ -46,7 +46,9 @@ func TestReadsAvoidAnEndpointAtItsLimit(t *testing.T) {
 	client, err := New(Config{Endpoints: []string{stalled.address, healthy.address}, DisableRetries: true})
 	require.NoError(t, err)
 	defer client.Close()
-	client.pool.configured[0].readCount.Store(record.MaxCallsPerConnection)
+	for range record.MaxCallsPerConnection {
+		require.NotNil(t, client.pool.configured[0].startCall(readCall))
+	}
 	for range 4 {
 		_, err = client.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
 		require.Equal(t, NotFound, GetCode(err))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -59,21 +58,22 @@ func (c *Client) applyDefaultTimeout(ctx context.Context) (context.Context, cont
 type callPolicy struct {
 	// isLongRunning turns off hedging and the default timeout.
 	isLongRunning bool
-	// isMutation turns off hedging, and reports lost responses as OutcomeUnknown.
-	isMutation bool
+	// A mutationCall is not hedged.
+	kind callKind
 	// isAtMostOnce turns off retries after OutcomeUnknown.
 	isAtMostOnce bool
 	// findEndpoint, unless it is nil or returns nil, selects the endpoint of the first attempt.
 	findEndpoint func(*router) *endpoint
 }
 
-func (c *Client) selectEndpoint(policy callPolicy, previous *endpoint) *endpoint {
+// routeAttempt returns the endpoint that policy prefers, or else the pool's choice.
+func (c *Client) routeAttempt(policy callPolicy, previous *endpoint) *endpoint {
 	if policy.findEndpoint != nil && previous == nil {
-		if preferred := policy.findEndpoint(c.router); preferred != nil {
+		if preferred := policy.findEndpoint(c.router); preferred != nil && preferred.hasRoom(policy.kind) {
 			return preferred
 		}
 	}
-	return c.pool.selectEndpoint(previous)
+	return c.pool.selectEndpoint(policy.kind, previous)
 }
 
 // call sends request until it succeeds, fails permanently or times out.
@@ -83,20 +83,16 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 		ctx, cancel = c.applyDefaultTimeout(ctx)
 		defer cancel()
 	}
-	remote := rpc[Request, Response]{method: method, request: guardFilter(request), isMutation: policy.isMutation}
+	remote := rpc[Request, Response]{method: method, request: guardFilter(request), kind: policy.kind}
 	retries := retrier{client: c}
 	silenceTimeout := initialSilenceTimeout
 	var target *endpoint
 	var failure *Error
 	mayBeApplied := false
 	for {
-		target = c.selectEndpoint(policy, target)
-		if !policy.isMutation && target.readCount.Load() >= record.MaxCallsPerConnection {
-			// A node that has stalled reaches the limit before it is marked down.
-			target = c.pool.selectEndpoint(target)
-		}
+		target = c.routeAttempt(policy, target)
 		var result outcome[Response]
-		if policy.isLongRunning || policy.isMutation || c.config.DisableRetries && !c.config.HedgeReads {
+		if policy.isLongRunning || policy.kind == mutationCall || c.config.DisableRetries && !c.config.HedgeReads {
 			attemptStart := time.Now()
 			result = remote.sendMonitored(ctx, target, silenceTimeout)
 			if time.Since(attemptStart) >= silenceTimeout {
@@ -109,7 +105,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 		if result.failure == nil {
 			return result.response, nil
 		}
-		mayBeApplied = mayBeApplied || policy.isMutation && result.failure.Code == OutcomeUnknown
+		mayBeApplied = mayBeApplied || policy.kind == mutationCall && result.failure.Code == OutcomeUnknown
 		failure = selectFailure(ctx, failure, result.failure)
 		if !failure.IsRetryable() || mayBeApplied && policy.isAtMostOnce || !retries.waitForRetry(ctx, failure.RetryAfter) {
 			failure.cause = ctx.Err()

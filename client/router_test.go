@@ -21,7 +21,7 @@ func TestTurnsFollowTheClockOfTheFirstRoute(t *testing.T) {
 	require.Equal(t, first.address, client.router.findCoordinator().address)
 
 	client.pool.configured[1].markDown()
-	require.Equal(t, second.address, client.selectEndpoint(indexQueryPolicy, nil).address)
+	require.Equal(t, second.address, client.routeAttempt(indexQueryPolicy, nil).address)
 }
 
 func TestTurnClockIgnoresDelayedAndOldReadings(t *testing.T) {

@@ -9,20 +9,20 @@ import (
 // AddIndex declares a field if it is new, and starts building its index. Status
 // reports the progress.
 func (c *Client) AddIndex(ctx context.Context, request *lagboundv1.AddIndexRequest) (*lagboundv1.AddIndexResponse, error) {
-	return call(ctx, c, callPolicy{isMutation: true}, lagboundv1.LagboundClient.AddIndex, request)
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.AddIndex, request)
 }
 
 // DropIndex frees a field's index. The field's values stay stored and writable.
 func (c *Client) DropIndex(ctx context.Context, request *lagboundv1.DropIndexRequest) (*lagboundv1.DropIndexResponse, error) {
-	return call(ctx, c, callPolicy{isMutation: true}, lagboundv1.LagboundClient.DropIndex, request)
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.DropIndex, request)
 }
 
 // SetExpiry schedules purges of the records whose int64 field, in Unix seconds, has passed.
 func (c *Client) SetExpiry(ctx context.Context, request *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
-	return call(ctx, c, callPolicy{isMutation: true}, lagboundv1.LagboundClient.SetExpiry, request)
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.SetExpiry, request)
 }
 
 // ClearExpiry removes the expiry schedule.
 func (c *Client) ClearExpiry(ctx context.Context, request *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
-	return call(ctx, c, callPolicy{isMutation: true}, lagboundv1.LagboundClient.ClearExpiry, request)
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.ClearExpiry, request)
 }
