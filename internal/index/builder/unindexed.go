@@ -3,9 +3,9 @@ package builder
 import (
 	"errors"
 	"iter"
+	"math/bits"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,10 +17,12 @@ import (
 const (
 	// unindexedChunkOverheadBytes is the size of an unindexedChunk beside its data.
 	unindexedChunkOverheadBytes = 96
-	// Each processor lets queries filter this much a second, which takes up to a
-	// tenth of its time. Beyond that they wait for the builder, which costs no CPU.
-	unindexedBytesPerProcessorSecond = 80 << 20
-	unindexedCreditHorizon           = 200 * time.Millisecond
+	// A chunk below minUnindexedChunkBytes is copied into the next, so that frequent
+	// queries do not leave a chunk for every few changes.
+	minUnindexedChunkBytes = 4 << 10
+	// Every change of a chunk starts below maxUnindexedChunkBytes.
+	maxUnindexedChunkBytes = 1 << offsetBits
+	offsetBits             = 16
 )
 
 // unindexedChunk holds the key and length-prefixed fields of each of a shard's changes
@@ -35,13 +37,13 @@ type unindexedChunk struct {
 	referenceCount int
 }
 
-// unindexedEntry locates a change in its chunk. signature is a Bloom filter of its field values, with which
-// a query skips most changes without decoding them.
-type unindexedEntry struct{ offset, signature uint32 }
+// unindexedEntry has a change's offset in its chunk in the low offsetBits. The other bits are its signature:
+// a Bloom filter of its field values, with which a query skips most changes without decoding them.
+type unindexedEntry uint64
 
-func (e unindexedEntry) includesAny(signatures []uint32) bool {
+func (e unindexedEntry) includesAny(signatures []uint64) bool {
 	for _, signature := range signatures {
-		if signature&^e.signature == 0 {
+		if signature&^uint64(e) == 0 {
 			return true
 		}
 	}
@@ -54,58 +56,58 @@ func (c *unindexedChunk) getSize() int {
 }
 
 func (c *unindexedChunk) readChange(entry unindexedEntry) (record.Key, record.Fields) {
-	decoder := wire.NewDecoder(c.data[entry.offset:])
+	decoder := wire.NewDecoder(c.data[entry%maxUnindexedChunkBytes:])
 	return record.ReadKey(&decoder), decoder.ReadBytes()
 }
 
-// computeSignature returns two bits that depend on value.
-func computeSignature(value record.Value) uint32 {
+// computeSignature returns up to three bits above offsetBits that depend on value.
+func computeSignature(value record.Value) (signature uint64) {
 	hash := uint64(value.Int64) * 0x9e3779b97f4a7c15
 	if value.Type == record.Keyword {
 		hash = xxhash.Sum64(value.Keyword)
 	}
-	return 1<<(hash>>59) | 1<<(hash>>54%32)
+	for range 3 {
+		var bit uint64
+		bit, hash = bits.Mul64(hash, 64-offsetBits)
+		signature |= 1 << (offsetBits + bit)
+	}
+	return signature
 }
 
 // listSignatures returns signatures of which every change that matches filter includes one.
-func listSignatures(filter record.Filter) []uint32 {
+func listSignatures(filter record.Filter) []uint64 {
 	const maxValueCount = 16
 	for _, condition := range filter {
 		if condition.HasIn && len(condition.In) <= maxValueCount {
-			signatures := make([]uint32, len(condition.In))
+			signatures := make([]uint64, len(condition.In))
 			for i, value := range condition.In {
 				signatures[i] = computeSignature(value)
 			}
 			return signatures
 		}
 	}
-	return []uint32{0}
+	return []uint64{0}
 }
 
 // UnindexedCache holds the fields of changes that are logged but not yet indexed, so
 // that a field query can merge them instead of waiting for the builder. Queries fill
 // it from the change log. It is safe for concurrent use.
 type UnindexedCache struct {
-	maxBytes       int
-	bytesPerSecond float64
+	maxBytes int
 
 	mutex sync.Mutex
 	// chunks has consecutive chunks for each feed.
 	chunks map[*Feed][]*unindexedChunk
 	// size includes the evicted chunks that queries still hold.
 	size int
-	// paidUntil is when bytesPerSecond will have covered all that queries have read.
-	paidUntil time.Time
 	// buffer and entries hold the chunk that is being loaded.
 	buffer  []byte
 	entries []unindexedEntry
 }
 
-// NewUnindexedCache returns a cache of maxBytes for a node with processorCount processors.
-func NewUnindexedCache(maxBytes, processorCount int) *UnindexedCache {
-	return &UnindexedCache{
-		maxBytes: maxBytes, bytesPerSecond: float64(processorCount) * unindexedBytesPerProcessorSecond, chunks: map[*Feed][]*unindexedChunk{},
-	}
+// NewUnindexedCache returns a cache of maxBytes.
+func NewUnindexedCache(maxBytes int) *UnindexedCache {
+	return &UnindexedCache{maxBytes: maxBytes, chunks: map[*Feed][]*unindexedChunk{}}
 }
 
 // UnindexedChanges is one query's share of an UnindexedCache.
@@ -146,21 +148,19 @@ func (u *UnindexedChanges) Include(feed *Feed, sequence uint64) (bool, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.evictIndexedLocked()
-	from, now := feed.getPosition(), time.Now()
-	if !from.isReady || from.state.Sequence < sequence || c.paidUntil.Sub(now) > unindexedCreditHorizon {
+	from := feed.getPosition()
+	if !from.isReady || from.state.Sequence < sequence {
 		return false, nil
 	}
 	if isLoaded, err := c.loadLocked(feed, from, sequence); !isLoaded {
 		return false, err
 	}
-	size := 0
 	for _, chunk := range c.chunks[feed] {
 		if chunk.after < sequence {
 			chunk.referenceCount++
-			u.chunks, size = append(u.chunks, chunk), size+chunk.getSize()
+			u.chunks = append(u.chunks, chunk)
 		}
 	}
-	c.paidUntil = now.Add(max(c.paidUntil.Sub(now), 0) + time.Duration(float64(size)/c.bytesPerSecond*float64(time.Second)))
 	return true, nil
 }
 
@@ -183,7 +183,6 @@ func (c *UnindexedCache) evictIndexedLocked() {
 // loadLocked extends the chunks of feed, and reports whether they cover the changes
 // from the watermark up to sequence.
 func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) (bool, error) {
-	const maxChunkBytes = 64 << 10
 	after := from.watermark
 	if chunks := c.chunks[feed]; len(chunks) > 0 {
 		if chunks[0].after > from.watermark {
@@ -193,20 +192,28 @@ func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) 
 	}
 	err := feed.builder.config.Store.WithView(func(view *store.View) error {
 		for after < sequence && c.size < c.maxBytes {
+			chunks, chunk := c.chunks[feed], &unindexedChunk{after: after, referenceCount: 1}
 			c.buffer, c.entries = c.buffer[:0], c.entries[:0]
+			var replaced *unindexedChunk
+			if i := len(chunks) - 1; i >= 0 && len(chunks[i].data) < minUnindexedChunkBytes {
+				replaced, chunks = chunks[i], chunks[:i]
+				chunk.after = replaced.after
+				c.buffer, c.entries = append(c.buffer, replaced.data...), append(c.entries, replaced.entries...)
+			}
 			last, err := view.ScanChanges(from.state, after, func(change *store.Change) bool {
 				if !change.Deleted {
 					c.appendChangeLocked(change)
 				}
-				return len(c.buffer) < maxChunkBytes
+				return len(c.buffer) < maxUnindexedChunkBytes
 			})
 			if err != nil {
 				return err
 			}
-			chunk := &unindexedChunk{
-				after: after, last: last, data: slices.Clone(c.buffer), entries: slices.Clone(c.entries), referenceCount: 1,
+			if replaced != nil {
+				c.releaseChunkLocked(replaced)
 			}
-			c.chunks[feed], c.size, after = append(c.chunks[feed], chunk), c.size+chunk.getSize(), last
+			chunk.last, chunk.data, chunk.entries = last, slices.Clone(c.buffer), slices.Clone(c.entries)
+			c.chunks[feed], c.size, after = append(chunks, chunk), c.size+chunk.getSize(), last
 		}
 		return nil
 	})
@@ -218,9 +225,9 @@ func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) 
 }
 
 func (c *UnindexedCache) appendChangeLocked(change *store.Change) {
-	entry := unindexedEntry{offset: uint32(len(c.buffer))}
+	entry := unindexedEntry(len(c.buffer))
 	for _, value := range change.Fields.All() {
-		entry.signature |= computeSignature(value)
+		entry |= unindexedEntry(computeSignature(value))
 	}
 	c.buffer, c.entries = wire.AppendBytes(append(c.buffer, change.Key[:]...), change.Fields), append(c.entries, entry)
 }

@@ -67,7 +67,7 @@ func TestQueryMergesUnindexedChanges(t *testing.T) {
 	node := startNode(t, vfs.NewMem())
 	defer node.close()
 	// The cache holds one round's changes, so each round must evict the previous one's.
-	cache := builder.NewUnindexedCache(32<<10, 1)
+	cache := builder.NewUnindexedCache(32 << 10)
 	filters := []record.Filter{
 		{{Upper: record.Bound{Value: record.NewInt64(50)}}},
 		{{HasIn: true, In: []record.Value{record.NewInt64(7), record.NewInt64(8), record.NewInt64(90)}}},
@@ -101,7 +101,7 @@ func TestUnindexedChangesAreRefusedIfIncomplete(t *testing.T) {
 		sequence uint64
 		expected bool
 	}{{1 << 20, node.state.Sequence, true}, {1 << 20, node.state.Sequence + 1, false}, {64 << 10, node.state.Sequence, false}} {
-		isIncluded, err := builder.NewUnindexedCache(test.maxBytes, 1).NewChanges().Include(node.feeds[0], test.sequence)
+		isIncluded, err := builder.NewUnindexedCache(test.maxBytes).NewChanges().Include(node.feeds[0], test.sequence)
 		require.NoError(t, err)
 		require.Equal(t, test.expected, isIncluded, "%+v", test)
 	}
@@ -110,7 +110,7 @@ func TestUnindexedChangesAreRefusedIfIncomplete(t *testing.T) {
 func TestEvictedChunksCountUntilTheirQueryEnds(t *testing.T) {
 	node := startNode(t, vfs.NewMem())
 	defer node.close()
-	cache := builder.NewUnindexedCache(1, 1)
+	cache := builder.NewUnindexedCache(1)
 	include := func(changes *builder.UnindexedChanges) bool {
 		node.waitUntilIndexed()
 		defer pauseBuilder()()

@@ -57,9 +57,8 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 		}
 	}
 	// A purge reads in key order, and relies on the index itself having reached the barrier.
-	// A merge that delays other scans also slows the builder, which lengthens the next merge.
 	var unindexed *builder.UnindexedChanges
-	if query.Order.HasField && s.scans.hasFreeSlot() {
+	if query.Order.HasField {
 		unindexed = s.unindexed.NewChanges()
 		defer unindexed.Release()
 	}

@@ -28,15 +28,6 @@ func newScanQueue(processorCount int) *scanQueue {
 	}
 }
 
-// hasFreeSlot reports whether a read would start without waiting for another.
-func (q *scanQueue) hasFreeSlot() bool {
-	if !q.short.TryAcquire(1) {
-		return false
-	}
-	q.short.Release(1)
-	return true
-}
-
 // runRead calls read with the value for index.Scope.OnLongRead. A long read that must wait is ended and
 // then repeated, so that it holds no scratch memory meanwhile.
 func (q *scanQueue) runRead(ctx context.Context, read func(onLongRead func() error) error) error {

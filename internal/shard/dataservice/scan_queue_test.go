@@ -35,12 +35,3 @@ func TestCheapReadDoesNotWaitForLongScans(t *testing.T) {
 		require.True(t, q.short.TryAcquire(3) && q.long.TryAcquire(2))
 	})
 }
-
-func TestHasFreeSlotDoesNotKeepIt(t *testing.T) {
-	q := newScanQueue(1)
-	require.True(t, q.hasFreeSlot())
-	require.True(t, q.short.TryAcquire(2))
-	require.False(t, q.hasFreeSlot())
-	q.short.Release(1)
-	require.True(t, q.hasFreeSlot())
-}

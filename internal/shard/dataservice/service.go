@@ -70,7 +70,7 @@ type Service struct {
 // New returns a service that refuses all data requests until Start.
 func New(config Config) *Service {
 	s := &Service{config: config, scans: newScanQueue(runtime.GOMAXPROCS(0)), tasks: concurrent.NewGroup()}
-	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes), runtime.GOMAXPROCS(0))
+	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes))
 	s.verification = semaphore.NewWeighted(1)
 	s.exchange = newReportExchange(s)
 	return s
