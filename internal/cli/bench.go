@@ -21,12 +21,14 @@ const fashionDataset = "fashion-mnist"
 type benchCommand struct {
 	Data    benchDataFlags    `embed:"" group:"Data"`
 	Traffic benchTrafficFlags `embed:"" group:"Traffic"`
-	Events  benchEventFlags   `embed:"" group:"Burst and purge"`
+	Events  benchEventFlags   `embed:"" group:"Events"`
 	Local   benchLocalFlags   `embed:"" group:"Local cluster"`
 
 	RecallQueries      int           `group:"Measurement" default:"200" help:"Searches per filter class. 0 skips recall."`
 	RecallAfterLoad    bool          `group:"Measurement" help:"Also measure recall before the run (implied by fashion-mnist)."`
 	SearchOnlyDuration time.Duration `group:"Measurement" default:"5s" help:"Length of each phase that measures CPU per unfiltered search, search of the mix, and field query. 0 skips them."`
+	SearchSteps        []float64     `group:"Measurement" placeholder:"N" help:"After the run, repeat its traffic at each of these search rates, until one misses a condition."`
+	StepDuration       time.Duration `group:"Measurement" default:"20s" help:"Length of each of --search-steps."`
 	ReadBackFraction   float64       `group:"Measurement" default:"1" help:"Share of the ids to read back at the end."`
 	SkipVerify         bool          `group:"Measurement" help:"Do not run verify at the end."`
 	Matrix             bool          `group:"Measurement" help:"After the load, print the latency of each kind of request over gRPC and HTTP, instead of running traffic."`
@@ -72,6 +74,8 @@ type benchEventFlags struct {
 	PurgeStart     []time.Duration `placeholder:"TIME" help:"Start of each purge (default: half of --duration)."`
 	PurgeMethod    string          `default:"job" enum:"job,client" help:"job, or client for batches of deletes at full speed."`
 	PurgeSelection string          `default:"random" enum:"random,nearest" help:"random, or the listings nearest one point."`
+	Period         []bench.Event   `placeholder:"NAME@START-END" help:"Report this part of the run by itself, for a fault that another program injects: slow@2m-3m."`
+	StartTime      time.Time       `placeholder:"RFC3339" help:"Start the run at this time (default: after the load)."`
 }
 
 func (c *benchCommand) Run(ctx context.Context, streams *streams) (err error) {
@@ -119,6 +123,7 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 		Progress: streams.stderr, Seed: c.Data.Seed, RecallQueryCount: c.RecallQueries, RecallAfterLoad: c.RecallAfterLoad,
 		SearchOnlyDuration: c.SearchOnlyDuration, WriteTimeout: c.WriteTimeout, SettleTimeout: c.SettleTimeout,
 		Dataset: c.Data.Dataset, ModelFile: c.Data.ModelFile, ReadBackFraction: c.ReadBackFraction, SkipVerify: c.SkipVerify,
+		Events: c.Events.Period, StartTime: c.Events.StartTime, SearchSteps: bench.SearchSteps{Rates: c.SearchSteps, Duration: c.StepDuration},
 	}
 	recordCount, duration, purgeFraction := 1_000_000, time.Minute, 0.0
 	if c.Data.Dataset == fashionDataset {

@@ -4,7 +4,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,11 +71,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	stopMonitor := r.monitor.startSampling(ctx)
 	err = r.runPhases(ctx)
 	stopMonitor()
-	if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
-		r.report.Error = err.Error()
-	}
-	r.finishReport()
+	err = r.finishReport(ctx, err)
 	return &r.report, errors.Join(err, r.saveModel())
 }
 
@@ -136,6 +131,7 @@ func (r *runner) runPhases(ctx context.Context) error {
 		}},
 		{runPhase, r.config.hasRunPhase(), r.runTraffic},
 		{"search-only", r.config.SearchOnlyDuration > 0 && !isMatrix, r.runReadsOnly},
+		{"steps", len(r.config.SearchSteps.Rates) > 0, r.runSearchSteps},
 		{"recall-under-load", r.config.RecallQueryCount > 0 && r.config.Traffic.hasSearches(), r.measureRecallUnderLoad},
 		{"recall", r.config.RecallQueryCount > 0 && !isMatrix, func(ctx context.Context) (err error) {
 			r.report.Recall, err = r.measureRecall(ctx)

@@ -11,11 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
@@ -94,16 +97,56 @@ func TestPartitionsShareTotalsAndMeasureRecall(t *testing.T) {
 		})
 	}
 	require.NoError(t, drivers.Wait())
-	changeCount := reports[0].Run.Total.Requests[writeRequest].Succeeded + reports[1].Run.Total.Requests[writeRequest].Succeeded
+	require.Equal(t, reports[0].Run.RequestSummary, reports[1].Run.RequestSummary)
+	require.Equal(t, reports[0].Purges, reports[1].Purges)
 	for _, report := range reports {
 		require.Empty(t, report.Violations)
 		require.EqualValues(t, 300, report.Load.ChangeCount)
-		require.Equal(t, changeCount, report.Run.ChangeCount)
+		require.Equal(t, report.Run.ChangeCount, report.Run.Total.Requests[writeRequest].Succeeded)
 		require.InDelta(t, 0.8, report.Recall[0].Recall, 0.07)
 		require.False(t, report.IsValid)
 	}
 	_, err := Run(t.Context(), config)
 	require.ErrorContains(t, err, "earlier benchmark")
+}
+
+func TestDriversExchangeValuesAboveThePayloadLimitAndShareFindings(t *testing.T) {
+	config := newTestConfig(t, startFakeCluster(t, noDefect))
+	clients, err := openClients(config.Client)
+	require.NoError(t, err)
+	defer clients.close()
+	sent := []string{strings.Repeat("a", 3*record.MaxPayloadBytes), ""}
+	concurrent.RunParallel(len(sent), func(partition int) {
+		r := &runner{config: Config{Partition: partition, PartitionCount: len(sent)}, clients: clients}
+		received, err := exchangeValues(t.Context(), r, "large", sent[partition])
+		assert.NoError(t, err)
+		assert.Equal(t, sent, received)
+
+		r.report = Report{ViolationCount: int64(partition), UnresolvedCount: 2}
+		assert.NoError(t, r.sumFindings(t.Context()))
+		assert.Equal(t, Report{ViolationCount: 1, UnresolvedCount: 4}, r.report)
+	})
+}
+
+func TestEventsArePeriodsAndStepsRaiseTheSearchRate(t *testing.T) {
+	config := newTestConfig(t, startFakeCluster(t, noDefect))
+	config.Events = make([]Event, 1)
+	require.ErrorContains(t, config.Events[0].UnmarshalText([]byte("slow@1s")), "NAME@START-END")
+	require.NoError(t, config.Events[0].UnmarshalText([]byte("slow@0s-500ms")))
+	config.SearchSteps = SearchSteps{Rates: []float64{100_000, 200_000}, Duration: 10 * time.Millisecond}
+	config.Traffic.MaxInFlight = 1
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.True(t, slices.ContainsFunc(report.Run.Periods, func(p Period) bool { return p.Name == "slow" }))
+	require.Len(t, report.SearchSteps, 1, "unsent searches end the steps")
+	searches := report.SearchSteps[0].Total.Requests[searchRequest]
+	require.EqualValues(t, 1000, searches.Succeeded+searches.Refused+searches.Unsent)
+	require.False(t, report.SearchSteps[0].IsValid)
+
+	config.StartTime = time.Now()
+	_, err = Run(t.Context(), config)
+	require.ErrorContains(t, err, "--start-time passed")
 }
 
 func TestCPUPerChangeExcludesEarlierPhases(t *testing.T) {
@@ -222,12 +265,12 @@ func TestRunCountsOnlyWithinEveryLimit(t *testing.T) {
 	} {
 		report := &Report{
 			Environment: Environment{LagBoundMs: 5000}, Recall: []RecallResult{{Recall: 0.95}},
-			Run: &WritePhase{Total: Period{MaxServerLagMs: 5000, Requests: map[string]RequestStats{
+			Run: &WritePhase{RequestSummary: RequestSummary{Total: Period{MaxServerLagMs: 5000, Requests: map[string]RequestStats{
 				searchRequest: {Counts: Counts{Succeeded: 999, Refused: 1}, P99Ms: 150},
-			}}},
+			}}}},
 		}
 		exceedLimit(report)
-		for _, condition := range report.evaluateConditions(0) {
+		for _, condition := range report.evaluateConditions() {
 			require.Equal(t, expectedName == "" || !strings.HasPrefix(condition.Name, expectedName), condition.IsMet, condition.Name)
 		}
 	}

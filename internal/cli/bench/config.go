@@ -40,6 +40,10 @@ type Config struct {
 	Burst   Burst         `json:"burst"`
 	Purge   PurgeSchedule `json:"purge"`
 	Faults  []Fault       `json:"kills"`
+	Events  []Event       `json:"events"`
+	// StartTime, unless it is zero, delays the run phase.
+	StartTime   time.Time   `json:"start_time,omitzero"`
+	SearchSteps SearchSteps `json:"search_steps"`
 
 	// RecallQueryCount is the number of searches per filter class. 0 skips recall.
 	RecallQueryCount   int           `json:"recall_query_count"`
@@ -141,6 +145,14 @@ func (c *Config) Validate() error {
 		require(c.Purge.Fraction != 0, "purge-fraction", 0, "above 0 with --purge-start")
 		require(len(starts) <= workload.MaxPurgeCount && slices.IsSorted(starts) && starts[0] >= 0 && slices.Max(starts) <= t.Duration,
 			"purge-start", starts, fmt.Sprintf("at most %d ascending times from %s", workload.MaxPurgeCount, withinRun))
+	}
+	for _, event := range c.Events {
+		require(event.Start < event.End && event.End <= t.Duration, "period", event, "two ascending times from "+withinRun)
+	}
+	if steps := c.SearchSteps; len(steps.Rates) > 0 {
+		require(slices.IsSorted(steps.Rates) && steps.Rates[0] > 0 && slices.Max(steps.Rates) <= maxRate,
+			"search-steps", steps.Rates, "ascending rates above 0 and at most 100000000")
+		require(steps.Duration > 0, "step-duration", steps.Duration, "above 0")
 	}
 	for _, fault := range c.Faults {
 		require(fault.Time >= 0 && fault.Time <= t.Duration, string(fault.Kind), fault.Node+"@"+fault.Time.String(), "a time from "+withinRun)

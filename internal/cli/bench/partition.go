@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
@@ -18,6 +20,8 @@ const (
 	barrierCategory = "bench-barrier"
 	// barrierTimeout ends the wait for a driver that has failed.
 	barrierTimeout = 30 * time.Minute
+	// barrierPartBytes leaves room in a payload for their base64 encoding.
+	barrierPartBytes = record.MaxPayloadBytes / 2
 )
 
 func listOwnCategories() []string { return append(workload.ListCategories(), barrierCategory) }
@@ -37,7 +41,7 @@ func (r *runner) claimCluster(ctx context.Context) error {
 		return err
 	}
 	if r.config.PartitionCount > 1 {
-		_, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: r.formatBarrierID("load-start", r.config.Partition)})
+		_, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: r.formatBarrierID("load-start", r.config.Partition, 0)})
 		if err != nil && client.GetCode(err) != client.NotFound {
 			return fmt.Errorf("read the barrier record: %w", err)
 		}
@@ -70,8 +74,8 @@ func (r *runner) countPartition(ctx context.Context) (uint64, error) {
 	return r.countRecords(ctx, filter.ToProto())
 }
 
-func (r *runner) formatBarrierID(name string, partition int) string {
-	return fmt.Sprintf("%s-%d-%s-%d", barrierCategory, r.runIndex, name, partition)
+func (r *runner) formatBarrierID(name string, partition, partIndex int) string {
+	return fmt.Sprintf("%s-%d-%s-%d-%d", barrierCategory, r.runIndex, name, partition, partIndex)
 }
 
 // sumOverPartitions returns the sum of the values of exchangeValues.
@@ -83,6 +87,12 @@ func (r *runner) sumOverPartitions(ctx context.Context, name string, value int64
 	return sum, err
 }
 
+// barrierPart is the payload of a barrier record. The Data of a driver's parts form one JSON value.
+type barrierPart struct {
+	Data   []byte
+	IsLast bool
+}
+
 // exchangeValues is a barrier: it waits until every driver has called it with name, and returns their values.
 func exchangeValues[T any](ctx context.Context, r *runner, name string, value T) ([]T, error) {
 	if r.config.PartitionCount == 1 {
@@ -90,29 +100,59 @@ func exchangeValues[T any](ctx context.Context, r *runner, name string, value T)
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	payload, err := json.Marshal(value)
-	if err == nil {
-		_, err = r.clients.retrying.Put(ctx, &lagboundv1.PutRequest{
-			Id: r.formatBarrierID(name, r.config.Partition), Payload: string(payload),
-			Fields: client.Fields{workload.CategoryField: client.Keyword(barrierCategory)},
-		})
-	}
-	if err != nil {
+	if err := r.writeBarrier(ctx, name, value); err != nil {
 		return nil, fmt.Errorf("write barrier %s: %w", name, err)
 	}
 	values := make([]T, r.config.PartitionCount)
-	for partition := 0; partition < len(values); {
-		response, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: r.formatBarrierID(name, partition)})
+	for partition := range values {
+		if err := r.readBarrier(ctx, name, partition, &values[partition]); err != nil {
+			return nil, fmt.Errorf("wait for partition %d at barrier %s: %w", partition, name, err)
+		}
+	}
+	return values, nil
+}
+
+func (r *runner) writeBarrier(ctx context.Context, name string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	parts := slices.Collect(slices.Chunk(data, barrierPartBytes))
+	for index, part := range parts {
+		payload, err := json.Marshal(barrierPart{part, index == len(parts)-1})
+		if err != nil {
+			return err
+		}
+		_, err = r.clients.retrying.Put(ctx, &lagboundv1.PutRequest{
+			Id: r.formatBarrierID(name, r.config.Partition, index), Payload: string(payload),
+			Fields: client.Fields{workload.CategoryField: client.Keyword(barrierCategory)},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readBarrier waits for the value of one driver, and decodes it into value.
+func (r *runner) readBarrier(ctx context.Context, name string, partition int, value any) error {
+	var data []byte
+	for index := 0; ; {
+		response, err := r.clients.retrying.Get(ctx, &lagboundv1.GetRequest{Id: r.formatBarrierID(name, partition, index)})
 		if client.GetCode(err) == client.NotFound && concurrent.Sleep(ctx, pollInterval) {
 			continue
 		}
-		if err == nil {
-			err = json.Unmarshal([]byte(response.GetRecord().GetPayload()), &values[partition])
-		}
 		if err != nil {
-			return nil, fmt.Errorf("wait for partition %d at barrier %s: %w", partition, name, err)
+			return err
 		}
-		partition++
+		var part barrierPart
+		if err := json.Unmarshal([]byte(response.GetRecord().GetPayload()), &part); err != nil {
+			return err
+		}
+		data = append(data, part.Data...)
+		if part.IsLast {
+			return json.Unmarshal(data, value)
+		}
+		index++
 	}
-	return values, nil
 }

@@ -73,8 +73,7 @@ func (r *runner) beginMeasurement(ctx context.Context) (measurement, error) {
 
 // summarizeWrites waits until the changes of every driver are searchable.
 func (r *runner) summarizeWrites(ctx context.Context, m measurement) (*WritePhase, error) {
-	total, _, _ := m.recorder.computeSummary()
-	changeCount, err := r.sumOverPartitions(ctx, m.recorder.phase+"-changes", total.Requests[writeRequest].Succeeded)
+	changeCount, err := r.sumOverPartitions(ctx, m.recorder.phase+"-changes", m.recorder.computeStats(writeRequest).Succeeded)
 	if err != nil {
 		return nil, err
 	}
@@ -107,11 +106,11 @@ func (r *runner) waitUntilSearchable(ctx context.Context) error {
 
 // finishWrites summarizes the requests, waits until tombstones are reclaimed, and
 // divides the CPU time since the start of the phase by its changes.
-func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePhase) error {
-	var longestOutage time.Duration
-	phase.Total, phase.Periods, longestOutage = m.recorder.computeSummary()
-	phase.LongestWriteOutageMs = float64(longestOutage.Microseconds()) / 1000
-
+func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePhase) (err error) {
+	phase.RequestSummary, err = r.summarizeRequests(ctx, m.recorder)
+	if err != nil {
+		return err
+	}
 	r.beginPhase("settle")
 	for start := time.Now(); ; concurrent.Sleep(ctx, pollInterval) {
 		sampleStart := time.Now()
@@ -155,44 +154,32 @@ func (r *runner) runLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// This barrier follows the last probe of every driver.
-	if _, err := r.sumOverPartitions(ctx, "load-end", 0); err != nil {
-		return err
-	}
 	return r.finishWrites(ctx, m, r.report.Load)
 }
 
 // runTraffic runs the foreground load with its burst, purges and faults.
 func (r *runner) runTraffic(ctx context.Context) error {
+	if err := r.waitForStartTime(ctx); err != nil {
+		return err
+	}
 	m, err := r.beginMeasurement(ctx)
 	if err != nil {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	r.startReads(groupContext, group, m.start)
-	var purgedCount int64
-	group.Go(func() (err error) {
-		purgedCount, err = r.runPurges(groupContext, m.start)
-		return err
-	})
+	r.startReads(groupContext, group, m.start, &r.config.Traffic)
+	r.startEvents(groupContext, group, m)
+	group.Go(func() error { return r.runPurges(groupContext, m.start) })
 	group.Go(func() error { return r.runFaults(groupContext, m.start) })
-	group.Go(func() error {
-		if burst := r.config.Burst; burst.Factor > 0 && concurrent.Sleep(groupContext, time.Until(m.start.Add(burst.Start))) {
-			m.recorder.setEvent("burst", true)
-			concurrent.Sleep(groupContext, burst.Length)
-			m.recorder.setEvent("burst", false)
-		}
-		return nil
-	})
 	group.Go(func() (err error) {
-		r.runWrites(groupContext, m.start)
+		r.runWrites(groupContext, m.start, &r.config.Traffic, r.config.Burst)
 		r.report.Run, err = r.summarizeWrites(groupContext, m)
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if r.report.Run.PurgedCount, err = r.sumOverPartitions(ctx, "run-purged", purgedCount); err != nil {
+	if err := r.mergePurges(ctx); err != nil {
 		return err
 	}
 	// The tombstone count is final only once the last purge has reached the indexes.
@@ -202,8 +189,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	return r.finishWrites(ctx, m, r.report.Run)
 }
 
-func (r *runner) runWrites(ctx context.Context, start time.Time) {
-	traffic := &r.config.Traffic
+func (r *runner) runWrites(ctx context.Context, start time.Time, traffic *Traffic, burst Burst) {
 	if traffic.ClosedLoop {
 		runClosedLoop(ctx, traffic.Concurrency, start.Add(traffic.Duration), func() {
 			if outcome := r.sendChanges(ctx, time.Now()); outcome.err != nil {
@@ -214,15 +200,14 @@ func (r *runner) runWrites(ctx context.Context, start time.Time) {
 	}
 	openLoop{
 		start: start, duration: traffic.Duration, rate: traffic.Rates.Changes / float64(traffic.BatchSize),
-		burst: r.config.Burst, maxInFlight: traffic.MaxInFlight,
+		burst: burst, maxInFlight: traffic.MaxInFlight,
 		send: func(scheduled time.Time) { r.sendChanges(ctx, scheduled) },
 		skip: func() { r.beginRequest(writeRequest, time.Now()).finish(Counts{Unsent: int64(traffic.BatchSize)}) },
 	}.run(ctx)
 }
 
 // startReads runs searches, queries, key reads and probes in group.
-func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start time.Time) {
-	traffic := &r.config.Traffic
+func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start time.Time, traffic *Traffic) {
 	startLoop := func(requestType string, rate float64, send sendFunc) {
 		group.Go(func() error {
 			openLoop{
@@ -266,8 +251,7 @@ func (r *runner) measureReads(ctx context.Context, requestType string, send send
 	runClosedLoop(ctx, r.config.Traffic.Concurrency, m.start.Add(r.config.SearchOnlyDuration), func() {
 		_ = send(ctx, r.clients.newTarget(requestType), time.Now()) // The error is recorded.
 	})
-	total, _, _ := m.recorder.computeSummary()
-	readCount, err := r.sumOverPartitions(ctx, m.recorder.phase+"-end", total.Requests[requestType].Succeeded)
+	summary, err := r.summarizeRequests(ctx, m.recorder)
 	if err != nil {
 		return nil, err
 	}
@@ -275,6 +259,8 @@ func (r *runner) measureReads(ctx context.Context, requestType string, send send
 	if err != nil {
 		return nil, err
 	}
+	total := summary.Total
+	readCount := total.Requests[requestType].Succeeded
 	return &SearchPhase{
 		SearchCount: readCount, SearchesPerSecond: divide(float64(readCount), total.Seconds), Requests: total.Requests[requestType],
 		CPUMicrosecondsPerSearch: divide(1e6*(sample.CPUSeconds-m.sample.CPUSeconds), float64(readCount)),

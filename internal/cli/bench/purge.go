@@ -10,7 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
-// PurgeResult describes one of this driver's purges.
+// PurgeResult describes one purge.
 type PurgeResult struct {
 	StartSecond float64 `json:"start_second"`
 	// Seconds ends when every delete is acknowledged.
@@ -18,16 +18,15 @@ type PurgeResult struct {
 	DeletedCount int     `json:"deleted_count"`
 }
 
-// runPurges runs the scheduled purges one at a time, and returns how many listings they deleted.
-func (r *runner) runPurges(ctx context.Context, start time.Time) (int64, error) {
-	var deletedCount int64
+// runPurges runs the scheduled purges one at a time.
+func (r *runner) runPurges(ctx context.Context, start time.Time) error {
 	for _, offset := range r.config.Purge.Starts {
 		if !concurrent.Sleep(ctx, time.Until(start.Add(offset))) {
-			return 0, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 		purge, err := r.model.BeginPurge(ctx)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		purgeStart := time.Now()
 		r.recorder.Load().setEvent("purge", true)
@@ -42,15 +41,31 @@ func (r *runner) runPurges(ctx context.Context, start time.Time) (int64, error) 
 			}
 		}
 		if err != nil {
-			return 0, fmt.Errorf("purge: %w", err)
+			return fmt.Errorf("purge: %w", err)
 		}
 		r.recorder.Load().setEvent("purge", false)
 		result := PurgeResult{purgeStart.Sub(start).Seconds(), time.Since(purgeStart).Seconds(), len(purge.Slots)}
 		r.printProgress("purged %d listings in %.1f s", result.DeletedCount, result.Seconds)
 		r.report.Purges = append(r.report.Purges, result)
-		deletedCount += int64(result.DeletedCount)
 	}
-	return deletedCount, nil
+	return nil
+}
+
+// mergePurges is a barrier after which each purge in the report covers all drivers.
+func (r *runner) mergePurges(ctx context.Context) error {
+	purgesByPartition, err := exchangeValues(ctx, r, "run-purges", r.report.Purges)
+	if err != nil {
+		return err
+	}
+	merged := make([]PurgeResult, len(r.report.Purges))
+	for _, purges := range purgesByPartition {
+		for i, purge := range purges[:min(len(purges), len(merged))] {
+			merged[i] = PurgeResult{purge.StartSecond, max(merged[i].Seconds, purge.Seconds), merged[i].DeletedCount + purge.DeletedCount}
+			r.report.Run.PurgedCount += int64(purge.DeletedCount)
+		}
+	}
+	r.report.Purges = merged
+	return nil
 }
 
 // runPurgeJob creates a purge and waits until it is done. It creates another

@@ -16,8 +16,6 @@ import (
 const (
 	recallK           = 10
 	recallConcurrency = 4
-	// searchesPerExchange keeps the distances that drivers exchange within the limit on a payload.
-	searchesPerExchange = 250
 )
 
 // RecallResult is the recall of one class of searches, over all drivers. The latencies are this driver's.
@@ -184,22 +182,20 @@ func (r *runner) findExpectedDistances(ctx context.Context, searches []model.Sea
 	if err != nil {
 		return nil, err
 	}
-	expected, phase := make([][]float32, len(searches)), r.recorder.Load().phase
-	return expected, processRanges(ctx, r.config.Traffic.Concurrency, len(searches), searchesPerExchange, func(first, end int) error {
-		var ownDistances [][]float32
-		for _, nearest := range neighbors[first:end] {
-			ownDistances = append(ownDistances, listDistances(nearest))
+	var ownDistances [][]float32
+	for _, nearest := range neighbors {
+		ownDistances = append(ownDistances, listDistances(nearest))
+	}
+	distancesByPartition, err := exchangeValues(ctx, r, r.recorder.Load().phase+"-distances", ownDistances)
+	expected := make([][]float32, len(searches))
+	for _, distances := range distancesByPartition {
+		for i := range distances {
+			merged := slices.Concat(expected[i], distances[i])
+			slices.Sort(merged)
+			expected[i] = merged[:min(len(merged), recallK)]
 		}
-		distancesByPartition, err := exchangeValues(ctx, r, fmt.Sprintf("%s-distances-%d", phase, first), ownDistances)
-		for _, distances := range distancesByPartition {
-			for i := range distances {
-				merged := slices.Concat(expected[first+i], distances[i])
-				slices.Sort(merged)
-				expected[first+i] = merged[:min(len(merged), recallK)]
-			}
-		}
-		return err
-	})
+	}
+	return expected, err
 }
 
 func (r *runner) checkExactSearch(ctx context.Context, request *model.Request, expected []float32) error {

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 )
@@ -25,6 +27,7 @@ type Report struct {
 	SearchOnly      *SearchPhase    `json:"search_only"`
 	SearchMixOnly   *SearchPhase    `json:"search_mix_only"`
 	QueryOnly       *SearchPhase    `json:"query_only"`
+	SearchSteps     []StepResult    `json:"search_steps"`
 	RecallUnderLoad []RecallResult  `json:"recall_under_load"`
 	Recall          []RecallResult  `json:"recall"`
 	Matrix          *Matrix         `json:"matrix"`
@@ -35,9 +38,11 @@ type Report struct {
 	// FirstErrors maps a request type and error code to its first message.
 	FirstErrors map[string]string `json:"first_errors"`
 	// Error is why the benchmark stopped early.
-	Error          string   `json:"error,omitempty"`
-	ViolationCount int64    `json:"violation_count"`
-	Violations     []string `json:"violations"`
+	Error string `json:"error,omitempty"`
+	// The two counts cover all drivers, unless the benchmark stopped early. Violations are this driver's.
+	ViolationCount  int64    `json:"violation_count"`
+	UnresolvedCount int64    `json:"unresolved_count"`
+	Violations      []string `json:"violations"`
 	// IsValid means that the run counts: every condition is met.
 	IsValid    bool        `json:"valid"`
 	Conditions []Condition `json:"conditions"`
@@ -54,8 +59,7 @@ type Environment struct {
 	Driver     string `json:"driver"`
 }
 
-// WritePhase describes the load or the run. Changes and CPU time cover all
-// drivers; the periods and the outage cover only this one.
+// WritePhase describes the load or the run, over all drivers.
 type WritePhase struct {
 	// ChangeCount counts acknowledged foreground changes.
 	ChangeCount            int64   `json:"change_count"`
@@ -67,13 +71,11 @@ type WritePhase struct {
 	// CPUMicrosecondsPerChange divides CPUSeconds by ChangeCount + PurgedCount.
 	CPUMicrosecondsPerChange float64 `json:"cpu_us_per_change"`
 	// WrittenBytes is what all nodes wrote to disk in the same time.
-	WrittenBytes            uint64   `json:"written_bytes"`
-	WrittenBytesPerChange   float64  `json:"written_bytes_per_change"`
-	SettleSeconds           float64  `json:"settle_seconds"`
-	RemainingTombstoneCount uint64   `json:"remaining_tombstone_count"`
-	LongestWriteOutageMs    float64  `json:"longest_write_outage_ms"`
-	Total                   Period   `json:"total"`
-	Periods                 []Period `json:"periods"`
+	WrittenBytes            uint64  `json:"written_bytes"`
+	WrittenBytesPerChange   float64 `json:"written_bytes_per_change"`
+	SettleSeconds           float64 `json:"settle_seconds"`
+	RemainingTombstoneCount uint64  `json:"remaining_tombstone_count"`
+	RequestSummary
 }
 
 // SearchPhase describes closed-loop searches or field queries on an otherwise idle cluster.
@@ -91,32 +93,60 @@ type Condition struct {
 	Actual string `json:"actual"`
 }
 
-// finishReport adds what the monitor collected, and evaluates the conditions.
-func (r *runner) finishReport() {
+// finishReport adds what the monitor and the other drivers collected, and evaluates the conditions.
+// It takes the error that stopped the benchmark, or nil, and returns that or its own.
+func (r *runner) finishReport(ctx context.Context, err error) error {
 	report := &r.report
 	report.Nodes, report.Timeline = r.monitor.listNodes(), r.monitor.timeline
+	report.UnresolvedCount = r.model.GetUnresolvedCount()
 	r.beginPhase("report")
+	if err == nil {
+		err = r.sumFindings(ctx)
+	}
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+		report.Error = err.Error()
+	}
 	for _, node := range report.Nodes {
 		if node.PeakMemoryBytes > node.MemoryLimitBytes {
 			r.reportViolation(fmt.Errorf("the peak RSS of node %s is %d bytes; the limit is %d", node.Name, node.PeakMemoryBytes, node.MemoryLimitBytes))
 		}
 	}
-	report.Conditions = report.evaluateConditions(r.model.GetUnresolvedCount())
-	report.IsValid = report.Error == "" && !slices.ContainsFunc(report.Conditions, func(c Condition) bool { return !c.IsMet })
+	report.Conditions = report.evaluateConditions()
+	report.IsValid = err == nil && areAllMet(report.Conditions)
+	return err
 }
 
-// evaluateConditions treats a condition that was not measured as not met.
-func (r *Report) evaluateConditions(unresolvedCount int64) []Condition {
-	var conditions []Condition
-	addCondition := func(name string, isMeasured, isMet bool, actual string) {
-		if !isMeasured {
-			actual = "not measured"
+// sumFindings is a barrier that adds the violations and unresolved writes of the other drivers.
+func (r *runner) sumFindings(ctx context.Context) error {
+	type findings struct{ ViolationCount, UnresolvedCount int64 }
+	all, err := exchangeValues(ctx, r, "findings", findings{r.report.ViolationCount, r.report.UnresolvedCount})
+	for partition, other := range all {
+		if partition != r.config.Partition {
+			r.report.ViolationCount += other.ViolationCount
+			r.report.UnresolvedCount += other.UnresolvedCount
 		}
-		conditions = append(conditions, Condition{name, isMeasured && isMet, actual})
 	}
-	addCondition("no violation", true, r.ViolationCount == 0, fmt.Sprint(r.ViolationCount))
-	addCondition("no unresolved write", true, unresolvedCount == 0, fmt.Sprint(unresolvedCount))
+	return err
+}
 
+func areAllMet(conditions []Condition) bool {
+	return !slices.ContainsFunc(conditions, func(c Condition) bool { return !c.IsMet })
+}
+
+// newCondition treats a condition that was not measured as not met.
+func newCondition(name string, isMeasured, isMet bool, actual string) Condition {
+	if !isMeasured {
+		actual = "not measured"
+	}
+	return Condition{name, isMeasured && isMet, actual}
+}
+
+func (r *Report) evaluateConditions() []Condition {
+	conditions := []Condition{
+		{"no violation", r.ViolationCount == 0, fmt.Sprint(r.ViolationCount)},
+		{"no unresolved write", r.UnresolvedCount == 0, fmt.Sprint(r.UnresolvedCount)},
+	}
 	if r.Config.MatrixCellDuration > 0 {
 		return conditions
 	}
@@ -127,23 +157,30 @@ func (r *Report) evaluateConditions(unresolvedCount int64) []Condition {
 			worst = result
 		}
 	}
-	addCondition(fmt.Sprintf("recall@10 >= %g in each class", minRecall), len(r.Recall) > 0, worst.Recall >= minRecall, fmt.Sprintf("%.4f (%s)", worst.Recall, worst.Class))
+	conditions = append(conditions, newCondition(fmt.Sprintf("recall@10 >= %g in each class", minRecall),
+		len(r.Recall) > 0, worst.Recall >= minRecall, fmt.Sprintf("%.4f (%s)", worst.Recall, worst.Class)))
 
-	var run WritePhase
-	if r.Run != nil {
-		run = *r.Run
-	}
-	hasRun := run.Total.Requests != nil
+	run := cmp.Or(r.Run, &WritePhase{})
+	conditions = append(conditions, r.evaluateTraffic(run.Total)...)
+	return append(conditions, newCondition("tombstones return to 0", run.Total.Requests != nil,
+		run.RemainingTombstoneCount == 0, fmt.Sprintf("%d after %.1f s", run.RemainingTombstoneCount, run.SettleSeconds)))
+}
+
+// evaluateTraffic returns the conditions on the requests of a phase.
+func (r *Report) evaluateTraffic(total Period) []Condition {
 	worstShare, worstType := 0.0, "every type"
 	for _, requestType := range foregroundTypes {
-		if share := run.Total.Requests[requestType].computeUnservedShare(); share > worstShare {
+		if share := total.Requests[requestType].computeUnservedShare(); share > worstShare {
 			worstShare, worstType = share, requestType
 		}
 	}
-	addCondition(fmt.Sprintf("refused, failed or unsent <= %g%%", 100*maxUnservedShare), hasRun, worstShare <= maxUnservedShare, fmt.Sprintf("%.3f%% (%s)", 100*worstShare, worstType))
-	searches := run.Total.Requests[searchRequest]
-	addCondition(fmt.Sprintf("search p99 <= %d ms", maxSearchP99Ms), searches.Succeeded > 0, searches.P99Ms <= maxSearchP99Ms, fmt.Sprintf("%.1f ms", searches.P99Ms))
-	addCondition(fmt.Sprintf("max_index_lag_ms <= %d", r.Environment.LagBoundMs), hasRun, run.Total.MaxServerLagMs <= r.Environment.LagBoundMs, fmt.Sprint(run.Total.MaxServerLagMs))
-	addCondition("tombstones return to 0", hasRun, run.RemainingTombstoneCount == 0, fmt.Sprintf("%d after %.1f s", run.RemainingTombstoneCount, run.SettleSeconds))
-	return conditions
+	isMeasured, searches, lagBoundMs := total.Requests != nil, total.Requests[searchRequest], r.Environment.LagBoundMs
+	return []Condition{
+		newCondition(fmt.Sprintf("refused, failed or unsent <= %g%%", 100*maxUnservedShare),
+			isMeasured, worstShare <= maxUnservedShare, fmt.Sprintf("%.3f%% (%s)", 100*worstShare, worstType)),
+		newCondition(fmt.Sprintf("search p99 <= %d ms", maxSearchP99Ms),
+			searches.Succeeded > 0, searches.P99Ms <= maxSearchP99Ms, fmt.Sprintf("%.1f ms", searches.P99Ms)),
+		newCondition(fmt.Sprintf("max_index_lag_ms <= %d", lagBoundMs),
+			isMeasured, total.MaxServerLagMs <= lagBoundMs, fmt.Sprint(total.MaxServerLagMs)),
+	}
 }

@@ -30,6 +30,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	writeReadPhase(w, "\nunfiltered searches only", r.SearchOnly)
 	writeReadPhase(w, "search mix only", r.SearchMixOnly)
 	writeReadPhase(w, "field queries only", r.QueryOnly)
+	writeSearchSteps(w, r.SearchSteps)
 	writeRecall(w, "recall", r.Recall)
 	fmt.Fprintln(w, "\nnode\tpeak RSS\tlimit\tdisk\tCPU s\trestarts")
 	for _, node := range r.Nodes {
@@ -44,6 +45,20 @@ func writeReadPhase(w io.Writer, title string, s *SearchPhase) {
 	if s != nil {
 		fmt.Fprintf(w, "%s: %.0f/s, %.0f us of CPU each, p50 %.1f ms, p99 %.1f ms, %.1f%% unserved\n", title,
 			s.SearchesPerSecond, s.CPUMicrosecondsPerSearch, s.Requests.P50Ms, s.Requests.P99Ms, 100*s.Requests.computeUnservedShare())
+	}
+}
+
+func formatVerdict(isMet bool) string { return map[bool]string{true: "yes", false: "NO"}[isMet] }
+
+func writeSearchSteps(w io.Writer, steps []StepResult) {
+	if len(steps) > 0 {
+		fmt.Fprintln(w, "\nsearches/s\tmet\tunserved\tp50 ms\tp99 ms\twrites unserved\twrite p99 ms\tlag ms\tbusy cores")
+	}
+	for _, step := range steps {
+		searches, writes := step.Total.Requests[searchRequest], step.Total.Requests[writeRequest]
+		fmt.Fprintf(w, "%.0f\t%s\t%.3f%%\t%.1f\t%.1f\t%.3f%%\t%.1f\t%d\t%.1f\n", step.SearchRate, formatVerdict(step.IsValid),
+			100*searches.computeUnservedShare(), searches.P50Ms, searches.P99Ms,
+			100*writes.computeUnservedShare(), writes.P99Ms, step.Total.MaxServerLagMs, step.BusyCoreCount)
 	}
 }
 
@@ -106,7 +121,7 @@ func (r *Report) writeVerdict(w io.Writer) {
 	}
 	fmt.Fprintln(w, "\ncondition\tmet\tactual")
 	for _, condition := range r.Conditions {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", condition.Name, map[bool]string{true: "yes", false: "NO"}[condition.IsMet], condition.Actual)
+		fmt.Fprintf(w, "%s\t%s\t%s\n", condition.Name, formatVerdict(condition.IsMet), condition.Actual)
 	}
 	r.writeViolations(w)
 }
