@@ -129,16 +129,14 @@ func (c *Client) Read(ctx context.Context, ids []string) Read {
 func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 	query := Query{QueryRequest: request}
 	filter, consistency, limit := request.Filter.encode(), request.encodeConsistency(), uint32(request.Limit)
-	switch request.Kind {
-	case Count:
+	switch {
+	case len(request.Facets) > 0:
+		query.Pages = []Page{c.countFacets(ctx, &request)}
+	case request.Kind == Count:
 		response, call := invoke(ctx, c, c.Service.Count, &lagboundv1.CountRequest{Filter: filter, Consistency: consistency, AllowPartial: request.AllowsPartial})
 		query.Pages = []Page{{Call: call, Count: int(response.GetCount()), MissingShards: response.GetMissingShards()}}
-	case Search:
-		response, call := invoke(ctx, c, c.Service.Search, &lagboundv1.SearchRequest{
-			Embedding: request.Embedding.GenerateVector(), K: &limit, Exact: request.IsExact,
-			Filter: filter, Consistency: consistency, WithEmbedding: true, AllowPartial: request.AllowsPartial,
-		})
-		query.Pages = []Page{{Call: call, Records: decodeRecords(response.GetRecords()), MissingShards: response.GetMissingShards()}}
+	case request.Kind == Search:
+		query.Pages = c.searchPages(ctx, &request, func() *Client { return c })
 	default:
 		message := &lagboundv1.QueryRequest{Filter: filter, Limit: &limit, Consistency: consistency, WithEmbedding: true, AllowPartial: request.AllowsPartial}
 		if request.OrderByPrice {

@@ -170,13 +170,18 @@ type QueryRequest struct {
 	AllowsPartial bool   `json:",omitempty"`
 	// Limit is a page's limit or a search's k.
 	Limit int `json:",omitempty"`
-	// MaxPages limits how many cursors a field query follows. 0 follows all.
+	// MaxPages limits how many pages are read. 0 reads all of a field query, and one of a search.
 	MaxPages     int  `json:",omitempty"`
 	OrderByPrice bool `json:",omitempty"`
 	// IsDescending has an effect only with OrderByPrice.
 	IsDescending bool      `json:",omitempty"`
 	Embedding    Embedding `json:",omitempty"`
 	IsExact      bool      `json:",omitempty"`
+	// GroupField, unless it is empty, limits a search to GroupLimit records for each value.
+	GroupField string `json:",omitempty"`
+	GroupLimit int    `json:",omitempty"`
+	// Facets make a count a request for facets.
+	Facets []Facet `json:",omitempty"`
 }
 
 // Query is an index query with one Page for each call. Only the last can have failed.
@@ -188,10 +193,11 @@ type Query struct {
 // Page is one response to an index query.
 type Page struct {
 	Call
-	Records       []Record `json:",omitempty"`
-	HasCursor     bool     `json:",omitempty"`
-	Count         int      `json:",omitempty"`
-	MissingShards []uint64 `json:",omitempty"`
+	Records       []Record      `json:",omitempty"`
+	HasCursor     bool          `json:",omitempty"`
+	Count         int           `json:",omitempty"`
+	Facets        []FacetResult `json:",omitempty"`
+	MissingShards []uint64      `json:",omitempty"`
 }
 
 // GetLastPage returns the page whose Code says whether the query succeeded.

@@ -23,6 +23,8 @@ type queryCheck struct {
 	coverage Promise
 	// missingCount is the number of shards that the pages list as missing.
 	missingCount int
+	// search is set for a page of a search.
+	search *searchProgress
 }
 
 func (a *analysis) checkQuery(query *Query) {
@@ -33,7 +35,24 @@ func (a *analysis) checkQuery(query *Query) {
 	if len(pages) == 0 {
 		return
 	}
-	c := queryCheck{analysis: a, query: query, pages: pages, start: pages[0].Start, end: pages[len(pages)-1].End, coverage: P2}
+	switch query.Kind {
+	case Search:
+		a.checkSearch(query, pages)
+	case Count:
+		c := a.newQueryCheck(query, pages)
+		c.checkCount()
+		for i := range query.Facets {
+			c.checkFacet(&query.Facets[i], &pages[0].Facets[i])
+		}
+	default:
+		c := a.newQueryCheck(query, pages)
+		c.checkCoverage(c.checkRecords())
+	}
+}
+
+// newQueryCheck also checks missing_shards.
+func (a *analysis) newQueryCheck(query *Query, pages []Page) *queryCheck {
+	c := &queryCheck{analysis: a, query: query, pages: pages, start: pages[0].Start, end: pages[len(pages)-1].End, coverage: P2}
 	if c.coveredUntil = c.start; !query.IsStrong {
 		c.coveredUntil -= a.history.LagBound
 	}
@@ -48,11 +67,7 @@ func (a *analysis) checkQuery(query *Query) {
 	if c.missingCount = len(slices.Compact(missingShards)); c.missingCount > 0 && !query.AllowsPartial {
 		c.reportQuery(P2, "missing_shards is not empty without allow_partial")
 	}
-	if query.Kind == Count {
-		c.checkCount()
-		return
-	}
-	c.checkCoverage(c.checkRecords())
+	return c
 }
 
 func (c *queryCheck) reportQuery(promise Promise, format string, arguments ...any) {
@@ -154,7 +169,8 @@ func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 	incompleteRanges := map[int]bool{}
 	for _, key := range c.sortedKeys {
 		isRequired := func(content *Content) bool {
-			return c.matches(key.id, content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance)
+			return c.matches(key.id, content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance) &&
+				c.hasRoomFor(key.id, content)
 		}
 		if !key.alwaysHolds(c.coveredUntil, c.end, isRequired) {
 			continue

@@ -48,7 +48,7 @@ type Driver[N ComparableNode] struct {
 	PurgeInterval time.Duration
 	// RateDivisor lowers the rate of requests and polls, and RecordDivisor the number of ids. Zero means 1.
 	RateDivisor, RecordDivisor int
-	// OmitsUpserts restricts the workload to the writes that release 0.3.0 supports.
+	// OmitsUpserts restricts the workload to the requests that release 0.3.0 supports.
 	OmitsUpserts atomic.Bool
 	// UsesLists adds the field sizes, and filters with it, exists, $id and $or.
 	UsesLists atomic.Bool

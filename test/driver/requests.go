@@ -159,6 +159,7 @@ func (d *Driver[N]) Converge() {
 	for _, node := range d.ListNodes() {
 		d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true})
 		d.Query(node, checker.QueryRequest{Kind: checker.Search, IsStrong: true, IsExact: true, Limit: 100, Embedding: 1})
+		d.sendFinalBrowseQueries(node)
 		if d.UsesLists.Load() {
 			d.countBrowseMatches(node)
 		}

@@ -91,6 +91,7 @@ func (w *Workload[N]) StartClients(node N) {
 		request.OrderByPrice = true
 		node.GetClient().Query(ctx, request)
 	})
+	w.StartClient(node, 80*time.Millisecond, w.sendBrowseQuery)
 	w.StartClient(node, 300*time.Millisecond, func(ctx context.Context, _ Generator, node N) {
 		node.SampleStatus(ctx)
 	})

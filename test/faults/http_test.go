@@ -122,6 +122,10 @@ func (h httpClient) Count(ctx context.Context, request *lagboundv1.CountRequest)
 	return postMessage(ctx, h, "/v1/count", request, &lagboundv1.CountResponse{})
 }
 
+func (h httpClient) Facets(ctx context.Context, request *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error) {
+	return postMessage(ctx, h, "/v1/facets", request, &lagboundv1.FacetsResponse{})
+}
+
 func (h httpClient) Search(ctx context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
 	return postMessage(ctx, h, "/v1/search", request, &lagboundv1.SearchResponse{})
 }

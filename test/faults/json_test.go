@@ -73,6 +73,8 @@ func decodeMessage(text json.RawMessage, message protoreflect.Message) error {
 		return nil
 	}
 	switch message.Interface().(type) {
+	case *lagboundv1.FacetBuckets:
+		return decodeField(text, message, "buckets")
 	case *lagboundv1.ReadResult:
 		return decodeField(text, message, "record")
 	case *lagboundv1.KeywordList:

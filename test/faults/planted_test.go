@@ -40,6 +40,16 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 		{checker.P3, "count-from-stale-index", pauseAllBuilders, []patch{
 			{"internal/shard/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
 		}},
+		{checker.P3, "facets-from-stale-index", pauseAllBuilders, []patch{
+			{"internal/shard/dataservice/facets.go", "request.GetScope(), true,", "request.GetScope(), false,"},
+		}},
+		{checker.P2, "stale-candidate-hides-its-group", pauseAllBuilders, []patch{
+			{"internal/coordinator/groups.go", "min(spareLimit<<plan.spareShift, peerpb.MaxCandidateCount)", "0 * spareLimit"},
+			{"internal/coordinator/groups.go", "return end < current.next &&", "return false &&"},
+		}},
+		{checker.P3, "cursor-forgets-a-record", findFault(t, "kill-minority"), []patch{
+			{"internal/coordinator/request/search_cursor.go", "return isReturned ||", "return isReturned && key[0] > 4 ||"},
+		}},
 		// A node that hears from no peer soon refuses searches, which would hide this bug.
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
 			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",

@@ -21,6 +21,7 @@ type dataClient interface {
 	Read(context.Context, *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error)
 	Query(context.Context, *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error)
 	Count(context.Context, *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error)
+	Facets(context.Context, *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error)
 	Search(context.Context, *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error)
 	ReadChanges(context.Context, *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error)
 	ReadBackup(context.Context, *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error)
@@ -76,6 +77,10 @@ func (s *rotatingService) Query(ctx context.Context, request *lagboundv1.QueryRe
 
 func (s *rotatingService) Count(ctx context.Context, request *lagboundv1.CountRequest, options ...grpc.CallOption) (*lagboundv1.CountResponse, error) {
 	return callNextClient(ctx, s, dataClient.Count, request, options)
+}
+
+func (s *rotatingService) Facets(ctx context.Context, request *lagboundv1.FacetsRequest, options ...grpc.CallOption) (*lagboundv1.FacetsResponse, error) {
+	return callNextClient(ctx, s, dataClient.Facets, request, options)
 }
 
 func (s *rotatingService) Search(ctx context.Context, request *lagboundv1.SearchRequest, options ...grpc.CallOption) (*lagboundv1.SearchResponse, error) {
