@@ -122,30 +122,31 @@ func (s *session) readRound(ctx context.Context, read baseRead, pending []int, r
 	gather := routing.Gather[readReply]{
 		Router: s.router, PassesBarrier: true, CallTimeout: retryTimeout, RetryTimeout: s.retryTimeout,
 		Budget: s.memory.budget, HedgeBytes: int64(recordBytes * len(pending) / max(1, len(assignments))),
-		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (readReply, []*peerpb.Refusal, error) {
-			reply := readReply{indexes: slices.DeleteFunc(slices.Clone(pending), func(index int) bool {
-				return !routing.ContainsKey(ranges, read.keys[index])
-			})}
-			if len(reply.indexes) == 0 {
-				return reply, nil, nil
-			}
-			message := &peerpb.ReadRequest{
-				Keys:          make([]byte, 0, len(reply.indexes)*record.KeySize),
-				WithEmbedding: read.withEmbedding, DistanceFrom: read.distanceFrom, MaxBytes: uint32(recordBytes * len(reply.indexes)),
-				StartToken: read.findStartToken(read.keys[reply.indexes[0]]),
-			}
-			for _, index := range reply.indexes {
-				message.Keys = append(message.Keys, read.keys[index][:]...)
-			}
-			response, err := client.Read(ctx, message)
-			reply.records = response.GetRecords()
-			if err == nil && (len(reply.records) > len(reply.indexes) || len(reply.records)+len(response.Refusals) == 0) {
-				err = newMalformedResponseError("records")
-			}
-			return reply, response.GetRefusals(), err
-		},
+		NewCall: func(ranges []record.Range) routing.Call[readReply] { return read.newCall(ranges, pending, recordBytes) },
 	}
 	return gather.Run(ctx, assignments)
+}
+
+// newCall returns the call for the pending keys in ranges, or nil if there are none.
+func (r *baseRead) newCall(ranges []record.Range, pending []int, recordBytes int) routing.Call[readReply] {
+	indexes := slices.DeleteFunc(slices.Clone(pending), func(index int) bool { return !routing.ContainsKey(ranges, r.keys[index]) })
+	if len(indexes) == 0 {
+		return nil
+	}
+	message := &peerpb.ReadRequest{
+		Keys:          make([]byte, 0, len(indexes)*record.KeySize),
+		WithEmbedding: r.withEmbedding, DistanceFrom: r.distanceFrom, MaxBytes: uint32(recordBytes * len(indexes)),
+		StartToken: r.findStartToken(r.keys[indexes[0]]),
+	}
+	for _, index := range indexes {
+		message.Keys = append(message.Keys, r.keys[index][:]...)
+	}
+	return routing.NewCall(routing.ReadMethod, message, func(response *peerpb.ReadResponse) (readReply, error) {
+		if len(response.Records) > len(indexes) || len(response.Records)+len(response.Refusals) == 0 {
+			return readReply{}, newMalformedResponseError("records")
+		}
+		return readReply{indexes, response.Records}, nil
+	})
 }
 
 // assignKeys returns assignments for the shards of the pending keys only.

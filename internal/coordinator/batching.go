@@ -7,6 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// than minBatchDuration.
 	batchDurationPerNode               = 200 * time.Microsecond
 	minBatchDuration, maxBatchDuration = time.Millisecond, 4 * time.Millisecond
+	// A batch outlasts the turn by turnJitter, because a few late queries would cost as many packets as all others.
+	turnJitter = 2 * time.Millisecond
 	// minBatchSize is the number of concurrent queries that justifies the wait.
 	minBatchSize = 3
 )
@@ -27,9 +30,9 @@ func computeBatchDuration(state *cluster.State) time.Duration {
 	return 0
 }
 
-// queryBatch is the searches, queries and counts that arrive before end. They ask the same nodes.
+// queryBatch is the searches, queries and counts that arrive before its end. They ask the same nodes.
 type queryBatch struct {
-	end   time.Time
+	*transport.Batch
 	cover []routing.Assignment
 	// runningCount counts its queries that have not finished.
 	runningCount atomic.Int32
@@ -53,8 +56,8 @@ func (b *queryBatcher) joinBatch(state *cluster.State, getCover func() []routing
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
-	if b.current == nil || now.After(b.current.end) {
-		b.current = &queryBatch{end: now.Add(duration), cover: getCover()}
+	if b.current == nil || b.current.HasEnded() {
+		b.current = &queryBatch{Batch: transport.NewBatch(duration + turnJitter), cover: getCover()}
 	}
 	if b.current.runningCount.Add(1) >= minBatchSize {
 		const turnCount = 3

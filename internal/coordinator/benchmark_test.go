@@ -32,6 +32,10 @@ type stubNode struct {
 
 func (*stubNode) NodeID() transport.NodeID { return 1 }
 
+func (*stubNode) TryStartCall(context.Context, transport.NodeID, string, any, transport.Completion) (transport.Call, bool) {
+	return transport.Call{}, false
+}
+
 func (*stubNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
 
 func (*stubNode) GetSilence() time.Duration { return 0 }

@@ -41,9 +41,9 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	missingShards, err := s.runOnAvailableShards(ctx, selection, func(ctx context.Context, assignments []routing.Assignment) error {
 		gather := routing.Gather[uint64]{
 			Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
-			Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (uint64, []*peerpb.Refusal, error) {
-				response, err := client.Count(ctx, &peerpb.CountRequest{Scope: newScope(selection, ranges)})
-				return response.GetCount(), response.GetRefusals(), err
+			NewCall: func(ranges []record.Range) routing.Call[uint64] {
+				return routing.NewCall(routing.CountMethod, &peerpb.CountRequest{Scope: newScope(selection, ranges)},
+					func(response *peerpb.CountResponse) (uint64, error) { return response.Count, nil })
 			},
 		}
 		parts, failures := gather.Run(ctx, assignments)

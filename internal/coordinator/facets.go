@@ -116,9 +116,10 @@ func (c *facetCounter) runRound(ctx context.Context, tallies []*facetTally, newF
 	gather := routing.Gather[*peerpb.FacetsResponse]{
 		Router: c.router, PassesBarrier: true, CallTimeout: c.indexTimeout, RetryTimeout: c.retryTimeout,
 		Budget: c.memory.budget, HedgeBytes: min(int64(responseBytes), c.memory.budget.Limit()/8),
-		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (*peerpb.FacetsResponse, []*peerpb.Refusal, error) {
-			response, err := client.Facets(ctx, &peerpb.FacetsRequest{Scope: newScope(c.selection, ranges), Facets: facets})
-			return response, response.GetRefusals(), err
+		NewCall: func(ranges []record.Range) routing.Call[*peerpb.FacetsResponse] {
+			message := &peerpb.FacetsRequest{Scope: newScope(c.selection, ranges), Facets: facets}
+			return routing.NewCall(routing.FacetsMethod, message,
+				func(response *peerpb.FacetsResponse) (*peerpb.FacetsResponse, error) { return response, nil })
 		},
 	}
 	parts, failures := gather.Run(ctx, c.assignments)

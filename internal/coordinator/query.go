@@ -36,21 +36,21 @@ func (r queryRanking) newRequest(ranges []record.Range, plan scan) *peerpb.Query
 	return message
 }
 
-func (r queryRanking) fetchCandidates(ctx context.Context, client peerpb.DataClient, ranges []record.Range, plan scan) (scanReply, []*peerpb.Refusal, error) {
-	response, err := client.Query(ctx, r.newRequest(ranges, plan))
-	if err != nil {
-		return scanReply{}, nil, err
-	}
-	reply := scanReply{scan: plan, watermarks: response.Watermarks, startToken: response.StartToken}
-	reply.candidates = make([]rank, 0, min(plan.limit, len(response.Positions)/record.KeySize))
+func (r queryRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[scanReply] {
+	return routing.NewCall(routing.QueryMethod, r.newRequest(ranges, plan), plan.decodeQueryResponse)
+}
+
+func (s scan) decodeQueryResponse(response *peerpb.QueryResponse) (scanReply, error) {
+	reply := scanReply{scan: s, watermarks: response.Watermarks, startToken: response.StartToken}
+	reply.candidates = make([]rank, 0, min(s.limit, len(response.Positions)/record.KeySize))
 	decoder := wire.NewDecoder(response.Positions)
 	for decoder.HasMore() {
 		reply.candidates = append(reply.candidates, rank{Position: record.ReadPosition(&decoder)})
 	}
 	if decoder.Err() != nil {
-		return scanReply{}, nil, newMalformedResponseError("query candidates")
+		return scanReply{}, newMalformedResponseError("query candidates")
 	}
-	return reply, response.Refusals, nil
+	return reply, nil
 }
 
 func (queryRanking) canResume(scan) bool { return true }

@@ -1,9 +1,8 @@
 package coordinator
 
 import (
-	"context"
-
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -44,7 +43,7 @@ type scanReply struct {
 
 // ranking is what differs between a search and a query.
 type ranking interface {
-	fetchCandidates(context.Context, peerpb.DataClient, []record.Range, scan) (scanReply, []*peerpb.Refusal, error)
+	newScanCall([]record.Range, scan) routing.Call[scanReply]
 	// canResume reports whether another scan can start after the given one's end.
 	canResume(scan) bool
 	compareRanks(a, b rank) int

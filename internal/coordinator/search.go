@@ -34,7 +34,7 @@ type searchRanking struct {
 	rerankCount int
 }
 
-func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataClient, ranges []record.Range, plan scan) (scanReply, []*peerpb.Refusal, error) {
+func (r *searchRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[scanReply] {
 	// Only an exact scan can resume, so a graph search that has run out of
 	// candidates goes on as one.
 	message := &peerpb.SearchRequest{
@@ -50,19 +50,21 @@ func (r *searchRanking) fetchCandidates(ctx context.Context, client peerpb.DataC
 	if plan.after != nil {
 		message.AfterDistance, message.AfterKey = plan.after.distance, plan.after.Key[:]
 	}
-	response, err := client.Search(ctx, message)
-	if err != nil {
-		return scanReply{}, nil, err
-	}
+	return routing.NewCall(routing.SearchMethod, message, func(response *peerpb.SearchResponse) (scanReply, error) {
+		return plan.decodeSearchResponse(message, response)
+	})
+}
+
+func (s scan) decodeSearchResponse(message *peerpb.SearchRequest, response *peerpb.SearchResponse) (scanReply, error) {
 	if len(response.Keys) != record.KeySize*len(response.Distances) {
-		return scanReply{}, nil, newMalformedResponseError("search candidates")
+		return scanReply{}, newMalformedResponseError("search candidates")
 	}
-	reply := scanReply{scan: plan, startToken: response.StartToken, candidates: make([]rank, len(response.Distances))}
+	reply := scanReply{scan: s, startToken: response.StartToken, candidates: make([]rank, len(response.Distances))}
 	for i, distance := range response.Distances {
 		reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), distance
 	}
-	err = reply.assignGroups(message.Grouping, response.Groups)
-	return reply, response.Refusals, err
+	err := reply.assignGroups(message.Grouping, response.Groups)
+	return reply, err
 }
 
 func (r *searchRanking) canResume(plan scan) bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // partialRetryTimeout replaces retryTimeout with allow_partial, whose caller
@@ -82,7 +81,10 @@ func (s *session) runOnAvailableShards(
 		defer batch.leaveBatch()
 	}
 	if isBatched {
-		ctx, assignments = transport.WithBatching(ctx, batch.end), batch.cover
+		var leave func()
+		ctx, leave = batch.Join(ctx)
+		defer leave()
+		assignments = batch.cover
 	} else {
 		assignments = getCover()
 	}

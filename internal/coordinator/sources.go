@@ -73,8 +73,8 @@ func (c *collector) scanIndexes(ctx context.Context, assignments []routing.Assig
 	gather := routing.Gather[scanReply]{
 		Router: c.router, AwaitsIndex: c.awaitsIndex, CallTimeout: c.callTimeout, RetryTimeout: c.retryTimeout,
 		Budget: c.memory.budget, HedgeBytes: hedgeBytes,
-		Call: func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (scanReply, []*peerpb.Refusal, error) {
-			return ranking.fetchCandidates(ctx, client, ranges, planScan(ranges))
+		NewCall: func(ranges []record.Range) routing.Call[scanReply] {
+			return ranking.newScanCall(ranges, planScan(ranges))
 		},
 	}
 	return gather.Run(ctx, assignments)

@@ -5,10 +5,6 @@ import "sync"
 // RunParallel calls task with each index below count, and waits for all calls.
 // One of them runs on the calling goroutine.
 func RunParallel(count int, task func(index int)) {
-	runParallel(func(function func()) { go function() }, count, task)
-}
-
-func runParallel(start func(func()), count int, task func(index int)) {
 	if count <= 1 {
 		if count == 1 {
 			task(0)
@@ -16,12 +12,8 @@ func runParallel(start func(func()), count int, task func(index int)) {
 		return
 	}
 	var running sync.WaitGroup
-	running.Add(count - 1)
 	for i := 1; i < count; i++ {
-		start(func() {
-			defer running.Done()
-			task(i)
-		})
+		running.Go(func() { task(i) })
 	}
 	task(0)
 	running.Wait()

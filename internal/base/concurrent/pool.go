@@ -3,7 +3,6 @@ package concurrent
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 )
 
 // maxIdleWorkers is how many goroutines a Pool keeps.
@@ -12,44 +11,66 @@ const maxIdleWorkers = 256
 // Pool runs tasks on idle goroutines, whose stacks have already grown, or else on
 // new ones. It never delays a task, and is safe for concurrent use.
 type Pool struct {
-	ctx         context.Context
-	tasks       chan func()
-	workerCount atomic.Int64
-	running     sync.WaitGroup
+	running sync.WaitGroup
+
+	mutex sync.Mutex
+	// idle is a stack, because the memory of the latest worker is the most likely to be in a CPU cache.
+	idle     []chan func()
+	isClosed bool
 }
 
 // NewPool returns a pool that keeps goroutines until ctx ends.
-func NewPool(ctx context.Context) *Pool { return &Pool{ctx: ctx, tasks: make(chan func())} }
+func NewPool(ctx context.Context) *Pool {
+	p := &Pool{}
+	context.AfterFunc(ctx, p.stopIdleWorkers)
+	return p
+}
+
+func (p *Pool) stopIdleWorkers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, tasks := range p.idle {
+		close(tasks)
+	}
+	p.idle, p.isClosed = nil, true
+}
 
 // Go starts task, even after the pool's context has ended.
 func (p *Pool) Go(task func()) {
-	select {
-	case p.tasks <- task:
-	default:
-		p.running.Go(func() {
-			task()
-			p.serveTasks()
-		})
-	}
-}
-
-func (p *Pool) serveTasks() {
-	defer p.workerCount.Add(-1)
-	if p.workerCount.Add(1) > maxIdleWorkers {
+	if tasks := p.popIdleWorker(); tasks != nil {
+		tasks <- task
 		return
 	}
-	for {
-		select {
-		case task := <-p.tasks:
-			task()
-		case <-p.ctx.Done():
+	p.running.Go(func() { p.runWorker(task) })
+}
+
+func (p *Pool) runWorker(task func()) {
+	for tasks := make(chan func(), 1); task != nil; task = <-tasks {
+		task()
+		if !p.pushIdleWorker(tasks) {
 			return
 		}
 	}
 }
 
-// RunParallel is the function RunParallel on the pool's goroutines.
-func (p *Pool) RunParallel(count int, task func(index int)) { runParallel(p.Go, count, task) }
+func (p *Pool) popIdleWorker() (tasks chan func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		tasks, p.idle = p.idle[last], p.idle[:last]
+	}
+	return tasks
+}
+
+func (p *Pool) pushIdleWorker(tasks chan func()) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed || len(p.idle) == maxIdleWorkers {
+		return false
+	}
+	p.idle = append(p.idle, tasks)
+	return true
+}
 
 // Wait returns once the pool's context has ended and all tasks have returned. It
 // must not overlap Go.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,13 +23,16 @@ func TestPoolNeverDelaysATask(t *testing.T) {
 		}
 		var started sync.WaitGroup
 		started.Add(taskCount)
-		pool.RunParallel(taskCount, func(int) {
-			started.Done()
-			started.Wait()
-			finishedCount.Add(1)
-		})
+		for range taskCount {
+			pool.Go(func() {
+				started.Done()
+				started.Wait()
+				finishedCount.Add(1)
+			})
+		}
+		require.Eventually(t, func() bool { return finishedCount.Load() == int64(round+1)*taskCount }, time.Minute, time.Millisecond)
 	}
 	pool.Wait()
 	require.EqualValues(t, 3*taskCount, finishedCount.Load())
-	require.Zero(t, pool.workerCount.Load())
+	require.Empty(t, pool.idle)
 }

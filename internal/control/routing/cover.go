@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// coverTrialCount is how many randomized covers of all keys are compared.
+	// coverTrialCount is how many randomized covers of all keys are compared. Each
+	// request adds one, because all together take milliseconds in a large cluster.
 	coverTrialCount = 16
 	// coverLifetime is how often the choice of nodes follows their latencies.
 	coverLifetime = 500 * time.Millisecond
@@ -32,6 +33,7 @@ type coverCache struct {
 	table         *Table
 	healthVersion uint64
 	createdAt     time.Time
+	trialCount    int
 	covers        [][]Assignment
 }
 
@@ -45,17 +47,23 @@ func (r *Router) Assign(ranges []record.Range) []Assignment {
 	cache, healthVersion := r.covers.Load(), r.healthVersion.Load()
 	if cache == nil || cache.table != table || cache.healthVersion != healthVersion || time.Since(cache.createdAt) > coverLifetime {
 		cache = &coverCache{table: table, healthVersion: healthVersion, createdAt: time.Now()}
-		for range coverTrialCount {
-			switch cover := r.computeCover(table, ranges, nil); {
-			case cache.covers == nil || len(cover) < len(cache.covers[0]):
-				cache.covers = [][]Assignment{cover}
-			case len(cover) == len(cache.covers[0]):
-				cache.covers = append(cache.covers, cover)
-			}
-		}
+	}
+	if cache.trialCount < coverTrialCount {
+		cache = cache.withTrial(r.computeCover(table, ranges, nil))
 		r.covers.Store(cache)
 	}
 	return cache.covers[rand.IntN(len(cache.covers))]
+}
+
+func (c coverCache) withTrial(cover []Assignment) *coverCache {
+	c.trialCount++
+	switch {
+	case c.covers == nil || len(cover) < len(c.covers[0]):
+		c.covers = [][]Assignment{cover}
+	case len(cover) == len(c.covers[0]):
+		c.covers = append(slices.Clip(c.covers), cover)
+	}
+	return &c
 }
 
 // uncoveredRange is a range with the nodes that may be asked for it.

@@ -41,15 +41,15 @@ type Failure struct {
 // Gather reads key ranges from any of their replicas, with failover and hedging.
 type Gather[T any] struct {
 	Router *Router
-	// Call asks one node for ranges. Calls run concurrently, and one that lost to a
-	// hedge may outlive Run, so Call must not touch mutable state.
-	Call func(ctx context.Context, client peerpb.DataClient, ranges []record.Range) (T, []*peerpb.Refusal, error)
-	// PassesBarrier says that a reply to Call proves contact with shard leaders.
+	// NewCall returns the call that asks one node for ranges, or nil if they need none. It may run
+	// concurrently, and after Run has returned, so it must not touch mutable state.
+	NewCall func(ranges []record.Range) Call[T]
+	// PassesBarrier says that a reply proves contact with shard leaders.
 	PassesBarrier bool
-	// AwaitsIndex says that a slow Call is probably waiting for its node's builder,
+	// AwaitsIndex says that a slow call is probably waiting for its node's builder,
 	// and that a replica with less lag would answer at once.
 	AwaitsIndex bool
-	// CallTimeout bounds one Call to a responsive node.
+	// CallTimeout bounds one call to a responsive node.
 	CallTimeout time.Duration
 	// RetryTimeout is how long ranges that every replica refuses are retried.
 	RetryTimeout time.Duration
@@ -101,16 +101,35 @@ func (g *Gather[T]) Run(ctx context.Context, assignments []Assignment) ([]Part[T
 // callNodes runs assignments in parallel. excluded are the nodes that were
 // already asked for these ranges, and cause is the last one's error.
 func (g *Gather[T]) callNodes(ctx context.Context, assignments []Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
-	if len(assignments) == 1 {
-		return g.callNode(ctx, assignments[0], excluded, cause, nil)
+	if len(assignments) != 1 {
+		return g.runFanOut(ctx, assignments, excluded, cause)
 	}
-	outcomes, siblings := make([]outcome[T], len(assignments)), newFanOut(len(assignments))
-	g.Router.callers.RunParallel(len(assignments), func(i int) { outcomes[i] = g.callNode(ctx, assignments[i], excluded, cause, siblings) })
-	result := outcome[T]{parts: make([]Part[T], 0, len(assignments))}
-	for _, other := range outcomes {
-		result.merge(other)
+	call, result := g.prepareCall(assignments[0], cause)
+	if call == nil {
+		return result
 	}
-	return result
+	// A single call repeats a step, so its batch must not wait for it.
+	transport.AdvanceBatchStep(ctx)
+	return g.waitWithHedge(ctx, assignments[0], excluded, time.Now(), hedgeDelay, func(ctx context.Context) reply[T] {
+		return call.invoke(ctx, g.Router.GetClient(assignments[0].Node))
+	})
+}
+
+// prepareCall returns the call for assignment, or else its outcome.
+func (g *Gather[T]) prepareCall(assignment Assignment, cause *apierror.Error) (Call[T], outcome[T]) {
+	call := g.NewCall(assignment.Ranges)
+	if call == nil {
+		return nil, outcome[T]{parts: []Part[T]{{Assignment: assignment}}}
+	}
+	if assignment.Node == 0 {
+		if cause == nil {
+			cause = apierror.New(apierror.Unavailable, "no replica is known")
+		}
+		return nil, newFailedOutcome[T](assignment.Ranges, cause)
+	}
+	g.Router.hedges.recordCall()
+	g.Router.earlyHedges.recordCall()
+	return call, outcome[T]{}
 }
 
 // callOthers asks for the ranges of failed at nodes that were not asked yet.
@@ -122,37 +141,27 @@ func (g *Gather[T]) callOthers(ctx context.Context, failed Assignment, excluded 
 	return g.callNodes(ctx, g.Router.computeCover(g.Router.GetTable(), failed.Ranges, excluded), excluded, cause)
 }
 
-// callNode makes the call on the calling goroutine. Only a slow call costs a
-// goroutine, for its hedge. Either the call's response is used or the hedge's
+// waitWithHedge finishes a call that began at start, on the calling goroutine. Its hedge
+// costs a goroutine only after delay. Either the call's response is used or the hedge's
 // outcome, never both, so no range is served twice.
-func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, excluded []transport.NodeID, cause *apierror.Error, siblings *fanOut) outcome[T] {
-	if assignment.Node == 0 {
-		if cause == nil {
-			cause = apierror.New(apierror.Unavailable, "no replica is known")
-		}
-		return newFailedOutcome[T](assignment.Ranges, cause)
-	}
+func (g *Gather[T]) waitWithHedge(
+	ctx context.Context, assignment Assignment, excluded []transport.NodeID, start time.Time, delay time.Duration,
+	wait func(context.Context) reply[T],
+) outcome[T] {
 	callContext, cancel := context.WithCancel(ctx)
-	g.Router.hedges.recordCall()
-	g.Router.earlyHedges.recordCall()
-	start := time.Now()
 	var hedged atomic.Pointer[outcome[T]]
-	timer := time.AfterFunc(hedgeDelay, func() {
+	timer := time.AfterFunc(delay, func() {
 		if result := g.runHedge(callContext, assignment, excluded, start); callContext.Err() == nil {
 			hedged.Store(&result)
 			cancel()
 		}
 	})
-	siblings.addCall(timer)
-	response, refusals, err := g.Call(callContext, g.Router.GetClient(assignment.Node), assignment.Ranges)
-	g.Router.getHealth(assignment.Node).recordLatency(time.Since(start))
-	siblings.finishCall(timer)
+	received := wait(callContext)
+	g.recordReply(assignment.Node, start, received)
+	timer.Stop()
 	cancel()
-	if err == nil && len(refusals) == 0 {
-		if g.PassesBarrier {
-			g.Router.getHealth(assignment.Node).lastBarrier.setToNow()
-		}
-		return outcome[T]{parts: []Part[T]{{assignment, response}}}
+	if received.isComplete() {
+		return outcome[T]{parts: []Part[T]{{assignment, received.response}}}
 	}
 	if result := hedged.Load(); result != nil {
 		if time.Since(start) >= hedgeDelay {
@@ -162,10 +171,22 @@ func (g *Gather[T]) callNode(ctx context.Context, assignment Assignment, exclude
 		}
 		return *result
 	}
-	if err != nil {
-		return g.handleFailure(ctx, assignment, excluded, apierror.From(err, apierror.Unavailable))
+	return g.handleIncomplete(ctx, assignment, received, excluded)
+}
+
+func (g *Gather[T]) recordReply(node transport.NodeID, start time.Time, received reply[T]) {
+	health := g.Router.getHealth(node)
+	health.recordLatency(time.Since(start))
+	if g.PassesBarrier && received.isComplete() {
+		health.lastBarrier.setToNow()
 	}
-	return g.handleRefusals(ctx, Part[T]{assignment, response}, refusals, excluded)
+}
+
+func (g *Gather[T]) handleIncomplete(ctx context.Context, assignment Assignment, received reply[T], excluded []transport.NodeID) outcome[T] {
+	if received.err != nil {
+		return g.handleFailure(ctx, assignment, excluded, apierror.From(received.err, apierror.Unavailable))
+	}
+	return g.handleRefusals(ctx, Part[T]{assignment, received.response}, received.refusals, excluded)
 }
 
 func (g *Gather[T]) handleFailure(ctx context.Context, failed Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {

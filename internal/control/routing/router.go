@@ -22,6 +22,7 @@ type Transport interface {
 	GetAddress(transport.NodeID) string
 	GetConnection(transport.NodeID) grpc.ClientConnInterface
 	GetRelayedConnection(relay, node transport.NodeID) grpc.ClientConnInterface
+	TryStartCall(ctx context.Context, node transport.NodeID, method string, request any, completion transport.Completion) (transport.Call, bool)
 	GetSilence() time.Duration
 }
 
@@ -45,7 +46,7 @@ type Router struct {
 	// healthVersion rises whenever a node becomes or stops being a suspect.
 	healthVersion atomic.Uint64
 	probes        *concurrent.Group
-	// callers make the calls of a Gather, and the idle ones end when probes stops.
+	// callers run the calls that a fanOut delegates, and the idle ones end when probes stops.
 	callers *concurrent.Pool
 	// lastIsolation is when a request last found this node isolated.
 	lastIsolation timestamp

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,10 @@ type firstNode struct{}
 func (firstNode) NodeID() transport.NodeID { return 1 }
 
 func (firstNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
+
+func (firstNode) TryStartCall(context.Context, transport.NodeID, string, any, transport.Completion) (transport.Call, bool) {
+	return transport.Call{}, false
+}
 
 func (firstNode) GetSilence() time.Duration { return 0 }
 

@@ -3,6 +3,9 @@ package transport
 import (
 	"context"
 	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,20 +18,95 @@ const (
 	maxResponseDelay = 4 * time.Millisecond
 )
 
-type sendTimeKey struct{}
+// Batch delays the calls of concurrent reads, so that those to one peer share a packet, a wake-up and a round
+// of read barriers. The first step of each read waits for the batch's end, and its second step for that of all
+// other reads. journal/query-batching.md has the measurements.
+type Batch struct {
+	end      time.Time
+	duration time.Duration
 
-// WithBatching lets the calls of a read wait until sendTime, so that those to one peer share a packet, a wake-up
-// and a round of read barriers. journal/query-batching.md has the measurements.
-func WithBatching(ctx context.Context, sendTime time.Time) context.Context {
-	return context.WithValue(ctx, sendTimeKey{}, sendTime)
+	mutex sync.Mutex
+	// awaitedCount counts the members that have neither started their second step nor left.
+	awaitedCount int
+	// heldStreams have frames of second steps.
+	heldStreams []*Stream
 }
 
-// getRequestDelay returns 0 for a call that is not batched.
-func getRequestDelay(ctx context.Context) time.Duration {
-	if sendTime, isBatched := ctx.Value(sendTimeKey{}).(time.Time); isBatched {
-		return max(time.Until(sendTime), minRequestDelay)
+// NewBatch returns a batch that ends after duration, and delays no call for longer.
+func NewBatch(duration time.Duration) *Batch {
+	return &Batch{end: time.Now().Add(duration), duration: duration}
+}
+
+// HasEnded reports whether the first steps are due.
+func (b *Batch) HasEnded() bool { return time.Until(b.end) <= 0 }
+
+// The values of batchMember.step. Any higher one is a later step.
+const firstStep, secondStep = 0, 1
+
+type batchMember struct {
+	batch *Batch
+	step  atomic.Int32
+}
+
+type batchMemberKey struct{}
+
+// Join returns the context for the calls of one read, which must call leave at its end.
+func (b *Batch) Join(ctx context.Context) (_ context.Context, leave func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.awaitedCount++
+	member := &batchMember{batch: b}
+	return context.WithValue(ctx, batchMemberKey{}, member), func() {
+		if member.step.Swap(secondStep+1) <= secondStep {
+			b.removeAwaitedMember()
+		}
 	}
-	return 0
+}
+
+func getBatchMember(ctx context.Context) *batchMember {
+	member, _ := ctx.Value(batchMemberKey{}).(*batchMember)
+	return member
+}
+
+// AdvanceBatchStep declares that a read has started all calls of a step. It ignores a read outside any Batch.
+func AdvanceBatchStep(ctx context.Context) {
+	if member := getBatchMember(ctx); member != nil && member.step.Add(1) == secondStep+1 {
+		member.batch.removeAwaitedMember()
+	}
+}
+
+func (b *Batch) removeAwaitedMember() {
+	b.mutex.Lock()
+	var due []*Stream
+	b.awaitedCount--
+	if b.awaitedCount == 0 {
+		due, b.heldStreams = b.heldStreams, nil
+	}
+	b.mutex.Unlock()
+	for _, stream := range due {
+		stream.flushDelayed()
+	}
+}
+
+func (b *Batch) holdStream(stream *Stream) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !slices.Contains(b.heldStreams, stream) {
+		b.heldStreams = append(b.heldStreams, stream)
+	}
+}
+
+// sendFrame sends at once if m is nil.
+func (m *batchMember) sendFrame(stream *Stream, header, body []byte) error {
+	switch {
+	case m == nil:
+		return stream.Send(header, body)
+	case m.step.Load() == secondStep:
+		m.batch.holdStream(stream)
+		return stream.sendWithin(m.batch.duration, header, body)
+	default:
+		return stream.sendWithin(max(time.Until(m.batch.end), minRequestDelay), header, body)
+	}
 }
 
 // delayedFrames are whole frames that wait for a timer, or for the stream's next Send.
@@ -74,13 +152,15 @@ func (s *Stream) scheduleFlushLocked(deadline time.Time) {
 		s.delayed.timer.Reset(time.Until(deadline))
 		return
 	}
-	s.delayed.timer = time.AfterFunc(time.Until(deadline), func() {
-		s.sendMutex.Lock()
-		defer s.sendMutex.Unlock()
-		if s.delayed.buffer != nil && s.flushLocked() != nil {
-			s.Close()
-		}
-	})
+	s.delayed.timer = time.AfterFunc(time.Until(deadline), s.flushDelayed)
+}
+
+func (s *Stream) flushDelayed() {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	if s.delayed.buffer != nil && s.flushLocked() != nil {
+		s.Close()
+	}
 }
 
 func (s *Stream) flushLocked() error {

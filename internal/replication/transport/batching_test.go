@@ -72,11 +72,13 @@ func TestStartTimeOfBatchedCallFollowsItsSending(t *testing.T) {
 		return ctx.Err()
 	}))
 	for range 3 {
-		before := time.Now()
+		before, batch := time.Now(), NewBatch(0)
 		var calls errgroup.Group
 		for range callCount {
 			calls.Go(func() error {
-				_, err := health.Check(WithBatching(t.Context(), before), &grpc_health_v1.HealthCheckRequest{})
+				ctx, leave := batch.Join(t.Context())
+				defer leave()
+				_, err := health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 				return err
 			})
 		}

@@ -26,7 +26,8 @@ const (
 
 // callClient is one attempt to connect to an address, and then its calls.
 type callClient struct {
-	cancel context.CancelFunc
+	address string
+	cancel  context.CancelFunc
 	// previousErr is the error of the previous attempt, if it did not connect.
 	previousErr error
 	// stream is readable once dialed is closed, and is nil if the attempt failed.
@@ -38,9 +39,36 @@ type callClient struct {
 
 	mutex    sync.Mutex
 	lastID   uint64
-	pending  map[uint64]chan *[]byte
+	pending  map[uint64]responseTarget
 	err      error
 	failedAt time.Time
+}
+
+// Completion lets one goroutine wait for many calls. Queue receives Tag once Call.Wait would not
+// block, and must have room for it. It may receive nothing for a canceled call.
+type Completion struct {
+	Queue chan<- int
+	Tag   int
+}
+
+type responseTarget struct {
+	responses  chan *[]byte
+	completion Completion
+}
+
+// deliverResponse takes nil if the connection has failed.
+func (t responseTarget) deliverResponse(response *[]byte) {
+	t.responses <- response
+	if t.completion.Queue != nil {
+		t.completion.Queue <- t.completion.Tag
+	}
+}
+
+// Call is a unary call whose request was sent or queued.
+type Call struct {
+	client    *callClient
+	id        uint64
+	responses chan *[]byte
 }
 
 // Invoke implements grpc.ClientConnInterface. It ignores call options.
@@ -49,37 +77,76 @@ func (c *client) Invoke(ctx context.Context, method string, request, reply any, 
 	if err != nil {
 		return notSentError{err}
 	}
-	delay := getRequestDelay(ctx)
-	id, responses, err := calls.addCall(delay > 0)
+	call, err := c.startCall(ctx, calls, method, request, Completion{})
 	if err != nil {
 		return notSentError{err}
+	}
+	return call.Wait(ctx, reply)
+}
+
+// TryStartCall starts a call without blocking. The caller must then call Wait. If it reports false,
+// nothing was sent, and a call through GetConnection waits for the connection or returns the cause.
+func (t *Transport) TryStartCall(ctx context.Context, node NodeID, method string, request any, completion Completion) (Call, bool) {
+	c := client{transport: t, recipient: node}
+	calls, err := c.findCallClient(ctx)
+	if err != nil || !calls.isDialed() || calls.stream == nil {
+		return Call{}, false
+	}
+	call, _ := c.startCall(ctx, calls, method, request, completion)
+	return call, call.client != nil
+}
+
+// startCall has sent nothing if it fails, because the peer reads no incomplete frame. It then
+// returns a call only if the failure of the connection has completed it.
+func (c *client) startCall(ctx context.Context, calls *callClient, method string, request any, completion Completion) (Call, error) {
+	if backlog := calls.stream.GetBacklogBytes(); backlog > maxBacklogBytes {
+		return Call{}, apierror.NewOverloaded(overloadRetryDelay,
+			"%d bytes wait to be sent to %s, and the limit is %d", backlog, calls.address, maxBacklogBytes)
+	}
+	member := getBatchMember(ctx)
+	call, err := calls.addCall(member != nil, completion)
+	if err != nil {
+		return Call{}, err
 	}
 	var timeout time.Duration
 	if deadline, exists := ctx.Deadline(); exists {
 		timeout = max(time.Until(deadline), time.Microsecond)
 	}
-	header := binary.LittleEndian.AppendUint64(make([]byte, 0, 160), id)
+	header := binary.LittleEndian.AppendUint64(make([]byte, 0, 160), call.id)
 	header = wire.AppendUvarints(header, uint64(timeout.Microseconds()), uint64(c.relayTo))
 	header = wire.AppendBytes(wire.AppendBytes(header, method), c.transport.encodeIdentity(c.recipient))
-	if err := withEncoding(request, func(body []byte) error { return calls.stream.sendWithin(delay, header, body) }); err != nil {
-		// The peer reads no incomplete frame.
-		calls.removeCall(id)
-		return notSentError{newConnectionError(err)}
+	if err := withEncoding(request, func(body []byte) error { return member.sendFrame(calls.stream, header, body) }); err != nil {
+		if calls.removeCall(call.id) {
+			call = Call{}
+		}
+		return call, newConnectionError(err)
+	}
+	return call, nil
+}
+
+// Wait decodes the response into reply. If ctx ends first, it cancels the call.
+func (c Call) Wait(ctx context.Context, reply any) error {
+	if len(c.responses) > 0 {
+		return c.decodeResponse(<-c.responses, reply)
 	}
 	select {
-	case response := <-responses:
-		if response == nil {
-			return calls.err
-		}
-		defer BufferPool.Put(response)
-		return decodeResponse(*response, reply)
+	case response := <-c.responses:
+		return c.decodeResponse(response, reply)
 	case <-ctx.Done():
-		if calls.removeCall(id) != nil {
+		if c.client.removeCall(c.id) {
 			// The call also ends at its deadline, or with the stream.
-			_ = calls.stream.sendWithin(getRequestDelay(ctx), header[:callIDBytes], nil)
+			_ = getBatchMember(ctx).sendFrame(c.client.stream, binary.LittleEndian.AppendUint64(nil, c.id), nil)
 		}
 		return status.FromContextError(ctx.Err()).Err()
 	}
+}
+
+func (c Call) decodeResponse(response *[]byte, reply any) error {
+	if response == nil {
+		return c.client.err
+	}
+	defer BufferPool.Put(response)
+	return decodeResponse(*response, reply)
 }
 
 func newConnectionError(err error) error {
@@ -89,8 +156,8 @@ func newConnectionError(err error) error {
 	return status.Errorf(codes.Unavailable, "the peer connection failed: %v", err)
 }
 
-// connect returns a client whose stream is open.
-func (c *client) connect(ctx context.Context) (*callClient, error) {
+// findCallClient starts to connect if necessary.
+func (c *client) findCallClient(ctx context.Context) (*callClient, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
@@ -103,6 +170,15 @@ func (c *client) connect(ctx context.Context) (*callClient, error) {
 		return nil, err
 	}
 	calls.isAwaited.Store(true)
+	return calls, nil
+}
+
+// connect returns a client whose stream is open.
+func (c *client) connect(ctx context.Context) (*callClient, error) {
+	calls, err := c.findCallClient(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if !calls.isDialed() {
 		var timeout <-chan time.Time
 		if calls.previousErr != nil {
@@ -118,9 +194,6 @@ func (c *client) connect(ctx context.Context) (*callClient, error) {
 	}
 	if calls.stream == nil {
 		return nil, calls.err
-	}
-	if backlog := calls.stream.GetBacklogBytes(); backlog > maxBacklogBytes {
-		return nil, apierror.NewOverloaded(overloadRetryDelay, "%d bytes wait to be sent to %s, and the limit is %d", backlog, address, maxBacklogBytes)
 	}
 	return calls, nil
 }
@@ -160,7 +233,7 @@ func (t *Transport) getCallClient(address string) (*callClient, error) {
 		return current, nil
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
-	calls := &callClient{cancel: cancel, dialed: make(chan struct{}), pending: map[uint64]chan *[]byte{}}
+	calls := &callClient{address: address, cancel: cancel, dialed: make(chan struct{}), pending: map[uint64]responseTarget{}}
 	if previous != nil && previous.stream == nil {
 		calls.previousErr = previous.err
 	}
@@ -194,9 +267,9 @@ func (c *callClient) readResponse() error {
 	c.isAwaited.Store(false)
 	c.hasNewResponse.Store(true)
 	c.mutex.Lock()
-	responses := c.pending[id]
+	target, isPending := c.pending[id]
 	c.mutex.Unlock()
-	if responses == nil {
+	if !isPending {
 		return c.stream.skipBytes(size)
 	}
 	buffer := BufferPool.Get(size)
@@ -204,41 +277,40 @@ func (c *callClient) readResponse() error {
 		return err
 	}
 	c.removeCall(id)
-	responses <- buffer
+	target.deliverResponse(buffer)
 	return nil
 }
 
-func (c *callClient) addCall(isBatched bool) (id uint64, responses chan *[]byte, err error) {
+func (c *callClient) addCall(isBatched bool, completion Completion) (Call, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
-		return 0, nil, c.err
+		return Call{}, c.err
 	}
 	c.lastID++
-	id = c.lastID
+	call := Call{client: c, id: c.lastID, responses: make(chan *[]byte, 1)}
 	if isBatched {
-		id |= batchedCallBit
+		call.id |= batchedCallBit
 	}
-	responses = make(chan *[]byte, 1)
-	c.pending[id] = responses
-	return id, responses, nil
+	c.pending[call.id] = responseTarget{call.responses, completion}
+	return call, nil
 }
 
-// removeCall returns nil if the call has ended already.
-func (c *callClient) removeCall(id uint64) chan *[]byte {
+// removeCall reports false if the call has ended already.
+func (c *callClient) removeCall(id uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	responses := c.pending[id]
+	_, isPending := c.pending[id]
 	delete(c.pending, id)
-	return responses
+	return isPending
 }
 
 func (c *callClient) failCalls(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.err, c.failedAt = newConnectionError(err), time.Now()
-	for _, responses := range c.pending {
-		close(responses)
+	for _, target := range c.pending {
+		target.deliverResponse(nil)
 	}
 	c.pending = nil
 }

@@ -56,10 +56,11 @@ type callServer struct {
 }
 
 func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	// The server tracks its calls, so their parent context need not. The stream is closed when ctx ends.
+	ctx = context.WithoutCancel(ctx)
 	stream.budgets = t.backlogs
 	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
+	defer server.cancelAllCalls()
 	for err == nil {
 		err = server.readRequest(ctx)
 	}
@@ -150,6 +151,14 @@ func (s *callServer) cancelCall(id uint64) {
 	defer s.mutex.Unlock()
 	if cancel := s.cancels[id]; cancel != nil {
 		delete(s.cancels, id)
+		cancel()
+	}
+}
+
+func (s *callServer) cancelAllCalls() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, cancel := range s.cancels {
 		cancel()
 	}
 }

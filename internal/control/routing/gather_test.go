@@ -7,11 +7,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
+
+// newFakeCalls returns a value for Gather.NewCall whose calls run serve, and fail only if they are canceled.
+func newFakeCalls(serve func(context.Context, peerpb.DataClient)) func([]record.Range) Call[bool] {
+	method := CountMethod
+	method.invoke = func(client peerpb.DataClient, ctx context.Context, _ *peerpb.CountRequest, _ ...grpc.CallOption) (*peerpb.CountResponse, error) {
+		serve(ctx, client)
+		return &peerpb.CountResponse{}, ctx.Err()
+	}
+	return func([]record.Range) Call[bool] {
+		return NewCall(method, nil, func(*peerpb.CountResponse) (bool, error) { return true, nil })
+	}
+}
 
 func TestStragglerIsHedgedWithoutBecomingASuspect(t *testing.T) {
 	const callDuration = 4 * time.Millisecond
@@ -19,13 +32,12 @@ func TestStragglerIsHedgedWithoutBecomingASuspect(t *testing.T) {
 		router := newTestRouter(t, newRingState(12))
 		gather := Gather[bool]{
 			Router: router, CallTimeout: time.Second,
-			Call: func(ctx context.Context, client peerpb.DataClient, _ []record.Range) (bool, []*peerpb.Refusal, error) {
+			NewCall: newFakeCalls(func(ctx context.Context, client peerpb.DataClient) {
 				if client == router.local {
 					<-ctx.Done()
 				}
 				concurrent.Sleep(ctx, callDuration)
-				return true, nil, ctx.Err()
-			},
+			}),
 		}
 		start := time.Now()
 		parts, failures := gather.Run(t.Context(), router.Assign([]record.Range{record.FullRange}))
@@ -49,13 +61,12 @@ func TestCallThatAwaitsAnIndexIsHedgedEarlyWithinTheBudget(t *testing.T) {
 			}
 			gather := Gather[bool]{
 				Router: router, AwaitsIndex: test.awaitsIndex, CallTimeout: time.Second,
-				Call: func(ctx context.Context, client peerpb.DataClient, _ []record.Range) (bool, []*peerpb.Refusal, error) {
+				NewCall: newFakeCalls(func(ctx context.Context, client peerpb.DataClient) {
 					// The local node holds this call, and answers others.
 					for client == router.local && concurrent.Sleep(ctx, time.Millisecond) {
 						router.getHealth(1).lastBarrier.setToNow()
 					}
-					return true, nil, ctx.Err()
-				},
+				}),
 			}
 			start := time.Now()
 			_, failures := gather.Run(t.Context(), router.Assign([]record.Range{record.FullRange}))
