@@ -46,6 +46,7 @@ type Driver[N ComparableNode] struct {
 	HotSetLifetime time.Duration
 	// PurgeInterval is the least mean time between the starts of two purges.
 	PurgeInterval time.Duration
+	OmitsPurges   bool
 	// RateDivisor lowers the rate of requests and polls, and RecordDivisor the number of ids. Zero means 1.
 	RateDivisor, RecordDivisor int
 	// OmitsUpserts restricts the workload to the requests that release 0.3.0 supports.

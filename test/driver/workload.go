@@ -42,8 +42,10 @@ func (d *Driver[N]) StartWorkload() {
 	for _, node := range d.ListNodes() {
 		w.StartClients(node)
 	}
-	var anyNode N
-	w.StartClient(anyNode, 400*time.Millisecond, w.advancePurges)
+	if !d.OmitsPurges {
+		var anyNode N
+		w.StartClient(anyNode, 400*time.Millisecond, w.advancePurges)
+	}
 }
 
 // StopWorkload waits for the requests in progress. It may be called repeatedly.

@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 )
 
 // maxRepairRecordCount is the size down to which a shard splits before its lost replica
@@ -44,7 +46,8 @@ func (p *planner) repairShards() (blocked []*Shard) {
 // shouldSplitForRepair reports whether the halves of shard would go to two idle copysets. A node is
 // not ready while it indexes a new replica, so splits make at most one of each copyset a destination.
 func (p *planner) shouldSplitForRepair(shard *Shard, source NodeID, destination *Node) bool {
-	if shard.RecordCount <= maxRepairRecordCount || len(p.Shards)+p.countPendingSplits() >= MaxShardCount ||
+	if shard.RecordCount <= failpoint.Vary[uint64](maxRepairRecordCount, 32) ||
+		len(p.Shards)+p.countPendingSplits() >= MaxShardCount ||
 		destination.Copyset == shard.Copyset || shard.hasReplica(destination.ID) {
 		return false
 	}

@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 )
 
 const (
@@ -42,8 +44,9 @@ func (p *planner) splitOversizedShards(blocked []*Shard) {
 	if len(p.eligible) == p.ReplicaCount {
 		return
 	}
+	maxRecordCount := failpoint.Vary(int64(shardSizeLimit*smallestCapacity), 200)
 	for i := range p.Shards {
-		if shard := &p.Shards[i]; float64(shard.RecordCount) > shardSizeLimit*smallestCapacity && shard.isSettled(0) {
+		if shard := &p.Shards[i]; int64(shard.RecordCount) > maxRecordCount && shard.isSettled(0) {
 			p.startSplit(shard)
 		}
 	}

@@ -26,3 +26,10 @@ func (g *Group) checkAppliedState(state membership.AppliedState) {
 		invariant.Cluster.CheckAgreement(fmt.Sprintf("group %d at index %d", g.id, state.Index), fmt.Sprint(state))
 	}
 }
+
+// checkNotFenced precedes the replacement or deletion of the replica's data.
+func (g *Group) checkNotFenced() {
+	if g.log.GetState().IsFenced {
+		invariant.Failf("the fenced replica of group %d is about to lose its data", g.id)
+	}
+}

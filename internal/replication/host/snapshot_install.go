@@ -45,6 +45,7 @@ func (g *Group) requestInstall(header snapshot.Header, staged StagedSnapshot) <-
 // the data, if the replica was fenced while request was queued.
 func (a *applier) installSnapshot(request *installRequest) error {
 	g := a.group
+	failpoint.Reach("host/before-suspend-for-install")
 	g.stepAndInspect(replica.Suspend{}, func(*replica.Effects) { a.entries = nil })
 	if g.GetStatus().IsFenced {
 		request.staged.Discard()
@@ -76,6 +77,7 @@ func (a *applier) needsSnapshot(request *installRequest) bool {
 }
 
 func (a *applier) replaceMachine(request *installRequest) error {
+	a.group.checkNotFenced()
 	failpoint.Reach("host/before-install")
 	machine, err := request.staged.Install()
 	if err != nil {

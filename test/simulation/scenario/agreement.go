@@ -9,18 +9,29 @@ import (
 
 // clusterChecker implements invariant.ClusterChecker.
 type clusterChecker struct {
-	values map[string]string
+	// isExempt reports whether the calling node may have committed entries that its groups have lost.
+	isExempt func() bool
+	values   map[string]string
 	// commits holds, by group, the lowest term that committed each index, in order.
 	commits map[uint64][]commit
 }
 
 type commit struct{ index, term uint64 }
 
-func newClusterChecker() *clusterChecker {
-	return &clusterChecker{values: map[string]string{}, commits: map[uint64][]commit{}}
+func newClusterChecker(isExempt func() bool) *clusterChecker {
+	return &clusterChecker{isExempt: isExempt, values: map[string]string{}, commits: map[uint64][]commit{}}
+}
+
+// reset forgets all earlier calls.
+func (c *clusterChecker) reset() {
+	clear(c.values)
+	clear(c.commits)
 }
 
 func (c *clusterChecker) CheckAgreement(key, value string) {
+	if c.isExempt() {
+		return
+	}
 	if earlier, isKnown := c.values[key]; isKnown && earlier != value {
 		invariant.Failf("%s is %s, and was %s", key, value, earlier)
 	}
@@ -28,6 +39,9 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 }
 
 func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
+	if c.isExempt() {
+		return
+	}
 	commits := c.commits[group]
 	position := sort.Search(len(commits), func(i int) bool { return commits[i].index >= commitIndex })
 	switch {

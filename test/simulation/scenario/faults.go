@@ -24,8 +24,12 @@ var faultCatalog = []fault{
 	{"crash-loop", crashRepeatedly},
 	{"shutdown", shutDownNode},
 	{"pause", pauseNode},
+	{"slow-step", slowStep},
+	{"slow-step-of-several", applyToSeveral(slowStep)},
+	{"starved-goroutines", starveGoroutines},
 	{"clock-jump", jumpClock},
 	{"isolation", isolateNode},
+	{"alternating-isolation", isolateNodesInTurn},
 	{"partial-partition", blockRandomLinks},
 	{"delayed-connections", func(m *machine) func() { return m.host.DelayConnections(rand.Float64()) }},
 	{"reset-connections", resetConnections},
@@ -43,16 +47,20 @@ func combineEnds(ends []func()) (end func()) {
 	}
 }
 
+func applyToEach(machines []*machine, start func(*machine) func()) (end func()) {
+	var ends []func()
+	for _, m := range machines {
+		ends = append(ends, start(m))
+	}
+	return combineEnds(ends)
+}
+
 func applyToSeveral(start func(*machine) func()) func(*machine) func() {
 	return func(m *machine) func() {
-		ends, share := []func(){start(m)}, chooseOne(0.5, 1)
-		for _, other := range m.cluster.listMembers(m) {
-			if isChosen(share) {
-				m.cluster.logEvent("also at %s", other)
-				ends = append(ends, start(other))
-			}
-		}
-		return combineEnds(ends)
+		share := chooseOne(0.5, 1)
+		others := slices.DeleteFunc(m.cluster.listMembers(m), func(*machine) bool { return !isChosen(share) })
+		m.cluster.logEvent("also at %v", others)
+		return applyToEach(append(others, m), start)
 	}
 }
 
@@ -137,6 +145,23 @@ func isolateNode(m *machine) (end func()) {
 		// TCP gives up on some connections, and delivers the old data of the others.
 		m.host.ResetConnections(chooseOne(0, 0.5, 1))
 		combineEnds(ends)()
+	}
+}
+
+// isolateNodesInTurn causes one election after another.
+func isolateNodesInTurn(m *machine) (end func()) {
+	isEnded, reconnect := false, isolateNode(m)
+	go func() {
+		for time.Sleep(rand.N(time.Second)); !isEnded; time.Sleep(rand.N(time.Second)) {
+			reconnect()
+			m = chooseOne(m.cluster.listMembers()...)
+			m.cluster.logEvent("isolate %s instead", m)
+			reconnect = isolateNode(m)
+		}
+	}()
+	return func() {
+		isEnded = true
+		reconnect()
 	}
 }
 

@@ -3,14 +3,10 @@ package scenario
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
 )
-
-// forbiddenTexts mark faults that a node survives, and that no injected fault may cause.
-var forbiddenTexts = []string{"panic", invariant.Prefix, "fenced", "found a divergence"}
 
 func (m *machine) newLogger() *slog.Logger {
 	return slog.New(eventHandler{slog.NewTextHandler(logChecker{m}, nil), m})
@@ -46,7 +42,11 @@ func (l logChecker) Write(record []byte) (int, error) {
 func (l logChecker) isExpected(line string) bool {
 	isInLine := func(text string) bool { return strings.Contains(line, text) }
 	switch {
-	case slices.ContainsFunc(forbiddenTexts, isInLine):
+	case isInLine("panic") || isInLine(invariant.Prefix):
+		return false
+	case l.cluster.isOutsideFaultModel:
+		return true
+	case isInLine("fenced") || isInLine("found a divergence"):
 		return false
 	case isInLine("damaged or out of date"):
 		return l.mayBeDamaged

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/node"
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/simulation/disk"
@@ -32,6 +33,8 @@ type machine struct {
 	host    *network.Host
 	disk    *disk.Disk
 	client  *checker.Client
+	// operator reaches the node from cluster.operatorHost.
+	operator lagboundv1.LagboundClient
 	// process is nil while the node does not run.
 	process *process
 	// downCount counts the faults that keep the node from starting.
@@ -39,6 +42,9 @@ type machine struct {
 	wallClockOffset time.Duration
 	hasClockJumped  bool
 	diskFaults      []*diskFault
+	delayState
+	// hasForkedHistory is set while the node may run on a disk that a recovery has given up.
+	hasForkedHistory bool
 	// mayBeDamaged allows the node to report that its data is damaged or out of date.
 	mayBeDamaged         bool
 	isLeaving, isRemoved bool
@@ -55,12 +61,17 @@ type process struct {
 
 func (c *cluster) addMachine() *machine {
 	m := &machine{cluster: c, name: fmt.Sprint("n", len(c.machines)+1), host: c.network.AddHost(), disk: disk.New()}
-	client, err := c.Recorder.Connect(m.name, m.host.FormatAddress(grpcPort), grpc.WithContextDialer(c.clientHost.Dial))
-	if err != nil {
-		c.failf("%v", err)
-	}
-	m.client, c.machines = client, append(c.machines, m)
+	m.client, m.operator, m.stepDelays = m.connectFrom(c.clientHost), m.connectFrom(c.operatorHost).Service, map[string]time.Duration{}
+	c.machines = append(c.machines, m)
 	return m
+}
+
+func (m *machine) connectFrom(source *network.Host) *checker.Client {
+	client, err := m.cluster.Recorder.Connect(m.name, m.host.FormatAddress(grpcPort), grpc.WithContextDialer(source.Dial))
+	if err != nil {
+		m.cluster.failf("%v", err)
+	}
+	return client
 }
 
 func (m *machine) String() string                       { return m.name }
@@ -102,7 +113,7 @@ func (m *machine) start() {
 		err := node.Run(ctx, m.newConfig())
 		m.cluster.logEvent("%s exits: %v", m, err)
 		isExpected := errors.Is(err, node.ErrRestart) || m.isLeaving || m.hasSeenDiskError() || err == nil && ctx.Err() != nil
-		if !isExpected {
+		if !isExpected && !m.cluster.isOutsideFaultModel {
 			m.cluster.failf("%s exited without cause: %v", m, err)
 		}
 		scheduler.RunOutsideProcess(func() {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -33,7 +34,7 @@ func (c *cluster) joinNode() {
 		c.logEvent("OPERATION join %s", m)
 		m.start()
 		c.Workload.StartClients(m)
-		time.Sleep(drawExponential(3 * time.Second))
+		c.waitForTrigger(rand.N(8 * time.Second))
 	}
 }
 

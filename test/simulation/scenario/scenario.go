@@ -31,15 +31,20 @@ const (
 type cluster struct {
 	driver.Driver[*machine]
 	settings
-	output          io.Writer
-	network         *network.Network
-	clientHost      *network.Host
-	machines        []*machine
-	faults          faultState
-	startCount      int
-	thresholdLimits map[[2]int64]int64
+	output  io.Writer
+	network *network.Network
+	// The history has the requests from clientHost, and none from operatorHost.
+	clientHost, operatorHost *network.Host
+	agreement                *clusterChecker
+	machines                 []*machine
+	faults                   faultState
+	startCount               int
+	thresholdLimits          map[[2]int64]int64
 	// corruptMachine is the machine with a flipped bit, if any.
 	corruptMachine *machine
+	// history is that of the run up to rollBackMajority, which sets isOutsideFaultModel.
+	history             checker.History
+	isOutsideFaultModel bool
 	// result receives the first failure, or nil at the end of the run.
 	result chan error
 }
@@ -49,11 +54,12 @@ type cluster struct {
 func Run(seed uint64, output io.Writer) (err error) {
 	c := &cluster{output: output, thresholdLimits: map[[2]int64]int64{}}
 	concurrent.YieldHook = c.preemptGoroutine
-	invariant.Cluster = newClusterChecker()
+	c.agreement = newClusterChecker(func() bool { return c.isOutsideFaultModel || c.findCurrentMachine().hasForkedHistory })
+	invariant.Cluster = c.agreement
 	failpoint.VaryHook = c.drawThreshold
 	failpoint.SetHook(func(name string) { c.findCurrentMachine().reportEvent(name) })
 	scheduler.Run(seed, c.preemptGoroutine, func() {
-		c.settings, c.result = drawSettings(), make(chan error)
+		c.settings, c.result, c.faults.triggered = drawSettings(), make(chan error), make(chan struct{})
 		go c.runScenario(seed)
 		err = <-c.result
 		// The last random number depends on every scheduling decision before it.
@@ -65,7 +71,7 @@ func Run(seed uint64, output io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	history := c.Recorder.GetHistory()
+	history := &c.history
 	fmt.Fprintf(output, "%d writes, %d reads, %d queries\n", len(history.Writes), len(history.Reads), len(history.Queries))
 	for _, violation := range checker.Check(history) {
 		err = errors.Join(err, errors.New(violation.String()))
@@ -78,10 +84,12 @@ func (c *cluster) runScenario(seed uint64) {
 		Seed: seed, Recorder: checker.NewRecorder(seed, c.lagBound, math.MaxInt64), ReplicaCount: c.replicaCount,
 		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 2 * time.Second, RateDivisor: c.rateDivisor, RecordDivisor: 12,
 		ListNodes: c.listMembers, Fatalf: c.failf, LogEvent: c.logEvent,
+		// A recovery may lose a purge, or deletes of one that stays done.
+		OmitsPurges: c.losesMajority,
 	}
 	c.logEvent("seed %d: %+v", seed, c.settings)
 	c.network = &network.Network{Latency: c.networkLatency}
-	c.clientHost = c.network.AddHost()
+	c.clientHost, c.operatorHost = c.network.AddHost(), c.network.AddHost()
 	for range c.nodeCount {
 		c.addMachine()
 	}
@@ -107,6 +115,10 @@ func (c *cluster) runScenario(seed uint64) {
 	c.RequireProgress(c.listMembers())
 	c.Converge()
 	c.DrainFeed(feed)
+	c.history = *c.Recorder.GetHistory()
+	if c.endsWithRollback {
+		c.rollBackMajority()
+	}
 	c.result <- nil
 }
 
@@ -128,13 +140,6 @@ func (c *cluster) listMembers(excluded ...*machine) []*machine {
 	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool {
 		return m.isRemoved || slices.Contains(excluded, m)
 	})
-}
-
-func (c *cluster) findCurrentMachine() *machine {
-	current := scheduler.GetCurrentProcess()
-	return c.machines[slices.IndexFunc(c.machines, func(m *machine) bool {
-		return m.process != nil && &m.process.Process == current
-	})]
 }
 
 func (c *cluster) logEvent(format string, arguments ...any) {

@@ -1,16 +1,19 @@
 package scenario
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/test/simulation/scheduler"
 )
 
 const (
 	// initFaultDuration is the time in which faults start, in the runs whose initialization gets some.
 	initFaultDuration = 2 * time.Second
+	focusWeight       = 4
 	maxActiveFaults   = 6
 	faultPollInterval = 50 * time.Millisecond
 )
@@ -24,6 +27,11 @@ type faultState struct {
 	// isSuspended keeps faults from starting.
 	isSuspended bool
 	triggers    map[string]*trigger
+	// triggered passes a trigger to waitForTrigger, and triggeredAt is when it last did.
+	triggered   chan struct{}
+	triggeredAt time.Time
+	// recentEventNames is a sample, in which frequent names are frequent.
+	recentEventNames [32]string
 }
 
 // trigger starts faults when a node reaches the events of one name.
@@ -53,10 +61,26 @@ func (c *cluster) runOperations() {
 	}
 	operations := drawSubset(operationCatalog)
 	for time.Now().Before(c.faults.end) {
-		chooseOne(operations...)(c)
-		time.Sleep(drawExponential(time.Second))
+		if c.losesMajority && isChosen(0.5) {
+			c.loseMajority()
+		} else {
+			chooseOne(operations...)(c)
+		}
+		c.waitForTrigger(drawExponential(time.Second))
 	}
 	c.waitForActiveFaults()
+}
+
+// waitForTrigger makes the next operation start at an event in the run's focus, such as a step of a split.
+func (c *cluster) waitForTrigger(timeout time.Duration) {
+	if time.Since(c.faults.triggeredAt) < time.Millisecond {
+		timeout = time.Millisecond // No operation has used the last trigger.
+	}
+	select {
+	case <-c.faults.triggered:
+		c.faults.triggeredAt = time.Now()
+	case <-time.After(timeout):
+	}
 }
 
 func (c *cluster) waitForActiveFaults() {
@@ -93,6 +117,10 @@ func (c *cluster) startFault(m *machine) {
 // of a split, a snapshot or a membership change, therefore get about as many faults as frequent ones.
 func (m *machine) reportEvent(name string) {
 	c := m.cluster
+	c.faults.recentEventNames[rand.IntN(len(c.faults.recentEventNames))] = name
+	if delay := m.stepDelays[name]; delay > 0 {
+		time.Sleep(drawExponential(delay))
+	}
 	if !c.faults.canStartFault() {
 		return
 	}
@@ -103,14 +131,14 @@ func (m *machine) reportEvent(name string) {
 	t.count++
 	if isChosen(t.weight / (t.weight + t.count)) {
 		c.logEvent("%s reached %q", m, name)
-		scheduler.RunOutsideProcess(func() { c.startTriggeredFaults(m) })
+		scheduler.RunOutsideProcess(func() { c.startTriggeredFaults(m, t.weight == focusWeight) })
 	}
 }
 
 func (c *cluster) drawTrigger(name string) *trigger {
 	switch {
 	case c.focus != "" && strings.Contains(name, c.focus) && isChosen(0.5):
-		return &trigger{weight: 4}
+		return &trigger{weight: focusWeight}
 	case isChosen(c.triggerShare):
 		return &trigger{weight: 1}
 	default:
@@ -119,7 +147,7 @@ func (c *cluster) drawTrigger(name string) *trigger {
 }
 
 // startTriggeredFaults starts faults now or soon, at m or elsewhere, and may stall its caller.
-func (c *cluster) startTriggeredFaults(m *machine) {
+func (c *cluster) startTriggeredFaults(m *machine, isInFocus bool) {
 	for isChosen(0.6) {
 		target := chooseOne(m, chooseOne(c.listMembers()...))
 		if isChosen(0.7) {
@@ -128,8 +156,12 @@ func (c *cluster) startTriggeredFaults(m *machine) {
 			time.AfterFunc(drawLogUniform(100*time.Microsecond, 300*time.Millisecond), func() { c.startFault(target) })
 		}
 	}
+	duration := c.drawFaultDuration()
+	if isInFocus && isChosen(0.5) {
+		concurrent.Signal(c.faults.triggered)
+		duration = max(duration, rand.N(3*time.Second)) // An operation takes longer than most faults.
+	}
 	if isChosen(0.5) {
-		duration := c.drawFaultDuration()
 		c.logEvent("FAULT stall-goroutine at %s for %s", m, duration)
 		c.faults.activeCount++
 		time.Sleep(duration)

@@ -3,7 +3,6 @@ package scenario
 import (
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"time"
 )
 
@@ -25,6 +24,8 @@ type settings struct {
 	// preemptionProbability applies to each acquisition of a mutex.
 	preemptionProbability float64
 	hasSmallThresholds    bool
+	// losesMajority adds loseMajority to the operations, and endsWithRollback rollBackMajority to the end.
+	losesMajority, endsWithRollback bool
 }
 
 func drawSettings() settings {
@@ -41,6 +42,8 @@ func drawSettings() settings {
 		triggerShare:          chooseOne(0.01, 0.05, 0.2),
 		preemptionProbability: chooseOne(0, 0.01, 0.1),
 		hasSmallThresholds:    isChosen(0.8),
+		losesMajority:         isChosen(0.2),
+		endsWithRollback:      isChosen(0.15),
 	}
 	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader")
 	s.faultPhaseDuration = 10*time.Second + s.maxFaultDuration
@@ -61,16 +64,6 @@ func (c *cluster) drawThreshold(normal, minimum int64) int64 {
 		c.thresholdLimits[key] = min(chooseOne(minimum, minimum, 4*minimum, 16*minimum, normal), normal)
 	}
 	return drawLogUniform(minimum, c.thresholdLimits[key])
-}
-
-// preemptGoroutine sometimes lets other goroutines run, as an operating system does.
-func (s *settings) preemptGoroutine() {
-	switch draw := rand.Float64(); {
-	case draw < s.preemptionProbability/50:
-		time.Sleep(drawLogUniform(10*time.Microsecond, 20*time.Millisecond))
-	case draw < s.preemptionProbability:
-		runtime.Gosched()
-	}
 }
 
 func isChosen(probability float64) bool { return rand.Float64() < probability }

@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"context"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/simulation/disk"
+)
+
+// loseMajority destroys enough nodes to leave groups without a majority, and recovers from the others.
+// The survivors may lag, but only by what no client has seen, so the history check allows no loss.
+func (c *cluster) loseMajority() {
+	if c.corruptMachine != nil {
+		return // It could be the only survivor.
+	}
+	c.WaitUntilRepaired()
+	dropResponses := c.withholdResponses()
+	if !c.synchronizeReplicas() {
+		dropResponses()
+		return
+	}
+	c.waitForTrigger(drawLogUniform(10*time.Millisecond, 2*time.Second))
+	lost := c.shuffleMembers()[:chooseOne(c.replicaCount/2+1, c.replicaCount-1)]
+	c.logEvent("OPERATION lose %v", lost)
+	restart := applyToEach(lost, cutPower)
+	dropResponses()
+	c.agreement.reset()
+
+	if c.recoverWithout(lost, false) && !c.recoverWithout(lost, true) {
+		c.failf("recover refused what its dry run had accepted")
+	}
+	restart()
+	c.WaitUntilRepaired()
+	lost[0].hasForkedHistory = false
+}
+
+// withholdResponses lets requests arrive, but no response. drop resets the clients' connections.
+func (c *cluster) withholdResponses() (drop func()) {
+	unblock := applyToEach(c.machines, func(m *machine) func() { return m.host.Block(c.clientHost) })
+	return func() {
+		c.clientHost.ResetConnections(1)
+		unblock()
+	}
+}
+
+// synchronizeReplicas reports whether every replica has applied the writes before the call.
+func (c *cluster) synchronizeReplicas() bool {
+	var err error
+	driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) {
+		_, err = chooseOne(c.listMembers()...).operator.Verify(ctx, &lagboundv1.VerifyRequest{})
+	})
+	return err == nil
+}
+
+// recoverWithout returns false if the command advises to start a lost node again.
+func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossible bool) {
+	request := &lagboundv1.RecoverRequest{AcceptDataLoss: acceptsDataLoss}
+	for _, m := range lost {
+		request.LostNodes = append(request.LostNodes, m.name)
+	}
+	c.WaitUntil("recover has a final result", func(ctx context.Context) error {
+		survivor := chooseOne(c.listMembers(lost...)...)
+		response, err := survivor.operator.Recover(ctx, request)
+		c.logEvent("recover at %s with accept_data_loss %t: %d shards, error %v", survivor, acceptsDataLoss, len(response.GetShards()), err)
+		isPossible = err == nil || strings.Contains(err.Error(), "nothing to recover")
+		if isPossible || strings.Contains(err.Error(), "start one of the lost nodes") {
+			return nil
+		}
+		return err
+	})
+	if acceptsDataLoss {
+		// Several lost nodes on their disks could still be a majority.
+		for _, m := range lost[rand.IntN(2):] {
+			m.disk = disk.New()
+		}
+		lost[0].mayBeDamaged, lost[0].hasForkedHistory = true, true
+	}
+	return isPossible
+}
+
+// rollBackMajority leaves the fault model: a node returns to an earlier state while all witnesses of its later
+// one are down, and forms a majority with lagging nodes. Only the assertions within each node hold afterwards.
+func (c *cluster) rollBackMajority() {
+	c.StartWorkload()
+	members := c.shuffleMembers()
+	restored, lagging, witnesses := members[0], members[1:1+c.replicaCount/2], members[1+c.replicaCount/2:]
+	c.logEvent("OPERATION roll back %s while %v lag and %v are down", restored, lagging, witnesses)
+	snapshot := restored.disk.TakeSnapshot()
+	restartLagging := applyToEach(lagging, killNode)
+	time.Sleep(drawLogUniform(time.Second, 8*time.Second))
+
+	restartWitnesses := applyToEach(witnesses, killNode)
+	c.isOutsideFaultModel = true
+	restored.restartOnDisk(snapshot)
+	restartLagging()
+	time.Sleep(drawLogUniform(3*time.Second, 8*time.Second))
+	c.startFaults(3 * time.Second)
+	restartWitnesses()
+	time.Sleep(3*time.Second + c.maxFaultDuration)
+}
+
+func (c *cluster) shuffleMembers() []*machine {
+	members := c.listMembers()
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members
+}
