@@ -16,7 +16,8 @@ import (
 	"github.com/lagbound/lagbound/test/driver"
 )
 
-var previousBinary = flag.String("previous-binary", "", "absolute path of the previous release, built with -tags faults")
+var previousBinary = flag.String("previous-binary", os.Getenv("LAGBOUND_PREVIOUS_BINARY"),
+	"absolute path of the previous release, built with -tags faults")
 
 // mixedReleaseFaults names the faults that need no failpoint or file layout of the current release.
 var mixedReleaseFaults = []string{
