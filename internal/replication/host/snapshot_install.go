@@ -90,9 +90,8 @@ func (a *applier) replaceMachine(request *installRequest) error {
 	return a.group.prepareLog(a.state)
 }
 
-// storeCommit keeps an earlier term's leader from replacing the entries through index,
-// which the snapshot's sender counts as acknowledged. A sender of release 0.2.0 gives
-// no term that would do so. The group must have no pending write.
+// storeCommit makes the entries through index final, because the snapshot's sender counts them as
+// acknowledged. The group must have no pending write.
 func (g *Group) storeCommit(index uint64) error {
 	stored := g.log.GetState()
 	stored.Commit = max(stored.Commit, index)

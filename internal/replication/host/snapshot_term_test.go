@@ -116,11 +116,10 @@ func TestSnapshotChangesTermAndVoteOnlyForAHigherSenderTerm(t *testing.T) {
 		expectedTerm, expectedVote uint64
 		isRefused                  bool
 	}{
-		"release 0.2.0": {0, storedTerm, storedVote, false},
-		"lower":         {4, storedTerm, storedVote, false},
-		"equal":         {5, storedTerm, storedVote, false},
-		"higher":        {6, 6, 0, false},
-		"overflowing":   {18446744073709551615, storedTerm, storedVote, true},
+		"lower":       {4, storedTerm, storedVote, false},
+		"equal":       {5, storedTerm, storedVote, false},
+		"higher":      {6, 6, 0, false},
+		"overflowing": {18446744073709551615, storedTerm, storedVote, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startSnapshotPair(t)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc/metadata"
 
@@ -58,21 +59,16 @@ func (r *request) decode(data []byte) error {
 }
 
 // senderTermHeader is the gRPC metadata key of a snapshot sender's Raft term, in decimal.
-// Release 0.2.0 omits and ignores it, but would refuse another field in the stream.
 const senderTermHeader = "lagbound-raft-term-v1"
 
 func appendSenderTerm(ctx context.Context, term uint64) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, senderTermHeader, strconv.FormatUint(term, 10))
 }
 
-// readSenderTerm returns zero if the call has no senderTermHeader.
 func readSenderTerm(ctx context.Context) (uint64, error) {
 	values := metadata.ValueFromIncomingContext(ctx, senderTermHeader)
-	if len(values) == 0 {
-		return 0, nil
-	}
-	term, err := strconv.ParseUint(values[0], 10, 64)
-	if err != nil || term > membership.MaxRaftValue || len(values) > 1 {
+	term, err := strconv.ParseUint(strings.Join(values, ","), 10, 64)
+	if err != nil || term > membership.MaxRaftValue {
 		return 0, fmt.Errorf("header %s is %q, expected one term from 0 to %d", senderTermHeader, values, uint64(membership.MaxRaftValue))
 	}
 	return term, nil

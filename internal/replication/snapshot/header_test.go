@@ -27,11 +27,11 @@ func TestReadSenderTerm(t *testing.T) {
 		expected  uint64
 		isRefused bool
 	}{
-		"release 0.2.0": {},
-		"valid":         {values: []string{"6"}, expected: 6},
-		"not a number":  {values: []string{"six"}, isRefused: true},
-		"overflowing":   {values: []string{"18446744073709551615"}, isRefused: true},
-		"repeated":      {values: []string{"6", "7"}, isRefused: true},
+		"absent":       {isRefused: true},
+		"valid":        {values: []string{"6"}, expected: 6},
+		"not a number": {values: []string{"six"}, isRefused: true},
+		"overflowing":  {values: []string{"18446744073709551615"}, isRefused: true},
+		"repeated":     {values: []string{"6", "7"}, isRefused: true},
 	} {
 		term, err := readSenderTerm(metadata.NewIncomingContext(t.Context(), metadata.MD{senderTermHeader: test.values}))
 		require.Equal(t, test.expected, term, name)
