@@ -15,6 +15,9 @@ const (
 	exceptionBytes     = 3
 	packedTrailerBytes = 1 + exceptionCount*exceptionBytes
 
+	// The assembly kernels take a group of groupBytes at a time.
+	groupBytes = 32
+
 	minPackableBytes = 128
 	maxPackableBytes = 4 << 16
 
@@ -36,6 +39,10 @@ func getUnpackedSize(packedSize int) int {
 func findBase(value []byte) byte {
 	const highByteRange = 7
 	var even, odd uint32 = highByteRange, highByteRange
+	if hasAVX2 {
+		length := len(value) / groupBytes * groupBytes
+		even, value = max(even, findLargestMagnitudeAVX2(value[:length])>>24), value[length:]
+	}
 	for ; len(value) >= pairBytes; value = value[pairBytes:] {
 		even, odd = max(even, uint32(value[3]&0x7f)), max(odd, uint32(value[7]&0x7f))
 	}
@@ -55,7 +62,13 @@ func appendPacked(buffer, value []byte) (_ []byte, isPacked bool) {
 		trailer = append(binary.LittleEndian.AppendUint16(trailer, uint16(index)), value[4*index+3])
 	}
 	bases := uint64(trailer[0]) << 24 * bothFloats
-	for i := range pairCount {
+	packGroups := func(i int) int {
+		if hasAVX2 {
+			i += packGroupsAVX2(output[i*packedPairBytes:], value[i*pairBytes:], bases)
+		}
+		return i
+	}
+	for i := packGroups(0); i < pairCount; i = packGroups(i + 1) {
 		pair := binary.LittleEndian.Uint64(value[i*pairBytes : (i+1)*pairBytes])
 		// A float below the base borrows from the bit that replaces its sign.
 		differences := (pair | signBits) - bases
@@ -87,10 +100,17 @@ func unpackInPlace(buffer []byte, start int) []byte {
 	trailer := [packedTrailerBytes]byte(buffer[len(buffer)-packedTrailerBytes:])
 	buffer = slices.Grow(buffer, max(start+size-len(buffer), 0))[:start+size]
 	value, bases := buffer[start:], uint64(trailer[0])<<24*bothFloats
-	for i := size/pairBytes - 1; i >= 0; i-- {
+	kernelBytes := 0
+	if hasAVX2 {
+		kernelBytes = size / groupBytes * groupBytes
+	}
+	for i := size/pairBytes - 1; i >= kernelBytes/pairBytes; i-- {
 		packed := binary.LittleEndian.Uint64(value[i*packedPairBytes : i*packedPairBytes+8])
 		floats := packed&packedFloatMask | packed>>packedFloatBits&packedFloatMask<<32
 		binary.LittleEndian.PutUint64(value[i*pairBytes:(i+1)*pairBytes], (floats&magnitudeBits+bases)|floats&packedSignBits<<4)
+	}
+	if hasAVX2 {
+		unpackGroupsAVX2(value[:kernelBytes], bases)
 	}
 	for exception := range slices.Chunk(trailer[1:], exceptionBytes) {
 		if offset := 4*int(binary.LittleEndian.Uint16(exception)) + 3; offset < size {

@@ -45,6 +45,27 @@ func TestPackingAllowsFewExceptions(t *testing.T) {
 	require.False(t, checkRoundTrip(t, generateFloats(random, 65, 1)))
 }
 
+func TestPackingKernelsMatchThePortableCode(t *testing.T) {
+	if !hasAVX2 {
+		t.Skip("the processor lacks AVX2")
+	}
+	defer func() { hasAVX2 = true }()
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 2000 {
+		value := generateFloats(random, 32+2*random.IntN(100), math.Pow10(random.IntN(60)-30))
+		for range random.IntN(6) {
+			value[4*random.IntN(len(value)/4)+3] &= 0x80
+		}
+		var packed [2][]byte
+		for i := range packed {
+			hasAVX2 = i == 1
+			checkRoundTrip(t, value)
+			packed[i], _ = appendPacked([]byte{}, value)
+		}
+		require.Equal(t, packed[0], packed[1])
+	}
+}
+
 func FuzzPacking(f *testing.F) {
 	f.Add(generateFloats(rand.New(rand.NewPCG(1, 2)), 32, 1, 0))
 	f.Add(bytes.Repeat([]byte{0xff}, 136))
