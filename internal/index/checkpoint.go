@@ -41,6 +41,9 @@ type savedIndex struct {
 // every change since BeginCheckpoint gives the exact state. An index has at most one in progress, and must stay open.
 // If one is abandoned, the next includes its changes.
 type Checkpoint struct {
+	// RunBesideWriter, if not nil, replaces takeTurn for the slices of the graph, which need not exclude the writer.
+	RunBesideWriter func(copySlice func() error) error
+
 	index    *Index
 	sequence uint32
 	rows     itemlog.Source
@@ -81,6 +84,10 @@ func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func()
 	}
 	if err := writer.Write(&x.saved.rows, c.rows); err != nil {
 		return nil, err
+	}
+	if c.RunBesideWriter != nil {
+		writer.TakeTurn, writer.WorkerCount = c.RunBesideWriter, 1
+		writer.Slice = writer.Slice[:min(len(writer.Slice), itemlog.MinSliceBytes)]
 	}
 	graphManifest, err := c.graph.WriteLogs(writer)
 	if err != nil {

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -142,14 +143,23 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 
 // writeLogs makes everything durable that the returned manifest of the index depends on.
 func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint) ([]byte, error) {
-	manifest, err := checkpoint.WriteLogs(r.builder.config.getSegmentDirectory(), func(copySlice func() error) error {
+	takeTurn := func(copySlice func() error) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		r.isCopying.Store(true)
 		defer r.isCopying.Store(true)
 		return r.takeTurn(copySlice)
-	})
+	}
+	var yielder concurrent.Yielder
+	checkpoint.RunBesideWriter = func(copySlice func() error) error {
+		yielder.YieldIfDue()
+		if err := cmp.Or(ctx.Err(), r.ctx.Err()); err != nil {
+			return err
+		}
+		return copySlice()
+	}
+	manifest, err := checkpoint.WriteLogs(r.builder.config.getSegmentDirectory(), takeTurn)
 	if err != nil {
 		return nil, err
 	}

@@ -43,14 +43,16 @@ func (g *Graph) BeginCheckpoint() *Checkpoint {
 	}
 }
 
-// WriteLogs saves the slots, and returns the manifest for Load.
+// WriteLogs saves the slots, and returns the manifest for Load. The writer's turns may overlap any writer method
+// but Truncate, because Load repairs a row that was read during a write.
 func (c *Checkpoint) WriteLogs(writer *itemlog.Writer) ([]byte, error) {
 	g := c.graph
 	freedCount := g.saved.occupiedCount + c.allocatedCount - c.occupiedCount
 	codes := itemlog.Source{ItemCount: c.slotCount, Changes: &g.slots.allocated, ChangedCount: c.allocatedCount}
 	edges := codes
-	codes.GarbageCount, codes.RefreshFactor, codes.AppendItem = freedCount, codeRefreshFactor, g.appendCodeItem
-	edges.GarbageCount, edges.RefreshFactor, edges.AppendItem = freedCount+c.allocatedCount, edgeRefreshFactor, g.appendEdgeItem
+	codes.GarbageCount, codes.RefreshFactor, codes.AppendItem = freedCount, codeRefreshFactor, g.guardItem(g.appendCodeItem)
+	edges.GarbageCount, edges.RefreshFactor = freedCount+c.allocatedCount, edgeRefreshFactor
+	edges.AppendItem = g.guardItem(g.appendEdgeItem)
 	if err := writer.Write(&g.saved.codes, codes); err != nil {
 		return nil, err
 	}
@@ -79,17 +81,24 @@ func (g *Graph) isInCheckpoint(slot uint32) bool {
 	return g.slots.occupied.contains(slot) && !g.slots.allocated.IsAddedSinceSeal(slot)
 }
 
-func (g *Graph) appendCodeItem(buffer []byte, slot uint32) []byte {
-	if !g.isInCheckpoint(slot) {
+// guardItem makes the item of a slot empty unless isInCheckpoint holds before and after its copy.
+// A slot that is freed never meets that condition again, so it was not overwritten meanwhile.
+func (g *Graph) guardItem(appendItem func([]byte, uint32) []byte) func([]byte, uint32) []byte {
+	return func(buffer []byte, slot uint32) []byte {
+		if g.isInCheckpoint(slot) {
+			if extended := appendItem(buffer, slot); g.isInCheckpoint(slot) {
+				return extended
+			}
+		}
 		return buffer
 	}
+}
+
+func (g *Graph) appendCodeItem(buffer []byte, slot uint32) []byte {
 	return g.codes.AppendCode(append(buffer, g.GetGeneration(slot)), slot)
 }
 
 func (g *Graph) appendEdgeItem(buffer []byte, slot uint32) []byte {
-	if !g.isInCheckpoint(slot) {
-		return buffer
-	}
 	var decoded edgeBuffer
 	for layer := range g.edges.getLevel(slot) + 1 {
 		buffer = appendPackedEdges(buffer, g.edges.getRow(slot, layer).loadEdges(&decoded))

@@ -2,6 +2,7 @@ package hnsw
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,11 +60,42 @@ func TestCheckpointOfIdleGraphRoundTrips(t *testing.T) {
 }
 
 func TestCheckpointDuringChurn(t *testing.T) {
+	t.Run("between slices", func(t *testing.T) {
+		checkCheckpointDuringChurn(t, func(f *fixture, writer *itemlog.Writer) []byte {
+			return f.saveCheckpoint(writer, func() { f.replaceOldest(300) })
+		})
+	})
+	t.Run("beside slices", func(t *testing.T) { checkCheckpointDuringChurn(t, saveCheckpointBesideChurn) })
+}
+
+// saveCheckpointBesideChurn replaces slots while another goroutine copies each slice.
+func saveCheckpointBesideChurn(f *fixture, writer *itemlog.Writer) (manifest []byte) {
+	checkpoint := f.BeginCheckpoint()
+	writer.Sequence = 1
+	writer.TakeTurn = func(copySlice func() error) (err error) {
+		var isCopied atomic.Bool
+		f.replaceOldest(100)
+		go func() {
+			defer isCopied.Store(true)
+			err = copySlice()
+		}()
+		for !isCopied.Load() {
+			f.replaceOldest(5)
+		}
+		return err
+	}
+	manifest, err := checkpoint.WriteLogs(writer)
+	require.NoError(f.t, err)
+	checkpoint.Commit()
+	return manifest
+}
+
+func checkCheckpointDuringChurn(t *testing.T, saveCheckpoint func(*fixture, *itemlog.Writer) []byte) {
 	f := newFixture(t, newConfig(vector.Cosine, 32))
 	f.insertGenerated(3000)
 	f.replaceOldest(300)
 	writer := newLogWriter()
-	checkpoint := f.saveCheckpoint(writer, func() { f.replaceOldest(300) })
+	checkpoint := saveCheckpoint(f, writer)
 	f.replaceOldest(30)
 	original := f.Graph
 	f.Graph = loadGraph(t, f.config, writer, checkpoint)
