@@ -1,6 +1,7 @@
 package hnsw
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -32,8 +33,12 @@ func (g *Graph) restoreInvariants(ages []itemlog.Age) {
 		set.words = make([]atomic.Uint64, g.slots.getWordCount())
 	}
 	r.hasParent.add(root)
+	oldestSaved := uint32(math.MaxUint32)
+	for _, age := range ages {
+		oldestSaved = min(oldestSaved, age.Saved)
+	}
 	for slot, age := range ages {
-		if age.Changed != 0 {
+		if age.Changed > oldestSaved {
 			r.recent.add(uint32(slot))
 		}
 	}
@@ -68,9 +73,14 @@ func (r *loadRepair) visitSlots(sideTask func(), visit func(w *worker, slot uint
 }
 
 func (g *Graph) rebuildDuplicates() {
+	var buffer, hashes [slotsPerWord]uint32
 	for wordIndex := range g.slots.getWordCount() {
-		for slot := range iterateSlots(wordIndex, g.slots.live.words[wordIndex].Load()) {
-			g.duplicates.add(slot)
+		slots := slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, g.slots.live.words[wordIndex].Load()))
+		for group := range slices.Chunk(slots, lookupCount) {
+			for i, slot := range group {
+				hashes[i] = g.codes.ComputeSlotHash(slot)
+			}
+			g.duplicates.addGroup(group, hashes[:len(group)])
 		}
 	}
 }
