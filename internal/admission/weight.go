@@ -34,6 +34,10 @@ func ComputeWeight(isDelete, hasEmbedding bool, fieldBytes int) uint64 {
 	return weight
 }
 
+// ComputeListWeight returns what a list of elementCount keywords adds to ComputeWeight. Each element, however
+// short, has an index entry, and takes up to half of indexBytesPerWeight.
+func ComputeListWeight(elementCount int) uint64 { return uint64(elementCount+1) / 2 }
+
 const (
 	// initialRate is low enough for a slow machine, and the first batches replace it.
 	initialRate = 50_000

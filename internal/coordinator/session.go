@@ -66,6 +66,9 @@ func (s *session) checkFailures(failures []routing.Failure) error {
 func (s *session) runOnAvailableShards(
 	ctx context.Context, selection *request.Selection, run func(context.Context, []routing.Assignment) error,
 ) ([]uint64, error) {
+	if err := s.router.GetTable().State.CheckFilterSupport(selection.Filter); err != nil {
+		return nil, err
+	}
 	allowPartial, fanOut := selection.AllowPartial, s.fanOut.bounded
 	if selection.Strong {
 		fanOut = s.fanOut.strong

@@ -30,15 +30,15 @@ type Stats struct {
 	SweepInProgress bool
 	// LacksCells says that the cells are being filled or have no memory, so that filtered searches may scan.
 	LacksCells bool
-	// KeywordBytesAvailable is the room for new keywords beside the present rows.
-	// GetKeywordCost gives a keyword's share.
+	// KeywordBytesAvailable is the room for new keywords and lists beside the present rows.
+	// GetValueCost gives a value's share.
 	KeywordBytesAvailable int64
 	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new keywords.
 	KeywordReserveBytes int64
 }
 
-// GetKeywordCost returns the bytes that a new keyword of length bytes takes.
-func GetKeywordCost(length int) int { return fieldindex.GetKeywordCost(length) }
+// GetValueCost returns the share of Stats.KeywordBytesAvailable that value takes if all its keywords are new.
+func GetValueCost(value record.Value) int { return fieldindex.GetValueCost(value) }
 
 // GetStats returns the current statistics, which are zero for a closed index.
 func (x *Index) GetStats() Stats {
@@ -143,7 +143,12 @@ func (x *Index) estimateArrayBytes(rowLimit, slotCount int) int64 {
 // present rows, apart from its keywords.
 func (x *Index) EstimateFieldBytes(fieldType record.FieldType) (size int64, err error) {
 	err = x.runShortRead(func() error {
+		config, rowLimit := x.getCellConfig(), x.table.GetRowLimit()
+		tagColumns := fieldindex.ListTagColumns([]record.Field{{Type: fieldType}})
 		size = x.table.EstimateFieldBytes(fieldType)
+		if x.cells.partition != nil {
+			size += config.EstimateBytes(rowLimit, 0, tagColumns) - config.EstimateBytes(rowLimit, 0, nil)
+		}
 		return nil
 	})
 	return size, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/cells"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
 	"github.com/lagbound/lagbound/internal/index/planner"
@@ -49,18 +48,10 @@ func (c *cellSearch) openCursor(neighbors []hnsw.Neighbor) {
 	if !x.cells.isComplete {
 		return
 	}
-	var conditions []cells.Condition
-	c.matcher.VisitTagRanges(func(field record.FieldID, ranges [][2]uint16) {
-		condition := cells.Condition{ColumnID: uint32(field), Ranges: make([]cells.TagRange, len(ranges))}
-		for i, r := range ranges {
-			condition.Ranges[i] = cells.TagRange{First: r[0], Span: r[1] - r[0]}
-		}
-		conditions = append(conditions, condition)
-	})
 	c.distances = slices.Grow(c.distances[:0], len(c.request.Embedding))[:len(c.request.Embedding)]
 	x.graph.GetCodes().MapQuery(c.request.Embedding, c.distances)
 	c.partition, c.movePosition = x.cells.partition, x.cells.moves.position
-	c.cursor = c.partition.NewCursor(c.distances, conditions)
+	c.cursor = c.partition.NewCursor(c.distances, c.matcher.ListTagConditions())
 	if c.cursor != nil {
 		// These cells may have distant centroids, as when few records have the embeddings of a new model.
 		c.cursor.Prefer(c.listFirstRows(neighbors))

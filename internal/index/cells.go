@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/cells"
 )
 
@@ -65,6 +64,10 @@ func (h cellHost) GatherTags(columnIndex int, rows []uint32, tags []uint16) {
 	h.table.GatherTags(columnIndex, rows, tags)
 }
 
+func (h cellHost) AppendElementTags(tags []uint16, columnIndex int, row uint32) []uint16 {
+	return h.table.AppendElementTags(tags, columnIndex, row)
+}
+
 func (h cellHost) RunExclusive(change func() error) error { return h.runExclusive(change) }
 
 func (h cellHost) RecordAssignment(row uint32, hasMoved bool) {
@@ -78,13 +81,6 @@ func (x *Index) getCellConfig() cells.Config {
 		Dimensions: x.config.Schema.Dimensions, Metric: x.config.Schema.Metric,
 		MaxRows: x.getMaxRows(), Budget: x.config.Budget, Host: cellHost{x},
 	}
-}
-
-func listCellColumns(fields []record.Field) (columns []cells.Column) {
-	for _, field := range fields {
-		columns = append(columns, cells.Column{ID: uint32(field.ID), IsSummarized: field.Type != record.Int64})
-	}
-	return columns
 }
 
 func (x *Index) estimateCellBytes(rowCount int) int64 {

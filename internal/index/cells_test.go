@@ -129,7 +129,7 @@ func TestCellsFollowAChangeOfModel(t *testing.T) {
 // With a limit above the number of matches, the cells must return every one.
 func TestTagsExcludeNoMatch(t *testing.T) {
 	t.Parallel()
-	config := newConfig(t, 8, 64<<20)
+	config := newListConfig(t, 8, 64<<20)
 	x, m := newIndex(t, config), newModel(7, config.Schema, 6000)
 	require.NoError(t, x.Apply(m.generateChanges(12_000, 0)))
 	fillCells(t, x)

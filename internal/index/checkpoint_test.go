@@ -23,7 +23,7 @@ func useSmallSlices(t *testing.T) {
 func TestFuzzyCheckpointAndReplayGiveExactState(t *testing.T) {
 	useSmallSlices(t)
 	for seed, keyCount := range []int{1500, 1500, 300, 40, 1500, 6000} {
-		config, directory := newConfig(t, 8, 64<<20), itemlogtest.NewDirectory()
+		config, directory := newListConfig(t, 8, 64<<20), itemlogtest.NewDirectory()
 		x, m := newIndex(t, config), newModel(uint64(seed), config.Schema, keyCount)
 		require.NoError(t, x.Apply(m.generateChanges(2*keyCount, 10)))
 		m.requireSameRows(t, loadCheckpoint(t, config, saveCheckpoint(t, x, directory, func() {})))

@@ -34,7 +34,7 @@ func compactAndReclaim(t testing.TB, x *Index) {
 func TestCompactionKeepsExactStateAcrossCheckpoints(t *testing.T) {
 	useSmallSlices(t)
 	for seed, keyCount := range []int{40, 700, 5000, 16000} {
-		config, directory := newConfig(t, 8, 64<<20), itemlogtest.NewDirectory()
+		config, directory := newListConfig(t, 8, 64<<20), itemlogtest.NewDirectory()
 		x, m := newIndex(t, config), newModel(uint64(seed), config.Schema, keyCount)
 		var replay []Change
 		applyChanges := func(count, deletePercent int) {
@@ -70,7 +70,7 @@ func TestCompactionKeepsExactStateAcrossCheckpoints(t *testing.T) {
 func TestRandomReadsAndChecksAreExactDuringCompaction(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		config := newConfig(t, 8, 64<<20)
+		config := newListConfig(t, 8, 64<<20)
 		x, m := newIndex(t, config), newModel(seed, config.Schema, []int{500, 4000, 12000}[seed%3])
 		require.NoError(t, x.Apply(m.generateChanges(2*m.keyCount, 0)))
 		fillCells(t, x)

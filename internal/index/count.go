@@ -4,40 +4,36 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
-const (
-	// maxCountWalkLength bounds a walk that counts within one slice.
-	maxCountWalkLength = 64 << 10
-	// maxCountedRows bounds the matches that a longer walk remembers, because an edit can make it repeat one.
-	maxCountedRows = 16 << 10
-)
+// maxCountWalkLength bounds a walk that counts within one slice.
+const maxCountWalkLength = 64 << 10
 
 // Count returns the number of rows in scope.
 func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
-	r, err := x.openReader(ctx, scope.estimateScratchBytes()+8*maxCountedRows)
+	r, err := x.openReader(ctx, scope.estimateScratchBytes())
 	if err != nil {
 		return 0, err
 	}
 	defer r.close()
 	var (
-		count, estimate int
-		complete        bool
-		plan            collectionPlan
+		count    int
+		complete bool
+		plan     collectionPlan
 	)
-	err = r.begin(scope, func() error {
-		count, complete = r.matcher.CountByRank()
-		if complete {
-			return nil
+	err = r.begin(scope, func() (err error) {
+		count, complete, err = r.countWithExclusions(r.matcher, scope)
+		if complete || err != nil {
+			return err
 		}
-		estimate, plan = r.matcher.Estimate(), r.planCollection()
-		if plan.walk != nil && plan.walk.Length <= maxCountWalkLength {
-			count, complete = r.countByWalk(plan.walk), true
-		}
+		r.matcher.Estimate()
+		plan = r.planCollection()
+		count, complete = r.countByWalk(r.matcher, plan.walk)
 		return nil
 	})
-	if err == nil && !complete && plan.walk != nil && estimate <= maxCountedRows/2 {
+	if err == nil && !complete && plan.walk != nil {
 		count, complete, err = r.countDistinctRows(plan)
 	}
 	if err == nil && !complete {
@@ -49,28 +45,60 @@ func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
 	return count, nil
 }
 
-// countDistinctRows returns 0 and false if it finds more than maxCountedRows, or if rows get new numbers.
-func (r *reader) countDistinctRows(plan collectionPlan) (count int, complete bool, err error) {
-	var matches []uint32
-	hasMoves := false
-	err = r.collectRows(plan, func(rows []uint32) {
-		hasMoves = r.rowMoves.next != nil
-		if len(matches) <= maxCountedRows {
-			matches = append(matches, rows...)
-		}
+// countWithExclusions counts by rank. If scope has a condition that only excludes values, it counts without that,
+// and subtracts a walk of those values.
+func (r *reader) countWithExclusions(matcher *fieldindex.Matcher, scope Scope) (count int, complete bool, err error) {
+	count, complete = matcher.CountByRank()
+	i := slices.IndexFunc(scope.Filter, func(c record.Condition) bool {
+		return len(c.NotIn) > 0 && !c.HasExists && c.Matches(record.Value{})
 	})
-	if len(matches) > maxCountedRows || hasMoves {
+	if complete || i < 0 || len(scope.Filter) > 2 {
+		return count, complete, nil
+	}
+	others := slices.Delete(slices.Clone(scope.Filter), i, i+1)
+	matcher, err = r.index.table.NewMatcher(scope.Ranges, others)
+	if err != nil {
 		return 0, false, err
 	}
-	slices.Sort(matches)
-	return len(slices.Compact(matches)), true, err
+	count, complete = matcher.CountByRank()
+	if !complete {
+		return 0, false, nil
+	}
+	excluded := record.Condition{Field: scope.Filter[i].Field, HasIn: true, In: scope.Filter[i].NotIn}
+	matcher, err = r.index.table.NewMatcher(scope.Ranges, append(others, excluded))
+	if err != nil {
+		return 0, false, err
+	}
+	matcher.Estimate()
+	if excludedCount, complete := r.countByWalk(matcher, matcher.NewCandidateWalk(nil)); complete {
+		return count - excludedCount, true, nil
+	}
+	return 0, false, nil
 }
 
-// countByWalk runs within one slice, so that no edit can move a row.
-func (r *reader) countByWalk(walk *fieldindex.Walk) (count int) {
+// countDistinctRows remembers the matches, because an edit can make a walk repeat one. It returns 0 and false
+// if Config.ScanBudget has no room for them, or if rows get new numbers.
+func (r *reader) countDistinctRows(plan collectionPlan) (count int, complete bool, err error) {
+	setBytes := int64(r.rowLimit / 8)
+	if hasRoom := r.index.config.ScanBudget.TryReserve(setBytes) == nil; !hasRoom {
+		return 0, false, nil
+	}
+	r.reservedBytes += setBytes
+	complete, err = r.collectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
+	if !complete {
+		return 0, false, err
+	}
+	return count, true, err
+}
+
+// countByWalk runs within one slice, so that no edit can move a row. It returns 0 and false if walk is nil or too long.
+func (r *reader) countByWalk(matcher *fieldindex.Matcher, walk *fieldindex.Walk) (count int, complete bool) {
+	if walk == nil || walk.Length > maxCountWalkLength {
+		return 0, false
+	}
 	for !walk.IsDone() {
 		*r.rows, _ = walk.AppendLeaf((*r.rows)[:0])
-		count += len(r.matcher.FilterLeaf(walk, *r.rows))
+		count += len(matcher.FilterLeaf(walk, *r.rows))
 	}
-	return count
+	return count, true
 }

@@ -86,7 +86,7 @@ func (s *facetScan) countMatches(scope Scope) error {
 		err = s.onLongRead()
 	}
 	if err == nil && plan.walk != nil {
-		if complete, err := s.countWalk(plan); complete || err != nil {
+		if complete, err := s.collectDistinctRows(plan, s.countRows); complete || err != nil {
 			return err
 		}
 		err = s.begin(scope, s.resetCounters)
@@ -114,16 +114,6 @@ func (s *facetScan) countRows(rows []uint32) {
 	for _, counter := range s.counters {
 		counter.CountRows(rows)
 	}
-}
-
-// countWalk skips the rows that an edit makes the walk repeat. It reports false if rows get new numbers.
-func (s *facetScan) countWalk(plan collectionPlan) (complete bool, err error) {
-	counted, hasMoves := rowSet{rowLimit: s.rowLimit}, false
-	err = s.collectRows(plan, func(rows []uint32) {
-		hasMoves = s.rowMoves.next != nil
-		s.countRows(counted.addNewRows(rows))
-	})
-	return !hasMoves, err
 }
 
 func (s *facetScan) selectCounts() (FacetResult, error) {

@@ -27,6 +27,9 @@ const (
 	expiresField
 	priceField
 	sellerField
+	// newListConfig adds these.
+	sizesField
+	tagsField
 )
 
 var fullScope = Scope{Ranges: []record.Range{record.FullRange}}
@@ -162,7 +165,9 @@ func (m *model) generateChanges(count, deletePercent int) []Change {
 		for _, field := range m.schema.Fields {
 			if value := old.Fields.Get(field.ID); value.Type != record.Null && m.IntN(2) == 0 {
 				change.Fields = change.Fields.Append(field.ID, value)
-			} else if m.IntN(8) > 0 {
+			} else if isPresent := m.IntN(8) > 0; isPresent && field.Type == record.KeywordList {
+				change.Fields = change.Fields.Append(field.ID, m.generateList(field.ID))
+			} else if isPresent {
 				change.Fields = change.Fields.Append(field.ID, m.generateValue(field.ID))
 			}
 		}
@@ -180,36 +185,13 @@ func (m *model) generateChanges(count, deletePercent int) []Change {
 	return changes
 }
 
-func (m *model) generateValues(field record.FieldID) []record.Value {
-	values := make([]record.Value, []int{0, 1, 1, 3, 60}[m.IntN(5)])
-	for i := range values {
-		values[i] = m.generateValue(field)
-	}
-	slices.SortFunc(values, record.Value.Compare)
-	return slices.CompactFunc(values, func(a, b record.Value) bool { return a.Compare(b) == 0 })
-}
-
 func (m *model) generateScope() Scope {
 	scope := fullScope
 	if m.IntN(3) == 0 {
 		scope.Ranges = slices.DeleteFunc(record.FullRange.Divide(1+m.IntN(12)), func(record.Range) bool { return m.IntN(2) == 0 })
 		slices.Reverse(scope.Ranges)
 	}
-	for _, field := range m.Perm(len(m.schema.Fields))[:m.IntN(3)] {
-		condition := record.Condition{Field: record.FieldID(field), HasIn: m.IntN(3) == 0}
-		if condition.HasIn {
-			condition.In = m.generateValues(condition.Field)
-		}
-		if m.IntN(3) == 0 {
-			condition.NotIn = m.generateValues(condition.Field)
-		}
-		for _, bound := range []*record.Bound{&condition.Lower, &condition.Upper} {
-			if m.IntN(3) == 0 {
-				*bound = record.Bound{Value: m.generateValue(condition.Field), Inclusive: m.IntN(2) == 0}
-			}
-		}
-		scope.Filter = append(scope.Filter, condition)
-	}
+	scope.Filter = m.generateFilter(0)
 	return scope
 }
 
@@ -246,7 +228,7 @@ func (m *model) requireSameAnswers(t *testing.T, x *Index, scopeCount int) {
 }
 
 func (m *model) requireSamePages(t *testing.T, x *Index, scope Scope, matches []Change) {
-	order := record.Order{HasField: m.IntN(3) > 0, Field: record.FieldID(m.IntN(len(m.schema.Fields))), Descending: m.IntN(2) == 0}
+	order := record.Order{HasField: m.IntN(3) > 0, Field: record.FieldID(m.IntN(int(sizesField))), Descending: m.IntN(2) == 0}
 	var expected []record.Position
 	for _, row := range matches {
 		expected = append(expected, order.GetPosition(row.Key, row.Fields))

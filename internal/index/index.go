@@ -208,7 +208,7 @@ func (x *Index) SetFields(fields []record.Field) error {
 			sequences[field.ID] = cmp.Or(x.fieldSequences[field.ID], x.checkpointSequence+1)
 		}
 		x.fieldSequences = sequences
-		x.cells.columns = listCellColumns(x.table.GetFields())
+		x.cells.columns = fieldindex.ListTagColumns(x.table.GetFields())
 		if x.cells.partition != nil && x.cells.partition.SetColumns(x.cells.columns) != nil {
 			x.closeCells()
 		}

@@ -87,7 +87,7 @@ func TestCompareDetectsEachDifference(t *testing.T) {
 }
 
 func TestSetFieldsDropsAndBackfills(t *testing.T) {
-	config := newConfig(t, 8, 32<<20)
+	config := newListConfig(t, 8, 32<<20)
 	x, m, fields := newIndex(t, config), newModel(1, config.Schema, 1000), config.Schema.Fields
 	require.NoError(t, x.Apply(m.generateChanges(2000, 10)))
 	usedBytes, sliceCount := config.Budget.Used(), 0
@@ -151,7 +151,7 @@ func TestCapacityHoldsAndExhaustionIsRetryable(t *testing.T) {
 }
 
 func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
-	config := newConfig(t, 8, 32<<20)
+	config := newListConfig(t, 8, 32<<20)
 	x, m, failureCount := newIndex(t, config), newModel(2, config.Schema, 30000), 0
 	for range 25 {
 		changes, freeBytes := m.generateChanges(400, 10), config.Budget.Limit()-config.Budget.Used()
@@ -176,7 +176,7 @@ func TestExhaustionInsideThePipelineGivesExactState(t *testing.T) {
 }
 
 func checkExhaustionInsideThePipeline(t *testing.T, workerCount int) {
-	config := newConfig(t, 8, 64<<20)
+	config := newListConfig(t, 8, 64<<20)
 	config.Workers = workerCount
 	x, m, failureCount := newIndex(t, config), newModel(5, config.Schema, 40000), 0
 	for round := range 12 {
@@ -198,7 +198,7 @@ func checkExhaustionInsideThePipeline(t *testing.T, workerCount int) {
 }
 
 func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
-	config := newConfig(t, 8, 32<<20)
+	config := newListConfig(t, 8, 32<<20)
 	x, m := newIndex(t, config), newModel(4, config.Schema, 6000)
 	require.NoError(t, x.Apply(m.generateChanges(6000, 10)))
 	for range 3 {
@@ -268,7 +268,7 @@ func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 }
 
 func TestCheckStructureAllowsWritesDuringYield(t *testing.T) {
-	config := newConfig(t, 8, 32<<20)
+	config := newListConfig(t, 8, 32<<20)
 	x, m := newIndex(t, config), newModel(3, config.Schema, 9000)
 	require.NoError(t, x.Apply(m.generateChanges(9000, 0)))
 	duplicateCount, unreachableCount, corruptCount := x.CheckStructure(func() {

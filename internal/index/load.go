@@ -106,7 +106,7 @@ func (x *Index) loadTableAndGraph(readRows func(*rowParser) error, readGraph fun
 func readFields(decoder *wire.Decoder) (fields []record.Field) {
 	for range decoder.ReadCount() {
 		id, fieldType := decoder.ReadUvarint(), decoder.ReadUvarint()
-		if id > math.MaxUint16 || fieldType > uint64(record.Keyword) {
+		if id > math.MaxUint16 || fieldType > uint64(record.KeywordList) {
 			decoder.Fail()
 		}
 		fields = append(fields, record.Field{ID: record.FieldID(id), Type: record.FieldType(fieldType), Name: string(decoder.ReadBytes())})

@@ -12,7 +12,7 @@ func TestIndexAgreesWithModel(t *testing.T) {
 	for seed, keyCount := range []int{3, 150, 700, 12000} {
 		t.Run(fmt.Sprintf("%d keys", keyCount), func(t *testing.T) {
 			t.Parallel()
-			config := newConfig(t, 8, 64<<20)
+			config := newListConfig(t, 8, 64<<20)
 			x, m := newIndex(t, config), newModel(uint64(seed), config.Schema, keyCount)
 			for _, deletePercent := range []int{0, 30, 95, 10} {
 				for round := range 8 {

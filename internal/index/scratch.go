@@ -19,6 +19,8 @@ const (
 	readerBytes = 128 << 10
 	// traversalBytes covers a graph traversal of planner.MaxBeamWidth.
 	traversalBytes = 640 << 10
+	// conditionBytes covers a compiled condition with its term.
+	conditionBytes = 4 << 10
 	// valueListBytes covers the bitmap of a condition that lists several values, and
 	// listedValueBytes one value with its code, its interval and its segments of walks.
 	valueListBytes   = 64 << 10
@@ -34,11 +36,12 @@ func (s *Scope) estimateScratchBytes() int {
 	if len(s.Filter) > 1 {
 		size += sieveBits / 8
 	}
-	for i := range s.Filter {
-		if valueCount := len(s.Filter[i].In) + len(s.Filter[i].NotIn); valueCount > 1 {
+	s.Filter.VisitConditions(func(condition *record.Condition) {
+		size += conditionBytes
+		if valueCount := len(condition.In) + len(condition.NotIn) + len(condition.All); valueCount > 1 {
 			size += valueListBytes + valueCount*listedValueBytes
 		}
-	}
+	})
 	return size
 }
 

@@ -92,7 +92,7 @@ func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
 	p, request, now := &r.proposer, &proposal.request, time.Now()
 	request.Waited = now.Sub(proposal.submittedAt)
 	if request.KeywordBytes == 0 && request.Weight > p.controller.GetPolicy().KeywordWindow {
-		request.KeywordBytes = statemachine.SumKeywordCosts(proposal.command, index.GetKeywordCost)
+		request.KeywordBytes = statemachine.SumKeywordCosts(proposal.command, index.GetValueCost)
 	}
 	decision := p.controller.Decide(now, r.getLeaderStateLocked(), *request)
 	switch decision.Action {

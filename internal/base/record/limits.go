@@ -14,6 +14,7 @@ const (
 	MaxRequestBytes        = 16 << 20
 	MaxResultCount         = 1000
 	MaxFilterValues        = 1000
+	MaxListFieldCount      = 16
 	MaxListLength          = 64
 	MaxAlternatives        = 16
 	MaxIdempotencyKeyBytes = 256

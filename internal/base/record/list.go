@@ -31,6 +31,16 @@ func (v Value) Keywords() iter.Seq[[]byte] {
 	}
 }
 
+// CountElements returns the length of a KeywordList, and 0 for other types.
+func (v Value) CountElements() (count int) {
+	if v.Type == KeywordList {
+		for range v.Keywords() {
+			count++
+		}
+	}
+	return count
+}
+
 // ContainsKeyword reports whether keyword is among the Keywords of v.
 func (v Value) ContainsKeyword(keyword []byte) bool {
 	for element := range v.Keywords() {

@@ -60,7 +60,7 @@ var DefaultFieldTypes = map[string]string{
 var fieldNamePattern = regexp.MustCompile(`^[\pL_][\pL\pN_.-]*$`)
 
 // NewSchema validates its arguments and assigns field IDs in name order.
-// fieldTypes maps each name to "keyword" or "int64".
+// fieldTypes maps each name to "keyword", "keyword_list" or "int64".
 func NewSchema(dimensions int, metric vector.Metric, fieldTypes map[string]string) (*Schema, error) {
 	if dimensions < 1 || dimensions > MaxDimensions {
 		return nil, fmt.Errorf("dimensions is %d, expected 1 to %d", dimensions, MaxDimensions)
@@ -82,8 +82,10 @@ func (s *Schema) AddField(name, typeName string) error {
 		field.Type = Int64
 	case Keyword.String():
 		field.Type = Keyword
+	case KeywordList.String():
+		field.Type = KeywordList
 	default:
-		return fmt.Errorf("field %.100q has type %.16q, expected keyword or int64", name, typeName)
+		return fmt.Errorf("field %.100q has type %.16q, expected keyword, keyword_list or int64", name, typeName)
 	}
 	if !fieldNamePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return fmt.Errorf("field name %.100q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -", name)
@@ -94,8 +96,21 @@ func (s *Schema) AddField(name, typeName string) error {
 	if len(s.Fields) == MaxFieldCount {
 		return fmt.Errorf("field %q exceeds the limit of %d fields", name, MaxFieldCount)
 	}
+	if field.Type == KeywordList && s.CountListFields() == MaxListFieldCount {
+		return fmt.Errorf("field %q exceeds the limit of %d keyword_list fields", name, MaxListFieldCount)
+	}
 	s.Fields = append(s.Fields, field)
 	return nil
+}
+
+// CountListFields returns the number of KeywordList fields, with or without an index.
+func (s *Schema) CountListFields() (count int) {
+	for _, field := range s.Fields {
+		if field.Type == KeywordList {
+			count++
+		}
+	}
+	return count
 }
 
 // FindField returns the field called name.

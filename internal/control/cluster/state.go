@@ -18,6 +18,8 @@ import (
 const (
 	// stateFormatVersion is the first byte of an encoded State.
 	stateFormatVersion = 1
+	// listStateFormatVersion replaces it if the schema has a keyword_list, whose values 0.3.0 would omit.
+	listStateFormatVersion = 2
 	// maxStateBytes bounds the JSON document, and maxEncodedStateBytes its
 	// compressed form, which must fit in one Raft command.
 	maxStateBytes        = 4 << 20
@@ -206,7 +208,7 @@ func (s *State) validate() error {
 		}
 		first = shard.Range.Last + 1
 	}
-	return nil
+	return s.CheckSchemaSupport()
 }
 
 // encodedState is a State with the bytes that nodes store and exchange.
@@ -224,6 +226,9 @@ func encodeState(state *State) (*encodedState, error) {
 		return nil, err
 	}
 	buffer := bytes.NewBuffer([]byte{stateFormatVersion})
+	if state.Schema.CountListFields() > 0 {
+		buffer = bytes.NewBuffer([]byte{listStateFormatVersion})
+	}
 	writer := gzip.NewWriter(buffer)
 	_, err = writer.Write(document)
 	if err = errors.Join(err, writer.Close()); err != nil {
@@ -239,8 +244,9 @@ func encodeState(state *State) (*encodedState, error) {
 
 // decodeState retains data.
 func decodeState(data []byte) (*encodedState, error) {
-	if len(data) == 0 || data[0] != stateFormatVersion {
-		return nil, fmt.Errorf("cluster state of %d bytes does not start with format version %d", len(data), stateFormatVersion)
+	if len(data) == 0 || data[0] != stateFormatVersion && data[0] != listStateFormatVersion {
+		return nil, fmt.Errorf("cluster state of %d bytes does not start with format version %d or %d",
+			len(data), stateFormatVersion, listStateFormatVersion)
 	}
 	reader, err := gzip.NewReader(bytes.NewReader(data[1:]))
 	if err != nil {

@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"strings"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
@@ -19,6 +22,42 @@ func (s *State) GetEntryVersionLimit() uint32 {
 		limit = min(limit, node.GetEntryVersion())
 	}
 	return limit
+}
+
+// ListOutdatedNodes returns the names of the nodes that do not apply log entries of entryVersion.
+func (s *State) ListOutdatedNodes(entryVersion uint32) (names []string) {
+	for _, node := range s.Nodes {
+		if node.GetEntryVersion() < entryVersion {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// CheckUpgraded returns an error that names features, unless every node applies log entries of entryVersion.
+func (s *State) CheckUpgraded(features string, entryVersion uint32) error {
+	if names := s.ListOutdatedNodes(entryVersion); len(names) > 0 {
+		return apierror.New(apierror.InvalidArgument,
+			"%s need every node to run a release after 0.3.0: the cluster has recorded no upgrade of %s",
+			features, strings.Join(names, ", "))
+	}
+	return nil
+}
+
+// CheckFilterSupport returns an error if a node cannot decode filter.
+func (s *State) CheckFilterSupport(filter record.Filter) error {
+	if !filter.NeedsVersion2() {
+		return nil
+	}
+	return s.CheckUpgraded("filters with all, exists, $id or $or", statemachine.ListsVersion)
+}
+
+// CheckSchemaSupport returns an error if a node cannot read the values of a declared field.
+func (s *State) CheckSchemaSupport() error {
+	if s.Schema.CountListFields() == 0 {
+		return nil
+	}
+	return s.CheckUpgraded("keyword_list fields", statemachine.ListsVersion)
 }
 
 // checkNotOutdated returns an error if one of nodes cannot apply the entries that s allows.

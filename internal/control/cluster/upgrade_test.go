@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 func TestOneOutdatedNodeLimitsTheEntryVersion(t *testing.T) {
@@ -11,4 +13,25 @@ func TestOneOutdatedNodeLimitsTheEntryVersion(t *testing.T) {
 	require.EqualValues(t, 2, state.GetEntryVersionLimit())
 	state.Nodes[1].EntryVersion = 3
 	require.EqualValues(t, 3, state.GetEntryVersionLimit())
+}
+
+func TestListsAndNewFiltersNeedEveryNodeUpgraded(t *testing.T) {
+	state, filter := newTestState(t, 3), record.Filter{{Field: record.KeyField}}
+	for i := range state.Nodes {
+		state.Nodes[i].EntryVersion = uint32(3 * min(i, 1))
+	}
+	require.NoError(t, state.CheckFilterSupport(record.Filter{{HasIn: true}}))
+	require.ErrorContains(t, state.CheckFilterSupport(filter), "no upgrade of "+state.Nodes[0].Name)
+	require.NoError(t, state.Schema.AddField("sizes", "keyword_list"))
+	_, err := encodeState(state)
+	require.ErrorContains(t, err, "keyword_list fields need every node")
+
+	state.Nodes[0].EntryVersion = 3
+	require.NoError(t, state.CheckFilterSupport(filter))
+	encoded, err := encodeState(state)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, encoded.data[0], "release 0.3.0 reads only version 1")
+	decoded, err := decodeState(encoded.data)
+	require.NoError(t, err)
+	require.Equal(t, state.Schema, decoded.Schema)
 }

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -93,22 +96,30 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 	if requiredBytes, err = current.EstimateFieldBytes(field.Type); err != nil {
 		return 0, 0, err
 	}
-	stats, recordCount, occurrences := current.GetStats(), 0, map[string]int{}
+	type keywordSample struct {
+		count uint32
+		cost  uint16
+	}
+	stats, recordCount, listBytes, samples := current.GetStats(), 0, int64(0), map[uint64]keywordSample{}
 	err = b.config.Store.WithView(func(view *store.View) error {
 		return view.ScanRecords(record.FullRange, record.Key{}, func(_ record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			if value := stored.Fields.Get(field.ID); value.Type == record.Keyword {
-				occurrences[string(value.Keyword)]++
+			value := stored.Fields.Get(field.ID)
+			for keyword := range value.Keywords() {
+				hash := xxhash.Sum64(keyword)
+				samples[hash] = keywordSample{samples[hash].count + 1, uint16(fieldindex.GetKeywordCost(len(keyword)))}
 			}
+			listBytes += int64(fieldindex.GetListCost(value.CountElements()))
 			recordCount++
-			return recordCount < keywordSampleSize, nil
+			return recordCount < keywordSampleSize && len(samples) < 8*keywordSampleSize, nil
 		})
 	})
 	if err != nil {
 		return 0, 0, fmt.Errorf("sample the values of field %d: %w", field.ID, err)
 	}
-	for keyword, count := range occurrences {
-		cost := int64(index.GetKeywordCost(len(keyword)))
-		if count == 1 {
+	requiredBytes += listBytes * int64(stats.RowCount) / int64(max(1, recordCount))
+	for _, sample := range samples {
+		cost := int64(sample.cost)
+		if sample.count == 1 {
 			// Values seen once give the rate at which further records bring new ones.
 			cost = cost * int64(max(stats.RowCount, recordCount)) / int64(recordCount)
 		}

@@ -3,11 +3,8 @@ package builder
 import (
 	"errors"
 	"iter"
-	"math/bits"
 	"slices"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
@@ -58,35 +55,6 @@ func (c *unindexedChunk) getSize() int {
 func (c *unindexedChunk) readChange(entry unindexedEntry) (record.Key, record.Fields) {
 	decoder := wire.NewDecoder(c.data[entry%maxUnindexedChunkBytes:])
 	return record.ReadKey(&decoder), decoder.ReadBytes()
-}
-
-// computeSignature returns up to three bits above offsetBits that depend on value.
-func computeSignature(value record.Value) (signature uint64) {
-	hash := uint64(value.Int64) * 0x9e3779b97f4a7c15
-	if value.Type == record.Keyword {
-		hash = xxhash.Sum64(value.Keyword)
-	}
-	for range 3 {
-		var bit uint64
-		bit, hash = bits.Mul64(hash, 64-offsetBits)
-		signature |= 1 << (offsetBits + bit)
-	}
-	return signature
-}
-
-// listSignatures returns signatures of which every change that matches filter includes one.
-func listSignatures(filter record.Filter) []uint64 {
-	const maxValueCount = 16
-	for _, condition := range filter {
-		if condition.HasIn && len(condition.In) <= maxValueCount {
-			signatures := make([]uint64, len(condition.In))
-			for i, value := range condition.In {
-				signatures[i] = computeSignature(value)
-			}
-			return signatures
-		}
-	}
-	return []uint64{0}
 }
 
 // UnindexedCache holds the fields of changes that are logged but not yet indexed, so

@@ -133,10 +133,10 @@ func (p *Partition) storeSlice(rows []uint32, start int) error {
 	for i, row := range rows {
 		b.positions[i], _ = p.findPosition(row)
 	}
-	for columnIndex, c := range p.columns {
+	for columnIndex := range p.columns {
 		p.config.Host.GatherTags(columnIndex, rows, b.tags[:])
 		for i, position := range b.positions[:len(rows)] {
-			c.setTag(b.cells[start+i], position, b.tags[i])
+			p.setTag(columnIndex, b.cells[start+i], position, b.tags[i])
 		}
 	}
 	return nil

@@ -20,7 +20,8 @@ func (p *Partition) IsRowValid(row uint32) bool {
 	b.positions[0] = row
 	for i, c := range p.columns {
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
-		if c.tags.Items[position] != b.tags[0] || c.selectCells(id, 1<<(id%cellsPerWord), []TagRange{{First: b.tags[0]}}) == 0 {
+		isMissing := func(tag uint16) bool { return c.selectCells(id, 1<<(id%cellsPerWord), []TagRange{{First: tag}}) == 0 }
+		if c.tags.Items[position] != b.tags[0] || slices.ContainsFunc(p.listSummaryTags(i, position), isMissing) {
 			return false
 		}
 	}

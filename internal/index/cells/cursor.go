@@ -44,6 +44,8 @@ type Cursor struct {
 
 	step                     []entry
 	blocks, masks, positions []uint32
+	// nestedMasks is the scratch memory of matchAlternatives, by depth.
+	nestedMasks [][]uint32
 	// ends holds, for each cell of the step, the end of its positions.
 	ends    []int
 	bounds  []float32
@@ -145,9 +147,7 @@ func (c *Cursor) Advance(maxDistance float32) bool {
 	if len(c.step) == 0 {
 		return false
 	}
-	for _, condition := range c.conditions {
-		matchTags(p.findColumn(condition.ColumnID).tags.Items, condition.Ranges, c.blocks, c.masks)
-	}
+	c.matchConditions(c.conditions, c.masks, 0)
 	c.listPositions()
 	c.progress.MatchCount += len(c.positions)
 	c.bounds = slices.Grow(c.bounds[:0], len(c.positions)+8)[:len(c.positions)]

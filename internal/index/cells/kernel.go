@@ -11,6 +11,7 @@ var (
 	estimateScores    = estimateScoresPortable
 	selectRange       = selectRangePortable
 	matchTags         = matchTagsPortable
+	matchTagSet       = matchTagSetPortable
 	transformHadamard = transformHadamardPortable
 	encodeResidual    = encodeResidualPortable
 	subtractOffsets   = subtractOffsetsPortable
@@ -67,10 +68,21 @@ func matchTagsPortable(tags []uint16, ranges []TagRange, blocks, masks []uint32)
 		var matches uint32
 		for _, r := range ranges {
 			for bit, tag := range tags[int(block)*blockRows:][:blockRows] {
-				if tag-r.First <= r.Span {
+				if tag&^r.IgnoredBits-r.First <= r.Span {
 					matches |= 1 << bit
 				}
 			}
+		}
+		masks[i] &= matches
+	}
+}
+
+// matchTagSetPortable clears the bits of masks[i] whose tag in blocks[i] is not in set, which is a tagSet.
+func matchTagSetPortable(tags []uint16, set, blocks, masks []uint32) {
+	for i, block := range blocks {
+		var matches uint32
+		for bit, tag := range tags[int(block)*blockRows:][:blockRows] {
+			matches |= set[tag/32] >> (tag % 32) & 1 << bit
 		}
 		masks[i] &= matches
 	}

@@ -11,6 +11,7 @@ var (
 func init() {
 	if hasAVX2 {
 		estimateScores, matchTags, selectRange = estimateScoresAVX2, matchTagsAVX2, selectRangeAVX2
+		matchTagSet = matchTagSetAVX2
 		transformHadamard, encodeResidual, subtractOffsets = transformHadamardAVX2, encodeResidualAVX2, subtractOffsetsAVX2
 	}
 	if hasVNNI {
@@ -27,6 +28,8 @@ func selectRangeAVX2(scores []float32, low, high float32, indexes []uint32) (cou
 func matchTagsAVX512(tags []uint16, ranges []TagRange, blocks, masks []uint32)
 
 func matchTagsAVX2(tags []uint16, ranges []TagRange, blocks, masks []uint32)
+
+func matchTagSetAVX2(tags []uint16, set, blocks, masks []uint32)
 
 func transformHadamardAVX2(values, factors []float32)
 

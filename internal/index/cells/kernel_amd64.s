@@ -194,7 +194,8 @@ done:
 
 // Registers of matchTags: DI tags, SI ranges, R8 their end, R10 blocks, R11 their count, R12 masks, CX index.
 #define PREPARE_MATCH \
-	LEAQ (SI)(R8*4), R8; \
+	LEAQ (R8)(R8*2), R8; \
+	LEAQ (SI)(R8*2), R8; \
 	MOVQ $-LOOKAHEAD-1, CX
 
 // NEXT_BLOCK advances CX, and sets BX to the offset of the block's tags and DX to the first range.
@@ -237,10 +238,12 @@ TEXT ·matchTagsAVX512(SB), NOSPLIT, $0-96
 compare:
 	VPBROADCASTW (DX), Z1
 	VPBROADCASTW 2(DX), Z2
-	VPSUBW       Z1, Z0, Z1
+	VPBROADCASTW 4(DX), Z3
+	VPANDND      Z0, Z3, Z3
+	VPSUBW       Z1, Z3, Z1
 	VPCMPUW      $2, Z2, Z1, K2
 	KORD         K2, K1, K1
-	ADDQ         $4, DX
+	ADDQ         $6, DX
 
 test:
 	CMPQ  DX, R8
@@ -248,6 +251,43 @@ test:
 	KMOVD K1, AX
 	ANDL  AX, (R12)(CX*4)
 	JMP   next
+
+done:
+	VZEROUPPER
+	RET
+
+// LOOK_UP_8 shifts R9 up by 8 bits, and adds the bits that the set at SI has for the 8 tags at offset.
+// A shift by 31 - tag%32 moves a tag's bit into the sign.
+#define LOOK_UP_8(offset) \
+	VPMOVZXWD  offset(DI)(BX*1), Y0; \
+	VPSRLD     $5, Y0, Y1; \
+	VPCMPEQD   Y2, Y2, Y2; \
+	VPXOR      Y3, Y3, Y3; \
+	VPGATHERDD Y2, (SI)(Y1*4), Y3; \
+	VPANDN     Y14, Y0, Y0; \
+	VPSLLVD    Y0, Y3, Y3; \
+	VMOVMSKPS  Y3, AX; \
+	SHLL       $8, R9; \
+	ORL        AX, R9
+
+TEXT ·matchTagSetAVX2(SB), NOSPLIT, $0-96
+	MOVQ     tags_base+0(FP), DI
+	MOVQ     set_base+24(FP), SI
+	MOVQ     blocks_base+48(FP), R10
+	MOVQ     blocks_len+56(FP), R11
+	MOVQ     masks_base+72(FP), R12
+	MOVQ     $-LOOKAHEAD-1, CX
+	VPCMPEQD Y14, Y14, Y14
+	VPSRLD   $27, Y14, Y14
+	NEXT_BLOCK
+	CMPL     (R12)(CX*4), $0
+	JE       next
+	LOOK_UP_8(48)
+	LOOK_UP_8(32)
+	LOOK_UP_8(16)
+	LOOK_UP_8(0)
+	ANDL     R9, (R12)(CX*4)
+	JMP      next
 
 done:
 	VZEROUPPER
@@ -273,13 +313,16 @@ TEXT ·matchTagsAVX2(SB), NOSPLIT, $0-96
 compare:
 	VPBROADCASTW (DX), Y4
 	VPBROADCASTW 2(DX), Y5
-	VPSUBW       Y4, Y0, Y6
-	VPSUBW       Y4, Y1, Y7
+	VPBROADCASTW 4(DX), Y7
+	VPANDN       Y0, Y7, Y6
+	VPANDN       Y1, Y7, Y7
+	VPSUBW       Y4, Y6, Y6
+	VPSUBW       Y4, Y7, Y7
 	VPSUBUSW     Y5, Y6, Y6
 	VPSUBUSW     Y5, Y7, Y7
 	VPMINUW      Y6, Y2, Y2
 	VPMINUW      Y7, Y3, Y3
-	ADDQ         $4, DX
+	ADDQ         $6, DX
 
 test:
 	CMPQ      DX, R8

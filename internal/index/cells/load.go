@@ -202,7 +202,7 @@ func (p *Partition) restoreTags(columnIndex int) {
 			}
 			p.config.Host.GatherTags(columnIndex, rows[:count], tags[:])
 			for i := range count {
-				p.columns[columnIndex].setTag(id, block*blockRows+i, tags[i])
+				p.setTag(columnIndex, id, block*blockRows+i, tags[i])
 			}
 		}
 	}

@@ -40,6 +40,8 @@ type Host interface {
 	AppendNearRows(rows []uint32, row uint32) []uint32
 	// GatherTags stores the tag of each of rows in the column at columnIndex. Calls for different columns may overlap.
 	GatherTags(columnIndex int, rows []uint32, tags []uint16)
+	// AppendElementTags appends the tags of the elements that row has in a column with HasElements. Calls may overlap.
+	AppendElementTags(tags []uint16, columnIndex int, row uint32) []uint16
 	// RunExclusive runs change while no Cursor is in a call.
 	RunExclusive(change func() error) error
 	// RecordAssignment is called within RunExclusive. If hasMoved, the row left another cell, so a Cursor may miss it.

@@ -37,10 +37,7 @@ type ranking struct {
 func (r *ranking) begin(p *Partition, query *point, conditions []Condition, isEligible func(*cell) bool) {
 	r.query, r.componentSum, r.ids, r.measured = query, sumComponents(query.components), r.ids[:0], r.measured[:0]
 	for first := 0; first < len(p.cells); first += cellsPerWord {
-		selected := ^uint64(0) >> max(0, first+cellsPerWord-len(p.cells))
-		for _, condition := range conditions {
-			selected = p.findColumn(condition.ColumnID).selectCells(uint32(first), selected, condition.Ranges)
-		}
+		selected := p.selectCells(uint32(first), ^uint64(0)>>max(0, first+cellsPerWord-len(p.cells)), conditions)
 		for ; selected != 0; selected &= selected - 1 {
 			if id := first + bits.TrailingZeros64(selected); isEligible == nil || isEligible(&p.cells[id]) {
 				r.ids = append(r.ids, uint32(id))

@@ -17,15 +17,8 @@ type Column struct {
 	ID uint32
 	// IsSummarized lets a search skip the cells that lack a listed tag. It suits keywords.
 	IsSummarized bool
-}
-
-// TagRange holds the tags from First to First+Span, inclusive and modulo 65,536.
-type TagRange struct{ First, Span uint16 }
-
-// Condition admits the rows whose tag in one column is in one of Ranges.
-type Condition struct {
-	ColumnID uint32
-	Ranges   []TagRange
+	// HasElements makes the summary hold the results of Host.AppendElementTags instead of the tags. It suits lists.
+	HasElements bool
 }
 
 type column struct {
@@ -36,6 +29,8 @@ type column struct {
 	// tag that it has, modulo bucketCount, and of some that it had.
 	summary     *memory.Array[uint64]
 	bucketCount int
+	// summaryTags is the scratch memory of listSummaryTags.
+	summaryTags []uint16
 }
 
 // getSummaryBuckets returns a power of two near the largest cell that the budget allows.
@@ -88,11 +83,29 @@ func (c *column) getSummaryWords(id uint32) []uint64 {
 	return c.summary.Items[int(id/cellsPerWord)*c.bucketCount:][:c.bucketCount]
 }
 
-func (c *column) setTag(id, position uint32, tag uint16) {
+// setTag sets the tag of a row of the cell with id, and reports whether the cell's summary has grown.
+func (p *Partition) setTag(columnIndex int, id, position uint32, tag uint16) (hasGrown bool) {
+	c := p.columns[columnIndex]
 	c.tags.Items[position] = tag
-	if c.IsSummarized {
-		c.getSummaryWords(id)[int(tag)&(c.bucketCount-1)] |= 1 << (id % cellsPerWord)
+	if !c.IsSummarized {
+		return false
 	}
+	words, bit, oldWords := c.getSummaryWords(id), uint64(1)<<(id%cellsPerWord), ^uint64(0)
+	for _, tag := range p.listSummaryTags(columnIndex, position) {
+		word := &words[int(tag)&(c.bucketCount-1)]
+		*word, oldWords = *word|bit, oldWords&*word
+	}
+	return oldWords&bit == 0
+}
+
+// listSummaryTags returns what the row at position adds to a summary. The result is valid until the next call.
+func (p *Partition) listSummaryTags(columnIndex int, position uint32) []uint16 {
+	c := p.columns[columnIndex]
+	if !c.HasElements {
+		return c.tags.Items[position:][:1]
+	}
+	c.summaryTags = p.config.Host.AppendElementTags(c.summaryTags[:0], columnIndex, p.rows.Get(position))
+	return c.summaryTags
 }
 
 // selectCells returns those of candidates, a set of the cells from firstID on, that may have a tag in ranges.
@@ -102,7 +115,10 @@ func (c *column) selectCells(firstID uint32, candidates uint64, ranges []TagRang
 	}
 	words, remaining := c.getSummaryWords(firstID), candidates
 	for _, r := range ranges {
-		for offset := range min(int(r.Span)+1, len(words)) {
+		if int(r.Span) >= len(words) {
+			return candidates
+		}
+		for offset := range int(r.Span) + 1 {
 			remaining &^= words[(int(r.First)+offset)&(len(words)-1)]
 			if remaining == 0 {
 				return candidates
@@ -152,11 +168,11 @@ func (p *Partition) UpdateTags(row uint32) {
 	b.positions[0] = row
 	for i, c := range p.columns {
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
-		if c.IsSummarized && c.tags.Items[position] == b.tags[0] {
+		isChanged := c.tags.Items[position] != b.tags[0]
+		if !isChanged && !c.HasElements {
 			continue
 		}
-		c.setTag(id, position, b.tags[0])
-		if c.IsSummarized {
+		if hasGrown := p.setTag(i, id, position, b.tags[0]); hasGrown || isChanged && c.IsSummarized {
 			p.countStaleTag(id)
 		}
 	}
@@ -174,14 +190,14 @@ func (p *Partition) countStaleTag(id uint32) {
 func (p *Partition) summarizeTags(id uint32) {
 	c := &p.cells[id]
 	c.staleTagCount = 0
-	for _, column := range p.columns {
+	for columnIndex, column := range p.columns {
 		words := column.getSummaryWords(id)
 		for i := range words {
 			words[i] &^= 1 << (id % cellsPerWord)
 		}
 		for i := int32(0); column.IsSummarized && i < c.rowCount; i++ {
 			position := c.getPosition(i)
-			column.setTag(id, position, column.tags.Items[position])
+			p.setTag(columnIndex, id, position, column.tags.Items[position])
 		}
 	}
 }

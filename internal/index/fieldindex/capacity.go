@@ -8,7 +8,7 @@ import (
 )
 
 // EstimateBytes returns an upper bound on the bytes that the table charges for
-// any workload that never exceeds rowLimit rows, apart from keyword dictionaries.
+// any workload that never exceeds rowLimit rows, apart from GetKeywordBytes.
 func (t *Table) EstimateBytes(rowLimit int) int64 {
 	size := estimateArrayBytes[rowHeader](rowLimit) + estimateArrayBytes[uint8](rowLimit) + estimateBitsetBytes(rowLimit) + estimateIndexBytes(rowLimit)
 	for _, c := range t.columns {
@@ -24,6 +24,9 @@ func (t *Table) EstimateFieldBytes(fieldType record.FieldType) int64 {
 }
 
 func estimateColumnBytes(fieldType record.FieldType, rowLimit int) int64 {
+	if fieldType == record.KeywordList {
+		return estimateArrayBytes[uint32](rowLimit) + estimateArrayBytes[bitmapBatch](countBatches(rowLimit))
+	}
 	if fieldType == record.Keyword {
 		return estimateArrayBytes[uint32](rowLimit) + estimateIndexBytes(rowLimit)
 	}
@@ -37,10 +40,34 @@ func estimateIndexBytes(rowLimit int) int64 {
 func estimateBitsetBytes(rowLimit int) int64 { return estimateArrayBytes[uint64](countWords(rowLimit)) }
 
 func estimateArrayBytes[T any](length int) int64 {
-	return memory.EstimateArrayBytes(int64(length) * int64(unsafe.Sizeof(*new(T))))
+	return memory.EstimateArrayBytes(int64(length) * getSize[T]())
 }
 
-// GetKeywordBytes returns the bytes that the keyword dictionaries charge, and
+func getSize[T any]() int64 { return int64(unsafe.Sizeof(*new(T))) }
+
+// GetValueCost returns the bytes that value adds to GetKeywordBytes if all its keywords are new.
+func GetValueCost(value record.Value) (cost int) {
+	for keyword := range value.Keywords() {
+		cost += GetKeywordCost(len(keyword))
+	}
+	return cost + GetListCost(value.CountElements())
+}
+
+// GetListCost returns the bytes that a list of elementCount keywords takes outside the dictionary.
+func GetListCost(elementCount int) int {
+	entryBytes := (getSize[leaf]()+getSize[page]()/minPageCount)/minLeafCount + 1
+	return countBlocks(elementCount)*int(getSize[listBlock]()) + elementCount*int(entryBytes)
+}
+
+// measureBytes returns an upper bound on what the pool charges that grows in proportion to its blocks rather than
+// in steps, and how many of those bytes a compaction would release.
+func (p *pool[T]) measureBytes() (chargedBytes, freeBytes int64) {
+	chargedBytes = p.array.ChargedBytes()
+	step := memory.EstimateArrayBytes(chargedBytes+1) - chargedBytes
+	return max(chargedBytes, int64(p.GetLimit())*getSize[T]()+step), int64(p.GetFreeCount()) * getSize[T]()
+}
+
+// GetKeywordBytes returns the bytes that the keyword dictionaries and the elements of lists charge, and
 // how many of those are free for new keywords.
 func (t *Table) GetKeywordBytes() (chargedBytes, freeBytes int64) {
 	chargedBytes = t.cells.array.ChargedBytes()
@@ -48,6 +75,15 @@ func (t *Table) GetKeywordBytes() (chargedBytes, freeBytes int64) {
 	for _, c := range t.columns {
 		if c.dictionary != nil {
 			chargedBytes += c.dictionary.buckets.ChargedBytes()
+		}
+		if c.lists == nil {
+			continue
+		}
+		for _, measure := range []func() (int64, int64){
+			c.lists.blocks.measureBytes, c.index.leaves.measureBytes, c.index.pages.measureBytes,
+		} {
+			charged, free := measure()
+			chargedBytes, freeBytes = chargedBytes+charged, freeBytes+free
 		}
 	}
 	return chargedBytes, freeBytes

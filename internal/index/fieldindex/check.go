@@ -63,6 +63,8 @@ func (c *column) findInvalidRows(rows []uint32) (invalid uint64) {
 	)
 	for i, row := range rows {
 		switch value := c.get(row); {
+		case c.lists != nil:
+			invalid |= uint64(convertToInt(!c.lists.isRowValid(row))) << i
 		case !value.isPresent:
 		case c.dictionary != nil && !c.dictionary.isValid(uint32(value.code)):
 			invalid |= 1 << i
@@ -114,15 +116,21 @@ func (x *orderedIndex) checkPages(yield func()) (corruptCount int) {
 	return corruptCount
 }
 
+func (x *orderedIndex) isItemValid(item uint32) bool {
+	if x.lists != nil {
+		return x.lists.isElementValid(item)
+	}
+	return x.table.IsLive(item) && (x.column == nil || x.column.get(item).isPresent) &&
+		(x.dictionary == nil || x.dictionary.isReferenced(x.column.keywordIDs.Items[item]))
+}
+
 // isLeafValid reports whether a leaf holds distinct live rows between its separators.
 func (x *orderedIndex) isLeafValid(at location) bool {
 	var sorted leaf
 	entries := sorted[:copy(sorted[:], x.getEntries(at))]
 	slices.Sort(entries)
 	for i, entry := range entries {
-		row := entry & x.table.rowMask
-		if i > 0 && entry == entries[i-1] || !x.table.IsLive(row) || x.column != nil && !x.column.get(row).isPresent ||
-			x.dictionary != nil && !x.dictionary.isReferenced(x.column.keywordIDs.Items[row]) {
+		if i > 0 && entry == entries[i-1] || !x.isItemValid(entry&x.itemMask) {
 			return false
 		}
 	}
@@ -130,7 +138,7 @@ func (x *orderedIndex) isLeafValid(at location) bool {
 	x.gatherSortKeys(entries, keys[:])
 	lower, upper := x.getSeparator(at), x.getNextSeparator(at)
 	for i, entry := range entries {
-		if entry&^x.table.rowMask != x.table.getFingerprint(keys[i].keyLow) ||
+		if (entry^x.table.getFingerprint(keys[i].keyLow))&^x.itemMask != 0 ||
 			x.isLess(&keys[i], lower) || upper != nil && !x.isLess(&keys[i], upper) {
 			return false
 		}

@@ -29,12 +29,14 @@ type column struct {
 	// A Keyword column holds dictionary IDs.
 	keywordIDs *memory.Array[uint32]
 	dictionary *dictionary
+	// A KeywordList column has a dictionary and lists.
+	lists *listStore
 
 	index    orderedIndex
 	isClosed bool
 }
 
-// storedValue is an encoded int64 or a keyword ID.
+// storedValue is an encoded int64, a keyword ID or the first block of a list.
 type storedValue struct {
 	code      uint64
 	isPresent bool
@@ -51,8 +53,11 @@ func newColumn(table *Table, field record.Field) (*column, error) {
 		c.dictionary = &dictionary{cellMutex: &table.cellMutex}
 		c.keywordIDs, err = memory.NewArray[uint32](table.budget, table.maxRows)
 		err = errors.Join(err, c.dictionary.initialize(table.budget, &table.cells))
+	case record.KeywordList:
+		c.dictionary, c.lists = &dictionary{cellMutex: &table.cellMutex}, &listStore{}
+		err = errors.Join(c.dictionary.initialize(table.budget, &table.cells), c.lists.initialize(table, c))
 	default:
-		err = fmt.Errorf("type is %d, expected int64 or keyword", field.Type)
+		err = fmt.Errorf("type is %d, expected int64, keyword or keyword_list", field.Type)
 	}
 	if err == nil {
 		err = errors.Join(c.index.initialize(table, c), c.grow(table.GetRowLimit()))
@@ -71,11 +76,17 @@ func (c *column) close() {
 	if c.dictionary != nil {
 		c.dictionary.close()
 	}
+	if c.lists != nil {
+		c.lists.close()
+	}
 	c.index.close()
 	c.isClosed = true
 }
 
 func (c *column) grow(rowCount int) error {
+	if c.lists != nil {
+		return errors.Join(c.lists.firstBlocks.Grow(rowCount), c.lists.bitmaps.batches.Grow(countBatches(rowCount)))
+	}
 	if c.dictionary != nil {
 		return c.keywordIDs.Grow(rowCount)
 	}
@@ -83,6 +94,11 @@ func (c *column) grow(rowCount int) error {
 }
 
 func (c *column) shrink(rowCount int) {
+	if c.lists != nil {
+		c.lists.firstBlocks.Shrink(rowCount)
+		c.lists.bitmaps.batches.Shrink(countBatches(rowCount))
+		return
+	}
 	if c.dictionary != nil {
 		c.keywordIDs.Shrink(rowCount)
 		return
@@ -91,7 +107,18 @@ func (c *column) shrink(rowCount int) {
 	c.minimumRows.shrink(rowCount)
 }
 
+func (c *column) countAbsentRows() int {
+	if c.lists != nil {
+		return c.index.table.GetRowCount() - c.lists.bitmaps.rowCounts[presenceBitmap]
+	}
+	return c.index.table.GetRowCount() - c.index.entryCount
+}
+
 func (c *column) get(row uint32) storedValue {
+	if c.lists != nil {
+		block := c.lists.firstBlocks.Items[row]
+		return storedValue{code: uint64(block), isPresent: block != noBlock}
+	}
 	if c.dictionary != nil {
 		id := c.keywordIDs.Items[row]
 		return storedValue{code: uint64(id), isPresent: id != noKeyword}
@@ -116,7 +143,7 @@ func (c *column) gatherCodes(rows []uint32, codes []uint64) {
 	}
 }
 
-// getValue returns the value of row. A keyword aliases buffer or the dictionary.
+// getValue returns the value of row, unless the column has lists. A keyword aliases buffer or the dictionary.
 func (c *column) getValue(row uint32, buffer *keywordBuffer) record.Value {
 	stored := c.get(row)
 	switch {
@@ -132,6 +159,8 @@ func (c *column) getValue(row uint32, buffer *keywordBuffer) record.Value {
 func (c *column) hasValue(row uint32, value *record.Value) bool {
 	stored := c.get(row)
 	switch {
+	case c.lists != nil && value.Type == record.KeywordList:
+		return c.lists.hasList(row, value)
 	case !stored.isPresent || value.Type != c.field.Type:
 		return !stored.isPresent && value.Type == record.Null
 	case c.dictionary != nil:
@@ -155,6 +184,10 @@ func (c *column) acquireValue(value *record.Value) (storedValue, error) {
 	if err := c.checkType(value); err != nil || value.Type == record.Null {
 		return storedValue{}, err
 	}
+	if c.lists != nil {
+		block, err := c.lists.acquireList(value)
+		return storedValue{code: uint64(block), isPresent: block != noBlock}, err
+	}
 	if err := c.index.reserveInsert(); err != nil {
 		return storedValue{}, err
 	}
@@ -170,13 +203,19 @@ func (c *column) acquireValue(value *record.Value) (storedValue, error) {
 }
 
 func (c *column) releaseValue(value storedValue) {
-	if c.dictionary != nil {
+	if c.lists != nil {
+		c.lists.releaseList(uint32(value.code))
+	} else if c.dictionary != nil {
 		c.dictionary.release(uint32(value.code))
 	}
 }
 
 // store writes an acquired value without updating the ordered index.
 func (c *column) store(row uint32, value storedValue) {
+	if c.lists != nil {
+		c.lists.storeList(row, uint32(value.code))
+		return
+	}
 	if c.dictionary != nil {
 		c.keywordIDs.Items[row] = uint32(value.code)
 		return
@@ -190,6 +229,10 @@ func (c *column) store(row uint32, value storedValue) {
 
 // replace sets the value of row to an acquired value, or to the zero storedValue.
 func (c *column) replace(row uint32, value storedValue) {
+	if c.lists != nil {
+		c.lists.replaceList(row, uint32(value.code))
+		return
+	}
 	if old := c.get(row); old.isPresent {
 		c.index.remove(row)
 		c.releaseValue(old)

@@ -28,7 +28,9 @@ func (t *Table) renumberRow(from, to uint32) {
 	t.keyIndex.renumberRow(from, to)
 	for _, c := range t.columns {
 		if value := c.get(from); value.isPresent {
-			c.index.renumberRow(from, to)
+			if c.lists == nil {
+				c.index.renumberRow(from, to)
+			}
 			c.store(to, value)
 			c.store(from, storedValue{})
 		}
@@ -40,12 +42,13 @@ func (x *orderedIndex) renumberRow(from, to uint32) {
 	x.getEntries(at)[position] ^= from ^ to
 }
 
-// CompactIndexes moves up to maxMoveCount blocks of an ordered index, or shrinks a dictionary's hash table.
-// It reports false if all of them are compact.
+// CompactIndexes moves up to maxMoveCount blocks of an ordered index or of lists, or shrinks a dictionary's hash
+// table. It reports false if all of them are compact.
 func (t *Table) CompactIndexes(maxMoveCount int) bool {
 	return slices.ContainsFunc(t.listIndexes(), func(x *orderedIndex) bool {
 		return x.leaves.compactBlocks(maxMoveCount, x.renumberLeaf) || x.pages.compactBlocks(maxMoveCount, x.renumberPage) ||
-			x.dictionary != nil && x.dictionary.mergeBuckets(maxMoveCount)
+			x.dictionary != nil && x.dictionary.mergeBuckets(maxMoveCount) ||
+			x.lists != nil && x.lists.blocks.compactBlocks(maxMoveCount, x.lists.renumberBlock)
 	})
 }
 
@@ -53,7 +56,7 @@ func (x *orderedIndex) renumberLeaf(from, to uint32) {
 	var at location
 	// Only an index of one page can have an empty leaf.
 	if len(x.root) > 1 {
-		at, _ = x.locateRow(x.leaves.get(from)[0] & x.table.rowMask)
+		at, _ = x.locateRow(x.leaves.get(from)[0] & x.itemMask)
 	}
 	for x.getSeparator(at).payload != from {
 		at.leafIndex++
@@ -122,11 +125,14 @@ func (x *orderedIndex) renumberKeyword(rows []uint32, from, to uint32) []uint32 
 		*id = to
 		return true
 	}
+	for i := 0; x.lists != nil && i < len(x.lists.bitmaps.keywordIDs); i++ {
+		replaceID(&x.lists.bitmaps.keywordIDs[i])
+	}
 	for at := x.locate(&sortKey{prefix: x.dictionary.getPrefix(from), keywordID: from}); ; {
 		replaceID(&x.root[at.pageIndex].first.keywordID)
 		replaceID(&x.getSeparator(at).keywordID)
 		for _, entry := range x.getEntries(at) {
-			if row := entry & x.table.rowMask; replaceID(&x.column.keywordIDs.Items[row]) {
+			if id, row := x.getKeywordID(entry); replaceID(id) {
 				rows = append(rows, row)
 			}
 		}

@@ -1,10 +1,5 @@
 package fieldindex
 
-import (
-	"cmp"
-	"slices"
-)
-
 const (
 	// sampleSize is the number of rows tested to estimate a conjunction.
 	sampleSize = 256
@@ -13,65 +8,22 @@ const (
 	minSampleMatches = 4
 )
 
-// term is one condition, or the key ranges, as intervals of an ordered index.
-type term struct {
-	predicate *predicate // nil for the key ranges
-	index     *orderedIndex
-	intervals []interval
-	// rowCount is the estimated number of rows that satisfy the term.
-	rowCount int
-}
-
-// countMatchingAbsentRows returns the rows that satisfy the term outside its intervals.
-func (t *term) countMatchingAbsentRows() int {
-	if t.predicate == nil || !t.predicate.matchesAbsent {
-		return 0
-	}
-	return t.index.table.GetRowCount() - t.index.entryCount
-}
-
-// getWalkLength returns the rows that a walk of all the term's intervals reads.
-func (t *term) getWalkLength() int { return t.rowCount + len(t.intervals)*leafCapacity }
-
-func (m *Matcher) buildTerms() []term {
-	terms := make([]term, 0, len(m.predicates)+1)
-	for _, p := range m.predicates {
-		terms = append(terms, term{predicate: p, index: &p.column.index, intervals: p.getIntervals()})
-	}
-	if m.excludesRows {
-		terms = append(terms, term{index: &m.table.keyIndex, intervals: m.getRangeIntervals()})
-	}
-	return terms
-}
-
 // Estimate returns the approximate number of matches. It also orders the
 // conditions by selectivity, and must precede the creation of a Walk.
 func (m *Matcher) Estimate() int {
 	rowCount := m.table.GetRowCount()
-	m.terms = m.buildTerms()
-	independentCount := float64(rowCount)
-	for i := range m.terms {
-		t := &m.terms[i]
-		t.rowCount = t.countMatchingAbsentRows()
-		for j := range t.intervals {
-			t.rowCount += t.index.estimateRows(&t.intervals[j])
-		}
-		t.rowCount = min(t.rowCount, rowCount)
-		independentCount *= float64(t.rowCount) / float64(max(1, rowCount))
+	m.terms = make([]term, 0, len(m.predicates)+1)
+	if m.excludesRows {
+		m.terms = append(m.terms, newIntervalTerm(&m.table.keyIndex, m.getRangeIntervals()))
 	}
-	slices.SortFunc(m.terms, func(a, b term) int { return cmp.Compare(a.rowCount, b.rowCount) })
-	m.predicates = m.predicates[:0]
-	for _, t := range m.terms {
-		if t.predicate != nil {
-			m.predicates = append(m.predicates, t.predicate)
-		}
-	}
+	m.terms = m.predicates.appendTerms(m.terms)
+	independentCount := estimateIndependentRows(m.terms, rowCount)
 	if len(m.terms) < 2 || m.terms[0].rowCount < 4*sampleSize {
-		return int(independentCount)
+		return independentCount
 	}
 	sampledCount, matchCount := m.sampleRows()
 	if matchCount < minSampleMatches {
-		return min(int(independentCount), minSampleMatches*rowCount/max(1, sampledCount))
+		return min(independentCount, minSampleMatches*rowCount/max(1, sampledCount))
 	}
 	return min(m.terms[0].rowCount, matchCount*rowCount/sampledCount)
 }

@@ -19,7 +19,7 @@ type GroupReader struct {
 
 // NewGroupReader returns a reader for a keyword or int64 field.
 func (m *Matcher) NewGroupReader(field record.FieldID) (*GroupReader, error) {
-	c, err := m.requireColumn(field)
+	c, err := m.requireSingleValues(field)
 	if err != nil {
 		return nil, err
 	}

@@ -102,9 +102,9 @@ func (x *orderedIndex) locateBound(b *bound, maxOrder int) location {
 	return location{pageIndex, leafIndex}
 }
 
-// appendRows appends the rows of a leaf that are in v.
+// appendRows appends the items of a leaf that are in v.
 func (x *orderedIndex) appendRows(rows []uint32, at location, v *interval) []uint32 {
-	entries, rowMask, next := x.getEntries(at), x.table.rowMask, x.getNextSeparator(at)
+	entries, itemMask, next := x.getEntries(at), x.itemMask, x.getNextSeparator(at)
 	checkLower := x.compareToBound(x.getSeparator(at), &v.lower) < 0
 	checkUpper := next == nil || x.compareToBound(next, &v.upper) > 0
 	if !checkLower && !checkUpper {
@@ -114,18 +114,18 @@ func (x *orderedIndex) appendRows(rows []uint32, at location, v *interval) []uin
 	x.gatherSortKeys(entries, keys[:])
 	for i, entry := range entries {
 		if (!checkLower || x.compareToBound(&keys[i], &v.lower) >= 0) && (!checkUpper || x.compareToBound(&keys[i], &v.upper) < 0) {
-			rows = append(rows, entry&rowMask)
+			rows = append(rows, entry&itemMask)
 		}
 	}
 	return rows
 }
 
 func (x *orderedIndex) appendAllRows(rows []uint32, at location) []uint32 {
-	entries, rowMask := x.getEntries(at), x.table.rowMask
+	entries, itemMask := x.getEntries(at), x.itemMask
 	rows = slices.Grow(rows, len(entries))
 	added := rows[len(rows):][:len(entries)]
 	for i, entry := range entries {
-		added[i] = entry & rowMask
+		added[i] = entry & itemMask
 	}
 	return rows[:len(rows)+len(entries)]
 }
@@ -139,10 +139,11 @@ func (x *orderedIndex) countRows(v *interval) int {
 // countKeywordRows is countRows for the interval of one keyword. It compares IDs,
 // and so reads neither the rows' keys nor the dictionary's text.
 func (x *orderedIndex) countKeywordRows(v *interval) int {
-	id, ids, rowMask := x.dictionary.find(v.lower.keyword), x.column.keywordIDs.Items, x.table.rowMask
+	id := x.dictionary.find(v.lower.keyword)
 	return x.countInterval(v, func(at location) (count int) {
 		for _, entry := range x.getEntries(at) {
-			count += convertToInt(ids[entry&rowMask] == id)
+			entryID, _ := x.getKeywordID(entry)
+			count += convertToInt(*entryID == id)
 		}
 		return count
 	})

@@ -48,6 +48,10 @@ func (k *keywordCounter) CountRows(rows []uint32) {
 
 // gatherIDs sets ids to the keywords of rows, in a loop whose cache misses overlap.
 func (k *keywordCounter) gatherIDs(rows []uint32) {
+	if lists := k.column.lists; lists != nil {
+		k.ids = lists.appendKeywordIDs(k.ids[:0], rows)
+		return
+	}
 	ids, items := slices.Grow(k.ids[:0], len(rows))[:len(rows)], k.column.keywordIDs.Items
 	for i, row := range rows {
 		ids[i] = items[row]

@@ -75,6 +75,9 @@ func (t *Table) buildKeyIndex(entries []uint32, reportDuplicate func(row uint32)
 
 // buildIndex sorts the key index's entries by value, and keeps their order within a value.
 func (c *column) buildIndex(entries []uint32) error {
+	if c.lists != nil {
+		return c.lists.buildIndex(entries)
+	}
 	scratch, err := memory.NewScratchArray[uint64](len(entries))
 	if err != nil {
 		return err
@@ -134,12 +137,7 @@ func (d *dictionary) convertIDsToRanks(ids []uint64) error {
 			ranks[id], distinctIDs = 1, append(distinctIDs, uint32(id))
 		}
 	}
-	slices.SortFunc(distinctIDs, func(a, b uint32) int {
-		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
-			return order
-		}
-		return d.compareIDs(a, b)
-	})
+	d.sortIDs(distinctIDs)
 	for i, id := range distinctIDs {
 		ranks[id] = uint32(i + 1)
 	}
@@ -149,9 +147,23 @@ func (d *dictionary) convertIDsToRanks(ids []uint64) error {
 	return nil
 }
 
+// sortIDs sorts ids in the order of their keywords.
+func (d *dictionary) sortIDs(ids []uint32) {
+	slices.SortFunc(ids, func(a, b uint32) int {
+		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
+			return order
+		}
+		return d.compareIDs(a, b)
+	})
+}
+
+func countLoadedLeaves(entryCount int) int {
+	return max(1, entryCount/loadedLeafCount, (entryCount+maxRebalancedCount-1)/maxRebalancedCount)
+}
+
 // fillLeaves puts count sorted entries in an empty index.
 func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) error {
-	leafCount := max(1, count/loadedLeafCount, (count+maxRebalancedCount-1)/maxRebalancedCount)
+	leafCount := countLoadedLeaves(count)
 	pageCount := (leafCount + maxMergedPageCount - 1) / maxMergedPageCount
 	if err := x.leaves.reserve(leafCount - 1); err != nil {
 		return err
@@ -168,7 +180,7 @@ func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) err
 			start, end := leafIndex*count/leafCount, (leafIndex+1)*count/leafCount
 			separator := *x.getSeparator(location{})
 			if leafIndex > 0 {
-				separator = x.getSortKey(getEntry(start) & x.table.rowMask)
+				separator = x.getSortKey(getEntry(start) & x.itemMask)
 				separator.payload = x.leaves.Allocate()
 				x.dictionary.retain(separator.keywordID)
 			}
@@ -189,8 +201,9 @@ func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) err
 
 func (t *Table) deleteUnindexed(row uint32) {
 	for _, c := range t.columns {
-		c.releaseValue(c.get(row))
+		value := c.get(row)
 		c.store(row, storedValue{})
+		c.releaseValue(value)
 	}
 	t.liveRows.set(row, false)
 	t.rows.Release(row)

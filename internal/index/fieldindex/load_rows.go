@@ -102,6 +102,8 @@ func (c *column) tryStoreShared(row uint32, value *record.Value) bool {
 	switch {
 	case value.Type != c.field.Type:
 		return value.Type == record.Null
+	case c.lists != nil:
+		return false
 	case c.dictionary == nil:
 		c.codes.Items[row] = encodeInt64(value.Int64)
 		return value.Int64 != math.MinInt64
@@ -120,7 +122,7 @@ func (l *RowLoader) storeDeferred(w *loadWorker) error {
 			return err
 		}
 		deferred.column.store(deferred.row, stored)
-		if deferred.column.dictionary != nil {
+		if deferred.column.keywordIDs != nil {
 			// BuildIndexes counts the references.
 			l.table.cells.get(uint32(stored.code)).referenceCount = 0
 		}
@@ -139,7 +141,7 @@ func (l *RowLoader) BuildIndexes(workerCount int, reportDuplicate func(row uint3
 	}
 	t := l.table
 	for _, c := range t.columns {
-		for row := 0; c.dictionary != nil && row < t.GetRowLimit(); row++ {
+		for row := 0; c.keywordIDs != nil && row < t.GetRowLimit(); row++ {
 			c.dictionary.retain(c.keywordIDs.Items[row])
 		}
 	}

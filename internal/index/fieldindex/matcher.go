@@ -12,7 +12,7 @@ import (
 // It serves one goroutine, which must call Refresh after the table has changed.
 type Matcher struct {
 	table      *Table
-	predicates []*predicate
+	predicates conjunction
 	// requiredColumns must stay indexed while the matcher is in use.
 	requiredColumns []*column
 
@@ -28,16 +28,10 @@ type Matcher struct {
 // condition on a field that has no column.
 func (t *Table) NewMatcher(ranges []record.Range, filter record.Filter) (*Matcher, error) {
 	m := &Matcher{table: t, ranges: mergeRanges(ranges), insertCount: t.insertCount}
-	for i := range filter {
-		c, err := m.requireColumn(filter[i].Field)
-		if err != nil {
-			return nil, err
-		}
-		p, err := newPredicate(c, &filter[i])
-		if err != nil {
-			return nil, err
-		}
-		m.predicates = append(m.predicates, p)
+	var err error
+	m.predicates, err = m.compileFilter(filter)
+	if err != nil {
+		return nil, err
 	}
 	m.excludesRows = m.hasRowsOutsideRanges()
 	return m, nil
@@ -47,6 +41,15 @@ func (m *Matcher) requireColumn(id record.FieldID) (*column, error) {
 	c, err := m.table.findColumn(id)
 	if err == nil {
 		m.requiredColumns = append(m.requiredColumns, c)
+	}
+	return c, err
+}
+
+// requireSingleValues is requireColumn for a use that needs one value per row.
+func (m *Matcher) requireSingleValues(id record.FieldID) (*column, error) {
+	c, err := m.requireColumn(id)
+	if err == nil && c.lists != nil {
+		return nil, fmt.Errorf("field %q is a keyword_list, expected int64 or keyword", c.field.Name)
 	}
 	return c, err
 }
@@ -85,9 +88,7 @@ func (m *Matcher) Refresh() error {
 			return fmt.Errorf("%w: field %q was dropped during the query", ErrNotIndexed, c.field.Name)
 		}
 	}
-	for _, p := range m.predicates {
-		p.refresh()
-	}
+	m.predicates.refresh()
 	if !m.excludesRows && m.insertCount != m.table.insertCount {
 		m.excludesRows, m.insertCount = m.hasRowsOutsideRanges(), m.table.insertCount
 	}
@@ -105,12 +106,8 @@ func (m *Matcher) FilterLeaf(walk *Walk, rows []uint32) []uint32 {
 	return m.filterExcept(rows, walk.satisfied)
 }
 
-func (m *Matcher) filterExcept(rows []uint32, satisfied *predicate) []uint32 {
-	for _, p := range m.predicates {
-		if p != satisfied {
-			rows = p.filter(rows)
-		}
-	}
+func (m *Matcher) filterExcept(rows []uint32, satisfied predicate) []uint32 {
+	rows = rows[:m.predicates.compactRows(rows, satisfied)]
 	if m.excludesRows {
 		rows = m.filterByRanges(rows)
 	}
@@ -144,13 +141,11 @@ func (m *Matcher) CountByRank() (count int, ok bool) {
 	if m.MatchesAll() {
 		return m.table.GetRowCount(), true
 	}
-	only := m.buildTerms()[0]
-	countRows := only.index.countRows
-	if only.index.dictionary != nil && only.predicate.condition.HasIn {
-		countRows = only.index.countKeywordRows
+	if !m.excludesRows {
+		return m.predicates[0].countByRank()
 	}
-	for i := range only.intervals {
-		count += countRows(&only.intervals[i])
+	for _, v := range m.getRangeIntervals() {
+		count += m.table.keyIndex.countRows(&v)
 	}
-	return count + only.countMatchingAbsentRows(), true
+	return count, true
 }

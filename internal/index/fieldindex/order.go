@@ -22,7 +22,7 @@ func (m *Matcher) NewOrder(order record.Order) (*Order, error) {
 	bound := &Order{Order: order, table: m.table}
 	var err error
 	if order.HasField {
-		bound.column, err = m.requireColumn(order.Field)
+		bound.column, err = m.requireSingleValues(order.Field)
 	}
 	return bound, err
 }

@@ -51,11 +51,15 @@ type pageSummary struct {
 type location struct{ pageIndex, leafIndex int }
 
 // orderedIndex is a three-level B+ tree of row numbers. It reads their sort keys
-// from the table, so a row must be removed before its value changes.
+// from the table, so a row must be removed before its value changes. The index of
+// a list column holds element numbers instead. Both kinds of numbers are called items.
 type orderedIndex struct {
 	table      *Table
 	column     *column     // nil in the key index
 	dictionary *dictionary // nil unless the column has keywords
+	lists      *listStore  // nil unless the column has lists
+	// itemMask selects the item of an entry. An element has no fingerprint.
+	itemMask uint32
 
 	root       []pageSummary // on the heap: under 0.03 bytes per row
 	pages      pool[page]
@@ -70,12 +74,16 @@ func countMaxLeaves(rowCount int) int { return rowCount/minLeafCount + windowSiz
 func countMaxPages(rowCount int) int { return countMaxLeaves(rowCount)/minPageCount + 2 }
 
 func (x *orderedIndex) initialize(table *Table, column *column) error {
-	x.table, x.column = table, column
+	x.table, x.column, x.itemMask = table, column, table.rowMask
 	if column != nil {
-		x.dictionary = column.dictionary
+		x.dictionary, x.lists = column.dictionary, column.lists
 	}
-	err := errors.Join(x.leaves.initialize(table.budget, countMaxLeaves(table.maxRows)),
-		x.pages.initialize(table.budget, countMaxPages(table.maxRows)))
+	maxEntries := table.maxRows
+	if x.lists != nil {
+		x.itemMask, maxEntries = math.MaxUint32, getMaxBlocks(table.budget)*blockCapacity
+	}
+	err := errors.Join(x.leaves.initialize(table.budget, countMaxLeaves(maxEntries)),
+		x.pages.initialize(table.budget, countMaxPages(maxEntries)))
 	if err != nil {
 		return err
 	}
@@ -130,6 +138,10 @@ func (x *orderedIndex) getNextSeparator(at location) *sortKey {
 // Each loop's cache misses overlap.
 func (x *orderedIndex) gatherSortKeys(entries []uint32, keys []sortKey) {
 	keys = keys[:len(entries)]
+	if x.lists != nil {
+		x.lists.gatherSortKeys(entries, keys)
+		return
+	}
 	rows, rowMask := x.table.rows.array.Items, x.table.rowMask
 	for i, entry := range entries {
 		header := &rows[entry&rowMask]
@@ -154,8 +166,17 @@ func (x *orderedIndex) gatherSortKeys(entries []uint32, keys []sortKey) {
 func (x *orderedIndex) getSortKey(row uint32) sortKey {
 	var keys [1]sortKey
 	x.gatherSortKeys([]uint32{row}, keys[:])
-	keys[0].payload |= x.table.getFingerprint(keys[0].keyLow)
+	keys[0].payload |= x.table.getFingerprint(keys[0].keyLow) &^ x.itemMask
 	return keys[0]
+}
+
+// getKeywordID returns where the column holds the keyword of an entry, and the entry's row.
+func (x *orderedIndex) getKeywordID(entry uint32) (id *uint32, row uint32) {
+	if x.lists != nil {
+		block := x.lists.blocks.get(entry / elementStride)
+		return &block.keywordIDs[entry%elementStride], block.row
+	}
+	return &x.column.keywordIDs.Items[entry&x.itemMask], entry & x.itemMask
 }
 
 func compareRowKeys(a, b *sortKey) int {
@@ -199,10 +220,13 @@ func (x *orderedIndex) reserveInsert() error {
 
 // insert adds row. It requires a preceding reserveInsert.
 func (x *orderedIndex) insert(row uint32) {
-	if x.table.isIndexingDeferred {
-		return
+	if !x.table.isIndexingDeferred {
+		x.insertItem(row)
 	}
-	key := x.getSortKey(row)
+}
+
+func (x *orderedIndex) insertItem(item uint32) {
+	key := x.getSortKey(item)
 	at := x.locateForWrite(&key)
 	if len(x.getEntries(at)) == leafCapacity {
 		x.rebalanceLeaves(at)
@@ -227,10 +251,13 @@ func (x *orderedIndex) locateRow(row uint32) (location, int) {
 
 // remove deletes row. It allocates nothing.
 func (x *orderedIndex) remove(row uint32) {
-	if x.table.isIndexingDeferred {
-		return
+	if !x.table.isIndexingDeferred {
+		x.removeItem(row)
 	}
-	at, position := x.locateRow(row)
+}
+
+func (x *orderedIndex) removeItem(item uint32) {
+	at, position := x.locateRow(item)
 	entries := x.getEntries(at)
 	entries[position] = entries[len(entries)-1]
 	x.addToCounts(at, -1)

@@ -20,6 +20,9 @@ func (t *Table) listIndexes() []*orderedIndex {
 func (t *Table) ReserveParallelWrites(count int) (err error) {
 	rowCount := min(t.GetRowCount()+count, t.maxRows)
 	for _, x := range t.listIndexes() {
+		if x.lists != nil {
+			continue
+		}
 		err = errors.Join(err, x.leaves.reserve(min(count, countMaxLeaves(rowCount)-x.leaves.GetUsedCount())),
 			x.pages.reserve(min(count, countMaxPages(rowCount)-x.pages.GetUsedCount())))
 	}
@@ -80,6 +83,9 @@ func (t *Table) appendChangedRow(changedRows [][]uint32, write *PlannedWrite, va
 
 // changeRows calls change for each of rows that belongs in the index, after prefetching its leaf.
 func (x *orderedIndex) changeRows(rows []uint32, change func(row uint32)) {
+	if x.lists != nil {
+		return // replaceList never defers its entries.
+	}
 	var (
 		keys      [MaxPrefetchCount]sortKey
 		locations [MaxPrefetchCount]location

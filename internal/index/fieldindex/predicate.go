@@ -1,186 +1,119 @@
 package fieldindex
 
 import (
-	"math"
-
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/cells"
 )
 
-// filterBatchSize is the number of values that are loaded before they are tested.
-const filterBatchSize = 256
-
-// predicate is one condition, compiled against a column's stored codes.
-type predicate struct {
-	column    *column
-	condition *record.Condition
-	// members are the values that match if condition.HasIn, and otherwise the
-	// values within the bounds that do not.
-	members []record.Value
-	// memberCodes holds the nonzero codes of members as of dictionaryEpoch.
-	memberCodes     codeSet
-	dictionaryEpoch uint64
-	// scanPlan caches the result of buildScanPlan.
-	scanPlan *scanPlan
-	// bounds contains the values that the condition's Lower and Upper admit.
-	bounds    interval
-	hasBounds bool
-	// matchesAbsent and matchesMinimum decide code 0.
-	matchesAbsent, matchesMinimum bool
+// predicate is one compiled condition: a *valuePredicate, *listPredicate, *keyPredicate or *disjunction.
+// The methods that take rows are called through type switches, so that those rows can stay on the stack.
+type predicate interface {
+	// refresh follows the changes of the table since the last call.
+	refresh()
+	buildTerm() term
+	// countByRank returns the exact number of matches, if the counts in an ordered index give it.
+	countByRank() (count int, ok bool)
+	getScanCost() scanCost
+	// appendTagConditions appends conditions that the tags of every present match satisfy.
+	appendTagConditions([]cells.Condition) []cells.Condition
 }
 
-func newPredicate(c *column, condition *record.Condition) (*predicate, error) {
-	for _, values := range [][]record.Value{condition.In, condition.NotIn, {condition.Lower.Value, condition.Upper.Value}} {
-		for i := range values {
-			if err := c.checkType(&values[i]); err != nil {
+// conjunction matches the rows that match all its predicates.
+type conjunction []predicate
+
+func (m *Matcher) compileFilter(filter record.Filter) (conjunction, error) {
+	predicates := make(conjunction, len(filter))
+	for i := range filter {
+		var err error
+		predicates[i], err = m.compileCondition(&filter[i])
+		if err != nil {
+			return nil, err
+		}
+	}
+	return predicates, nil
+}
+
+func (m *Matcher) compileCondition(condition *record.Condition) (predicate, error) {
+	switch condition.Field {
+	case record.KeyField:
+		return newKeyPredicate(m.table, condition)
+	case record.OrField:
+		d := &disjunction{table: m.table}
+		for _, filter := range condition.Alternatives {
+			alternative, err := m.compileFilter(filter)
+			if err != nil {
 				return nil, err
 			}
+			d.alternatives = append(d.alternatives, alternative)
 		}
+		return d, nil
 	}
-	p := &predicate{column: c, condition: condition, bounds: interval{upper: maxBound}}
-	p.matchesAbsent = condition.Matches(record.Value{})
-	p.matchesMinimum = c.dictionary == nil && condition.Matches(record.NewInt64(math.MinInt64))
-	if lower := condition.Lower; lower.Value.Type != record.Null {
-		p.bounds.lower, p.hasBounds = newValueBound(lower.Value, !lower.Inclusive), !condition.HasIn
-	}
-	if upper := condition.Upper; upper.Value.Type != record.Null {
-		p.bounds.upper, p.hasBounds = newValueBound(upper.Value, upper.Inclusive), !condition.HasIn
-	}
-	listed, membership := condition.In, condition
-	if !condition.HasIn {
-		listed, membership = condition.NotIn, &record.Condition{Lower: condition.Lower, Upper: condition.Upper}
-	}
-	for _, value := range listed {
-		if value.Type != record.Null && membership.Matches(value) {
-			p.members = append(p.members, value)
-		}
-	}
-	p.encodeMembers()
-	return p, nil
-}
-
-func (p *predicate) encodeMembers() {
-	d := p.column.dictionary
-	p.memberCodes.reset(len(p.members))
-	p.scanPlan = nil
-	for _, value := range p.members {
-		if d == nil {
-			p.memberCodes.add(encodeInt64(value.Int64))
-		} else {
-			p.memberCodes.add(uint64(d.find(value.Keyword)))
-		}
-	}
-	if d != nil {
-		p.dictionaryEpoch = d.epoch
-	}
-}
-
-// refresh follows the keyword IDs that were assigned or freed since the last call.
-func (p *predicate) refresh() {
-	if d := p.column.dictionary; d != nil && d.epoch != p.dictionaryEpoch {
-		p.encodeMembers()
-	}
-}
-
-// getMemberIntervals returns one interval of the column's index per member.
-func (p *predicate) getMemberIntervals() []interval {
-	intervals := make([]interval, len(p.members))
-	for i, value := range p.members {
-		intervals[i] = interval{newValueBound(value, false), newValueBound(value, true)}
-	}
-	return intervals
-}
-
-// getIntervals returns, in order, the intervals of the column's index that hold
-// exactly the matching rows that have a value.
-func (p *predicate) getIntervals() []interval {
-	intervals := p.getMemberIntervals()
-	if p.condition.HasIn {
-		return intervals
-	}
-	rest := p.bounds
-	for i, excluded := range intervals {
-		intervals[i], rest.lower = interval{rest.lower, excluded.lower}, excluded.upper
-	}
-	return append(intervals, rest)
-}
-
-// filter compacts rows to those that match.
-func (p *predicate) filter(rows []uint32) []uint32 {
-	var (
-		codes   [filterBatchSize]uint64
-		matches [filterBatchSize]bool
-		count   int
-	)
-	for start := 0; start < len(rows); start += filterBatchSize {
-		batch := rows[start:min(len(rows), start+filterBatchSize)]
-		p.column.gatherCodes(batch, codes[:])
-		p.testCodes(codes[:len(batch)], matches[:len(batch)])
-		for i, row := range batch {
-			isMatch := matches[i]
-			if codes[i] == 0 {
-				isMatch = p.matchesZeroCode(row)
-			}
-			rows[count] = row
-			count += convertToInt(isMatch)
-		}
-	}
-	return rows[:count]
-}
-
-func (p *predicate) matchesZeroCode(row uint32) bool {
-	if p.column.dictionary == nil && p.column.minimumRows.contains(row) {
-		return p.matchesMinimum
-	}
-	return p.matchesAbsent
-}
-
-// testCodes decides each nonzero code.
-func (p *predicate) testCodes(codes []uint64, matches []bool) {
-	matches = matches[:len(codes)]
+	c, err := m.requireColumn(condition.Field)
 	switch {
-	case !p.hasBounds:
-		p.memberCodes.testCodes(codes, matches, p.condition.HasIn)
-		return
-	case p.column.dictionary != nil:
-		p.testKeywordBounds(codes, matches)
+	case err != nil:
+		return nil, err
+	case c.lists != nil:
+		return newListPredicate(c, condition)
 	default:
-		p.testInt64Bounds(codes, matches)
+		return newValuePredicate(c, condition)
 	}
-	if len(p.members) > 0 {
-		for i, code := range codes {
-			matches[i] = matches[i] && !p.memberCodes.contains(code)
+}
+
+func (c conjunction) refresh() {
+	for _, p := range c {
+		p.refresh()
+	}
+}
+
+// compactRows moves the rows that match, in order, to the front, and returns their number.
+// It does not test satisfied, which may be nil.
+func (c conjunction) compactRows(rows []uint32, satisfied predicate) int {
+	count := len(rows)
+	for _, p := range c {
+		if p == satisfied {
+			continue
+		}
+		switch p := p.(type) {
+		case *valuePredicate:
+			count = len(p.filter(rows[:count]))
+		case *listPredicate:
+			count = len(p.filter(rows[:count]))
+		case *keyPredicate:
+			count = len(p.filter(rows[:count]))
+		case *disjunction:
+			count = len(p.filter(rows[:count]))
+		}
+	}
+	return count
+}
+
+// narrowSelection removes rows that do not match from selected, which begins at row start. It leaves
+// some for a predicate whose scan has a cost per row.
+func (c conjunction) narrowSelection(selected *rowSelection, start int) {
+	for _, p := range c {
+		switch p := p.(type) {
+		case *valuePredicate:
+			p.narrowSelection(selected, start)
+		case *listPredicate:
+			p.narrowSelection(selected, start)
+		case *disjunction:
+			p.narrowSelection(selected, start)
 		}
 	}
 }
 
-// getInt64Bounds returns the width codes from low on that are within the
-// bounds. The result is arbitrary for code 0.
-func (p *predicate) getInt64Bounds() (low, width uint64) {
-	if p.bounds.isEmpty() {
-		return 0, 0
+func (c conjunction) appendTagConditions(conditions []cells.Condition) []cells.Condition {
+	for _, p := range c {
+		conditions = p.appendTagConditions(conditions)
 	}
-	lower, upper := &p.bounds.lower, &p.bounds.upper
-	low = lower.key.prefix + uint64(convertToInt(lower.isAfter))
-	width = upper.key.prefix + uint64(convertToInt(upper.isAfter)) - low
-	// Width 0 is the whole range if both bounds are inclusive, and otherwise no code.
-	if width == 0 && !lower.isAfter && upper.isAfter {
-		return 1, math.MaxUint64
-	}
-	return low, width
+	return conditions
 }
 
-func (p *predicate) testInt64Bounds(codes []uint64, matches []bool) {
-	low, width := p.getInt64Bounds()
-	for i, code := range codes {
-		matches[i] = code-low < width
+func (c conjunction) findValuePredicate(target *column) *valuePredicate {
+	for _, p := range c {
+		if p, isValuePredicate := p.(*valuePredicate); isValuePredicate && p.column == target {
+			return p
+		}
 	}
-}
-
-func (p *predicate) testKeywordBounds(codes []uint64, matches []bool) {
-	index := &p.column.index
-	for i, code := range codes {
-		// Any row key gives the same result, because the bounds are between values.
-		key := sortKey{prefix: index.dictionary.getPrefix(uint32(code)), keywordID: uint32(code)}
-		matches[i] = index.compareToBound(&key, &p.bounds.lower) >= 0 && index.compareToBound(&key, &p.bounds.upper) < 0
-	}
+	return nil
 }

@@ -70,7 +70,7 @@ func (t *Table) prefetchValues(writes []PlannedWrite) []record.Value {
 	}
 	values := t.decodeWrites(writes)
 	for columnIndex, c := range t.columns {
-		if c.dictionary != nil {
+		if c.keywordIDs != nil {
 			t.prefetchKeywords(columnIndex, rows[:oldRowCount])
 		}
 	}
@@ -93,9 +93,13 @@ func (t *Table) decodeWrites(writes []PlannedWrite) []record.Value {
 func (t *Table) PrefetchKeys(rows []uint32) { vector.PrefetchRows(t.rows.array.Items, 1, rows) }
 
 func (c *column) prefetchValues(rows []uint32) {
-	if c.dictionary != nil {
+	switch {
+	case c.lists != nil:
+		var blocks [MaxPrefetchCount]uint32
+		c.lists.gatherFirstBlocks(rows, blocks[:])
+	case c.dictionary != nil:
 		vector.PrefetchRows(c.keywordIDs.Items, 1, rows)
-	} else {
+	default:
 		vector.PrefetchRows(c.codes.Items, 1, rows)
 	}
 }
@@ -126,6 +130,9 @@ func (t *Table) prefetchKeywords(columnIndex int, rows []uint32) {
 // appendChangedKeys appends the sort keys that write removes from the column's
 // index and adds to it. That of a keyword without an ID is approximate.
 func (c *column) appendChangedKeys(keys []sortKey, write *PlannedWrite, value *record.Value) []sortKey {
+	if c.lists != nil {
+		return keys // replaceList overlaps the cache misses of a list's elements.
+	}
 	key := splitKey(write.Key)
 	if write.Row != NoRow {
 		if c.hasValue(write.Row, value) {

@@ -16,6 +16,31 @@ const (
 	maxMemberBits = 1 << 19
 )
 
+// rowSelection has a bit for each row of a batch.
+type rowSelection [wordsPerBatch]uint64
+
+func (s *rowSelection) intersect(other *rowSelection) {
+	for i, word := range other {
+		s[i] &= word
+	}
+}
+
+func (s *rowSelection) subtract(other *rowSelection) {
+	for i, word := range other {
+		s[i] &^= word
+	}
+}
+
+func (s *rowSelection) unite(other *rowSelection) {
+	for i, word := range other {
+		s[i] |= word
+	}
+}
+
+// scanCost holds the picoseconds that a scan spends on a predicate: pass for every row, and perRow for each
+// that the passes of all predicates have left. If perRow is 0, the pass decides.
+type scanCost struct{ pass, perRow int }
+
 // codeRange holds the codes from first to last, inclusive.
 type codeRange struct{ first, last uint64 }
 
@@ -31,14 +56,14 @@ type scanPlan struct {
 	isPerRow bool
 }
 
-func (p *predicate) getScanPlan() *scanPlan {
+func (p *valuePredicate) getScanPlan() *scanPlan {
 	if p.scanPlan == nil {
 		p.scanPlan = p.buildScanPlan()
 	}
 	return p.scanPlan
 }
 
-func (p *predicate) buildScanPlan() *scanPlan {
+func (p *valuePredicate) buildScanPlan() *scanPlan {
 	isKeyword := p.column.dictionary != nil
 	if p.hasBounds && isKeyword {
 		return &scanPlan{isPerRow: true}
@@ -77,7 +102,7 @@ func buildMemberBitmap(ranges []codeRange) []uint32 {
 	return members
 }
 
-func (p *predicate) buildCodeRanges() []codeRange {
+func (p *valuePredicate) buildCodeRanges() []codeRange {
 	members := slices.DeleteFunc(slices.Clone(p.memberCodes.buckets), func(code uint64) bool { return code == 0 })
 	slices.Sort(members)
 	ranges := []codeRange{}
@@ -91,7 +116,7 @@ func (p *predicate) buildCodeRanges() []codeRange {
 	if p.matchesAbsent {
 		addRange(0, 0)
 	}
-	if p.condition.HasIn {
+	if p.listsMatches {
 		for _, code := range members {
 			addRange(code, code)
 		}
@@ -117,8 +142,23 @@ func (p *predicate) buildCodeRanges() []codeRange {
 	return ranges
 }
 
+func (p *valuePredicate) getScanCost() scanCost {
+	if plan := p.getScanPlan(); !plan.isPerRow {
+		return scanCost{pass: columnReadCost + plan.cost}
+	}
+	return scanCost{perRow: rowFilterCost}
+}
+
+func (p *valuePredicate) narrowSelection(selected *rowSelection, start int) {
+	if plan := p.getScanPlan(); !plan.isPerRow {
+		var marked rowSelection
+		p.markMatches(marked[:], start/rowsPerWord, plan)
+		selected.intersect(&marked)
+	}
+}
+
 // markMatches sets the bits of the rows that match plan. words starts at firstWord.
-func (p *predicate) markMatches(words []uint64, firstWord int, plan *scanPlan) {
+func (p *valuePredicate) markMatches(words []uint64, firstWord int, plan *scanPlan) {
 	c, start := p.column, firstWord*rowsPerWord
 	if plan.members != nil {
 		markMembers(words, c.keywordIDs.Items[start:], plan.members)
@@ -148,22 +188,13 @@ func (m *Matcher) AppendMatches(rows []uint32, start int) []uint32 {
 		rows = t.AppendLiveRows(rows, start, start+ScanBatchSize)
 		return rows[:first+len(m.Filter(rows[first:]))]
 	}
-	firstWord := start / rowsPerWord
-	selected := [wordsPerBatch]uint64(t.liveRows.array.Items[firstWord:])
-	for _, p := range m.predicates {
-		if plan := p.getScanPlan(); !plan.isPerRow {
-			var marked [wordsPerBatch]uint64
-			p.markMatches(marked[:], firstWord, plan)
-			for i, word := range marked {
-				selected[i] &= word
-			}
-		}
-	}
+	selected := rowSelection(t.liveRows.array.Items[start/rowsPerWord:])
+	m.predicates.narrowSelection(&selected, start)
 	rows = appendSetBits(rows, &selected, start)
 	matches := rows[first:]
-	for _, p := range m.predicates {
-		if p.getScanPlan().isPerRow {
-			matches = p.filter(matches)
+	for i, p := range m.predicates {
+		if p.getScanCost().perRow > 0 {
+			matches = matches[:m.predicates[i:i+1].compactRows(matches, nil)]
 		}
 	}
 	if m.excludesRows {
@@ -174,7 +205,7 @@ func (m *Matcher) AppendMatches(rows []uint32, start int) []uint32 {
 
 // appendSetBits appends start plus the index of each set bit. It decodes eight
 // bits at a time and discards the excess, so that few branches depend on the data.
-func appendSetBits(rows []uint32, words *[wordsPerBatch]uint64, start int) []uint32 {
+func appendSetBits(rows []uint32, words *rowSelection, start int) []uint32 {
 	const groupSize = 8
 	count := len(rows)
 	rows = slices.Grow(rows, ScanBatchSize+groupSize)[:count+ScanBatchSize+groupSize]
@@ -196,15 +227,16 @@ func appendSetBits(rows []uint32, words *[wordsPerBatch]uint64, start int) []uin
 // requires a preceding Estimate.
 func (m *Matcher) EstimateScanNanoseconds() int {
 	rowLimit := m.table.GetRowLimit()
-	picoseconds, remainingCount := 0, rowLimit
+	total, remainingCount := scanCost{perRow: rowFilterCost}, rowLimit
 	for _, t := range m.terms {
 		if t.predicate == nil {
 			continue
 		}
-		if plan := t.predicate.getScanPlan(); !plan.isPerRow {
-			picoseconds += rowLimit * (columnReadCost + plan.cost)
+		cost := t.predicate.getScanCost()
+		total.pass, total.perRow = total.pass+cost.pass, max(total.perRow, cost.perRow)
+		if cost.perRow == 0 {
 			remainingCount = min(remainingCount, t.rowCount)
 		}
 	}
-	return (picoseconds + remainingCount*rowFilterCost) / 1000
+	return (rowLimit*total.pass + remainingCount*total.perRow) / 1000
 }

@@ -45,6 +45,8 @@ type Table struct {
 	versions *memory.Array[uint8]
 	keyIndex orderedIndex
 	columns  []*column // by field ID
+	// tagSources has an item for each of ListTagColumns.
+	tagSources []tagSource
 	// cells holds the keywords of all columns.
 	cells pool[cell]
 	// cellMutex serializes the releases of cells by the goroutines of ParallelWrites.
@@ -122,7 +124,7 @@ func (t *Table) SetFields(fields []record.Field) error {
 		columns = append(columns, c)
 	}
 	closeColumnsExcept(t.columns, columns)
-	t.columns, t.values = columns, make([]record.Value, len(columns))
+	t.columns, t.values, t.tagSources = columns, make([]record.Value, len(columns)), listTagSources(columns)
 	return nil
 }
 
@@ -211,7 +213,9 @@ func (t *Table) GetVersionByte(row uint32) uint8 { return t.versions.Items[row] 
 func (t *Table) AppendFields(fields record.Fields, row uint32) record.Fields {
 	var buffer keywordBuffer
 	for _, c := range t.columns {
-		if value := c.getValue(row, &buffer); value.Type != record.Null {
+		if c.lists != nil {
+			fields = c.lists.appendField(fields, row)
+		} else if value := c.getValue(row, &buffer); value.Type != record.Null {
 			fields = fields.Append(c.field.ID, value)
 		}
 	}

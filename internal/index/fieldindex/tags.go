@@ -3,18 +3,20 @@ package fieldindex
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/cells"
 )
 
 // A tag is a lossy 16-bit copy of a value, for structures that store their rows in another order. Tag 0 is that of an
-// absent value. A keyword's tag is the low half of its ID. An integer's tag is a floating-point number that keeps
+// absent value. A keyword's tag is its ID modulo 65,535. An integer's tag is a floating-point number that keeps
 // the order: its distance from a round number near the column's first value, to 1 part in 512.
 const (
 	tagMantissaBits = 9
 	tagOriginUnit   = 1 << 20
-	// A condition with more ranges than maxTagRanges is left to Filter.
-	maxTagRanges = 256
+	// maxAliasTests bounds the work of proving that the tags of excluded keywords belong to no others.
+	maxAliasTests = 1024
 )
 
 func (c *column) computeIntegerTag(code uint64) uint16 {
@@ -31,13 +33,59 @@ func (c *column) computeIntegerTag(code uint64) uint16 {
 	return middle + magnitude
 }
 
-// GatherTags stores the tag of each of rows for the field at columnIndex of GetFields. It changes the table
+func computeKeywordTag(id uint32) uint16 { return uint16((id-1)%math.MaxUint16+1) * uint16(min(id, 1)) }
+
+// tagSource is one of the tags of a column.
+type tagSource struct {
+	column   *column
+	tagIndex int
+}
+
+func countTags(field record.Field) int {
+	if field.Type == record.KeywordList {
+		return listTagCount
+	}
+	return 1
+}
+
+func listTagSources(columns []*column) (sources []tagSource) {
+	for _, c := range columns {
+		for tagIndex := range countTags(c.field) {
+			sources = append(sources, tagSource{c, tagIndex})
+		}
+	}
+	return sources
+}
+
+func getTagColumnID(field record.FieldID, tagIndex int) uint32 {
+	return uint32(tagIndex)<<16 | uint32(field)
+}
+
+// ListTagColumns returns the columns of tags for a result of GetFields.
+func ListTagColumns(fields []record.Field) (columns []cells.Column) {
+	for _, field := range fields {
+		for tagIndex := range countTags(field) {
+			isSummarized := field.Type != record.Int64 && tagIndex == 0
+			columns = append(columns, cells.Column{
+				ID: getTagColumnID(field.ID, tagIndex), IsSummarized: isSummarized,
+				HasElements: isSummarized && field.Type == record.KeywordList,
+			})
+		}
+	}
+	return columns
+}
+
+// GatherTags stores the tag of each of rows in the column at columnIndex of ListTagColumns. It changes the table
 // if it meets the first value of that field.
 func (t *Table) GatherTags(columnIndex int, rows []uint32, tags []uint16) {
-	c := t.columns[columnIndex]
+	c := t.tagSources[columnIndex].column
+	if c.lists != nil {
+		c.lists.gatherTags(t.tagSources[columnIndex].tagIndex, rows, tags)
+		return
+	}
 	for i, row := range rows {
 		if c.dictionary != nil {
-			tags[i] = uint16(c.keywordIDs.Items[row])
+			tags[i] = computeKeywordTag(c.keywordIDs.Items[row])
 			continue
 		}
 		code := c.codes.Items[row]
@@ -48,26 +96,70 @@ func (t *Table) GatherTags(columnIndex int, rows []uint32, tags []uint16) {
 	}
 }
 
-// VisitTagRanges calls visit for each condition that tags can test. Every present match has a tag in one of its
-// ranges, each of which is a first and a last tag, modulo 65,536.
-func (m *Matcher) VisitTagRanges(visit func(field record.FieldID, ranges [][2]uint16)) {
-	for _, p := range m.predicates {
-		c := p.column
-		if p.hasBounds && c.dictionary != nil || len(p.getScanPlan().ranges) > maxTagRanges {
-			continue
-		}
-		ranges := make([][2]uint16, len(p.getScanPlan().ranges))
-		for i, r := range p.getScanPlan().ranges {
-			if c.dictionary == nil {
-				ranges[i] = [2]uint16{c.computeIntegerTag(r.first), c.computeIntegerTag(r.last)}
-			} else {
-				ranges[i] = [2]uint16{uint16(r.first), uint16(min(r.last, r.first+math.MaxUint16))}
-			}
+// AppendElementTags appends the tag of each keyword in the list of row, for the column at columnIndex of ListTagColumns.
+func (t *Table) AppendElementTags(tags []uint16, columnIndex int, row uint32) []uint16 {
+	lists := t.tagSources[columnIndex].column.lists
+	for _, id := range lists.iterateElements(lists.firstBlocks.Items[row]) {
+		tags = append(tags, computeKeywordTag(id))
+	}
+	return tags
+}
+
+// ListTagConditions returns conditions that the tags of every present match satisfy.
+func (m *Matcher) ListTagConditions() []cells.Condition { return m.predicates.appendTagConditions(nil) }
+
+func (p *valuePredicate) appendTagConditions(conditions []cells.Condition) []cells.Condition {
+	c := p.column
+	condition := cells.Condition{ColumnID: getTagColumnID(c.field.ID, 0)}
+	addRange := func(first, last uint16) {
+		condition.Ranges = append(condition.Ranges, cells.TagRange{First: first, Span: last - first})
+	}
+	switch {
+	case c.dictionary == nil:
+		for _, r := range p.getScanPlan().ranges {
+			addRange(c.computeIntegerTag(r.first), c.computeIntegerTag(r.last))
 		}
 		// The lowest integer has the code of an absent value.
-		if p.matchesMinimum {
-			ranges = append(ranges, [2]uint16{})
+		if p.matchesMinimum && c.usesMinimumRows {
+			addRange(0, 0)
 		}
-		visit(c.field.ID, ranges)
+	case p.listsMatches:
+		for _, r := range p.getScanPlan().ranges {
+			addRange(computeKeywordTag(uint32(r.first)), computeKeywordTag(uint32(r.last)))
+		}
+	default:
+		excluded := p.listExcludedTags()
+		if len(excluded) == 0 {
+			return conditions
+		}
+		for i, tag := range excluded {
+			if next := excluded[(i+1)%len(excluded)]; next != tag+1 {
+				addRange(tag+1, next-1)
+			}
+		}
 	}
+	return append(conditions, condition)
+}
+
+// listExcludedTags returns, in order, tags of keywords that no match has. It requires that members do not match.
+func (p *valuePredicate) listExcludedTags() (tags []uint16) {
+	d := p.column.dictionary
+	if !p.matchesAbsent && p.column.countAbsentRows() > 0 {
+		tags = append(tags, 0)
+	}
+	if len(p.members)*(d.cells.GetLimit()/math.MaxUint16) > maxAliasTests {
+		return tags
+	}
+	for _, member := range p.members {
+		tag := computeKeywordTag(d.find(member.Keyword))
+		isExcluded := tag != 0
+		for id := int(tag); isExcluded && id < d.cells.GetLimit(); id += math.MaxUint16 {
+			isExcluded = p.memberCodes.contains(uint64(id)) || !d.isValid(uint32(id))
+		}
+		if isExcluded {
+			tags = append(tags, tag)
+		}
+	}
+	slices.Sort(tags)
+	return slices.Compact(tags)
 }

@@ -11,9 +11,7 @@ import (
 // segment is the unread part of one interval.
 type segment struct {
 	interval
-	index *orderedIndex
-	// isKeyOrdered means that all rows of the segment have the same value.
-	isKeyOrdered bool
+	*source
 	// absentColumn, if set, restricts the segment to rows without a value in it.
 	absentColumn *column
 }
@@ -26,7 +24,7 @@ type Walk struct {
 	Length int
 
 	// satisfied, if not nil, matches every row of the walk.
-	satisfied    *predicate
+	satisfied    predicate
 	segments     []segment
 	isOrdered    bool
 	isDescending bool
@@ -35,11 +33,17 @@ type Walk struct {
 	cursorKeyword keywordBuffer
 }
 
-func (w *Walk) addSegments(index *orderedIndex, intervals []interval, isKeyOrdered bool, absentColumn *column) {
+func (w *Walk) addSegments(sources []source, absentColumn *column) {
 	first := len(w.segments)
-	w.segments = slices.Grow(w.segments, len(intervals))
-	for _, v := range intervals {
-		w.segments = append(w.segments, segment{interval: v, index: index, isKeyOrdered: isKeyOrdered, absentColumn: absentColumn})
+	for i := range sources {
+		s := &sources[i]
+		w.segments = slices.Grow(w.segments, len(s.intervals))
+		for _, v := range s.intervals {
+			w.segments = append(w.segments, segment{interval: v, source: s, absentColumn: absentColumn})
+		}
+		if len(s.keys) > 0 {
+			w.segments = append(w.segments, segment{source: s})
+		}
 	}
 	if w.isDescending {
 		slices.Reverse(w.segments[first:])
@@ -49,19 +53,12 @@ func (w *Walk) addSegments(index *orderedIndex, intervals []interval, isKeyOrder
 // NewCandidateWalk returns a walk over the rows of the most selective condition apart from that of
 // other, which may be nil. It returns nil if no such index contains all matches and fewer than all rows.
 func (m *Matcher) NewCandidateWalk(other *Walk) *Walk {
-	var best *term
-	for i := range m.terms {
-		t := &m.terms[i]
-		isEligible := t.countMatchingAbsentRows() == 0 && (other == nil || t.predicate != other.satisfied)
-		if isEligible && (best == nil || t.getWalkLength() < best.getWalkLength()) {
-			best = t
-		}
-	}
+	best := findShortestTerm(m.terms, func(t *term) bool { return other == nil || t.predicate != other.satisfied })
 	if best == nil {
 		return nil
 	}
-	w := &Walk{Length: best.getWalkLength(), satisfied: best.predicate}
-	w.addSegments(best.index, best.intervals, false, nil)
+	w := &Walk{Length: best.getWalkLength(1), satisfied: best.predicate}
+	w.addSegments(best.sources, nil)
 	return w
 }
 
@@ -80,21 +77,32 @@ func (m *Matcher) NewOrderedWalk(order *Order, start *record.Position, limit, ma
 }
 
 func (m *Matcher) addFieldSegments(w *Walk, c *column, share float64) {
-	source := term{intervals: []interval{{upper: maxBound}}, rowCount: m.table.GetRowCount()}
-	for _, t := range m.terms {
-		if t.index == &c.index {
-			source = t
+	intervals, matchesAbsent := []interval{{upper: maxBound}}, true
+	for _, p := range m.predicates {
+		if d, isDisjunction := p.(*disjunction); isDisjunction {
+			if union, ok := d.getIntervals(c); ok {
+				intervals, matchesAbsent = union, false
+			}
 		}
 	}
-	w.Length = int(share*float64(source.getWalkLength())) + leafCapacity
-	w.satisfied = source.predicate
-	w.addSegments(&c.index, source.intervals, false, nil)
-	if source.predicate == nil || source.predicate.matchesAbsent {
-		w.addSegments(&m.table.keyIndex, m.getRangeIntervals(), true, c)
+	if p := m.predicates.findValuePredicate(c); p != nil {
+		intervals, matchesAbsent, w.satisfied = p.getIntervals(), matchesAbsent && p.matchesAbsent, p
 	}
+	t := newIntervalTerm(&c.index, intervals)
+	w.addSegments(t.sources, nil)
+	length := t.getWalkLength(1)
+	if matchesAbsent {
+		w.addSegments(m.getRangeSources(), c)
+		length += c.countAbsentRows()
+	}
+	w.Length = int(share*float64(length)) + leafCapacity
 }
 
-// addKeySegments uses the key index, or the index of a condition that lists
+func (m *Matcher) getRangeSources() []source {
+	return []source{{index: &m.table.keyIndex, intervals: m.getRangeIntervals(), isKeyOrdered: true}}
+}
+
+// addKeySegments uses the key index, or the indexes of a condition that lists
 // values, because the rows of each value are in key order.
 func (m *Matcher) addKeySegments(w *Walk, share float64) {
 	rowCount, rangeShare := m.table.GetRowCount(), 1.0
@@ -103,23 +111,33 @@ func (m *Matcher) addKeySegments(w *Walk, share float64) {
 			rangeShare = float64(t.rowCount) / float64(max(1, rowCount))
 		}
 	}
-	index, intervals := &m.table.keyIndex, m.getRangeIntervals()
+	sources := m.getRangeSources()
 	w.Length = int(share*rangeShare*float64(rowCount)) + leafCapacity
 	for _, t := range m.terms {
-		if t.predicate == nil || !t.predicate.condition.HasIn || len(m.ranges) == 0 {
-			continue
+		intervalCount, isUsable := 0, !t.isPartial && len(m.ranges) > 0
+		for i := range t.sources {
+			intervalCount, isUsable = intervalCount+len(t.sources[i].intervals), isUsable && t.sources[i].isKeyOrdered
 		}
 		// Each later value is read up to an end that the earlier ones tightened.
-		repeatFactor := 1 + math.Log(float64(max(1, len(t.intervals))))
-		length := int(min(1, share*repeatFactor)*rangeShare*float64(t.rowCount)) + len(t.intervals)*leafCapacity
-		if length < w.Length {
-			w.Length, index, intervals = length, t.index, slices.Clone(t.intervals)
-			for i, v := range intervals {
-				intervals[i] = interval{v.lower.withHash(m.ranges[0].First, false), v.lower.withHash(m.ranges[len(m.ranges)-1].Last, true)}
-			}
+		repeatFactor := 1 + math.Log(float64(max(1, intervalCount)))
+		if length := t.getWalkLength(min(1, share*repeatFactor) * rangeShare); isUsable && length < w.Length {
+			w.Length, sources = length, m.clipToRanges(t.sources)
 		}
 	}
-	w.addSegments(index, intervals, true, nil)
+	w.addSegments(sources, nil)
+}
+
+// clipToRanges returns copies of key-ordered sources without the keys before the first range and after the last.
+func (m *Matcher) clipToRanges(sources []source) []source {
+	first, last := m.ranges[0].First, m.ranges[len(m.ranges)-1].Last
+	sources = slices.Clone(sources)
+	for i := range sources {
+		sources[i].intervals = slices.Clone(sources[i].intervals)
+		for j, v := range sources[i].intervals {
+			sources[i].intervals[j] = interval{v.lower.withHash(first, false), v.lower.withHash(last, true)}
+		}
+	}
+	return sources
 }
 
 // SetEnd lets an ordered walk skip the rows that sort after end.
@@ -136,6 +154,10 @@ func (w *Walk) IsDone() bool { return len(w.segments) == 0 }
 // It returns the number of entries that it read. The walk must not be done.
 func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 	s := &w.segments[0]
+	if len(s.keys) > 0 {
+		w.segments = w.segments[1:]
+		return s.selectRows(s.index.table.appendRowsOfKeys(rows, s.keys), len(rows)), len(s.keys)
+	}
 	if !w.clipSegment(s) {
 		w.segments = w.segments[1:]
 		return rows, 1
@@ -153,9 +175,9 @@ func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 	}
 	readCount = len(s.index.getEntries(at)) + 1
 	if !w.isOrdered {
-		first = len(rows)
+		readCount -= len(rows)
 		rows, at = s.appendFollowingLeaves(rows, at)
-		readCount += len(rows) - first
+		readCount += len(rows)
 	}
 	if w.isDescending {
 		s.upper = w.newCursor(s.index, s.index.getSeparator(at))
@@ -164,7 +186,19 @@ func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 	} else {
 		s.lower = s.upper
 	}
-	return rows, readCount
+	return s.selectRows(rows, first), readCount
+}
+
+// selectRows replaces the items from index first on, which are from the source's index, by the rows that it yields.
+func (s *source) selectRows(items []uint32, first int) []uint32 {
+	rows := items[first:]
+	if s.index.lists != nil {
+		rows = s.index.lists.convertToRows(rows, s.acceptsEntry)
+	}
+	for _, filter := range s.filters {
+		rows = filter(rows)
+	}
+	return items[:first+len(rows)]
 }
 
 // appendFollowingLeaves appends some leaves after at that lie wholly in the segment, with overlapping

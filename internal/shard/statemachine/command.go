@@ -10,7 +10,8 @@ import (
 
 // EntryVersion is the newest version of a log entry, which is a Header and
 // a sequence of commands. A command's first byte is its kind. Version 2 has the
-// encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch.
+// encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch,
+// keyword lists and version 2 of filters.
 const EntryVersion = 3
 
 const (
@@ -82,15 +83,13 @@ func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
 	return deleteCount > 0, deleteCount == len(write.operations)
 }
 
-// SumKeywordCosts adds getCost of the length of each keyword value in a Write. It
+// SumKeywordCosts adds getCost of each value in a Write. It
 // returns 0 for other commands.
-func SumKeywordCosts(command Command, getCost func(length int) int) (total uint64) {
+func SumKeywordCosts(command Command, getCost func(record.Value) int) (total uint64) {
 	if write, isWrite := command.(*Write); isWrite {
 		for i := range write.operations {
 			for _, value := range write.operations[i].Fields.All() {
-				if value.Type == record.Keyword {
-					total += uint64(getCost(len(value.Keyword)))
-				}
+				total += uint64(getCost(value))
 			}
 		}
 	}

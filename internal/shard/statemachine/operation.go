@@ -58,17 +58,17 @@ func (t *transaction) checkCapacity(operation *record.Operation, target *row) *a
 	case !target.exists && t.state.RecordCount >= t.header.RecordLimit:
 		return apierror.New(apierror.CapacityExceeded, "shard %d holds %d records, and --memory-limit leaves room for %d; delete records or add nodes",
 			t.state.ID, t.state.RecordCount, t.header.RecordLimit)
-	case t.header.KeywordsFull && changesKeyword(operation.Fields, target.record.Fields):
+	case t.header.KeywordsFull && addsKeyword(operation.Fields, target.record.Fields):
 		return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory for the keyword values of this request; send fewer operations, delete records, raise --memory-limit or add nodes", t.state.ID)
 	default:
 		return nil
 	}
 }
 
-func changesKeyword(requested, current record.Fields) bool {
+func addsKeyword(requested, current record.Fields) bool {
 	for id, value := range requested.All() {
-		if value.Type == record.Keyword {
-			if old := current.Get(id); old.Type != record.Keyword || old.Compare(value) != 0 {
+		for keyword := range value.Keywords() {
+			if !current.Get(id).ContainsKeyword(keyword) {
 				return true
 			}
 		}

@@ -33,6 +33,13 @@ func (p *Purge) GetWeight() uint64 {
 // GetSize implements Command.
 func (p *Purge) GetSize() int { return len(p.Keys)*record.KeySize + len(p.Filter.Encode()) + 32 }
 
+func (p *Purge) getRequiredVersion() uint8 {
+	if p.Filter.NeedsVersion2() {
+		return ListsVersion
+	}
+	return 1
+}
+
 func (p *Purge) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, purgeKind), p.ID), p.Filter.Encode())
 	buffer = binary.AppendUvarint(wire.AppendBool(buffer, p.Done), uint64(len(p.Keys)))

@@ -17,9 +17,9 @@ type Write struct {
 	ordinals       []uint32
 	operations     []record.Operation
 	// ends[i] is the offset in encoded at which operation i ends.
-	ends            []int
-	weight          uint64
-	hasPatchOptions bool
+	ends                      []int
+	weight                    uint64
+	hasPatchOptions, hasLists bool
 }
 
 // NewWrite decodes concatenated operations, and retains its arguments. See
@@ -42,6 +42,11 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 		write.operations[i] = record.ReadOperation(&decoder)
 		write.ends[i] = len(encoded) - len(decoder.Remaining())
 		write.weight += computeWeight(&write.operations[i])
+		for _, value := range write.operations[i].Fields.All() {
+			if value.Type == record.KeywordList {
+				write.weight, write.hasLists = write.weight+admission.ComputeListWeight(value.CountElements()), true
+			}
+		}
 		write.hasPatchOptions = write.hasPatchOptions || write.operations[i].HasPatchOptions()
 	}
 	return write, nil
@@ -67,7 +72,13 @@ func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + 32 }
 // PatchOptionsVersion is the first entry version that can hold upsert and replace_fields.
 const PatchOptionsVersion = 3
 
+// ListsVersion is the first entry version that can hold keyword lists, and version 2 of filters.
+const ListsVersion = 3
+
 func (w *Write) getRequiredVersion() uint8 {
+	if w.hasLists {
+		return ListsVersion
+	}
 	if w.hasPatchOptions {
 		return PatchOptionsVersion
 	}
