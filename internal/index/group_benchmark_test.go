@@ -25,7 +25,11 @@ func BenchmarkGroups(b *testing.B) {
 				requests[i] = SearchRequest{Scope: convertFilter(drawn.Filter), Embedding: drawn.Embedding, Limit: 14}
 			}
 			b.Run("plain", func(b *testing.B) { f.measurePlainSearches(b, requests) })
-			for _, ownedCount := range []int{0, 100, 1000, 10_000} {
+			ownedCounts := []int{0, 100, 1000, 10_000}
+			if requests[0].Filter.GetFieldSet().Contains(sellerField) {
+				ownedCounts = ownedCounts[:1]
+			}
+			for _, ownedCount := range ownedCounts {
 				b.Run(fmt.Sprint("owned=", ownedCount), func(b *testing.B) { f.measureGroups(b, slices.Clone(requests), ownedCount) })
 			}
 		})

@@ -39,7 +39,9 @@ func (r *SearchRequest) estimateGroupingBytes() int {
 type groupSelector struct {
 	*Grouping
 	resultLimit int
-	reader      *fieldindex.GroupReader
+	// maxGroupCount bounds the groups of the matches. Once that many are full, no further row is a result.
+	maxGroupCount int
+	reader        *fieldindex.GroupReader
 
 	// The next fields describe the results as of the last selectCandidates.
 	counts map[record.Group]int
@@ -63,8 +65,17 @@ func (s *search) startGrouping() error {
 		return fmt.Errorf("grouping is %+v, expected a limit of at least 1, a spare limit of at least 0, and no After", *grouping)
 	}
 	reader, err := s.matcher.NewGroupReader(grouping.Field)
+	if err != nil {
+		return err
+	}
+	maxGroupCount := reader.GetMaxGroupCount()
+	for i := range s.request.Filter {
+		if condition := &s.request.Filter[i]; condition.Field == grouping.Field && condition.HasIn {
+			maxGroupCount = min(maxGroupCount, len(condition.In))
+		}
+	}
 	s.groups = &groupSelector{
-		Grouping: grouping, resultLimit: s.request.Limit, reader: reader,
+		Grouping: grouping, resultLimit: s.request.Limit, maxGroupCount: max(1, maxGroupCount), reader: reader,
 		counts: make(map[record.Group]int, s.request.Limit), maxDistances: map[record.Group]float32{},
 	}
 	s.results.selectItems = s.groups.selectCandidates
@@ -73,7 +84,7 @@ func (s *search) startGrouping() error {
 		binary.BigEndian.PutUint64(candidate.Key[:], candidate.Key.Hash()^uint64(candidate.Group))
 		return candidate.Key
 	}
-	return err
+	return nil
 }
 
 // selectCandidates is topN.selectItems.
@@ -97,7 +108,7 @@ func (g *groupSelector) selectCandidates(candidates []Candidate) (_ []Candidate,
 		if count <= g.Limit+g.SpareLimit {
 			kept = append(kept, candidate)
 		}
-		if len(g.countedDistances) == g.resultLimit || len(kept) == g.MaxCandidateCount {
+		if len(g.countedDistances) == g.resultLimit || len(kept) == g.MaxCandidateCount || len(g.maxDistances) == g.maxGroupCount {
 			return kept, true
 		}
 	}
@@ -144,10 +155,11 @@ func (s *search) offerGroupedBeam(beam *planner.Beam, neighbors, matches []hnsw.
 	}
 	s.results.compact()
 	beam.MatchCount, beam.ResultEnd = len(s.groups.countedDistances), 0
-	if beam.MatchCount < s.request.Limit {
+	if s.results.getLast() == nil {
 		return beam.Length == beam.Width
 	}
 	maxDistance := s.getMaxDistance()
+	beam.MatchCount = s.request.Limit
 	beam.ResultEnd = sort.Search(len(neighbors), func(i int) bool { return neighbors[i].Distance > maxDistance })
 	return true
 }

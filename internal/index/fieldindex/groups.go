@@ -1,6 +1,10 @@
 package fieldindex
 
-import "github.com/lagbound/lagbound/internal/base/record"
+import (
+	"math"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+)
 
 const groupCacheBits = 8
 
@@ -44,4 +48,12 @@ func (r *GroupReader) AppendGroups(groups []record.Group, rows []uint32) []recor
 		}
 	}
 	return groups
+}
+
+// GetMaxGroupCount returns a bound on the number of groups. There is none if a row has no value.
+func (r *GroupReader) GetMaxGroupCount() int {
+	if c := r.column; c.dictionary != nil && c.index.entryCount == c.index.table.GetRowCount() {
+		return c.dictionary.keywordCount
+	}
+	return math.MaxInt
 }
