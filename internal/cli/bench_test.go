@@ -33,6 +33,7 @@ func TestInvalidBenchFlagsSendNothing(t *testing.T) {
 		"--purge-method client":                     "require --purge-fraction",
 		"--matrix --duration 1s":                    "--matrix is true",
 		"--matrix --matrix-cell-duration 0s":        "expected above 0",
+		"--pages-duration 1s --recall-queries 0":    "--pages-duration is 1s",
 		"--kill n1@1s":                              "require --nodes",
 		"--dimensions 8":                            "require --nodes",
 		"--nodes 1 --kill n1":                       "expected NODE@TIME",

@@ -137,6 +137,7 @@ func (r *runner) runPhases(ctx context.Context) error {
 			r.report.Recall, err = r.measureRecall(ctx)
 			return err
 		}},
+		{"pages", r.config.PagesDuration > 0, r.runPages},
 		{"matrix", isMatrix, r.runMatrix},
 		{"read-back", true, r.readBack},
 		{"verify", r.config.Partition == 0 && !isMatrix && !r.config.SkipVerify, r.verifyCluster},

@@ -54,6 +54,8 @@ type Config struct {
 	SkipVerify       bool    `json:"skip_verify"`
 	// MatrixCellDuration, if not 0, replaces the phases after the load by the latency matrix.
 	MatrixCellDuration time.Duration `json:"matrix_cell_duration_ns"`
+	// PagesDuration is the time for each kind of request of the pages phase. 0 skips it.
+	PagesDuration time.Duration `json:"pages_duration_ns"`
 	// WriteTimeout limits a write with its retries, and a purge job that makes no progress.
 	WriteTimeout  time.Duration `json:"write_timeout_ns"`
 	SettleTimeout time.Duration `json:"settle_timeout_ns"`
@@ -129,6 +131,8 @@ func (c *Config) Validate() error {
 	require(c.ReadBackFraction >= 0 && c.ReadBackFraction <= 1, "read-back-fraction", c.ReadBackFraction, "0 to 1")
 	require(c.SearchOnlyDuration >= 0, "search-only-duration", c.SearchOnlyDuration, "at least 0")
 	require(c.WriteTimeout > 0 && c.WriteTimeout <= client.MaxWriteTimeout, "write-timeout", c.WriteTimeout, "above 0 and at most "+client.MaxWriteTimeout.String())
+	require(c.PagesDuration == 0 || c.PagesDuration > 0 && c.PartitionCount == 1 && c.RecallQueryCount > 0 && c.MatrixCellDuration == 0,
+		"pages-duration", c.PagesDuration, "at least 0, with at least 1 of --recall-queries, and no --partition or --matrix")
 	require(c.SettleTimeout > 0, "settle-timeout", c.SettleTimeout, "above 0")
 	require(c.MatrixCellDuration == 0 || !c.hasRunPhase() && !c.RecallAfterLoad && c.PartitionCount == 1 && c.RecallQueryCount > 0, "matrix", true,
 		"at least 1 of --recall-queries, and no --duration, purge, fault, --recall-after-load or --partition with it")

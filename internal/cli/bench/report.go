@@ -30,6 +30,7 @@ type Report struct {
 	SearchSteps     []StepResult    `json:"search_steps"`
 	RecallUnderLoad []RecallResult  `json:"recall_under_load"`
 	Recall          []RecallResult  `json:"recall"`
+	Pages           *PagesPhase     `json:"pages"`
 	Matrix          *Matrix         `json:"matrix"`
 	ReadBack        *ReadBackResult `json:"read_back"`
 	Verify          *VerifyResult   `json:"verify"`

@@ -32,6 +32,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	writeReadPhase(w, "field queries only", r.QueryOnly)
 	writeSearchSteps(w, r.SearchSteps)
 	writeRecall(w, "recall", r.Recall)
+	r.Pages.writeTable(w)
 	fmt.Fprintln(w, "\nnode\tpeak RSS\tlimit\tdisk\tCPU s\trestarts")
 	for _, node := range r.Nodes {
 		fmt.Fprintf(w, "%s\t%.1f MiB\t%s\t%s\t%.1f\t%d\n", node.Name, float64(node.PeakMemoryBytes)/(1<<20),
