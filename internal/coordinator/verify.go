@@ -48,7 +48,7 @@ func (c *Coordinator) Verify(ctx context.Context, _ *lagboundv1.VerifyRequest) (
 
 func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
 	checksumID := rand.Uint64()
-	shardIDs, err := c.startChecksums(ctx, checksumID)
+	shardIDs, inLogOrder, err := c.startChecksums(ctx, checksumID)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,8 @@ func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyRespons
 	group, ctx := errgroup.WithContext(ctx)
 	for i, node := range nodes {
 		group.Go(func() (err error) {
-			responses[i], err = c.verifyNode(ctx, node, &peerpb.VerifyRequest{ChecksumId: checksumID, ShardIds: shardIDs[node]})
+			request := &peerpb.VerifyRequest{ChecksumId: checksumID, ShardIds: shardIDs[node], InLogOrder: inLogOrder}
+			responses[i], err = c.verifyNode(ctx, node, request)
 			return err
 		})
 	}
@@ -70,9 +71,11 @@ func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyRespons
 // startChecksums returns the shards that each node held at their checksums' log
 // indexes. It does not repeat a call whose outcome is unknown: two checksums under
 // one ID could make equal replicas look different.
-func (c *Coordinator) startChecksums(ctx context.Context, checksumID uint64) (map[transport.NodeID][]uint64, error) {
+func (c *Coordinator) startChecksums(
+	ctx context.Context, checksumID uint64,
+) (shardIDs map[transport.NodeID][]uint64, allowsLogOrder bool, err error) {
 	var mutex sync.Mutex
-	shardIDs := map[transport.NodeID][]uint64{}
+	shardIDs = map[transport.NodeID][]uint64{}
 	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
 		response, err := client.StartChecksum(ctx, &peerpb.StartChecksumRequest{Range: peerpb.NewRange(keyRange), ChecksumId: checksumID})
 		if err != nil || response.Refusal != nil {
@@ -83,16 +86,17 @@ func (c *Coordinator) startChecksums(ctx context.Context, checksumID uint64) (ma
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		allowsLogOrder = allowsLogOrder || response.AllowsLogOrder
 		for _, node := range listMemberNodes(response.Shard) {
 			shardIDs[node] = append(shardIDs[node], response.Shard.Id)
 		}
 		return true, nil, nil
 	}
 	deadline := time.Now().Add(c.retryTimeout)
-	err := c.router.StepShards(ctx, record.FullRange, step, func(cause *apierror.Error) bool {
+	err = c.router.StepShards(ctx, record.FullRange, step, func(cause *apierror.Error) bool {
 		return cause.Code != apierror.OutcomeUnknown && time.Now().Before(deadline)
 	})
-	return shardIDs, err
+	return shardIDs, allowsLogOrder, err
 }
 
 // verifyNode waits for as long as node responds to probes, since the duration

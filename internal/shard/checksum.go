@@ -42,18 +42,31 @@ func (c *checksumSnapshots) expire(now time.Time) {
 	}
 }
 
-// keepChecksumSnapshot leaves the disk's reserve alone, because a node without it gives up a replica.
-func (r *Replica) keepChecksumSnapshot(id uint64) (err error) {
-	var snapshot *store.Snapshot
-	tableBytes := int64(r.GetState().RecordCount) * keydir.EntryBytes
+// beginChecksumSnapshot returns nil rather than use the disk's reserve, because a node without it gives up a replica.
+func (r *Replica) beginChecksumSnapshot() (*store.Snapshot, error) {
+	set, tableBytes := r.set, int64(r.GetState().RecordCount)*keydir.EntryBytes
+	releaseBytes := func() { set.awaitedBytes.Add(-tableBytes) }
 	// Each replica of the node applies such a command at about the same time.
-	awaitedBytes := r.set.awaitedBytes.Add(tableBytes)
-	defer r.set.awaitedBytes.Add(-tableBytes)
-	if awaitedBytes <= r.set.config.Disk.GetSpareBytes(diskspace.Snapshots) {
-		snapshot, err = r.set.config.Store.OpenSnapshot(r.id)
-		if err != nil {
-			return err
-		}
+	if set.awaitedBytes.Add(tableBytes) > set.config.Disk.GetSpareBytes(diskspace.Snapshots) {
+		releaseBytes()
+		return nil, nil
+	}
+	snapshot, err := set.config.Store.BeginSnapshot(r.id)
+	if err != nil {
+		releaseBytes()
+		return nil, err
+	}
+	set.tasks.Go(func() {
+		defer releaseBytes()
+		snapshot.FinishOpening()
+	})
+	return snapshot, nil
+}
+
+func (r *Replica) keepChecksumSnapshot(id uint64) error {
+	snapshot, err := r.beginChecksumSnapshot()
+	if err != nil {
+		return err
 	}
 	r.checksums.mutex.Lock()
 	defer r.checksums.mutex.Unlock()

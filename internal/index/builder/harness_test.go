@@ -1,6 +1,7 @@
 package builder_test
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -88,7 +89,24 @@ func (n *testNode) waitUntilIndexed() {
 }
 
 func (n *testNode) verify() builder.Findings {
-	findings, err := n.builder.Verify(n.t.Context(), n.feeds)
+	view := n.store.NewView()
+	states, err := view.ListStates()
+	require.NoError(n.t, errors.Join(err, view.Close()))
+	var sources []builder.VerifySource
+	for i, feed := range n.feeds {
+		if len(states) == 0 { // A crash preceded the first commit.
+			sources = append(sources, builder.VerifySource{Feed: feed, ScanRecords: func(store.RecordVisitor) error { return nil }})
+			continue
+		}
+		snapshot, err := n.store.OpenSnapshot(states[i].ID)
+		require.NoError(n.t, err)
+		defer snapshot.Close()
+		sources = append(sources, builder.VerifySource{Feed: feed, ScanRecords: func(visit store.RecordVisitor) error {
+			_, err := snapshot.ComputeChecksum(store.LogOrder, visit)
+			return err
+		}})
+	}
+	findings, err := n.builder.Verify(n.t.Context(), sources)
 	require.NoError(n.t, err)
 	return findings
 }

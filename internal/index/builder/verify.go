@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -8,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -20,41 +23,44 @@ type Findings struct {
 	DuplicateCount, UnreachableCount uint64
 }
 
-// maxVerifyWorkers bounds the memory of Verify, whose workers may each hold a batch of differences.
+// maxVerifyWorkers bounds the memory of Verify, whose workers may each sort directory entries.
 const maxVerifyWorkers = 6
 
-// Verify compares the index with the base store in the ranges of feeds, and
-// checks the index's structure, while writes continue. Its workers also run
-// otherTasks, until anything fails.
-func (b *Builder) Verify(ctx context.Context, feeds []*Feed, otherTasks ...func() error) (findings Findings, err error) {
-	// About half of the processors stay free for requests: see journal/latency-matrix.md.
-	workerCount := min(b.config.Index.Workers/2+1, maxVerifyWorkers)
-	parts := make([]Findings, len(feeds)*workerCount)
+// hashLimits is enough for the keys of almost any hash.
+var hashLimits = batchLimits{changeCount: 4, byteCount: maxBatchBytes}
+
+// VerifySource is one replica in a verification.
+type VerifySource struct {
+	Feed *Feed
+	// ScanRecords visits the records that the replica held at some moment, in any order.
+	ScanRecords func(store.RecordVisitor) error
+}
+
+// Verify compares the index with the base store in the ranges of sources, and
+// checks the index's structure, while writes continue.
+func (b *Builder) Verify(ctx context.Context, sources []VerifySource) (findings Findings, err error) {
+	var verifiers []*verifier
 	err = b.withRun(ctx, func(ctx context.Context, r *run) error {
 		return r.withStableFields(func() error {
 			group, ctx := errgroup.WithContext(ctx)
-			group.SetLimit(workerCount)
+			// About half of the processors stay free for requests: see journal/latency-matrix.md.
+			group.SetLimit(min(b.config.Index.Workers/2+1, maxVerifyWorkers))
 			group.Go(func() error { return r.checkStructure(&findings) })
-			for _, task := range otherTasks {
-				group.Go(func() error {
-					if err := ctx.Err(); err != nil {
-						return err
-					}
-					return task()
-				})
+			for _, source := range slices.Repeat(sources, 2) {
+				verifiers = append(verifiers, &verifier{run: r, feed: source.Feed, first: source.Feed.getPosition()})
 			}
-			for i, feed := range feeds {
-				first := feed.getPosition()
-				for j, keyRange := range first.state.Range.Divide(workerCount) {
-					group.Go(func() error { return r.verifyRange(ctx, feed, first, keyRange, &parts[i*workerCount+j]) })
-				}
+			for i, source := range sources {
+				group.Go(func() error { return verifiers[i].verifyRecords(ctx, source.ScanRecords) })
+			}
+			for _, v := range verifiers[len(sources):] {
+				group.Go(func() error { return v.verifyRows(ctx) })
 			}
 			return group.Wait()
 		})
 	})
-	for _, part := range parts {
-		findings.MissingCount += part.MissingCount
-		findings.StaleCount += part.StaleCount
+	for _, v := range verifiers {
+		findings.MissingCount += v.findings.MissingCount
+		findings.StaleCount += v.findings.StaleCount
 	}
 	return findings, err
 }
@@ -72,19 +78,98 @@ func (r *run) checkStructure(findings *Findings) error {
 	})
 }
 
-// verifyRange compares keyRange, which is in the range that feed had at first.
-func (r *run) verifyRange(ctx context.Context, feed *Feed, first position, keyRange record.Range, findings *Findings) error {
-	var differences batch
+// verifier is one pass over a feed's range. The pass ignores concurrent writes, so
+// it only finds suspicious key hashes, which verifyHash then examines.
+type verifier struct {
+	run         *run
+	feed        *Feed
+	first       position
+	findings    Findings
+	differences batch
+	yielder     concurrent.Yielder
+}
+
+// checkFeed returns ErrNotReady unless the index has held the feed's range throughout.
+func (v *verifier) checkFeed() error {
+	current := v.feed.getPosition()
+	if !current.isReady || current.epoch != v.first.epoch || current.state.Range != v.first.state.Range {
+		return ErrNotReady
+	}
+	return nil
+}
+
+// verifyRecords finds the records whose row is missing or different.
+func (v *verifier) verifyRecords(ctx context.Context, scanRecords func(store.RecordVisitor) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	err := scanRecords(func(key record.Key, stored *record.Record, embedding record.Embedding) error {
+		v.yielder.YieldIfDue()
+		outcome, err := v.run.index.Compare(key, stored.Version, stored.Fields, embedding)
+		if err == nil && outcome != index.Equal {
+			err = v.verifyHash(ctx, key.Hash())
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	return cmp.Or(err, v.checkFeed())
+}
+
+// verifyRows finds the rows without a record. It reads only the store's directory.
+func (v *verifier) verifyRows(ctx context.Context) error {
+	request := index.QueryRequest{
+		Scope: index.Scope{Ranges: []record.Range{v.first.state.Range}}, After: &record.Position{},
+		Limit: sliceKeyCount, IsMaintenance: true,
+	}
+	for {
+		rows, err := v.run.index.Query(ctx, request)
+		if err != nil || len(rows) == 0 {
+			return cmp.Or(err, v.checkFeed())
+		}
+		hashes, err := v.listUnmatchedHashes(request.After.Key, rows)
+		for i := 0; err == nil && i < len(hashes); i++ {
+			err = v.verifyHash(ctx, hashes[i])
+		}
+		if err != nil {
+			return err
+		}
+		request.After = &record.Position{Key: rows[len(rows)-1].Key}
+		v.yielder.YieldIfDue()
+	}
+}
+
+// listUnmatchedHashes returns the hashes that have a row but no record, or several rows.
+// The rows are in key order, and follow the key previous.
+func (v *verifier) listUnmatchedHashes(previous record.Key, rows []record.Position) (hashes []uint64, err error) {
+	err = v.run.builder.config.Store.WithView(func(view *store.View) error {
+		for _, row := range rows {
+			hash := row.Key.Hash()
+			exists, err := view.HasHash(hash)
+			if err != nil {
+				return err
+			}
+			if !exists || hash == previous.Hash() {
+				hashes = append(hashes, hash)
+			}
+			previous = row.Key
+		}
+		return nil
+	})
+	return slices.Compact(hashes), err
+}
+
+// verifyHash compares the rows and the current records whose keys have hash.
+func (v *verifier) verifyHash(ctx context.Context, hash uint64) error {
+	r, feed, differences := v.run, v.feed, &v.differences
 	for cursor := (record.Key{}); ; {
 		from := feed.getPosition()
 		differences.reset()
-		result, err := r.compareSlice(ctx, keyRange, cursor, sliceLimits, &differences)
+		result, err := r.compareSlice(ctx, record.Range{First: hash, Last: hash}, cursor, hashLimits, differences)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		unexplained, err := r.removePendingKeys(from, &differences)
-		if current := feed.getPosition(); !current.isReady || current.epoch != first.epoch || current.state.Range != first.state.Range {
-			return ErrNotReady
+		unexplained, err := r.removePendingKeys(from, differences)
+		if err := v.checkFeed(); err != nil {
+			return err
 		}
 		if errors.Is(err, store.ErrChangesMissing) && feed.getPosition().watermark > from.watermark {
 			continue // A checkpoint truncated the log during the comparison.
@@ -94,9 +179,9 @@ func (r *run) verifyRange(ctx context.Context, feed *Feed, first position, keyRa
 		}
 		for key := range unexplained {
 			if slices.Contains(result.missing, key) {
-				findings.MissingCount++
+				v.findings.MissingCount++
 			} else {
-				findings.StaleCount++
+				v.findings.StaleCount++
 			}
 		}
 		if cursor = result.last; result.isFinal {

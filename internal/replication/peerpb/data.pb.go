@@ -1832,9 +1832,11 @@ type StartChecksumResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The shard at the checksum's log index.
-	Shard         *ShardInfo `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard *ShardInfo `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Every node of the cluster knows VerifyRequest.in_log_order.
+	AllowsLogOrder bool `protobuf:"varint,3,opt,name=allows_log_order,json=allowsLogOrder,proto3" json:"allows_log_order,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartChecksumResponse) Reset() {
@@ -1881,12 +1883,21 @@ func (x *StartChecksumResponse) GetShard() *ShardInfo {
 	return nil
 }
 
+func (x *StartChecksumResponse) GetAllowsLogOrder() bool {
+	if x != nil {
+		return x.AllowsLogOrder
+	}
+	return false
+}
+
 type VerifyRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ChecksumId uint64                 `protobuf:"fixed64,1,opt,name=checksum_id,json=checksumId,proto3" json:"checksum_id,omitempty"`
 	// The shards to verify. The call fails with UNAVAILABLE if the node lacks one,
 	// or installed a snapshot past its checksum.
-	ShardIds      []uint64 `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	ShardIds []uint64 `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// Selects checksums from sequential reads, which differ from those of release 0.3.0.
+	InLogOrder    bool `protobuf:"varint,3,opt,name=in_log_order,json=inLogOrder,proto3" json:"in_log_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,6 +1944,13 @@ func (x *VerifyRequest) GetShardIds() []uint64 {
 		return x.ShardIds
 	}
 	return nil
+}
+
+func (x *VerifyRequest) GetInLogOrder() bool {
+	if x != nil {
+		return x.InLogOrder
+	}
+	return false
 }
 
 type ShardChecksum struct {
@@ -2730,14 +2748,17 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x14StartChecksumRequest\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12\x1f\n" +
 	"\vchecksum_id\x18\x02 \x01(\x06R\n" +
-	"checksumId\"\x7f\n" +
+	"checksumId\"\xa9\x01\n" +
 	"\x15StartChecksumResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x121\n" +
-	"\x05shard\x18\x02 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\"M\n" +
+	"\x05shard\x18\x02 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12(\n" +
+	"\x10allows_log_order\x18\x03 \x01(\bR\x0eallowsLogOrder\"o\n" +
 	"\rVerifyRequest\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x06R\n" +
 	"checksumId\x12\x1b\n" +
-	"\tshard_ids\x18\x02 \x03(\x04R\bshardIds\"i\n" +
+	"\tshard_ids\x18\x02 \x03(\x04R\bshardIds\x12 \n" +
+	"\fin_log_order\x18\x03 \x01(\bR\n" +
+	"inLogOrder\"i\n" +
 	"\rShardChecksum\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +

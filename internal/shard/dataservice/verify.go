@@ -11,7 +11,11 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
+
+// logOrderEntryVersion is the log entry version of the first release with VerifyRequest.InLogOrder.
+const logOrderEntryVersion = 3
 
 // StartChecksum implements peerpb.DataServer.
 func (s *Service) StartChecksum(ctx context.Context, request *peerpb.StartChecksumRequest) (*peerpb.StartChecksumResponse, error) {
@@ -27,7 +31,8 @@ func (s *Service) StartChecksum(ctx context.Context, request *peerpb.StartChecks
 	if info.GetRange().ToRange() != keyRange {
 		return &peerpb.StartChecksumResponse{Refusal: s.refuseRange(keyRange)}, nil
 	}
-	return &peerpb.StartChecksumResponse{Shard: info}, nil
+	allowsLogOrder := s.data.Load().GetEntryVersionLimit() >= logOrderEntryVersion
+	return &peerpb.StartChecksumResponse{Shard: info, AllowsLogOrder: allowsLogOrder}, nil
 }
 
 // Verify implements peerpb.DataServer.
@@ -48,8 +53,11 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
 	response := &peerpb.VerifyResponse{}
-	var feeds []*builder.Feed
-	var checksumTasks []func() error
+	order := store.KeyOrder
+	if request.GetInLogOrder() {
+		order = store.LogOrder
+	}
+	var sources []builder.VerifySource
 	for i, replica := range replicas {
 		// The snapshot would expire while its task waits for a worker.
 		snapshot, err := replica.TakeChecksumSnapshot(request.GetChecksumId())
@@ -59,18 +67,18 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		closeSnapshot := sync.OnceValue(snapshot.Close)
 		defer func() { _ = closeSnapshot() }() // For a task that does not run, because Verify has failed.
 		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i], RecordCount: snapshot.State.RecordCount}
-		feeds, response.Checksums = append(feeds, replica.GetFeed()), append(response.Checksums, checksum)
-		checksumTasks = append(checksumTasks, func() (err error) {
-			checksum.Checksum, err = snapshot.ComputeChecksum(ctx)
+		response.Checksums = append(response.Checksums, checksum)
+		sources = append(sources, builder.VerifySource{Feed: replica.GetFeed(), ScanRecords: func(visit store.RecordVisitor) (err error) {
+			checksum.Checksum, err = snapshot.ComputeChecksum(order, visit)
 			return errors.Join(err, closeSnapshot())
-		})
+		}})
 	}
 	// The check of the index's structure outlasts ctx. Retries wait here, where ctx frees their snapshots.
 	if err := s.verification.Acquire(ctx, 1); err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
 	defer s.verification.Release(1)
-	findings, err := data.Builder.Verify(ctx, feeds, checksumTasks...)
+	findings, err := data.Builder.Verify(ctx, sources)
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}

@@ -68,6 +68,12 @@ func (v *View) CountRecords(keyRange record.Range) (count uint64, err error) {
 	return count, err
 }
 
+// HasHash reports whether the key of some record has hash. It reads no record.
+func (v *View) HasHash(hash uint64) (exists bool, err error) {
+	v.entries, _, err = v.appendEntries(v.entries[:0], hash, hash, 1)
+	return len(v.entries) > 0, err
+}
+
 // ScanRecords visits the records in keyRange whose keys are above after, in key
 // order, until visit returns false or an error. The zero Key precedes all keys.
 // The visit function may call the view's other methods.

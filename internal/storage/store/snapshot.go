@@ -1,12 +1,11 @@
 package store
 
 import (
-	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
@@ -22,9 +21,9 @@ type Snapshot struct {
 	results *resultstore.Snapshot
 	tableID uint64
 	table   *keydir.Table
-	// err is the failure to write table. Reads report it instead of OpenSnapshot,
-	// whose caller may be applying a command that cannot fail.
-	err error
+	// writeTable creates table at its first call. Reads report its error instead of
+	// OpenSnapshot, whose caller may be applying a command that cannot fail.
+	writeTable func() error
 	// versionNumber is the number of the version that the snapshot shows.
 	versionNumber  uint64
 	hasWrongDigest bool
@@ -32,6 +31,16 @@ type Snapshot struct {
 
 // OpenSnapshot returns the current content of a shard. The caller must close it.
 func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
+	snapshot, err := s.BeginSnapshot(shardID)
+	if err == nil {
+		snapshot.FinishOpening()
+	}
+	return snapshot, err
+}
+
+// BeginSnapshot is the part of OpenSnapshot that takes constant time. The snapshot
+// holds a View until FinishOpening, which the caller must start at once.
+func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 	snapshot := &Snapshot{store: s, tableID: s.tableCount.Add(1)}
 	s.ownershipMutex.Lock()
 	s.writer.mutex.Lock()
@@ -47,9 +56,12 @@ func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
 	}
 	snapshot.pin = s.pins.add(&pin{version: version{end: view.pin.end, states: view.pin.states, logs: view.pin.logs}, isDetached: true})
 	snapshot.versionNumber = view.pin.number
-	snapshot.err = view.readAndClose(snapshot.copyEntries)
+	snapshot.writeTable = sync.OnceValue(func() error { return view.readAndClose(snapshot.copyEntries) })
 	return snapshot, nil
 }
+
+// FinishOpening copies the directory entries to a file. It may run concurrently with the other methods, which wait for it.
+func (s *Snapshot) FinishOpening() { _ = s.writeTable() }
 
 func (s *Snapshot) copyEntries(view *View) (err error) {
 	s.table, err = keydir.CreateTable(s.store.config.BulkFS, s.store.getTablePath(s.tableID, entriesSuffix))
@@ -70,8 +82,8 @@ func (s *Snapshot) copyEntries(view *View) (err error) {
 // WithView calls read with a new view of the snapshot, and closes the view. The
 // view has only the records in the shard's range, and may stay open for long.
 func (s *Snapshot) WithView(read func(*View) error) error {
-	if s.err != nil {
-		return fmt.Errorf("open a snapshot of shard %d: %w", s.State.ID, s.err)
+	if err := s.writeTable(); err != nil {
+		return fmt.Errorf("open a snapshot of shard %d: %w", s.State.ID, err)
 	}
 	view := s.store.newView(&pin{version: s.pin.version})
 	view.snapshot = s
@@ -80,6 +92,7 @@ func (s *Snapshot) WithView(read func(*View) error) error {
 
 // Close frees the snapshot.
 func (s *Snapshot) Close() error {
+	s.FinishOpening()
 	s.store.pins.remove(s.pin)
 	if s.table != nil {
 		s.store.logCleanupError(s.table.Close())
@@ -100,59 +113,39 @@ const (
 
 // Encode writes the stream that StageSnapshot reads.
 func (s *Snapshot) Encode(destination io.Writer, order RecordOrder) error {
-	return s.encode(destination, s.State, order, true)
-}
-
-// ComputeChecksum returns a digest that is equal on replicas with equal content.
-// It omits the changes, because each node truncates them at its own time.
-func (s *Snapshot) ComputeChecksum(ctx context.Context) ([]byte, error) {
-	state := s.State.Clone()
-	state.Raft = nil
-	digest := sha256.New()
-	err := s.encode(cancelableWriter{ctx, digest}, state, KeyOrder, false)
-	return digest.Sum(nil), err
-}
-
-type cancelableWriter struct {
-	ctx         context.Context
-	destination io.Writer
-}
-
-func (w cancelableWriter) Write(data []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return w.destination.Write(data)
-}
-
-func (s *Snapshot) encode(destination io.Writer, state *ShardState, order RecordOrder, withChanges bool) error {
-	format := safefile.Format{Name: snapshotFormat.Name, Version: uint32(order)}
-	return safefile.Encode(destination, format, func(writer io.Writer) error {
-		stream := &messageWriter{writer: writer}
-		if err := stream.write(stateMessage, state.encode()); err != nil {
+	return encodeStream(destination, order, func(stream *messageWriter) error {
+		if err := stream.write(stateMessage, s.State.encode()); err != nil {
 			return err
 		}
 		if order == LogOrder {
-			size := s.store.EstimateLiveBytes(state.RecordCount)
+			size := s.store.EstimateLiveBytes(s.State.RecordCount)
 			if err := stream.write(sizeMessage, binary.AppendUvarint(nil, size)); err != nil {
 				return err
 			}
 		}
-		if err := s.WithView(func(view *View) error { return s.encodeRecords(view, order, stream) }); err != nil {
+		if err := s.scanRecords(order, stream.writeRecord); err != nil {
 			return err
 		}
-		if withChanges {
-			if err := s.WithView(func(view *View) error { return s.encodeChanges(view, stream) }); err != nil {
-				return err
-			}
+		if err := s.WithView(func(view *View) error { return s.encodeChanges(view, stream) }); err != nil {
+			return err
 		}
-		for _, group := range listResultGroups(state) {
-			if err := s.results.Scan(group, func(key resultstore.Key, value []byte) error { return stream.write(resultMessage, key[:], value) }); err != nil {
-				return err
-			}
-		}
-		return nil
+		return s.encodeResults(stream)
 	})
+}
+
+func encodeStream(destination io.Writer, order RecordOrder, writeMessages func(*messageWriter) error) error {
+	format := safefile.Format{Name: snapshotFormat.Name, Version: uint32(order)}
+	return safefile.Encode(destination, format, func(writer io.Writer) error { return writeMessages(&messageWriter{writer: writer}) })
+}
+
+func (s *Snapshot) encodeResults(stream *messageWriter) error {
+	writeResult := func(key resultstore.Key, value []byte) error { return stream.write(resultMessage, key[:], value) }
+	for _, group := range listResultGroups(s.State) {
+		if err := s.results.Scan(group, writeResult); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Snapshot) scanItems(view *View, order RecordOrder, parts Parts, visit func(*item) error) error {
@@ -162,16 +155,20 @@ func (s *Snapshot) scanItems(view *View, order RecordOrder, parts Parts, visit f
 	return view.scanItems(s.State.Range, parts, func(stored *item) (bool, error) { return true, visit(stored) })
 }
 
-func (s *Snapshot) encodeRecords(view *View, order RecordOrder, stream *messageWriter) error {
+// scanRecords visits each item with the values of its parts.
+func (s *Snapshot) scanRecords(order RecordOrder, visit func(*item, [partCount][]byte) error) error {
 	var buffer []byte
-	return s.scanAndCorrectDigest(view, order, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
-		buffer = buffer[:0]
-		var values [partCount][]byte
-		for index := range values {
-			if values[index], err = view.readPart(&buffer, stored, index); err != nil {
-				return err
+	return s.WithView(func(view *View) error {
+		return s.scanAndCorrectDigest(view, order, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
+			buffer = buffer[:0]
+			var values [partCount][]byte
+			for index := range values {
+				values[index], err = view.readPart(&buffer, stored, index)
+				if err != nil {
+					return err
+				}
 			}
-		}
-		return stream.write(recordMessage, stored.key[:], stored.record, values[embeddingPart], values[payloadPart])
+			return visit(stored, values)
+		})
 	})
 }

@@ -50,6 +50,10 @@ func (w *messageWriter) write(kind uint8, fields ...[]byte) error {
 	return err
 }
 
+func (w *messageWriter) writeRecord(stored *item, values [partCount][]byte) error {
+	return w.write(recordMessage, stored.key[:], stored.record, values[embeddingPart], values[payloadPart])
+}
+
 // messageReader holds the current message of a stream.
 type messageReader struct {
 	reader io.Reader

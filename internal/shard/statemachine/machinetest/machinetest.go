@@ -3,7 +3,6 @@
 package machinetest
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"math"
@@ -138,7 +137,7 @@ func ComputeChecksum(t testing.TB, source *store.Store, shardID uint64) []byte {
 	snapshot, err := source.OpenSnapshot(shardID)
 	require.NoError(t, err)
 	defer snapshot.Close()
-	checksum, err := snapshot.ComputeChecksum(context.Background())
+	checksum, err := snapshot.ComputeChecksum(store.LogOrder, func(record.Key, *record.Record, record.Embedding) error { return nil })
 	require.NoError(t, err)
 	return checksum
 }

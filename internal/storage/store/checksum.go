@@ -1,0 +1,57 @@
+package store
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// RecordVisitor receives a record that is valid until it returns.
+type RecordVisitor func(record.Key, *record.Record, record.Embedding) error
+
+// unorderedDigest combines the hashes of its writes, whatever their order.
+type unorderedDigest [sha256.Size]byte
+
+func (d *unorderedDigest) Write(message []byte) (int, error) {
+	hash := sha256.Sum256(message)
+	subtle.XORBytes(d[:], d[:], hash[:])
+	return len(message), nil
+}
+
+// ComputeChecksum visits every record, and returns a digest that is equal on replicas with equal content
+// and an equal order argument. It omits the changes, because each node truncates them at its own time.
+func (s *Snapshot) ComputeChecksum(order RecordOrder, visit RecordVisitor) ([]byte, error) {
+	writeMessages := func(stream *messageWriter) error { return s.writeChecksumMessages(stream, order, visit) }
+	if order == KeyOrder {
+		digest := sha256.New()
+		err := encodeStream(digest, order, writeMessages)
+		return digest.Sum(nil), err
+	}
+	var digest unorderedDigest
+	err := writeMessages(&messageWriter{writer: &digest})
+	return digest[:], err
+}
+
+func (s *Snapshot) writeChecksumMessages(stream *messageWriter, order RecordOrder, visit RecordVisitor) error {
+	state := s.State.Clone()
+	state.Raft = nil
+	if err := stream.write(stateMessage, state.encode()); err != nil {
+		return err
+	}
+	var decoded record.Record
+	err := s.scanRecords(order, func(stored *item, values [partCount][]byte) (err error) {
+		decoded, err = s.store.decodeRecord(stored)
+		if err != nil {
+			return err
+		}
+		if err := visit(stored.key, &decoded, values[embeddingPart]); err != nil {
+			return err
+		}
+		return stream.writeRecord(stored, values)
+	})
+	if err != nil {
+		return err
+	}
+	return s.encodeResults(stream)
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+func TestChecksumCoversTheContentAtBeginSnapshotInAnyWriteOrder(t *testing.T) {
+	computeChecksum := func(order RecordOrder, ids ...string) []byte {
+		opened := openTestStore(t, vfs.NewMem())
+		defer opened.Close()
+		commitRecord := func(id string) {
+			batch := opened.NewBatch()
+			batch.SetRecord(record.NewKey(id), &record.Record{ID: []byte(id), Version: 1})
+			batch.SetState(NewShardState(1, record.FullRange))
+			require.NoError(t, batch.Commit())
+		}
+		for _, id := range ids {
+			commitRecord(id)
+		}
+		snapshot, err := opened.BeginSnapshot(1)
+		require.NoError(t, err)
+		defer snapshot.Close()
+		commitRecord("later")
+		var visited []string
+		checksum, err := snapshot.ComputeChecksum(order, func(_ record.Key, stored *record.Record, _ record.Embedding) error {
+			visited = append(visited, string(stored.ID))
+			return nil
+		})
+		require.NoError(t, err)
+		require.ElementsMatch(t, ids, visited)
+		return checksum
+	}
+	for _, order := range []RecordOrder{KeyOrder, LogOrder} {
+		expected := computeChecksum(order, "a", "b", "c")
+		require.Equal(t, expected, computeChecksum(order, "c", "a", "b"))
+		require.NotEqual(t, expected, computeChecksum(order, "a", "b", "d"))
+	}
+}
