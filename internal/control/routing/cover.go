@@ -130,16 +130,20 @@ func (r *Router) chooseNode(uncovered []uncoveredRange, rangeCounts map[transpor
 	return best
 }
 
-// listEligibleNodes returns, in random order, the shard's healthy voters, or if
-// there are none, all its nodes. Excluded nodes are left out.
+// listEligibleNodes returns, in random order, the shard's healthy voters, or else those
+// that answer probes, or else all its nodes. Excluded nodes are left out.
 func (r *Router) listEligibleNodes(shard *Shard, excluded []transport.NodeID) []transport.NodeID {
-	nodes := slices.DeleteFunc(slices.Clone(shard.Voters), func(node transport.NodeID) bool {
-		return slices.Contains(excluded, node) || r.isSuspect(node)
-	})
-	if len(nodes) == 0 {
-		nodes = slices.DeleteFunc(slices.Clone(shard.ListNodes()), func(node transport.NodeID) bool {
-			return slices.Contains(excluded, node)
+	selectNodes := func(nodes []transport.NodeID, isRejected func(transport.NodeID) bool) []transport.NodeID {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node transport.NodeID) bool {
+			return slices.Contains(excluded, node) || isRejected(node)
 		})
+	}
+	nodes := selectNodes(shard.Voters, r.isSuspect)
+	if len(nodes) == 0 {
+		nodes = selectNodes(shard.Voters, func(node transport.NodeID) bool { return r.getHealth(node).failedProbe.Load() })
+	}
+	if len(nodes) == 0 {
+		nodes = selectNodes(shard.ListNodes(), func(transport.NodeID) bool { return false })
 	}
 	r.shuffleByLatency(nodes)
 	return nodes

@@ -34,8 +34,9 @@ func (t *timestamp) getAge() time.Duration {
 type nodeHealth struct {
 	// suspect nodes get reads only if no other node can serve them.
 	suspect atomic.Bool
-	// isSlow keeps a node a suspect although it answers probes.
-	isSlow atomic.Bool
+	// isSlow and isRecovering keep a node a suspect although it answers probes.
+	// A node is recovering while one of its replicas does not serve.
+	isSlow, isRecovering atomic.Bool
 	// failedProbe says that the last probe to finish got no report.
 	failedProbe atomic.Bool
 	// lastBarrier is the time of the last reply that passed a read barrier.
@@ -47,6 +48,8 @@ type nodeHealth struct {
 	// may overwrite each other, which only drops a sample.
 	latency atomic.Int64
 }
+
+func (h *nodeHealth) isDegraded() bool { return h.isSlow.Load() || h.isRecovering.Load() }
 
 func (h *nodeHealth) recordLatency(sample time.Duration) {
 	const sampleWeight = 16
@@ -64,7 +67,7 @@ func (r *Router) getHealth(node transport.NodeID) *nodeHealth {
 
 func (r *Router) isSuspect(node transport.NodeID) bool { return r.getHealth(node).suspect.Load() }
 
-// markSuspect steers reads away from node until it answers a probe, and is not slow.
+// markSuspect steers reads away from node until it answers a probe, and is not degraded.
 func (r *Router) markSuspect(node transport.NodeID) {
 	health := r.getHealth(node)
 	if !health.suspect.CompareAndSwap(false, true) {
@@ -73,7 +76,7 @@ func (r *Router) markSuspect(node transport.NodeID) {
 	r.healthVersion.Add(1)
 	r.probes.Start(func(ctx context.Context) {
 		for concurrent.Sleep(ctx, suspectInterval) {
-			if r.GetTable().State.FindNode(node) == nil || (r.fetchReport(ctx, node) && !health.isSlow.Load()) {
+			if r.GetTable().State.FindNode(node) == nil || (r.fetchReport(ctx, node) && !health.isDegraded()) {
 				break
 			}
 		}

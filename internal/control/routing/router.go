@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,6 +106,8 @@ func (r *Router) ApplyHints(hints ...*peerpb.ShardInfo) {
 func (r *Router) ApplyReport(report *peerpb.NodeReport) {
 	if report != nil {
 		r.setSlowCause(transport.NodeID(report.Node), slowness.Cause(report.SlowCause))
+		isRecovering := slices.ContainsFunc(report.Replicas, func(replica *peerpb.ReplicaReport) bool { return !replica.Serving })
+		r.getHealth(transport.NodeID(report.Node)).isRecovering.Store(isRecovering)
 	}
 	for _, replica := range report.GetReplicas() {
 		r.ApplyHints(replica.GetShard())
