@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,42 +12,11 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 // pollInterval separates the checks of a condition that the driver waits for.
 const pollInterval = 100 * time.Millisecond
-
-// computePacedBatchSize returns the size of the batches of the load, client purges and
-// the read-back. Its embeddings take at most 256 KiB.
-func (r *runner) computePacedBatchSize() int {
-	return min(500, 256<<10/(4*r.generator.GetDimensions()))
-}
-
-// processByShard divides [0, count) into ranges, lists the identities of each, and processes them in batches. The
-// identities of a batch have adjacent hashes, so that it involves about two shards, however many there are.
-func (r *runner) processByShard(
-	ctx context.Context, count int, list func(first, end int) []workload.Identity, process func([]workload.Identity) error,
-) error {
-	batchSize, concurrency := r.computePacedBatchSize(), r.config.Traffic.Concurrency
-	rangeSize := max(batchSize, min(batchSize*r.report.Environment.ShardCount, count/concurrency))
-	return processRanges(ctx, concurrency, count, rangeSize, func(first, end int) error {
-		const bucketBits = 10
-		buckets := make([][]workload.Identity, 1<<bucketBits)
-		for _, identity := range list(first, end) {
-			bucket := &buckets[record.NewKey(identity.FormatID()).Hash()>>(64-bucketBits)]
-			*bucket = append(*bucket, identity)
-		}
-		batches := slices.Collect(slices.Chunk(slices.Concat(buckets...), batchSize))
-		for _, index := range r.newRandom().Perm(len(batches)) {
-			if err := process(batches[index]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
 
 // measurement is the cluster's state at the start of a phase.
 type measurement struct {
