@@ -52,6 +52,7 @@ func TestCorrectClusterHasNoViolation(t *testing.T) {
 		writes := report.Run.Total.Requests[writeRequest]
 		require.InDelta(t, 700, writes.Succeeded+writes.Refused, 30)
 		require.Zero(t, writes.Failed+writes.Unsent)
+		require.GreaterOrEqual(t, report.Run.Total.Seconds, config.Traffic.Duration.Seconds())
 		require.Len(t, report.Purges, 2)
 		require.Positive(t, report.Run.PurgedCount)
 		require.EqualValues(t, report.Verify.RecordCount, report.ReadBack.LiveCount)

@@ -50,7 +50,9 @@ func newRecorder(phase string) *recorder {
 
 func (r *recorder) switchPeriod(name string) {
 	if r.current != nil {
-		r.current.Duration += time.Since(r.currentStart)
+		elapsed := time.Since(r.currentStart)
+		r.current.Duration += elapsed
+		r.requests.Total.Duration += elapsed
 	}
 	r.current, r.currentStart = r.requests.getPeriod(name), time.Now()
 }
