@@ -65,6 +65,7 @@ type benchTrafficFlags struct {
 	MaxInFlight  int            `default:"1024" help:"Limit on scheduled requests of each type in flight. Further ones count as unsent."`
 	K            int            `default:"10" help:"Results per search, except in the recall phase."`
 	EF           uint32         `name:"ef" placeholder:"N" help:"Beam width of searches (default: the cluster's)."`
+	SearchClass  string         `placeholder:"NAME" help:"Send only this class of the recall table, instead of the mix of searches."`
 }
 
 type benchEventFlags struct {
@@ -180,7 +181,7 @@ func (f *benchTrafficFlags) buildTraffic(defaultDuration time.Duration) (bench.T
 			Queries: getOrDefault(f.QueryRate, mix.DefaultRates.Queries), Reads: getOrDefault(f.ReadRate, mix.DefaultRates.Reads),
 		},
 		ClosedLoop: f.ClosedLoop, Concurrency: f.Concurrency, MaxInFlight: f.MaxInFlight, BatchSize: f.BatchSize, PayloadBytes: f.PayloadBytes,
-		SearchK: f.K, SearchEF: f.EF, ProbeRate: f.ProbeRate,
+		SearchK: f.K, SearchEF: f.EF, SearchClass: f.SearchClass, ProbeRate: f.ProbeRate,
 	}, err
 }
 

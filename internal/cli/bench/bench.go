@@ -32,6 +32,9 @@ type runner struct {
 	model     *model.Model
 	monitor   *monitor
 	lagBound  time.Duration
+	hasLists  bool
+	// searchClass is nil for the mix.
+	searchClass *workload.SearchClass
 	// runIndex is the number of earlier benchmarks that used the model file.
 	runIndex uint32
 	// recorder belongs to the current phase.
@@ -102,6 +105,10 @@ func (r *runner) prepareModel(ctx context.Context) error {
 	r.report.Environment = Environment{
 		NodeCount: len(status.GetNodes()), ShardCount: len(status.GetShards()), Dimensions: dimensions, Metric: metric.String(),
 		LagBoundMs: status.GetLagBoundMs(), Driver: fmt.Sprintf("%s/%s, %d CPUs", runtime.GOOS, runtime.GOARCH, runtime.NumCPU()),
+	}
+	r.hasLists = workload.DeclaresLists(schema.GetFields())
+	if err := r.selectSearchClass(r.newGenerator(dataset)); err != nil {
+		return err
 	}
 	return r.openModel(ctx, dataset, metric)
 }

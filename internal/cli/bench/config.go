@@ -77,6 +77,8 @@ type Traffic struct {
 	SearchK      int     `json:"search_k"`
 	SearchEF     uint32  `json:"search_ef"`
 	ProbeRate    float64 `json:"probe_rate"`
+	// SearchClass, unless it is empty, names the class of searches that replaces the mix.
+	SearchClass string `json:"search_class,omitempty"`
 }
 
 // Burst multiplies the write rate by Factor for Length. A Factor of 0 disables it.

@@ -26,7 +26,7 @@ type modelParameters struct {
 	Dimensions, Partition, PartitionCount int
 	Seed                                  uint64
 	Dataset                               string
-	PurgeNearest                          bool
+	PurgeNearest, HasLists                bool
 }
 
 // modelHeader is the first line of a model file, in JSON. The slots follow.
@@ -40,15 +40,19 @@ func (r *runner) getModelParameters() modelParameters {
 	return modelParameters{
 		Dimensions: r.report.Environment.Dimensions, Partition: r.config.Partition,
 		PartitionCount: r.config.PartitionCount, Seed: r.config.Seed, Dataset: r.config.Dataset,
-		PurgeNearest: r.config.Purge.Nearest,
+		PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists,
 	}
 }
 
-func (r *runner) createModel(dataset workload.Dataset, metric vector.Metric) {
-	r.generator = workload.NewGenerator(workload.Config{
+func (r *runner) newGenerator(dataset workload.Dataset) *workload.Generator {
+	return workload.NewGenerator(workload.Config{
 		Seed: r.config.Seed, Dataset: dataset, PartitionCount: r.config.PartitionCount,
-		PurgeFraction: r.config.Purge.Fraction, PurgeNearest: r.config.Purge.Nearest,
+		PurgeFraction: r.config.Purge.Fraction, PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists,
 	})
+}
+
+func (r *runner) createModel(dataset workload.Dataset, metric vector.Metric) {
+	r.generator = r.newGenerator(dataset)
 	r.model = model.New(r.generator, metric, uint32(r.config.Partition))
 }
 

@@ -105,22 +105,6 @@ func (r *runner) sendSearch(ctx context.Context, target target, scheduled time.T
 	return err
 }
 
-// sendMixedSearch sends a search of the mix, under a filter that a known listing matches.
-func (r *runner) sendMixedSearch(ctx context.Context, target target, scheduled time.Time) error {
-	random := r.newRandom()
-	class, witness := workload.DrawMixClass(random), r.model.DrawWitness(random, r.lagBound)
-	search := r.generator.DrawMatchingSearch(random, class, r.generator.ComputeFields(witness.Listing))
-	request := &model.Request{Limit: r.config.Traffic.SearchK, Embedding: search.Embedding, Filter: search.Filter, Witness: witness}
-	records, err := r.sendSearchRequest(ctx, target, scheduled, request)
-	if err == nil && r.recorder.Load().phase == runPhase {
-		r.sampleSearch(random, class, sampledSearch{
-			Search:  model.Search{Search: search, UnchangedSince: scheduled.Add(-r.lagBound)},
-			records: records, latency: time.Since(scheduled),
-		})
-	}
-	return err
-}
-
 func (r *runner) sendSearchRequest(ctx context.Context, target target, scheduled time.Time, request *model.Request) (records []*lagboundv1.Record, err error) {
 	err = r.sendRead(ctx, target.requestType, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
 		response, err := target.Search(ctx, r.buildSearch(request))

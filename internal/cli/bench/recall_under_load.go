@@ -42,7 +42,7 @@ func (r *runner) measureRecallUnderLoad(ctx context.Context) error {
 		return err
 	}
 	var tallies []*recallTally
-	for _, class := range workload.MixClasses {
+	for _, class := range r.listMixClasses() {
 		tally := newRecallTally(class.Name)
 		for i, sample := range r.sampledSearches {
 			if sample.class == class.Name {

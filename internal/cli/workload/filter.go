@@ -27,6 +27,9 @@ type Filter struct {
 	// Categories is sorted.
 	Categories       []string
 	Price, ExpiresAt Range
+	Lists            []ListCondition
+	// Alternatives are the filters of $or.
+	Alternatives []Filter
 }
 
 // Matches reports whether fields satisfy f.
@@ -34,8 +37,20 @@ func (f *Filter) Matches(fields Fields) bool {
 	if !f.Price.contains(fields.Price) || !f.ExpiresAt.contains(fields.ExpiresAt) || (f.Seller != "" && f.Seller != fields.Seller) {
 		return false
 	}
-	_, found := slices.BinarySearch(f.Categories, fields.Category)
-	return found || len(f.Categories) == 0
+	if _, found := slices.BinarySearch(f.Categories, fields.Category); !found && len(f.Categories) > 0 {
+		return false
+	}
+	for _, condition := range f.Lists {
+		if !condition.matches(fields.Lists) {
+			return false
+		}
+	}
+	for i := range f.Alternatives {
+		if f.Alternatives[i].Matches(fields) {
+			return true
+		}
+	}
+	return len(f.Alternatives) == 0
 }
 
 // ToProto returns f as it appears in a request.
@@ -52,6 +67,16 @@ func (f *Filter) ToProto() map[string]*lagboundv1.Condition {
 	}
 	if f.ExpiresAt != (Range{}) {
 		conditions[ExpiresAtField] = f.ExpiresAt.toProto()
+	}
+	for _, condition := range f.Lists {
+		conditions[ListFields[condition.Index]] = condition.toProto()
+	}
+	var alternatives []client.Filter
+	for i := range f.Alternatives {
+		alternatives = append(alternatives, f.Alternatives[i].ToProto())
+	}
+	if alternatives != nil {
+		conditions[lagboundv1.OrKey] = client.AnyOf(alternatives...)
 	}
 	return conditions
 }

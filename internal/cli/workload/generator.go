@@ -41,6 +41,7 @@ const (
 	directionLabel
 	meanLabel
 	shiftLabel
+	listsLabel
 )
 
 // Dataset supplies embeddings and the categories that correlate with them.
@@ -68,6 +69,8 @@ type Config struct {
 	PurgeFraction float64
 	// PurgeNearest orders expires_at by the distance from one point instead of at random.
 	PurgeNearest bool
+	// HasLists adds ListFields to the listings, and the search classes with lists and $or.
+	HasLists bool
 }
 
 // Generator computes the contents of listings. It is safe for concurrent use.
@@ -129,12 +132,16 @@ func (g *Generator) deriveSource(identity Identity) stream {
 func (g *Generator) ComputeFields(listing Listing) Fields {
 	source := g.deriveSource(listing.Identity)
 	category := g.config.Dataset.computeCategory(listing, g.computeNumber(listing.Identity), source)
-	return Fields{
+	fields := Fields{
 		Seller:    g.sellers[g.computeSeller(source.deriveStream(sellerLabel), category)],
 		Category:  g.categories[category],
 		Price:     g.ComputePrice(listing),
 		ExpiresAt: g.ComputeExpiry(listing),
 	}
+	if g.config.HasLists {
+		fields.Lists = computeLists(source.deriveStream(listsLabel))
+	}
+	return fields
 }
 
 // computeSeller draws a Zipf rank. A specialized seller 0 has a quarter of categories 2 to 4, or 3% of all listings.

@@ -68,6 +68,7 @@ func ParseID(id string) (Identity, bool) {
 type Fields struct {
 	Seller, Category string
 	Price, ExpiresAt int64
+	Lists            Lists
 }
 
 // DecodeFields extracts the listing fields of a record. Absent ones are zero.
@@ -77,15 +78,16 @@ func DecodeFields(values map[string]*lagboundv1.Value) Fields {
 		Category:  values[CategoryField].GetKeyword(),
 		Price:     values[PriceField].GetInt64(),
 		ExpiresAt: values[ExpiresAtField].GetInt64(),
+		Lists:     decodeLists(values),
 	}
 }
 
 // ToProto returns the fields as they appear in a request.
 func (f Fields) ToProto() map[string]*lagboundv1.Value {
-	return map[string]*lagboundv1.Value{
+	return f.Lists.addValues(map[string]*lagboundv1.Value{
 		SellerField:    client.Keyword(f.Seller),
 		CategoryField:  client.Keyword(f.Category),
 		PriceField:     client.Int64(f.Price),
 		ExpiresAtField: client.Int64(f.ExpiresAt),
-	}
+	})
 }

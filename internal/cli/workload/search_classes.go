@@ -30,7 +30,8 @@ const (
 	otherCategory
 )
 
-// ListSearchClasses returns 14 classes. The shares in their names are those of the synthetic data sets.
+// ListSearchClasses returns 14 classes, and 9 more with lists.
+// The shares in their names are those of the synthetic data sets.
 func (g *Generator) ListSearchClasses() []SearchClass {
 	categoryCount := len(g.config.Dataset.getCategoryShares())
 	large, small := g.findCategoryFilter(0.09), g.findCategoryFilter(0.01)
@@ -39,7 +40,7 @@ func (g *Generator) ListSearchClasses() []SearchClass {
 	newClass := func(name string, filter Filter, required relation, priceShare float64) SearchClass {
 		return SearchClass{name, func(random *rand.Rand) Search { return g.drawSearch(random, filter, required, priceShare) }}
 	}
-	return []SearchClass{
+	classes := []SearchClass{
 		newClass("unfiltered", Filter{}, anyCategory, 1),
 		newClass("category 9%, same", large, sameCategory, 1),
 		newClass("category 9%, other", large, otherCategory, 1),
@@ -55,6 +56,10 @@ func (g *Generator) ListSearchClasses() []SearchClass {
 		newClass("other 1% and price 1%", small, otherCategory, 0.01),
 		newClass("large seller", Filter{Seller: g.sellers[0]}, anyCategory, 1),
 	}
+	if g.config.HasLists {
+		classes = append(classes, g.listBrowseClasses()...)
+	}
+	return classes
 }
 
 // findCategoryFilter matches the category whose share of the listings is nearest to share.
