@@ -35,57 +35,60 @@ func computeMinSquaredDistance(a, b *quantization, product int32) float32 {
 	return a.length*a.length + b.length*b.length - 2*maxProduct
 }
 
-// priceCondition is the price range of one search.
-type priceCondition struct{ searchIndex, minPrice, width uint32 }
+// anyPrice is the price bucket of the searches without a price range.
+const anyPrice = math.MaxUint32
+
+// computePriceBucket divides each doubling of the price into 64 buckets.
+func computePriceBucket(price int64) uint32 { return math.Float32bits(float32(max(price, 1))) >> 17 }
+
+// searchKey has a search's seller, or else one of its categories, or neither.
+type searchKey struct {
+	keyword     string
+	priceBucket uint32
+}
 
 // searchTable indexes searches by filter, so that a listing is compared only with those that it may match.
 type searchTable struct {
 	searches      []Search
 	components    []byte
 	quantizations []quantization
-	// A search is in bySeller if it has a seller, else in byCategory if it has categories, else in others.
-	bySeller, byCategory map[string][]priceCondition
-	others               []priceCondition
+	indexesByKey  map[searchKey][]uint32
 }
 
 func newSearchTable(searches []Search, dimensions int) *searchTable {
 	stride := vector.GetPaddedLength(dimensions)
-	t := &searchTable{
-		searches: searches, components: make([]byte, len(searches)*stride),
-		bySeller: map[string][]priceCondition{}, byCategory: map[string][]priceCondition{},
-	}
+	t := &searchTable{searches: searches, components: make([]byte, len(searches)*stride), indexesByKey: map[searchKey][]uint32{}}
 	for i, search := range searches {
 		t.quantizations = append(t.quantizations, quantizeVector(search.Embedding, t.components[i*stride:][:stride]))
-		filter, condition := search.Filter, priceCondition{searchIndex: uint32(i), width: math.MaxUint32}
-		if filter.Price != (workload.Range{}) {
-			condition.minPrice, condition.width = uint32(filter.Price.Min), uint32(filter.Price.End-filter.Price.Min)
-		}
-		switch {
-		case filter.Seller != "":
-			t.bySeller[filter.Seller] = append(t.bySeller[filter.Seller], condition)
-		case len(filter.Categories) == 0:
-			t.others = append(t.others, condition)
-		default:
-			for _, category := range filter.Categories {
-				t.byCategory[category] = append(t.byCategory[category], condition)
-			}
-		}
+		t.addFilter(search.Filter, uint32(i))
 	}
 	return t
 }
 
-// selectSearches returns a superset of the searches that match fields. buffer is longer than t.searches.
-func (t *searchTable) selectSearches(buffer []uint32, fields workload.Fields) []uint32 {
-	count := 0
-	for _, conditions := range [][]priceCondition{t.bySeller[fields.Seller], t.byCategory[fields.Category], t.others} {
-		for _, condition := range conditions {
-			buffer[count] = condition.searchIndex
-			if uint32(fields.Price)-condition.minPrice < condition.width {
-				count++
-			}
+func (t *searchTable) addFilter(filter workload.Filter, searchIndex uint32) {
+	keywords := filter.Categories
+	if filter.Seller != "" || len(keywords) == 0 {
+		keywords = []string{filter.Seller}
+	}
+	first, last := uint32(anyPrice), uint32(anyPrice)
+	if filter.Price != (workload.Range{}) {
+		first, last = computePriceBucket(filter.Price.Min), computePriceBucket(filter.Price.End)
+	}
+	for _, keyword := range keywords {
+		for offset := range last - first + 1 {
+			key := searchKey{keyword, first + offset}
+			t.indexesByKey[key] = append(t.indexesByKey[key], searchIndex)
 		}
 	}
-	return buffer[:count]
+}
+
+// appendSearches appends a superset of the searches that match fields. No seller has the name of a category.
+func (t *searchTable) appendSearches(buffer []uint32, fields workload.Fields) []uint32 {
+	for _, keyword := range [...]string{fields.Seller, fields.Category, ""} {
+		buffer = append(buffer, t.indexesByKey[searchKey{keyword, anyPrice}]...)
+		buffer = append(buffer, t.indexesByKey[searchKey{keyword, computePriceBucket(fields.Price)}]...)
+	}
+	return buffer
 }
 
 // scan is one worker of FindNearest. It computes an exact distance only where int8 codes cannot exclude a listing.
@@ -109,7 +112,7 @@ func newScan(model *Model, table *searchTable, k int) *scan {
 		model: model, table: table, k: k, nearest: make([][]Neighbor, searchCount),
 		squaredLimits: slices.Repeat([]float32{math.MaxFloat32}, searchCount),
 		embedding:     make([]float32, dimensions), components: make([]byte, vector.GetPaddedLength(dimensions)),
-		searchIndexes: make([]uint32, searchCount+1), products: make([]int32, searchCount),
+		searchIndexes: make([]uint32, searchCount), products: make([]int32, searchCount),
 	}
 }
 
@@ -119,7 +122,7 @@ func (s *scan) visitSlot(slot uint32) {
 		return
 	}
 	fields := s.model.generator.ComputeFields(acknowledged.listing)
-	searchIndexes := s.table.selectSearches(s.searchIndexes, fields)
+	searchIndexes := s.table.appendSearches(s.searchIndexes[:0], fields)
 	if len(searchIndexes) == 0 {
 		return
 	}
