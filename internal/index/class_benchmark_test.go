@@ -41,8 +41,13 @@ func (f *workloadFixture) computeSortedDistances(embedding []float32, candidates
 	return distances
 }
 
-// drawCheckedSearches scans the rows for many searches at a time, so that each code is read from memory once.
 func (f *workloadFixture) drawCheckedSearches(b *testing.B, class workload.SearchClass, isShifted bool) []checkedSearch {
+	searches := f.drawSearches(class, isShifted)
+	f.computeExpectedDistances(b, searches)
+	return searches
+}
+
+func (f *workloadFixture) drawSearches(class workload.SearchClass, isShifted bool) []checkedSearch {
 	const scanLimit = 200
 	searches, random := make([]checkedSearch, *classSearchCount), rand.New(rand.NewPCG(*classSeed, 2))
 	for i := range searches {
@@ -52,6 +57,11 @@ func (f *workloadFixture) drawCheckedSearches(b *testing.B, class workload.Searc
 		}
 		searches[i].SearchRequest = SearchRequest{Scope: convertFilter(drawn.Filter), Embedding: drawn.Embedding, Limit: scanLimit}
 	}
+	return searches
+}
+
+// computeExpectedDistances scans the rows for many searches at a time, so that each code is read from memory once.
+func (f *workloadFixture) computeExpectedDistances(b *testing.B, searches []checkedSearch) {
 	concurrent.RunParts(len(searches), min(8, runtime.GOMAXPROCS(0)), func(_, start, end int) {
 		var scans []*search
 		for i := start; i < end; i++ {
@@ -68,7 +78,6 @@ func (f *workloadFixture) drawCheckedSearches(b *testing.B, class workload.Searc
 			searches[start+i].expected = f.computeSortedDistances(scan.request.Embedding, scan.results.compact())
 		}
 	})
-	return searches
 }
 
 // searchShape is what a coordinator asks of one node, and the number of candidates that it needs.

@@ -47,7 +47,7 @@ func newWorkloadFixture(b *testing.B) *workloadFixture {
 	dimensions := dataset.GetDimensions()
 	f := &workloadFixture{
 		generator:      workload.NewGenerator(workload.Config{Seed: 1, PartitionCount: 1, Dataset: dataset}),
-		config:         newConfig(b, dimensions, int64(*workloadRowCount*(dimensions*5/4+400)+64<<20)),
+		config:         newConfig(b, dimensions, int64(*workloadRowCount*(dimensions*5/4+600)+64<<20)),
 		checkpointPath: cmp.Or(*workloadCheckpoint, filepath.Join(b.TempDir(), "checkpoint")),
 	}
 	f.config.Workers, f.config.Schema.Metric = *workloadWorkers, vector.Cosine
