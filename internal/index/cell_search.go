@@ -55,6 +55,7 @@ func (c *cellSearch) openCursor(neighbors []hnsw.Neighbor) {
 	if c.cursor != nil {
 		// These cells may have distant centroids, as when few records have the embeddings of a new model.
 		c.cursor.Prefer(c.listFirstRows(neighbors))
+		c.offerRows(c.matcher.Filter(c.matcher.AppendNamedRows(nil)))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/cells"
 )
 
@@ -128,7 +129,7 @@ func (x *Index) makeRoomForRows(rowCount int) error {
 
 // updateRowInCells follows a change of a row's values or slot, under the lock. A row with a new embedding
 // stays in its cell until updateCells, so that searches still find it.
-func (x *Index) updateRowInCells(row uint32, hasNewSlot bool) {
+func (x *Index) updateRowInCells(row uint32, changedFields record.FieldSet, hasNewSlot bool) {
 	switch c := &x.cells; {
 	case c.partition == nil:
 	case x.links.getSlot(row) == noSlot:
@@ -137,7 +138,7 @@ func (x *Index) updateRowInCells(row uint32, hasNewSlot bool) {
 		c.changedRows = append(c.changedRows, row)
 		fallthrough
 	default:
-		c.partition.UpdateTags(row)
+		c.partition.UpdateTags(row, uint64(changedFields))
 	}
 }
 

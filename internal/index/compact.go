@@ -1,6 +1,9 @@
 package index
 
-import "github.com/lagbound/lagbound/internal/base/failpoint"
+import (
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
 
 const (
 	// movesPerSlice keeps the lock for about 0.1 ms, and the graph's workers busy for some milliseconds.
@@ -45,7 +48,7 @@ func (x *Index) compactKeywords() (hasWorked bool, err error) {
 			count := min(len(rows), walkRowsPerSlice)
 			for _, row := range rows[:count] {
 				x.edits.add(row)
-				x.updateRowInCells(row, false)
+				x.updateRowInCells(row, ^record.FieldSet(0), false)
 			}
 			// A search that starts now would miss the rows that still have old tags.
 			rows = rows[count:]

@@ -35,6 +35,9 @@ func collectProposedKeys(t *testing.T, x *Index, filter record.Filter) map[recor
 	cursor := x.cells.partition.NewCursor(make([]float32, x.config.Schema.Dimensions), matcher.ListTagConditions())
 	defer cursor.Release()
 	keys, rows := map[record.Key]bool{}, make([]uint32, 0, x.table.GetRowCount())
+	for _, row := range matcher.AppendNamedRows(nil) {
+		keys[x.table.GetKey(row)] = true
+	}
 	for cursor.Advance(math.MaxFloat32) {
 		for _, row := range cursor.PopCandidates(rows, math.MaxFloat32) {
 			keys[x.table.GetKey(row)] = true
@@ -130,9 +133,7 @@ func TestSelectiveFiltersReadFewRows(t *testing.T) {
 			require.Len(t, page, min(50, matchCount), name)
 			require.Less(t, sliceCount, rowCount/scanRowsPerSlice, name)
 		}
-		if name != "id" {
-			require.Less(t, len(collectProposedKeys(t, x, test.filter)), (matchCount+rowCount/25)/16, name)
-		}
+		require.Less(t, len(collectProposedKeys(t, x, test.filter)), (matchCount+rowCount/25)/16, name)
 	}
 	// An excluded seller's tag belongs to others too.
 	var sellers []string

@@ -131,7 +131,7 @@ func (x *Index) writeRow(net netChange) error {
 	}
 	if change.Deleted {
 		x.moveRow(net.row, noSlot)
-		x.updateRowInCells(net.row, false)
+		x.updateRowInCells(net.row, 0, false)
 		x.table.Delete(net.row)
 		return nil
 	}
@@ -143,13 +143,13 @@ func (x *Index) writeRow(net netChange) error {
 	if net.row == noRow {
 		return x.createRow(change, net.slot)
 	}
-	isEdited, err := x.table.Update(net.row, change.Version, change.Fields)
+	changedFields, err := x.table.Update(net.row, change.Version, change.Fields)
 	if err != nil {
 		return err
 	}
-	if hasNewSlot := net.lastEmbedding >= 0 && x.moveRow(net.row, net.slot); hasNewSlot || isEdited {
+	if hasNewSlot := net.lastEmbedding >= 0 && x.moveRow(net.row, net.slot); hasNewSlot || changedFields != 0 {
 		x.edits.add(net.row)
-		x.updateRowInCells(net.row, hasNewSlot)
+		x.updateRowInCells(net.row, changedFields, hasNewSlot)
 	}
 	return nil
 }
@@ -161,7 +161,7 @@ func (x *Index) createRow(change *Change, slot uint32) error {
 	row, err := x.table.Insert(change.Key, change.Version, change.Fields)
 	if err == nil {
 		x.links.changedRows.Add(row)
-		x.updateRowInCells(row, x.moveRow(row, slot))
+		x.updateRowInCells(row, 0, x.moveRow(row, slot))
 	}
 	return err
 }

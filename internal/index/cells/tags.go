@@ -158,8 +158,9 @@ func (p *Partition) SetColumns(descriptions []Column) (err error) {
 	return err
 }
 
-// UpdateTags reads the tags of row again, if it is in a cell.
-func (p *Partition) UpdateTags(row uint32) {
+// UpdateTags reads the tags of row again, if it is in a cell. columnMask has a bit for the ID, modulo 64, of
+// each column whose tag may have changed.
+func (p *Partition) UpdateTags(row uint32, columnMask uint64) {
 	position, exists := p.findPosition(row)
 	if !exists {
 		return
@@ -167,6 +168,9 @@ func (p *Partition) UpdateTags(row uint32) {
 	id, b := p.owners.Items[position/blockRows], &p.batch
 	b.positions[0] = row
 	for i, c := range p.columns {
+		if columnMask>>(c.ID%64)&1 == 0 {
+			continue
+		}
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
 		isChanged := c.tags.Items[position] != b.tags[0]
 		if !isChanged && !c.HasElements {

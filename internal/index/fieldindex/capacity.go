@@ -59,12 +59,14 @@ func GetListCost(elementCount int) int {
 	return countBlocks(elementCount)*int(getSize[listBlock]()) + elementCount*int(entryBytes)
 }
 
-// measureBytes returns an upper bound on what the pool charges that grows in proportion to its blocks rather than
-// in steps, and how many of those bytes a compaction would release.
-func (p *pool[T]) measureBytes() (chargedBytes, freeBytes int64) {
-	chargedBytes = p.array.ChargedBytes()
-	step := memory.EstimateArrayBytes(chargedBytes+1) - chargedBytes
-	return max(chargedBytes, int64(p.GetLimit())*getSize[T]()+step), int64(p.GetFreeCount()) * getSize[T]()
+// measureBytes returns an upper bound on what the pool charges that grows in proportion to neededCount blocks rather
+// than in steps, and how many of those bytes a compaction would release.
+func (p *pool[T]) measureBytes(neededCount int) (chargedBytes, freeBytes int64) {
+	neededBytes := int64(neededCount) * getSize[T]()
+	roundedBytes := memory.EstimateArrayBytes(neededBytes)
+	neededBytes += memory.EstimateArrayBytes(roundedBytes+1) - roundedBytes
+	chargedBytes = max(p.array.ChargedBytes(), neededBytes)
+	return chargedBytes, chargedBytes - neededBytes
 }
 
 // GetKeywordBytes returns the bytes that the keyword dictionaries and the elements of lists charge, and
@@ -72,18 +74,15 @@ func (p *pool[T]) measureBytes() (chargedBytes, freeBytes int64) {
 func (t *Table) GetKeywordBytes() (chargedBytes, freeBytes int64) {
 	chargedBytes = t.cells.array.ChargedBytes()
 	freeBytes = chargedBytes - int64(t.cells.GetUsedCount())*cellBytes
+	addBytes := func(charged, free int64) { chargedBytes, freeBytes = chargedBytes+charged, freeBytes+free }
 	for _, c := range t.columns {
 		if c.dictionary != nil {
 			chargedBytes += c.dictionary.buckets.ChargedBytes()
 		}
-		if c.lists == nil {
-			continue
-		}
-		for _, measure := range []func() (int64, int64){
-			c.lists.blocks.measureBytes, c.index.leaves.measureBytes, c.index.pages.measureBytes,
-		} {
-			charged, free := measure()
-			chargedBytes, freeBytes = chargedBytes+charged, freeBytes+free
+		if s := c.lists; s != nil {
+			addBytes(s.blocks.measureBytes(s.blocks.GetUsedCount()))
+			addBytes(c.index.leaves.measureBytes(countMaxLeaves(s.elementCount)))
+			addBytes(c.index.pages.measureBytes(countMaxPages(s.elementCount)))
 		}
 	}
 	return chargedBytes, freeBytes

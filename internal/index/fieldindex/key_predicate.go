@@ -73,8 +73,17 @@ func (p *keyPredicate) buildTerm() term {
 
 func (p *keyPredicate) countByRank() (count int, ok bool) { return 0, false }
 
+// appendTagConditions leaves the matches of an In to AppendNamedRows.
 func (p *keyPredicate) appendTagConditions(conditions []cells.Condition) []cells.Condition {
+	if p.condition.HasIn {
+		return append(conditions, cells.Condition{Alternatives: [][]cells.Condition{}})
+	}
 	return conditions
+}
+
+// AppendNamedRows appends the rows whose keys are in an In of the filter. It may repeat one.
+func (m *Matcher) AppendNamedRows(rows []uint32) []uint32 {
+	return m.table.appendRowsOfKeys(rows, m.namedKeys)
 }
 
 // appendRowsOfKeys appends the row of each of keys that has one.

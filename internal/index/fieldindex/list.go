@@ -38,6 +38,8 @@ type listStore struct {
 	firstBlocks *memory.Array[uint32] // by row
 	blocks      pool[listBlock]
 	bitmaps     keywordBitmaps
+	// elementCount includes the elements whose index entries are deferred.
+	elementCount int
 }
 
 func getMaxBlocks(budget *memory.Budget) int {
@@ -135,8 +137,7 @@ func (s *listStore) acquireList(list *record.Value) (firstBlock uint32, err erro
 	var buffer listBuffer
 	ids, err := s.acquireKeywords(buffer[:0], list)
 	if err == nil {
-		err = errors.Join(s.blocks.reserve(countBlocks(len(ids))),
-			s.index.leaves.reserve(len(ids)), s.index.pages.reserve(min(len(ids), len(s.index.root)+1)))
+		err = errors.Join(s.blocks.reserve(countBlocks(len(ids))), s.reserveEntries(len(ids)))
 	}
 	if err != nil {
 		for _, id := range ids {
@@ -152,6 +153,11 @@ func (s *listStore) acquireList(list *record.Value) (firstBlock uint32, err erro
 		copy(block.keywordIDs[:], ids[start:])
 	}
 	return firstBlock, nil
+}
+
+// reserveEntries reserves the index memory for any arrangement of the present elements and addedCount more.
+func (s *listStore) reserveEntries(addedCount int) error {
+	return s.index.reserveInserts(math.MaxInt, s.elementCount+addedCount)
 }
 
 func countBlocks(elementCount int) int { return (elementCount + blockCapacity - 1) / blockCapacity }
@@ -198,20 +204,21 @@ func (s *listStore) storeList(row, firstBlock uint32) {
 	s.markRow(row, true)
 }
 
-// markRow adds row to the bitmaps of its list, or removes it.
+// markRow adds row to the bitmaps of its list and to elementCount, or removes it.
 func (s *listStore) markRow(row uint32, isMember bool) {
 	if s.firstBlocks.Items[row] != noBlock {
 		s.bitmaps.setRow(presenceBitmap, row, isMember)
 	}
 	for _, id := range s.iterateElements(s.firstBlocks.Items[row]) {
 		s.bitmaps.setKeyword(id, row, isMember)
+		s.elementCount += 2*convertToInt(isMember) - 1
 	}
 }
 
 // replaceList sets the list of row to an acquired list, or to noBlock.
 func (s *listStore) replaceList(row, firstBlock uint32) {
 	old := s.firstBlocks.Items[row]
-	s.changeEntries(row, s.index.removeItem)
+	s.changeEntries(row, s.index.remove)
 	s.storeList(row, noBlock)
 	s.releaseList(old)
 	for _, id := range s.iterateElements(firstBlock) {
@@ -220,7 +227,7 @@ func (s *listStore) replaceList(row, firstBlock uint32) {
 		}
 	}
 	s.storeList(row, firstBlock)
-	s.changeEntries(row, s.index.insertItem)
+	s.changeEntries(row, s.index.insert)
 }
 
 func (s *listStore) appendElements(elements []uint32, row uint32) []uint32 {
@@ -232,7 +239,7 @@ func (s *listStore) appendElements(elements []uint32, row uint32) []uint32 {
 
 // changeEntries calls change for each element of row, after prefetching their leaves.
 func (s *listStore) changeEntries(row uint32, change func(element uint32)) {
-	if s.firstBlocks.Items[row] == noBlock {
+	if s.firstBlocks.Items[row] == noBlock || s.index.table.isIndexingDeferred {
 		return
 	}
 	var buffer listBuffer
@@ -258,15 +265,12 @@ func (s *listStore) gatherSortKeys(elements []uint32, keys []sortKey) {
 
 // convertToRows replaces elements by their rows. If accepts is not nil, it drops the elements that it rejects.
 func (s *listStore) convertToRows(elements []uint32, accepts func(element uint32) bool) []uint32 {
-	var rows, blocks [filterBatchSize]uint32
+	var rows [filterBatchSize]uint32
 	count := 0
 	for start := 0; start < len(elements); start += len(rows) {
 		batch := elements[start:min(len(elements), start+len(rows))]
 		for i, element := range batch {
 			rows[i] = s.getRow(element)
-		}
-		if accepts != nil {
-			s.gatherFirstBlocks(rows[:len(batch)], blocks[:])
 		}
 		for i, element := range batch {
 			elements[count] = rows[i]

@@ -1,24 +1,25 @@
 package fieldindex
 
 import (
-	"slices"
+	"math/bits"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 )
 
 const (
-	bitmapCount = 32
+	bitmapCount = 64
 	// presenceBitmap holds the rows whose list is not empty.
 	presenceBitmap = bitmapCount - 1
-	noBitmap       = -1
+	// noBitmap is the result of findBitmap for a keyword without one.
+	noBitmap = bitmapCount
 )
 
 // keywordBitmaps has a set of rows for each of a few keywords of a list column. A new keyword gets a bitmap if one
 // is free, which favors the frequent ones, and a load assigns them by frequency. See journal/keyword-lists.md.
 type keywordBitmaps struct {
 	batches *memory.Array[bitmapBatch]
-	// keywordIDs is noKeyword for a free bitmap.
-	keywordIDs [presenceBitmap]uint32
+	// keywordIDs is noKeyword for a free bitmap, and for presenceBitmap.
+	keywordIDs [bitmapCount]uint32
 	rowCounts  [bitmapCount]int
 }
 
@@ -33,7 +34,11 @@ func (b *keywordBitmaps) initialize(budget *memory.Budget, maxRows int) (err err
 }
 
 // findBitmap returns the bitmap of the keyword with id, or noBitmap. For noKeyword it returns a free bitmap.
-func (b *keywordBitmaps) findBitmap(id uint32) int { return slices.Index(b.keywordIDs[:], id) }
+func (b *keywordBitmaps) findBitmap(id uint32) int {
+	var found [1]uint64
+	markRange32(found[:], b.keywordIDs[:], id, 0)
+	return bits.TrailingZeros64(found[0] &^ (1 << presenceBitmap))
+}
 
 // assignIfFree requires that the keyword with id has no bitmap, and that setKeyword follows for each of its rows.
 func (b *keywordBitmaps) assignIfFree(id uint32) {
@@ -47,8 +52,8 @@ func (b *keywordBitmaps) getWord(bitmap int, row uint32) *uint64 {
 }
 
 // getBit returns 1 if row is in bitmap, and otherwise 0.
-func (b *keywordBitmaps) getBit(bitmap int, row uint32) uint32 {
-	return uint32(*b.getWord(bitmap, row) >> (row % rowsPerWord) & 1)
+func (b *keywordBitmaps) getBit(bitmap int, row uint32) uint64 {
+	return *b.getWord(bitmap, row) >> (row % rowsPerWord) & 1
 }
 
 // setKeyword is setRow for the bitmap of the keyword with id, if it has one.

@@ -34,12 +34,13 @@ func (s *listStore) isRowValid(row uint32) bool {
 			return false
 		}
 	}
-	var bitmaps uint32
-	for bitmap := range bitmapCount {
-		bitmaps |= s.bitmaps.getBit(bitmap, row) << bitmap
-	}
 	tags := s.computeTags(s.firstBlocks.Items[row])
-	return bitmaps == uint32(tags[1])<<tagBits|uint32(tags[0])
+	for bitmap := range bitmapCount {
+		if s.bitmaps.getBit(bitmap, row) != uint64(tags[bitmap/tagBits]>>(bitmap%tagBits)&1) {
+			return false
+		}
+	}
+	return true
 }
 
 // isElementValid reports whether element is in the list of a live row.

@@ -53,7 +53,7 @@ func (s *listStore) buildIndex(entries []uint32) error {
 
 func (s *listStore) assignBitmapsByFrequency(ids []uint32) {
 	// assigned is in ascending order of reference counts, of which noKeyword has none.
-	assigned, cells := s.bitmaps.keywordIDs[:], s.dictionary.cells
+	assigned, cells := s.bitmaps.keywordIDs[:presenceBitmap], s.dictionary.cells
 	for _, id := range ids {
 		for i := 0; i < len(assigned) && cells.get(assigned[i]).referenceCount < cells.get(id).referenceCount; i++ {
 			assigned[max(0, i-1)] = assigned[i]

@@ -23,10 +23,10 @@ type listPredicate struct {
 
 	// The other fields are derived from the dictionary as of dictionaryEpoch, and from bitmapKeywordIDs.
 	dictionaryEpoch  uint64
-	bitmapKeywordIDs [presenceBitmap]uint32
+	bitmapKeywordIDs [bitmapCount]uint32
 	in, notIn, all   keywordSet
 	// A match is in each of requiredBitmaps, in none of excludedBitmaps, and in one of anyBitmaps unless that is 0.
-	requiredBitmaps, excludedBitmaps, anyBitmaps uint32
+	requiredBitmaps, excludedBitmaps, anyBitmaps uint64
 	// needsBlocks says that the bitmaps do not decide.
 	needsBlocks bool
 }
@@ -36,7 +36,7 @@ type keywordSet struct {
 	ids   []uint32
 	codes codeSet
 	// bitmaps has a bit for each of ids that has a bitmap.
-	bitmaps uint32
+	bitmaps uint64
 }
 
 func (k *keywordSet) encodeValues(lists *listStore, values []record.Value) {
@@ -57,7 +57,7 @@ func (k *keywordSet) encodeValues(lists *listStore, values []record.Value) {
 
 func (k *keywordSet) contains(id uint32) bool { return len(k.ids) > 0 && k.codes.contains(uint64(id)) }
 
-func (k *keywordSet) hasAllBitmaps() bool { return bits.OnesCount32(k.bitmaps) == len(k.ids) }
+func (k *keywordSet) hasAllBitmaps() bool { return bits.OnesCount64(k.bitmaps) == len(k.ids) }
 
 func newListPredicate(c *column, condition *record.Condition) (*listPredicate, error) {
 	isNoKeyword := func(value record.Value) bool { return value.Type != record.Keyword }
@@ -111,9 +111,9 @@ func (p *listPredicate) filter(rows []uint32) []uint32 {
 	}
 	count, tested := 0, p.requiredBitmaps|p.excludedBitmaps
 	for _, row := range rows {
-		var found uint32
+		var found uint64
 		for rest := tested | p.anyBitmaps; rest != 0; rest &= rest - 1 {
-			bitmap := bits.TrailingZeros32(rest)
+			bitmap := bits.TrailingZeros64(rest)
 			found |= p.lists.bitmaps.getBit(bitmap, row) << bitmap
 		}
 		rows[count] = row
@@ -150,7 +150,7 @@ func (p *listPredicate) matchesList(firstBlock uint32) bool {
 
 func (p *listPredicate) getScanCost() scanCost {
 	return scanCost{
-		pass:   bitmapPassCost * bits.OnesCount32(p.requiredBitmaps|p.excludedBitmaps|p.anyBitmaps),
+		pass:   bitmapPassCost * bits.OnesCount64(p.requiredBitmaps|p.excludedBitmaps|p.anyBitmaps),
 		perRow: listFilterCost * convertToInt(p.needsBlocks),
 	}
 }
@@ -158,15 +158,15 @@ func (p *listPredicate) getScanCost() scanCost {
 func (p *listPredicate) narrowSelection(selected *rowSelection, start int) {
 	batch := &p.lists.bitmaps.batches.Items[start/ScanBatchSize]
 	for rest := p.requiredBitmaps; rest != 0; rest &= rest - 1 {
-		selected.intersect(&batch[bits.TrailingZeros32(rest)])
+		selected.intersect(&batch[bits.TrailingZeros64(rest)])
 	}
 	for rest := p.excludedBitmaps; rest != 0; rest &= rest - 1 {
-		selected.subtract(&batch[bits.TrailingZeros32(rest)])
+		selected.subtract(&batch[bits.TrailingZeros64(rest)])
 	}
 	if p.anyBitmaps != 0 {
 		var union rowSelection
 		for rest := p.anyBitmaps; rest != 0; rest &= rest - 1 {
-			union.unite(&batch[bits.TrailingZeros32(rest)])
+			union.unite(&batch[bits.TrailingZeros64(rest)])
 		}
 		selected.intersect(&union)
 	}
@@ -208,7 +208,7 @@ func (p *listPredicate) countMatchingAbsentRows() int {
 // buildTerm walks the keywords of In, the rarest keyword of All, or every keyword, whichever has the fewest elements.
 func (p *listPredicate) buildTerm() term {
 	best := source{index: p.lists.index, intervals: []interval{{upper: maxBound}}, length: p.lists.index.entryCount}
-	// A row is taken from the interval of the first of its keywords for which isWalked holds.
+	// A row is taken from the interval of the last of its keywords for which isWalked holds.
 	isWalked := func(uint32) bool { return true }
 	consider := func(values []record.Value) bool {
 		length := 0
@@ -231,7 +231,7 @@ func (p *listPredicate) buildTerm() term {
 		consider(nil)
 	}
 	if len(best.intervals) > 1 || !best.isKeyOrdered {
-		best.acceptsEntry = func(element uint32) bool { return p.lists.isFirstElement(element, isWalked) }
+		best.acceptsEntry = func(element uint32) bool { return p.lists.isLastElement(element, isWalked) }
 	}
 	if c := p.condition; len(c.NotIn) > 0 || len(c.All)+convertToInt(c.HasIn)+convertToInt(c.HasExists) > 1 {
 		best.filters = []rowFilter{p.filter}
@@ -240,14 +240,16 @@ func (p *listPredicate) buildTerm() term {
 	return term{predicate: p, sources: []source{best}, rowCount: p.estimateMatches(), isPartial: p.countMatchingAbsentRows() > 0}
 }
 
-// isFirstElement reports whether no element before the given one in its list has a keyword that is selected.
-func (s *listStore) isFirstElement(element uint32, isSelected func(id uint32) bool) bool {
-	for earlier, id := range s.iterateElements(s.firstBlocks.Items[s.getRow(element)]) {
-		if earlier == element || isSelected(id) {
-			return earlier == element
+// isLastElement reports whether no element after the given one in its list has a keyword that is selected.
+func (s *listStore) isLastElement(element uint32, isSelected func(id uint32) bool) bool {
+	isAfter := false
+	for other, id := range s.iterateElements(element / elementStride) {
+		if isAfter && isSelected(id) {
+			return false
 		}
+		isAfter = isAfter || other == element
 	}
-	return false
+	return true
 }
 
 func (p *listPredicate) countByRank() (count int, ok bool) {

@@ -15,6 +15,7 @@ type Matcher struct {
 	predicates conjunction
 	// requiredColumns must stay indexed while the matcher is in use.
 	requiredColumns []*column
+	namedKeys       []record.Key
 
 	ranges []record.Range // sorted and disjoint
 	// excludesRows reports whether a row may be outside ranges, as of insertCount.

@@ -218,14 +218,18 @@ func (x *orderedIndex) reserveInsert() error {
 	return x.pages.reserve(1)
 }
 
-// insert adds row. It requires a preceding reserveInsert.
-func (x *orderedIndex) insert(row uint32) {
-	if !x.table.isIndexingDeferred {
-		x.insertItem(row)
-	}
+// reserveInserts is reserveInsert for count inserts, after which the index has at most entryCount entries.
+// It stays within estimateIndexBytes of entryCount.
+func (x *orderedIndex) reserveInserts(count, entryCount int) error {
+	return errors.Join(x.leaves.reserve(min(count, countMaxLeaves(entryCount)-x.leaves.GetUsedCount())),
+		x.pages.reserve(min(count, countMaxPages(entryCount)-x.pages.GetUsedCount())))
 }
 
-func (x *orderedIndex) insertItem(item uint32) {
+// insert adds item. It requires a preceding reserveInsert.
+func (x *orderedIndex) insert(item uint32) {
+	if x.table.isIndexingDeferred {
+		return
+	}
 	key := x.getSortKey(item)
 	at := x.locateForWrite(&key)
 	if len(x.getEntries(at)) == leafCapacity {
@@ -249,14 +253,11 @@ func (x *orderedIndex) locateRow(row uint32) (location, int) {
 	return at, position
 }
 
-// remove deletes row. It allocates nothing.
-func (x *orderedIndex) remove(row uint32) {
-	if !x.table.isIndexingDeferred {
-		x.removeItem(row)
+// remove deletes item. It allocates nothing.
+func (x *orderedIndex) remove(item uint32) {
+	if x.table.isIndexingDeferred {
+		return
 	}
-}
-
-func (x *orderedIndex) removeItem(item uint32) {
 	at, position := x.locateRow(item)
 	entries := x.getEntries(at)
 	entries[position] = entries[len(entries)-1]

@@ -21,10 +21,10 @@ func (t *Table) ReserveParallelWrites(count int) (err error) {
 	rowCount := min(t.GetRowCount()+count, t.maxRows)
 	for _, x := range t.listIndexes() {
 		if x.lists != nil {
-			continue
+			err = errors.Join(err, x.lists.reserveEntries(0))
+		} else {
+			err = errors.Join(err, x.reserveInserts(count, rowCount))
 		}
-		err = errors.Join(err, x.leaves.reserve(min(count, countMaxLeaves(rowCount)-x.leaves.GetUsedCount())),
-			x.pages.reserve(min(count, countMaxPages(rowCount)-x.pages.GetUsedCount())))
 	}
 	return err
 }
@@ -83,9 +83,6 @@ func (t *Table) appendChangedRow(changedRows [][]uint32, write *PlannedWrite, va
 
 // changeRows calls change for each of rows that belongs in the index, after prefetching its leaf.
 func (x *orderedIndex) changeRows(rows []uint32, change func(row uint32)) {
-	if x.lists != nil {
-		return // replaceList never defers its entries.
-	}
 	var (
 		keys      [MaxPrefetchCount]sortKey
 		locations [MaxPrefetchCount]location
@@ -93,6 +90,13 @@ func (x *orderedIndex) changeRows(rows []uint32, change func(row uint32)) {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool {
 		return !x.table.IsLive(row) || x.column != nil && !x.column.get(row).isPresent
 	})
+	if x.lists != nil {
+		var elements []uint32
+		for _, row := range rows {
+			elements = x.lists.appendElements(elements, row)
+		}
+		rows = elements
+	}
 	for group := range slices.Chunk(rows, MaxPrefetchCount) {
 		x.gatherSortKeys(group, keys[:])
 		x.prepareWrites(keys[:len(group)], locations[:])

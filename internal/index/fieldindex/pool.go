@@ -29,8 +29,6 @@ func (p *pool[T]) compactBlocks(maxMoveCount int, updateReferences func(from, to
 		*p.get(to) = *p.get(from)
 		updateReferences(from, to)
 	})
-	if hasShrunk {
-		p.array.Shrink(p.GetLimit())
-	}
+	p.array.Shrink(p.GetLimit())
 	return hasShrunk
 }

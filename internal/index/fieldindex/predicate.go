@@ -36,7 +36,11 @@ func (m *Matcher) compileFilter(filter record.Filter) (conjunction, error) {
 func (m *Matcher) compileCondition(condition *record.Condition) (predicate, error) {
 	switch condition.Field {
 	case record.KeyField:
-		return newKeyPredicate(m.table, condition)
+		p, err := newKeyPredicate(m.table, condition)
+		if err == nil && condition.HasIn {
+			m.namedKeys = append(m.namedKeys, p.keys...)
+		}
+		return p, err
 	case record.OrField:
 		d := &disjunction{table: m.table}
 		for _, filter := range condition.Alternatives {

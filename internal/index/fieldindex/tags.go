@@ -57,6 +57,7 @@ func listTagSources(columns []*column) (sources []tagSource) {
 	return sources
 }
 
+// getTagColumnID returns a number that is field modulo record.MaxFieldCount.
 func getTagColumnID(field record.FieldID, tagIndex int) uint32 {
 	return uint32(tagIndex)<<16 | uint32(field)
 }
@@ -105,7 +106,7 @@ func (t *Table) AppendElementTags(tags []uint16, columnIndex int, row uint32) []
 	return tags
 }
 
-// ListTagConditions returns conditions that the tags of every present match satisfy.
+// ListTagConditions returns conditions that the tags of every present match satisfy, apart from AppendNamedRows.
 func (m *Matcher) ListTagConditions() []cells.Condition { return m.predicates.appendTagConditions(nil) }
 
 func (p *valuePredicate) appendTagConditions(conditions []cells.Condition) []cells.Condition {

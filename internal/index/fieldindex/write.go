@@ -65,15 +65,18 @@ func (t *Table) reserveRow() error {
 	return nil
 }
 
-// Update replaces the version and values of a live row, and reports whether an
-// indexed value changed. On an error nothing changes.
-func (t *Table) Update(row uint32, version uint64, fields record.Fields) (isChanged bool, err error) {
+// Update replaces the version and values of a live row, and returns the indexed
+// fields that changed. On an error nothing changes.
+func (t *Table) Update(row uint32, version uint64, fields record.Fields) (changed record.FieldSet, err error) {
 	if err := t.acquireValues(row, fields); err != nil {
-		return false, err
+		return 0, err
 	}
 	t.versions.Items[row] = uint8(version)
 	t.commitValues(row)
-	return len(t.pending) > 0, nil
+	for _, pending := range t.pending {
+		changed |= record.NewFieldSet(pending.column.field.ID)
+	}
+	return changed, nil
 }
 
 // decodeValues stores each indexed value of fields at the index of its column.
