@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -57,4 +58,39 @@ func TestRecoveryRequiresOneShardForEveryKey(t *testing.T) {
 	require.ErrorContains(t, checkPlan(whole, metadata), "no replica of shard 1")
 	require.ErrorContains(t, checkPlan(whole, metadata, splitting), "a split of shard 1 was lost")
 	require.ErrorContains(t, checkPlan(split, metadata, unsplit, newSurvivingReplica(2, halves[1])), "a split of shard 1 was lost")
+}
+
+func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {
+	halves, metadata := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
+	intact := newSurvivingReplica(1, record.FullRange)
+	diverged, divergedChild := newSurvivingReplica(1, halves[0]), newSurvivingReplica(2, halves[1])
+	diverged.LogOnly, divergedChild.LogOnly = true, true
+	intact.LastIndex, diverged.FirstIndex, diverged.LastIndex = 50, 51, 90
+	shards := []Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}}
+	replicasByNode := [][]*peerpb.SurvivingReplica{{metadata, diverged, divergedChild}, {intact}}
+
+	plan, err := planRecovery(t, shards, replicasByNode...)
+	require.NoError(t, err, "the copied log holds the split")
+	require.EqualValues(t, 2, plan.replicas[1][0].node)
+	require.EqualValues(t, 1, plan.logSources[1].node)
+
+	_, err = planRecovery(t, shards, replicasByNode[0])
+	require.ErrorContains(t, err, "no replica of shard 1")
+	diverged.FirstIndex++
+	_, err = planRecovery(t, shards, replicasByNode...)
+	require.ErrorContains(t, err, "its log no longer holds them")
+}
+
+func TestRecoveryWaitsForASurvivorWhoseRaftHasStopped(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5).initialize()
+	c.waitUntilSettled()
+	request := &lagboundv1.RecoverRequest{}
+	for _, node := range c.nodes[2:] {
+		node.crash()
+		request.LostNodes = append(request.LostNodes, node.self.Name)
+	}
+	require.NoError(t, c.nodes[1].host.Close())
+	_, err := c.nodes[0].Recover(c.newContext(), request)
+	require.ErrorContains(t, err, c.nodes[1].self.Name+" did not")
 }

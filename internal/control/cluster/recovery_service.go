@@ -99,14 +99,15 @@ func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reporte
 	return err
 }
 
-// inspectGroup visits the unapplied commands. It returns nil if the node has no running replica.
+// inspectGroup visits the unapplied commands. It returns nil if the node has no replica, or a fenced one.
+// A replica that is stopped for the moment gives an error, because it may have the most recent log.
 func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte) error) (*peerpb.SurvivingReplica, error) {
 	group := m.host.GetGroup(id)
 	if group == nil {
 		return nil, nil
 	}
 	tail, err := group.ScanLogTail(visit)
-	if errors.Is(err, replica.ErrStopped) {
+	if errors.Is(err, replica.ErrFenced) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

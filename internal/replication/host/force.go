@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -26,13 +27,13 @@ type LogTail struct {
 }
 
 // ScanLogTail calls visit for each stored command that is not applied yet, committed or not.
-// It returns replica.ErrStopped unless the replica is running.
+// It fails unless the replica is running.
 func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err error) {
 	g.mutex.Lock()
-	position := g.replica.GetPosition()
+	position, stopErr := g.replica.GetPosition(), g.stopErr
 	g.mutex.Unlock()
 	if len(position.Applied.Members) == 0 {
-		return tail, replica.ErrStopped
+		return tail, cmp.Or(stopErr, fmt.Errorf("the replica of group %d is installing a snapshot", g.id))
 	}
 	base, _ := g.log.GetBounds()
 	tail.State, tail.FirstIndex = position.Applied, base.Index+1
