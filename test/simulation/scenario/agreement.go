@@ -45,6 +45,8 @@ func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader b
 	commits := c.commits[group]
 	position := sort.Search(len(commits), func(i int) bool { return commits[i].index >= commitIndex })
 	switch {
+	case position == len(commits) && !isLeader:
+		// A recovery has forced the entries, and a crash may still undo that.
 	case position == len(commits):
 		c.commits[group] = append(commits, commit{commitIndex, term})
 	case term >= commits[position].term:

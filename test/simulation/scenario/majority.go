@@ -18,16 +18,10 @@ func (c *cluster) loseMajority() {
 		return // It could be the only survivor.
 	}
 	c.WaitUntilRepaired()
-	dropResponses := c.withholdResponses()
-	if !c.synchronizeReplicas() {
-		dropResponses()
+	lost, restart := chooseOne(c.stopMajorityAtOnce, c.stopMajorityInTwoSteps)()
+	if len(lost) == 0 {
 		return
 	}
-	c.waitForTrigger(drawLogUniform(10*time.Millisecond, 2*time.Second))
-	lost := c.shuffleMembers()[:chooseOne(c.replicaCount/2+1, c.replicaCount-1)]
-	c.logEvent("OPERATION lose %v", lost)
-	restart := applyToEach(lost, cutPower)
-	dropResponses()
 	c.agreement.reset()
 
 	if c.recoverWithout(lost, false) && !c.recoverWithout(lost, true) {
@@ -36,6 +30,29 @@ func (c *cluster) loseMajority() {
 	restart()
 	c.WaitUntilRepaired()
 	lost[0].hasForkedHistory = false
+}
+
+// stopMajorityAtOnce hides the last writes from the clients. It stops no node if a replica is unavailable.
+func (c *cluster) stopMajorityAtOnce() (lost []*machine, restart func()) {
+	defer c.withholdResponses()()
+	if !c.synchronizeReplicas() {
+		return nil, nil
+	}
+	c.waitForTrigger(drawLogUniform(10*time.Millisecond, 2*time.Second))
+	lost = c.shuffleMembers()[:chooseOne(c.replicaCount/2+1, c.replicaCount-1)]
+	c.logEvent("OPERATION lose %v", lost)
+	return lost, applyToEach(lost, cutPower)
+}
+
+// stopMajorityInTwoSteps leaves each acknowledged write on at least one survivor.
+func (c *cluster) stopMajorityInTwoSteps() (lost []*machine, restart func()) {
+	lost = c.shuffleMembers()[:c.replicaCount/2+1]
+	c.logEvent("OPERATION lose %s", lost[0])
+	restartFirst := cutPower(lost[0])
+	c.RequireProgress(c.listMembers(lost[0]))
+	c.waitForTrigger(drawLogUniform(10*time.Millisecond, 4*time.Second))
+	c.logEvent("OPERATION lose %v too", lost[1:])
+	return lost, combineEnds([]func(){restartFirst, applyToEach(lost[1:], cutPower)})
 }
 
 // withholdResponses lets requests arrive, but no response. drop resets the clients' connections.
