@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // clusterChecker implements invariant.ClusterChecker.
@@ -39,7 +40,7 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 }
 
 func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
-	if c.isExempt() {
+	if c.isExempt() || commitIndex <= membership.InitialIndex {
 		return
 	}
 	commits := c.commits[group]

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -34,7 +33,6 @@ func (c *cluster) joinNode() {
 		c.logEvent("OPERATION join %s", m)
 		m.start()
 		c.Workload.StartClients(m)
-		c.waitForTrigger(rand.N(8 * time.Second))
 	}
 }
 
@@ -141,9 +139,13 @@ func (c *cluster) damageWithoutFaults(m *machine, damage func()) {
 
 // rebuildIndex drops the index of a field and adds it again, which starts a backfill.
 func (c *cluster) rebuildIndex() {
-	const field = "category"
+	field := "category"
+	if c.UsesLists.Load() {
+		field = chooseOne(field, "sizes")
+	}
 	c.logEvent("OPERATION rebuild the index of %s", field)
-	c.Recorder.GetHistory().RebuiltIndexes = []string{field}
+	history := c.Recorder.GetHistory()
+	history.RebuiltIndexes = append(history.RebuiltIndexes, field)
 	c.WaitUntil("the index is dropped", func(ctx context.Context) error {
 		_, err := chooseOne(c.listMembers()...).client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field})
 		return err
@@ -153,12 +155,13 @@ func (c *cluster) rebuildIndex() {
 
 // addIndex repeats the request until queries succeed, since an earlier drop with an unknown outcome may apply late.
 func (c *cluster) addIndex(field string) {
+	filters := map[string]checker.Filter{"category": {Categories: []string{"c1"}}, "sizes": {AnySizes: []string{"z1"}}}
 	c.WaitUntil("the index is built", func(ctx context.Context) error {
 		client := chooseOne(c.listMembers()...).client
-		if _, err := client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: "keyword"}); err != nil {
+		if _, err := client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: checker.FieldTypes[field]}); err != nil {
 			return err
 		}
-		query := client.Query(ctx, checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{Categories: []string{"c1"}}})
+		query := client.Query(ctx, checker.QueryRequest{Kind: checker.Count, Filter: filters[field]})
 		return driver.ConvertCall(query.GetLastPage().Call)
 	})
 }

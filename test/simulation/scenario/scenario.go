@@ -102,10 +102,11 @@ func (c *cluster) runScenario(seed uint64) {
 	c.WaitUntil("the cluster is initialized", func(ctx context.Context) error {
 		_, err := chooseOne(c.machines...).client.Service.Init(ctx, &lagboundv1.InitRequest{
 			Shards: uint32(c.shardCount), Replicas: uint32(c.replicaCount), ExpectNodes: uint32(c.nodeCount),
-			LagBoundMs: uint64(c.lagBound.Milliseconds()),
+			LagBoundMs: uint64(c.lagBound.Milliseconds()), Schema: &lagboundv1.Schema{Fields: checker.FieldTypes},
 		})
 		return err
 	})
+	c.UsesLists.Store(isChosen(0.7))
 	feed := c.startClients()
 	c.startFaults(c.faultPhaseDuration)
 	c.runOperations()

@@ -27,15 +27,18 @@ type faultState struct {
 	// isSuspended keeps faults from starting.
 	isSuspended bool
 	triggers    map[string]*trigger
-	// triggered passes a trigger to waitForTrigger, and triggeredAt is when it last did.
-	triggered   chan struct{}
-	triggeredAt time.Time
+	// triggered passes a trigger to waitForTrigger.
+	triggered chan struct{}
 	// recentEventNames is a sample, in which frequent names are frequent.
 	recentEventNames [32]string
 }
 
 // trigger starts faults when a node reaches the events of one name.
-type trigger struct{ weight, count float64 }
+type trigger struct {
+	weight, count float64
+	// Every goroutine that reaches the event waits until stallEnd, so that a retry does not overtake a stalled attempt.
+	stallEnd time.Time
+}
 
 func drawSubset[T any](options []T) []T {
 	share := chooseOne(0.1, 0.25, 0.5, 1)
@@ -58,6 +61,7 @@ func (c *cluster) startFaults(duration time.Duration) {
 func (c *cluster) runOperations() {
 	if c.focus != "" && isChosen(0.7) {
 		c.joinNode()
+		c.waitForTrigger(c.faultPhaseDuration * 2 / 3)
 	}
 	operations := drawSubset(operationCatalog)
 	for time.Now().Before(c.faults.end) {
@@ -66,19 +70,15 @@ func (c *cluster) runOperations() {
 		} else {
 			chooseOne(operations...)(c)
 		}
-		c.waitForTrigger(drawExponential(time.Second))
+		c.waitForTrigger(drawExponential(2 * time.Second))
 	}
 	c.waitForActiveFaults()
 }
 
 // waitForTrigger makes the next operation start at an event in the run's focus, such as a step of a split.
 func (c *cluster) waitForTrigger(timeout time.Duration) {
-	if time.Since(c.faults.triggeredAt) < time.Millisecond {
-		timeout = time.Millisecond // No operation has used the last trigger.
-	}
 	select {
 	case <-c.faults.triggered:
-		c.faults.triggeredAt = time.Now()
 	case <-time.After(timeout):
 	}
 }
@@ -121,6 +121,9 @@ func (m *machine) reportEvent(name string) {
 	if delay := m.stepDelays[name]; delay > 0 {
 		time.Sleep(drawExponential(delay))
 	}
+	if t := c.faults.triggers[name]; t != nil && time.Now().Before(t.stallEnd) {
+		time.Sleep(time.Until(t.stallEnd) + drawExponential(time.Millisecond))
+	}
 	if !c.faults.canStartFault() {
 		return
 	}
@@ -131,7 +134,7 @@ func (m *machine) reportEvent(name string) {
 	t.count++
 	if isChosen(t.weight / (t.weight + t.count)) {
 		c.logEvent("%s reached %q", m, name)
-		scheduler.RunOutsideProcess(func() { c.startTriggeredFaults(m, t.weight == focusWeight) })
+		scheduler.RunOutsideProcess(func() { c.startTriggeredFaults(m, t) })
 	}
 }
 
@@ -147,7 +150,7 @@ func (c *cluster) drawTrigger(name string) *trigger {
 }
 
 // startTriggeredFaults starts faults now or soon, at m or elsewhere, and may stall its caller.
-func (c *cluster) startTriggeredFaults(m *machine, isInFocus bool) {
+func (c *cluster) startTriggeredFaults(m *machine, t *trigger) {
 	for isChosen(0.6) {
 		target := chooseOne(m, chooseOne(c.listMembers()...))
 		if isChosen(0.7) {
@@ -157,12 +160,16 @@ func (c *cluster) startTriggeredFaults(m *machine, isInFocus bool) {
 		}
 	}
 	duration := c.drawFaultDuration()
-	if isInFocus && isChosen(0.5) {
+	if t.weight == focusWeight && isChosen(0.7) {
 		concurrent.Signal(c.faults.triggered)
-		duration = max(duration, rand.N(3*time.Second)) // An operation takes longer than most faults.
+		duration = max(duration, rand.N(5*time.Second)) // An operation takes longer than most faults.
 	}
 	if isChosen(0.5) {
 		c.logEvent("FAULT stall-goroutine at %s for %s", m, duration)
+		if isChosen(0.5) {
+			c.logEvent("also every other goroutine at that event")
+			t.stallEnd = time.Now().Add(duration)
+		}
 		c.faults.activeCount++
 		time.Sleep(duration)
 		c.faults.activeCount--
