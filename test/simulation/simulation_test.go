@@ -93,10 +93,10 @@ func requireProgram(t *testing.T, build func() (string, error)) string {
 }
 
 // runSeed returns the log of a run, and why it failed.
-func runSeed(ctx context.Context, program string, seed uint64) ([]byte, error) {
+func runSeed(ctx context.Context, program string, seed uint64, arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, program, "-seed", fmt.Sprint(seed))
+	command := exec.CommandContext(ctx, program, append(arguments, "-seed", fmt.Sprint(seed))...)
 	command.Env, command.WaitDelay = scheduler.Environment, 10*time.Second
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	log, err := command.CombinedOutput()
@@ -125,13 +125,14 @@ func TestSeeds(t *testing.T) {
 	})
 }
 
-// TestReplay runs an eighth of the seeds twice. A log has the time of every line, and ends in a fingerprint of the schedule.
+// TestReplay runs an eighth of the seeds twice, with different addresses.
+// A log has the time of every line, and ends in a fingerprint of the schedule.
 func TestReplay(t *testing.T) {
 	program := requireProgram(t, buildDefault)
 	replayed := driver.SeedRange{First: seeds.First, Last: seeds.First + (seeds.Last-seeds.First)/8}
 	replayed.RunSubtests(t, func(t *testing.T, seed uint64) {
 		first, _ := runSeed(t.Context(), program, seed)
-		second, _ := runSeed(t.Context(), program, seed)
+		second, _ := runSeed(t.Context(), program, seed, "-heap-seed", fmt.Sprint(seed))
 		require.Contains(t, string(first), "fingerprint")
 		if !bytes.Equal(first, second) {
 			saveLog(t, fmt.Sprint(seed, "-first"), first)

@@ -20,6 +20,7 @@ func ListPatches() ([]overlay.Patch, error) {
 	p.patchMutexes()
 	p.patchClock()
 	p.patchHashes()
+	p.patchChannelOrder()
 	p.insertAfter("runtime/mgc.go", "func (t gcTrigger) test() bool {", "checkSimulatedHeap()")
 	return p.patches, err
 }
@@ -85,4 +86,12 @@ func (p *patchList) patchHashes() {
 		"if isHeapAddress(uintptr(r8(p))) { return seed }")
 	// A table of equal hashes cannot be split.
 	p.replace("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192")
+}
+
+// patchChannelOrder makes select visit its channels in order of creation instead of by address.
+// It adds their timers to the heap in that order, and each addition draws a random number.
+func (p *patchList) patchChannelOrder() {
+	p.insertAfter("runtime/chan.go", "type hchan struct {", "creationNumber uintptr")
+	p.insertAfter("runtime/chan.go", "\tc.dataqsiz = uint(size)", "simulation.channelCount++; c.creationNumber = simulation.channelCount")
+	p.insertAfter("runtime/select.go", "func (c *hchan) sortkey() uintptr {", "return c.creationNumber")
 }

@@ -6,7 +6,9 @@ package main
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/pprof"
 
 	"github.com/lagbound/lagbound/test/simulation/scenario"
@@ -15,7 +17,9 @@ import (
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed")
 	profilePath := flag.String("cpuprofile", "", "the file for a CPU profile")
+	heapSeed := flag.Uint64("heap-seed", 0, "selects the addresses of objects, which must not change the log")
 	flag.Parse()
+	defer runtime.KeepAlive(fragmentHeap(*heapSeed))
 	if err := runSeed(*seed, *profilePath); err != nil {
 		fmt.Println("FAILED:", err)
 		os.Exit(1)
@@ -35,4 +39,15 @@ func runSeed(seed uint64, profilePath string) error {
 		defer pprof.StopCPUProfile()
 	}
 	return scenario.Run(seed, os.Stdout)
+}
+
+// fragmentHeap leaves free slots and pages between the returned objects.
+func fragmentHeap(seed uint64) [][]*byte {
+	random := rand.New(rand.NewPCG(seed, 0))
+	objects := make([][]*byte, 5000)
+	for range 15_000 {
+		objects[random.IntN(len(objects))] = make([]*byte, 1+random.IntN(1<<random.IntN(12)))
+	}
+	runtime.GC()
+	return objects
 }
