@@ -14,11 +14,14 @@ const (
 	MaxRequestBytes        = 16 << 20
 	MaxResultCount         = 1000
 	MaxFilterValues        = 1000
-	MaxListFieldCount      = 16
 	MaxListLength          = 64
 	MaxAlternatives        = 16
 	MaxIdempotencyKeyBytes = 256
 )
+
+// MaxFieldsBytes limits the encoded Fields of a record, which the store keeps in an item of under 32 KiB.
+// Only lists can reach it.
+const MaxFieldsBytes = 30 << 10
 
 // MaxCallsPerConnection limits the concurrent calls of one gRPC connection.
 const MaxCallsPerConnection = 256

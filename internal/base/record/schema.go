@@ -96,9 +96,6 @@ func (s *Schema) AddField(name, typeName string) error {
 	if len(s.Fields) == MaxFieldCount {
 		return fmt.Errorf("field %q exceeds the limit of %d fields", name, MaxFieldCount)
 	}
-	if field.Type == KeywordList && s.CountListFields() == MaxListFieldCount {
-		return fmt.Errorf("field %q exceeds the limit of %d keyword_list fields", name, MaxListFieldCount)
-	}
 	s.Fields = append(s.Fields, field)
 	return nil
 }

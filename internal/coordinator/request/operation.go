@@ -77,6 +77,9 @@ func (e *OperationEncoder) setContent(operation *record.Operation, schema *recor
 	if err := e.encodeFields(schema, message.Fields, isPatch); err != nil {
 		return err
 	}
+	if len(e.fields) > record.MaxFieldsBytes {
+		return newTooLargeError("fields", len(e.fields), record.MaxFieldsBytes)
+	}
 	operation.Fields = e.fields
 	operation.ClearEmbedding = isPatch && message.ClearEmbedding
 	operation.ClearPayload = isPatch && message.ClearPayload

@@ -56,7 +56,7 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 func newKeywordListMessage(list record.Value) *lagboundv1.KeywordList {
 	var text strings.Builder
 	text.Grow(len(list.Keyword))
-	keywords := make([]string, 0, list.CountKeywords())
+	keywords := make([]string, 0, list.CountElements())
 	for keyword := range list.Keywords() {
 		text.Write(keyword)
 		keywords = append(keywords, text.String()[text.Len()-len(keyword):])

@@ -20,11 +20,18 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 	if failure := t.checkCapacity(operation, target); failure != nil {
 		return outcome{}, failure
 	}
+	fields := t.computeFields(operation, target)
+	if len(fields) > record.MaxFieldsBytes {
+		t.arena = t.arena[:len(t.arena)-len(fields)]
+		return outcome{}, apierror.New(apierror.InvalidArgument,
+			"the patched fields of record %q would have %d bytes, above the limit of %d",
+			operation.ID, len(fields), record.MaxFieldsBytes)
+	}
 	t.state.Version++
 	applied := outcome{version: t.state.Version, found: target.exists}
 	switch {
 	case operation.Kind != record.Delete:
-		t.updateRow(target, operation)
+		t.updateRow(target, operation, fields)
 	case target.exists:
 		t.deleteRow(target)
 	}
@@ -76,19 +83,25 @@ func addsKeyword(requested, current record.Fields) bool {
 	return false
 }
 
-// updateRow applies a put or a patch.
-func (t *transaction) updateRow(target *row, operation *record.Operation) {
+// computeFields returns the fields of target after operation, from the end of the arena.
+func (t *transaction) computeFields(operation *record.Operation, target *row) record.Fields {
+	var base record.Fields
+	if operation.Kind == record.Patch && !operation.ReplaceFields {
+		base = target.record.Fields
+	}
+	start := len(t.arena)
+	t.arena = record.Fields(t.arena).AppendPatched(base, operation.Fields)
+	return t.arena[start:]
+}
+
+// updateRow applies a put or a patch, whose result has fields.
+func (t *transaction) updateRow(target *row, operation *record.Operation, fields record.Fields) {
 	isPut := operation.Kind == record.Put
 	if !target.exists {
 		t.state.RecordCount++
 	}
 	stored := &target.record
-	if isPut || operation.ReplaceFields {
-		stored.Fields = nil
-	}
-	start := len(t.arena)
-	t.arena = record.Fields(t.arena).AppendPatched(stored.Fields, operation.Fields)
-	stored.Fields, stored.ID, stored.Version = t.arena[start:], operation.ID, t.state.Version
+	stored.Fields, stored.ID, stored.Version = fields, operation.ID, t.state.Version
 	target.exists, target.recordChanged = true, true
 	if isPut || operation.ClearPayload || len(operation.Payload) > 0 {
 		target.setPayload(operation.Payload)

@@ -88,7 +88,7 @@ func (r *Restore) applyTo(t *transaction) (Result, error) {
 		// updateRow stores the shard's version.
 		maxVersion := max(t.state.Version, operation.IfVersion)
 		t.state.Version = operation.IfVersion
-		t.updateRow(target, operation)
+		t.updateRow(target, operation, t.computeFields(operation, target))
 		t.state.Version = maxVersion
 	}
 	return Result{}, nil
