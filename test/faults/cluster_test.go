@@ -108,8 +108,13 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 	defer cancel()
+	schema := &lagboundv1.Schema{Dimensions: uint32(checker.Dimensions)}
+	if config.binary != *previousBinary {
+		schema.Fields = checker.FieldTypes
+		c.UsesLists.Store(true)
+	}
 	_, err = c.processes.Init(ctx, &lagboundv1.InitRequest{
-		Schema: &lagboundv1.Schema{Dimensions: uint32(checker.Dimensions)},
+		Schema: schema,
 		Shards: uint32(config.shardCount), Replicas: uint32(config.replicaCount), LagBoundMs: uint64(config.lagBound.Milliseconds()),
 	})
 	require.NoError(t, err)

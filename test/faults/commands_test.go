@@ -65,6 +65,7 @@ func (c *testCluster) writeInput(path string) []*lagboundv1.Record {
 			Id: fmt.Sprint("row-", i), Fields: client.Fields{"price": client.Int64(int64(i)), "seller": client.Keyword(random.GenerateSeller())},
 			Embedding: random.GenerateEmbedding().GenerateVector(), Payload: `"` + strings.Repeat("p", random.IntN(700)) + `"`,
 		}
+		rows[i].Fields["sizes"] = client.KeywordList(random.GenerateSizes(i % 4)...)
 		if i > 0 && random.IntN(1000) == 0 {
 			rows[i].Id = rows[i-1-random.IntN(min(i, 3*driver.MaxBatchSize))].Id
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ const (
 	// maxExternalDuration leaves time for the last retries within the 10 minutes of an idempotency key.
 	maxExternalDuration = 5 * time.Minute
 	// Unused fields lower a node's record capacity, and so the size at which a shard splits.
-	unusedFieldCount = 60
+	unusedFieldCount = 59
 	// minMemberCount exceeds the replica count, since a shard that is on every node does not split.
 	minMemberCount = 4
 	// roundCount rounds each split shards and decommission a node, where possible.
@@ -66,7 +67,7 @@ func initializeExternalCluster(t *testing.T, endpoints []string, initialNodeCoun
 	connection, err := client.New(client.Config{Endpoints: endpoints})
 	require.NoError(t, err)
 	defer connection.Close()
-	fields := map[string]string{"seller": "keyword", "category": "keyword", "price": "int64", "expires_at": "int64"}
+	fields := maps.Clone(checker.FieldTypes)
 	for i := range unusedFieldCount {
 		fields[fmt.Sprint("unused_", i)] = "int64"
 	}
@@ -99,6 +100,7 @@ func connectExternalCluster(t *testing.T, endpoints []string, initialNodeCount i
 	config.binary, err = os.Executable()
 	require.NoError(t, err)
 	c := newTestCluster(t, config)
+	c.UsesLists.Store(true)
 	t.Cleanup(c.finish)
 	for _, endpoint := range endpoints {
 		c.connectNode(&localcluster.Node{Name: endpoint, GRPCAddress: endpoint})

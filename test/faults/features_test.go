@@ -25,7 +25,7 @@ const (
 )
 
 // rebuiltIndexes maps a field to its type. The probes and purges need the other two fields.
-var rebuiltIndexes = map[string]string{"category": "keyword", "price": "int64"}
+var rebuiltIndexes = map[string]string{"category": "keyword", "price": "int64", "sizes": "keyword_list"}
 
 // featureWorkload adds to the workload: batches with repeated ids, partial queries,
 // change feed consumers, backups, and indexes that are dropped and built again.
@@ -84,7 +84,7 @@ func (c *testCluster) listFirstHashes() (hashes []uint64) {
 func (f *featureWorkload) writeColdRecords() {
 	cold := make([]*checker.Write, coldCount)
 	for i := range cold {
-		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: driver.Generator{Rand: f.random}.GenerateContent()}
+		cold[i] = &checker.Write{Kind: checker.Put, ID: fmt.Sprint("cold-", i), Content: f.NewGenerator(f.random).GenerateContent()}
 	}
 	f.Write(f.getNodes(), cold...)
 }
@@ -121,16 +121,21 @@ func (f *featureWorkload) startFeatures() {
 	}
 }
 
+func (c *testCluster) addIndex(field string) {
+	c.WaitUntil("the index of "+field+" is added", func(ctx context.Context) error {
+		_, err := c.getNodes()[0].client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: checker.FieldTypes[field]})
+		return err
+	})
+}
+
 func (f *featureWorkload) finishFeatures() {
 	f.StopWorkload()
-	for field, fieldType := range rebuiltIndexes {
-		f.WaitUntil("the index of "+field+" is added", func(ctx context.Context) error {
-			_, err := f.getNodes()[0].client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: fieldType})
-			return err
-		})
+	for field := range rebuiltIndexes {
+		f.addIndex(field)
 	}
+	filter := checker.Filter{Categories: []string{"c1"}, MinPrice: 1, HasSizes: new(true)}
 	for _, node := range f.getNodes() {
-		f.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: checker.Filter{Categories: []string{"c1"}, MinPrice: 1}})
+		f.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: filter})
 	}
 	f.Converge()
 	f.drainFeeds()
@@ -172,7 +177,7 @@ func (f *featureWorkload) readLateFeed(ctx context.Context, random driver.Genera
 
 // changeIndex ignores refusals: the queries show whether an index that answers is complete.
 func (f *featureWorkload) changeIndex(ctx context.Context, random driver.Generator, node *testNode) {
-	field := []string{"category", "price"}[random.IntN(2)]
+	field := []string{"category", "price", "sizes"}[random.IntN(3)]
 	if random.IsChosen(80) {
 		_, _ = node.client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: rebuiltIndexes[field]})
 	} else if _, err := node.client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err == nil {

@@ -36,7 +36,7 @@ func prepareUpgrade(t *testing.T) string {
 }
 
 // TestSeededUpgradeSchedules upgrades one node at a time from -previous-binary under
-// the feature workload, with a fault after each. Upserts start after the last upgrade.
+// the feature workload, with a fault after each. Upserts and lists start after the last upgrade.
 func TestSeededUpgradeSchedules(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	runSeeds(t, 3, 40, func(t *testing.T, seed uint64) {
@@ -59,6 +59,8 @@ func TestSeededUpgradeSchedules(t *testing.T) {
 			f.injectFaults(faults)
 		}
 		f.waitUntilUpgraded()
+		f.addIndex("sizes")
+		f.UsesLists.Store(true)
 		f.injectFaults([]fault{chooseOne(f.testCluster, faultCatalog...)})
 		f.finishFeatures()
 	})

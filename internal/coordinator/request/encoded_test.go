@@ -19,6 +19,9 @@ func TestEncodedRecordMarshalsLikeRecordMessage(t *testing.T) {
 		for id := range schema.Fields {
 			if rapid.Bool().Draw(t, "isKeyword") {
 				base.Fields = base.Fields.Append(record.FieldID(id), record.NewKeyword(rapid.StringN(0, -1, 256).Draw(t, "keyword")))
+			} else if rapid.Bool().Draw(t, "isList") {
+				keywords := rapid.SliceOf(rapid.StringN(0, -1, 256)).Draw(t, "keywords")
+				base.Fields = base.Fields.Append(record.FieldID(id), record.NewKeywordList(keywords...))
 			} else if rapid.Bool().Draw(t, "isInt64") {
 				base.Fields = base.Fields.Append(record.FieldID(id), record.NewInt64(rapid.Int64().Draw(t, "int64")))
 			}

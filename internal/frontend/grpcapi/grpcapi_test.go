@@ -79,6 +79,11 @@ func TestInvalidEncodingsAreRefused(t *testing.T) {
 	encodeFilter := func(valueCount int) []byte {
 		return encodeField(1, encodeField(2, encodeField(2, bytes.Repeat(encodeField(1, nil), valueCount))))
 	}
+	encodeCondition := func(condition []byte) []byte { return encodeField(1, encodeField(2, condition)) }
+	var nestedFilter []byte
+	for range 5000 {
+		nestedFilter = encodeCondition(encodeField(10, nestedFilter))
+	}
 	for _, test := range []struct {
 		method, expected string
 		message          []byte
@@ -90,6 +95,9 @@ func TestInvalidEncodingsAreRefused(t *testing.T) {
 		{"Search", "embedding has too many elements", bytes.Repeat(encodeField(1, make([]byte, 4)), 1<<20)},
 		{"Write", "not a well-formed", []byte{0x0a, 0x05, 0x01}},
 		{"Write", "not a well-formed", bytes.Repeat([]byte{0x0b}, 20_000)},
+		{"Query", "filter.$or has more than the limit of 16 levels", nestedFilter},
+		{"CreatePurge", "a Condition has field number 99", encodeCondition(encodeField(99, nil))},
+		{"Patch", "a Value has field number 99", encodeField(2, encodeField(2, encodeField(99, nil)))},
 		{"Get", "invalid UTF-8", encodeField(1, []byte{0xff})},
 	} {
 		request := &emptypb.Empty{}

@@ -66,7 +66,7 @@ func writeRecords(t require.TestingT, format Format, schema *record.Schema, reco
 }
 
 func TestWriteThenReadIsLossless(t *testing.T) {
-	options := newOptions(t, map[string]string{"id": "keyword", "Price": "keyword", "price": "int64", "version": "int64", "fields.x": "keyword", "fields": "keyword"})
+	options := newOptions(t, map[string]string{"id": "keyword", "Price": "keyword", "price": "int64", "version": "int64", "fields.x": "keyword", "fields": "keyword", "sizes": "keyword_list"})
 	text := rapid.OneOf(rapid.String(), rapid.StringOf(rapid.RuneFrom([]rune("'\"=-+@07.,; \t\r\n\\\uFEFFe"))))
 	float := rapid.OneOf(rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32), rapid.Just(float32(math.Copysign(0, -1))))
 	generator := rapid.Custom(func(t *rapid.T) *lagboundv1.Record {
@@ -76,6 +76,8 @@ func TestWriteThenReadIsLossless(t *testing.T) {
 			case rapid.Bool().Draw(t, "is absent"):
 			case field.Type == record.Int64:
 				result.Fields[field.Name] = client.Int64(rapid.Int64().Draw(t, "int64"))
+			case field.Type == record.KeywordList:
+				result.Fields[field.Name] = client.KeywordList(rapid.SliceOf(text).Draw(t, "keywords")...)
 			default:
 				result.Fields[field.Name] = client.Keyword(text.Draw(t, "keyword"))
 			}

@@ -1,0 +1,86 @@
+package rowformat
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// readListCell reads text as the only cell of the column sizes, or as the JSON value of that key.
+func readListCell(t *testing.T, format Format, text, separator string) ([]string, error) {
+	options := newOptions(t, map[string]string{"sizes": "keyword_list"})
+	options.ListSeparator = separator
+	data := `{"id": "a", "sizes": ` + text + "}"
+	if format == CSV {
+		data = "id,sizes\na,\"" + strings.ReplaceAll(text, `"`, `""`) + `"`
+	}
+	records, err := readRecords(format, data, options)
+	if err != nil {
+		return nil, err
+	}
+	require.NotNil(t, records[0].Fields["sizes"].GetKeywordList(), text)
+	return append([]string{}, records[0].Fields["sizes"].GetKeywordList().GetKeywords()...), nil
+}
+
+func TestListsLoadAsProgramsAndPeopleSaveThem(t *testing.T) {
+	for _, test := range []struct {
+		format    Format
+		separator string
+		expected  []string
+		cells     []string
+	}{
+		{CSV, "", []string{"42", "41"}, []string{
+			`["42","41"]`, `['42', '41']`, "['42'\n '41']", `[42, 41]`, `[ 42 41]`, `{42,41}`, `('42', '41')`, `42|41`, `| 42 | 41 |`,
+		}},
+		{CSV, "", []string{`men's "A", b`, "é\u00a0"}, []string{
+			`["men's \"A\", b", "\u00e9\u00a0"]`, `['men\'s "A", b', 'é\xa0']`, "{\"men's \\\"A\\\", b\",\"é\u00a0\"}",
+		}},
+		{CSV, "", []string{"light blue"}, []string{`light blue`, `[light blue]`, `('light blue',)`, `{"light blue"}`}},
+		{CSV, "", []string{"007", "", "None"}, []string{`[007, '', 'None']`}},
+		{CSV, "", []string{"(none)"}, []string{`(none)`}},
+		{CSV, "", []string{"41,5", "42"}, []string{`41,5|42`}},
+		{CSV, "", []string{}, []string{`[]`, `{}`, `()`, `set()`}},
+		{CSV, ",", []string{"41", "5"}, []string{`41, 5`, `["41","5"]`}},
+		{CSV, "|", []string{"41,5"}, []string{`41,5`}},
+		{JSONLines, "", []string{"42", "41"}, []string{`["42", "41"]`, `[ 42, 41.0 ]`, `"42|41"`, `"['42', '41']"`}},
+		{JSONLines, "", []string{"42"}, []string{`42`, `"42"`}},
+		{JSONLines, "", []string{"😀/", "a|b"}, []string{`["\ud83d\ude00\/", "a|b"]`}},
+	} {
+		for _, text := range test.cells {
+			actual, err := readListCell(t, test.format, text, test.separator)
+			require.NoError(t, err, text)
+			require.Equal(t, test.expected, actual, text)
+		}
+	}
+}
+
+func TestAmbiguousAndMalformedListsAreRejected(t *testing.T) {
+	for format, messages := range map[Format]map[string]string{
+		CSV: {
+			`41,5`:               `sizes is "41,5", which may be one keyword or several: set --list-separator to ","`,
+			`red; blue`:          `set --list-separator to ";"`,
+			`['41', None]`:       `sizes[1] is None, expected a keyword`,
+			`{41,,42}`:           `sizes[1] is empty`,
+			`["41", "42"`:        `expected a closing bracket`,
+			`["41, 42]`:          `expected a closing quote`,
+			`["41"; "42"]`:       `sizes[0] is followed by`,
+			`['a' 'b' ... 'z']`:  `sizes[1] is followed by`,
+			`[['a'], ['b']]`:     `expected a flat list`,
+			`[“a”, “b”]`:         `straight quotes`,
+			`[41.  42.5]`:        `floating-point numbers`,
+			`['\q']`:             `invalid escape sequence`,
+			`4.14243E+11`:        `a spreadsheet rounded`,
+			"['caf\xe9', 'thé']": `not valid UTF-8`,
+		},
+		JSONLines: {
+			`["41", null]`: `sizes[1] is null`, `[41.5]`: `sizes[0] is 41.5`, `[["41"]]`: `sizes[0] is ["41"]`,
+			`true`: `sizes is true`, `{"a": 1}`: `sizes is {"a": 1}`, `["\ud83d"]`: `invalid escape sequence`,
+		},
+	} {
+		for text, expected := range messages {
+			_, err := readListCell(t, format, text, "")
+			require.ErrorContains(t, err, expected, text)
+		}
+	}
+}

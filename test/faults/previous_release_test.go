@@ -1,0 +1,34 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/test/checker"
+)
+
+// The history shows that the record is neither purged nor changed.
+func TestPreviousReleaseRefusesWhatItWouldDrop(t *testing.T) {
+	prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.Write(c.getNodes(), newPut("a", checker.Content{Seller: "s1"}))
+	connection, other := c.newGoClient(), client.NotIn("s2").NotIn
+	for _, filter := range []client.Filter{
+		{"seller": {NotIn: other, Exists: new(false)}},
+		{"seller": {NotIn: other, All: other}},
+		{"seller": client.Equal("s1"), "$id": client.NotIn("a")},
+		{"seller": client.Equal("s1"), "$or": client.AnyOf(client.Filter{"price": client.Equal(1)})},
+	} {
+		conditionCount := len(filter)
+		_, err := connection.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{Filter: filter})
+		require.Equal(t, client.InvalidArgument, client.GetCode(err), "%v: %v", filter, err)
+		require.Len(t, filter, conditionCount, "the caller's filter")
+	}
+	_, err := connection.Patch(t.Context(), &lagboundv1.PatchRequest{Id: "a", Fields: client.Fields{"seller": client.KeywordList("s1")}})
+	require.ErrorContains(t, err, lagboundv1.ReleaseKey)
+	c.ReadAllKeys()
+}
