@@ -4,10 +4,11 @@ import os
 import re
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeAlias
 
 import pytest
 
@@ -15,6 +16,8 @@ import lagbound
 
 STARTUP_TIMEOUT = 120
 REPOSITORY = Path(__file__).parents[3]
+
+RunCommand: TypeAlias = Callable[..., subprocess.CompletedProcess[str]]
 
 
 @dataclass
@@ -43,10 +46,10 @@ def binary(tmp_path_factory: pytest.TempPathFactory) -> str:
 
 
 @contextmanager
-def start_cluster(binary: str, log_directory: Path) -> Iterator[Cluster]:
+def start_cluster(binary: str, log_directory: Path, *flags: str) -> Iterator[Cluster]:
     log_path = log_directory / "output"
     arguments = [binary, "dev", "--base-port", "0", "--dimensions", "4", "--metric", "l2"]
-    with run_process(arguments, log_path) as process:
+    with run_process([*arguments, *flags], log_path) as process:
         deadline = time.monotonic() + STARTUP_TIMEOUT
         while "The cluster is ready." not in (output := log_path.read_text()):
             assert process.poll() is None, output
@@ -70,3 +73,13 @@ def client(cluster: Cluster) -> Iterator[lagbound.Client]:
         records = list(client.iterate_records(consistency="strong"))
         client.write(lagbound.Delete(record.id) for record in records)
         yield client
+
+
+@pytest.fixture
+def run_command(
+    binary: str, cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> RunCommand:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setenv("LAGBOUND_ENDPOINTS", ",".join(cluster.grpc_addresses))
+    return lambda *arguments: subprocess.run([binary, *arguments], capture_output=True, text=True)

@@ -1,31 +1,15 @@
 """`lagbound import` and `export` with the files that pandas and pyarrow write and read."""
 
-import subprocess
-from collections.abc import Callable
 from decimal import Decimal
-from pathlib import Path
-from typing import TypeAlias
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import Cluster
+from conftest import RunCommand
 
 from lagbound import Client
-
-RunCommand: TypeAlias = Callable[..., subprocess.CompletedProcess[str]]
-
-
-@pytest.fixture
-def run_command(
-    binary: str, cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> RunCommand:
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    monkeypatch.setenv("LAGBOUND_ENDPOINTS", ",".join(cluster.grpc_addresses))
-    return lambda *arguments: subprocess.run([binary, *arguments], capture_output=True, text=True)
 
 
 @pytest.mark.parametrize("name", ["snappy", "zstd", "gzip", "csv", "jsonl"])
