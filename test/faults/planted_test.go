@@ -55,6 +55,12 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
 				"make([]shard.BarrierResult, len(owners)); if len(r.query) == 0 { barriers = shard.PassBarriers(ctx, owners, request) }"},
 		}},
+		{checker.P3, "index-keeps-removed-elements", findFault(t, "kill-minority"), []patch{
+			{"internal/index/fieldindex/list.go", "return matchedCount == len(ids)", "return true"},
+		}},
+		{checker.P3, "alternatives-count-a-record-twice", findFault(t, "kill-minority"), []patch{
+			{"internal/index/fieldindex/disjunction.go", "d.alternatives[:i], false", "d.alternatives[:0], false"},
+		}},
 		{checker.P4, "builder-ignores-memory-budget", findFault(t, "kill-minority"), []patch{
 			{"internal/index/builder/replay.go", "type replayStep struct {", "var batchCount int\n\ntype replayStep struct {"},
 			{"internal/index/builder/replay.go", `failpoint.Reach("builder/after-apply")`,

@@ -126,7 +126,6 @@ func (c *cluster) runScenario(seed uint64) {
 func (c *cluster) startClients() *checker.Feed {
 	feed := &checker.Feed{MayExpire: true}
 	c.DrainFeed(feed)
-	c.UsesLists.Store(true)
 	c.StartWorkload()
 	w := c.Workload
 	w.StartClient(nil, 40*time.Millisecond, w.SendRepeatedIDs)
