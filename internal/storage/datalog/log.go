@@ -79,16 +79,16 @@ type segmentFile struct {
 	isUnlisted bool
 }
 
-// Log is safe for concurrent use, but only one goroutine at a time may be between
-// StartFrame and AppendFrame, with at most one frame per stream.
+// Log is safe for concurrent use, but only one frame per stream may be between StartFrame and AppendFrame.
 type Log struct {
 	config Config
 	// files is replaced rather than modified.
 	files atomic.Pointer[map[Slot]vfs.File]
 	// heads holds each stream's open segment, or nil.
 	heads [StreamCount]*segmentFile
-	// lastNumber is the highest number that a segment has had.
-	lastNumber uint64
+	// creationMutex precedes mutex, and guards lastNumber, the highest number that a segment has had.
+	creationMutex sync.Mutex
+	lastNumber    uint64
 	// history ends with the epoch that Open began. It does not change afterwards.
 	history lineage.History
 	// manifest is the durable one, and is replaced rather than modified.
@@ -125,6 +125,8 @@ func (l *Log) addSegmentLocked(segment *segmentFile) {
 }
 
 func (l *Log) createHead(stream Stream) error {
+	l.creationMutex.Lock()
+	defer l.creationMutex.Unlock()
 	number := l.lastNumber + 1
 	for (*l.files.Load())[GetSlot(number)] != nil {
 		number++

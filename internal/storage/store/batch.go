@@ -18,6 +18,9 @@ type Batch struct {
 	writes       []write
 	writeIndexes map[record.Key]int
 	chunks       []pendingChunk
+	blobs        []pendingBlob
+	// blobSlots holds the segment of each frame of blobs.
+	blobSlots []datalog.Slot
 	// arena holds the bytes of writes and chunks.
 	arena []byte
 	// edit holds everything else, and the commit completes it.
@@ -40,8 +43,8 @@ type write struct {
 	parts     [partCount][]byte
 	hasRecord bool
 	hasParts  [partCount]bool
-	// logged is the value and the blob of the key's last large embedding in the change log.
-	logged part
+	// blobNumbers holds, for each part, the index plus one of its last blob in the batch, or 0.
+	blobNumbers [partCount]int32
 }
 
 func (w *write) isChanged() bool { return w.hasRecord || w.hasParts != [partCount]bool{} }
@@ -62,7 +65,8 @@ func (b *Batch) release() {
 	}
 	clear(b.writes)
 	clear(b.writeIndexes)
-	*b = Batch{writes: b.writes[:0], writeIndexes: b.writeIndexes, arena: b.arena[:0]}
+	clear(b.blobs)
+	*b = Batch{writes: b.writes[:0], writeIndexes: b.writeIndexes, blobs: b.blobs[:0], arena: b.arena[:0]}
 	batchPool.Put(b)
 }
 

@@ -1,22 +1,57 @@
 package store
 
 import (
+	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 )
 
 // samplesPerSegment is the number of blobSamples of a full segment.
 const samplesPerSegment = 64
 
-// blobFrame collects the blobs that one commit appends to one stream. It is written before
-// the commit's own frame, and is garbage if that one is lost.
-type blobFrame struct {
-	datalog.Frame
-	// hashes holds the key hash of each blob. The frame is started unless it is empty.
-	hashes []uint64
+// pendingBlob is a large value of a batch. It is written before the commit takes writer.mutex,
+// and is garbage if the commit's own frame is lost.
+type pendingBlob struct {
+	stream  datalog.Stream
+	hash    uint64
+	value   []byte
+	pointer datalog.Pointer
+}
+
+// blobWriter is the state of the blob streams.
+type blobWriter struct {
+	// streamMutexes serialize the frames of each stream. None is held together with writer.mutex.
+	streamMutexes [datalog.StreamCount]sync.Mutex
+	// mutex guards uncommittedSlots, which has an element for each frame whose commit has not ended.
+	mutex            sync.Mutex
+	uncommittedSlots []datalog.Slot
+}
+
+var blobFramePool = sync.Pool{New: func() any { return new(datalog.Frame) }}
+
+func (w *blobWriter) addUncommitted(slot datalog.Slot) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.uncommittedSlots = append(w.uncommittedSlots, slot)
+}
+
+func (w *blobWriter) removeUncommitted(b *Batch) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, slot := range b.blobSlots {
+		i := slices.Index(w.uncommittedSlots, slot)
+		w.uncommittedSlots = slices.Delete(w.uncommittedSlots, i, i+1)
+	}
+}
+
+// hasUncommitted reports whether slot has blobs that no item or change points to yet, but may later.
+func (w *blobWriter) hasUncommitted(slot datalog.Slot) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Contains(w.uncommittedSlots, slot)
 }
 
 // blobSample is the key hash of a blob in slot. Samples are evenly spaced in their segment.
@@ -43,49 +78,110 @@ func (b *Batch) selectStream(previous *part) datalog.Stream {
 	}
 }
 
-// encodeBlob adds value to the commit's frame of stream.
-func (b *Batch) encodeBlob(stream datalog.Stream, key record.Key, value []byte) (datalog.Pointer, error) {
-	s := b.store
-	frame := &s.writer.blobFrames[stream]
-	if len(frame.hashes) == 0 {
-		if err := s.log.StartFrame(&frame.Frame, stream); err != nil {
-			return datalog.Pointer{}, err
+// addBlob makes value the blob of the part of w at index.
+func (b *Batch) addBlob(w *write, index int, value []byte) {
+	b.blobs = append(b.blobs, pendingBlob{stream: b.selectStream(&w.previous.parts[index]), hash: w.previous.key.Hash(), value: value})
+	w.blobNumbers[index] = int32(len(b.blobs))
+}
+
+// getBlob returns the last result of addBlob for a part, or an empty blob.
+func (b *Batch) getBlob(w *write, index int) pendingBlob {
+	if w.blobNumbers[index] == 0 {
+		return pendingBlob{}
+	}
+	return b.blobs[w.blobNumbers[index]-1]
+}
+
+// isLoggedAsBlob is false in a snapshot, whose items do not share the embeddings of its changes.
+func (b *Batch) isLoggedAsBlob(embedding loggedEmbedding) bool {
+	return b.staged == nil && embedding.end-embedding.start > b.store.maxInlineBytes
+}
+
+// listBlobs adds those of the changes first, in order, and then those of the parts that cannot share them.
+func (b *Batch) listBlobs() error {
+	for _, pending := range b.chunks {
+		for _, embedding := range pending.embeddings {
+			if b.isLoggedAsBlob(embedding) {
+				b.addBlob(b.getWrite(embedding.key), embeddingPart, pending.data[embedding.start:embedding.end])
+			}
 		}
 	}
-	pointer := frame.AppendBlob(value)
-	frame.hashes = append(frame.hashes, key.Hash())
-	if uint64(pointer.Offset+pointer.Size)%(s.config.SegmentBytes/samplesPerSegment) < uint64(pointer.Size) {
-		b.edit.blobSamples = append(b.edit.blobSamples, blobSample{pointer.Slot, key.Hash()})
+	for i := range b.writes {
+		w := &b.writes[i]
+		for index, value := range w.parts {
+			if stored := &w.previous.parts[index]; b.relocatesBlob(stored) {
+				content, err := b.store.readPart(&b.arena, stored)
+				if err != nil {
+					return err
+				}
+				b.addBlob(w, index, content)
+			} else if len(value) > b.store.maxInlineBytes && !bytes.Equal(b.getBlob(w, index).value, value) {
+				b.addBlob(w, index, value)
+			}
+		}
 	}
-	return pointer, nil
+	return nil
 }
 
-// encodeLoggedEmbedding makes a blob of a change's embedding, which the key's item can share.
-func (b *Batch) encodeLoggedEmbedding(pending *pendingChunk, embedding loggedEmbedding) (datalog.Pointer, error) {
-	target, value := b.getWrite(embedding.key), pending.data[embedding.start:embedding.end]
-	pointer, err := b.encodeBlob(b.selectStream(&target.previous.parts[embeddingPart]), embedding.key, value)
-	target.logged = part{value, pointer}
-	use := blobUse{pointer.Slot, pending.shardID, pending.lastSequence}
-	isSuperseded := func(other blobUse) bool { return other.slot == use.slot && other.shardID == use.shardID }
-	b.edit.blobUses = append(slices.DeleteFunc(b.edit.blobUses, isSuperseded), use)
-	return pointer, err
+func (b *Batch) relocatesBlob(stored *part) bool {
+	return b.isRelocation && stored.isBlob() && stored.pointer.Slot == b.sourceSlot
 }
 
-func (s *Store) appendBlobFrames() error {
-	for i := range s.writer.blobFrames {
-		frame := &s.writer.blobFrames[i]
-		if len(frame.hashes) == 0 {
+// writeBlobs sets the pointers of the batch's blobs. removeUncommitted must follow, even after an error.
+func (s *Store) writeBlobs(b *Batch) error {
+	if err := b.listBlobs(); err != nil {
+		return err
+	}
+	for stream := range datalog.StreamCount {
+		if !slices.ContainsFunc(b.blobs, func(blob pendingBlob) bool { return blob.stream == stream }) {
 			continue
 		}
-		frame.StartMetadata()
-		frame.Data = (&edit{blobHashes: frame.hashes}).appendTo(frame.Data)
-		if _, err := s.log.AppendFrame(&frame.Frame); err != nil {
+		if err := s.appendBlobFrame(b, stream); err != nil {
 			return err
 		}
-		s.countAppended(len(frame.Data))
 		failpoint.Reach("store/after-blobs")
 	}
 	return nil
+}
+
+func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
+	s.blobWriter.streamMutexes[stream].Lock()
+	defer s.blobWriter.streamMutexes[stream].Unlock()
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	frame := blobFramePool.Get().(*datalog.Frame)
+	defer blobFramePool.Put(frame)
+	defer releaseLargeFrame(frame)
+	if err := s.log.StartFrame(frame, stream); err != nil {
+		return err
+	}
+	slot := datalog.GetSlot(frame.Position.Segment)
+	s.blobWriter.addUncommitted(slot)
+	b.blobSlots = append(b.blobSlots, slot)
+	var metadata edit
+	for i := range b.blobs {
+		blob := &b.blobs[i]
+		if blob.stream != stream {
+			continue
+		}
+		blob.pointer, metadata.blobHashes = frame.AppendBlob(blob.value), append(metadata.blobHashes, blob.hash)
+		if uint64(blob.pointer.Offset+blob.pointer.Size)%(s.config.SegmentBytes/samplesPerSegment) < uint64(blob.pointer.Size) {
+			b.edit.blobSamples = append(b.edit.blobSamples, blobSample{slot, blob.hash})
+		}
+	}
+	frame.StartMetadata()
+	frame.Data = metadata.appendTo(frame.Data)
+	if _, err := s.log.AppendFrame(frame); err != nil {
+		return err
+	}
+	s.countAppended(len(frame.Data))
+	return nil
+}
+
+func (e *edit) addBlobUse(use blobUse) {
+	isSuperseded := func(other blobUse) bool { return other.slot == use.slot && other.shardID == use.shardID }
+	e.blobUses = append(slices.DeleteFunc(e.blobUses, isSuperseded), use)
 }
 
 // readLoggedEmbedding reads a change's blob into buffer. Later changes have the blobs

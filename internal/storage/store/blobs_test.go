@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 )
@@ -57,9 +58,13 @@ func newTestBlob(seed uint64) []byte {
 	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, seed), testBlobBytes/8)
 }
 
-// commitRecord keeps the record's embedding if embedding is nil.
+// commitRecord reads the record first, as the state machine does. It keeps the record's embedding if embedding is nil.
 func commitRecord(t *testing.T, opened *Store, hash uint64, embedding []byte) {
 	batch := opened.NewBatch()
+	require.NoError(t, opened.WithView(func(view *View) error {
+		_, err := view.GetRecordForUpdate(batch, newKeyWithHash(hash))
+		return err
+	}))
 	batch.SetRecord(newKeyWithHash(hash), &record.Record{HasEmbedding: true})
 	if embedding != nil {
 		batch.SetEmbedding(newKeyWithHash(hash), embedding)
@@ -198,6 +203,29 @@ func TestCleanerOnAFullDiskCopiesOnlyWhatItCanFree(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Less(t, measureStream(opened, datalog.CreatedBlobs), uint64(recordCount*testBlobBytes/3))
 		checkEmbeddings(t, opened, 0, recordCount)
+	})
+}
+
+func TestCleanerKeepsBlobsThatAwaitTheirCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount = 2 * testSegmentBytes / testBlobBytes
+		opened := openTestStore(t, vfs.NewMem())
+		defer opened.Close()
+		var hasPaused atomic.Bool
+		defer failpoint.SetHook(func(name string) {
+			if name == "store/after-blobs" && !hasPaused.Swap(true) {
+				commitRecord(t, opened, recordCount, newTestBlob(recordCount))
+				time.Sleep(time.Minute)
+			}
+		})()
+		batch := opened.NewBatch()
+		for hash := range uint64(recordCount) {
+			batch.SetRecord(newKeyWithHash(hash), &record.Record{HasEmbedding: true})
+			batch.SetEmbedding(newKeyWithHash(hash), newTestBlob(hash))
+		}
+		require.NoError(t, batch.Commit())
+		checkEmbeddings(t, opened, 0, recordCount+1)
+		require.Empty(t, opened.blobWriter.uncommittedSlots)
 	})
 }
 

@@ -116,7 +116,8 @@ func (b *Batch) AppendChanges(shardID uint64, writer *ChangeWriter) {
 	}
 }
 
-func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) error {
+func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
+	blobs := b.blobs
 	for i := range b.chunks {
 		pending := &b.chunks[i]
 		previous := logs[pending.shardID].getLastRun().last
@@ -127,33 +128,28 @@ func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) er
 		}
 		start := len(frame.Data)
 		frame.Data = previous.Append(frame.Data)
-		if err := b.encodeChunk(frame, pending); err != nil {
-			return err
-		}
+		blobs = b.encodeChunk(frame, pending, blobs)
 		cost := max(uint64(len(pending.data)), minChunkCost)
 		run := chunkRun{pending.firstSequence, pending.lastSequence, cost, frame.GetPointer(start)}
 		b.edit.chunks = append(b.edit.chunks, loggedChunk{pending.shardID, run})
 	}
-	return nil
 }
 
-// encodeChunk replaces large embeddings with blobs, except in a snapshot, whose items do not share them.
-func (b *Batch) encodeChunk(frame *datalog.Frame, pending *pendingChunk) error {
+// encodeChunk replaces large embeddings with pointers to the first of blobs, and returns the rest.
+func (b *Batch) encodeChunk(frame *datalog.Frame, pending *pendingChunk, blobs []pendingBlob) []pendingBlob {
 	offset := 0
 	for _, embedding := range pending.embeddings {
-		if b.staged != nil || embedding.end-embedding.start <= b.store.maxInlineBytes {
+		if !b.isLoggedAsBlob(embedding) {
 			continue
 		}
-		pointer, err := b.encodeLoggedEmbedding(pending, embedding)
-		if err != nil {
-			return err
-		}
+		pointer := blobs[0].pointer
+		b.edit.addBlobUse(blobUse{pointer.Slot, pending.shardID, pending.lastSequence})
 		frame.Data = append(frame.Data, pending.data[offset:embedding.flagsOffset]...)
 		frame.Data = pointer.Append(append(frame.Data, pending.data[embedding.flagsOffset]|embeddingPointerFlag))
-		offset = embedding.end
+		offset, blobs = embedding.end, blobs[1:]
 	}
 	frame.Data = append(frame.Data, pending.data[offset:]...)
-	return nil
+	return blobs
 }
 
 // readChunks returns, newest first, the chunks of run that hold the sequences from

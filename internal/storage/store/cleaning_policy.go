@@ -59,7 +59,7 @@ func (p *segmentPool) isBehind(segmentBytes uint64) bool {
 	return p.garbageBytes > behindFactor*p.garbageRatio*p.liveBytes+float64(behindSegmentCount*segmentBytes)
 }
 
-// isCleanableLocked excludes the segments that recovery replays, or that hold staged records.
+// isCleanableLocked excludes the segments that recovery replays, or that hold staged records or uncommitted blobs.
 // It requires writer.mutex.
 func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
 	for _, start := range s.writer.stagingStarts {
@@ -68,7 +68,7 @@ func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
 		}
 	}
 	isReplayed := segment.Stream == datalog.MainStream && segment.Number >= s.maintenance.replayStart.Segment
-	return !isReplayed && !segment.IsOpen && !segment.IsRetired()
+	return !isReplayed && !segment.IsOpen && !segment.IsRetired() && !s.blobWriter.hasUncommitted(datalog.GetSlot(segment.Number))
 }
 
 func (s *Store) measurePools() (main, blobs *segmentPool) {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -14,11 +15,10 @@ import (
 
 // writer is the state of commits, which mutex serializes.
 type writer struct {
-	mutex      sync.Mutex
-	frame      datalog.Frame
-	blobFrames [datalog.StreamCount]blobFrame
-	entries    []keydir.Entry
-	usage      segmentUsages
+	mutex   sync.Mutex
+	frame   datalog.Frame
+	entries []keydir.Entry
+	usage   segmentUsages
 	// installedTables are the tables that the frames after the checkpoint need.
 	installedTables []uint64
 	// stagingStarts holds, for each snapshot that is being received, the end of the
@@ -28,19 +28,9 @@ type writer struct {
 	digestReplacedAt map[uint64]uint64
 }
 
-// resetFrames keeps at most maxRetainedBytes of the frames' buffers.
-func (w *writer) resetFrames() {
-	retainedBytes := 0
-	retain := func(frame *datalog.Frame) {
-		if retainedBytes+cap(frame.Data) > maxRetainedBytes {
-			frame.Data = nil
-		}
-		retainedBytes += cap(frame.Data)
-	}
-	retain(&w.frame)
-	for i := range w.blobFrames {
-		retain(&w.blobFrames[i].Frame)
-		w.blobFrames[i].hashes = w.blobFrames[i].hashes[:0]
+func releaseLargeFrame(frame *datalog.Frame) {
+	if cap(frame.Data) > maxRetainedBytes {
+		frame.Data = nil
 	}
 }
 
@@ -48,17 +38,18 @@ func (w *writer) resetFrames() {
 // caller must hold replacementMutex.
 func (s *Store) commit(b *Batch, replaced *replacement) error {
 	defer b.release()
+	defer s.blobWriter.removeUncommitted(b)
+	if err := s.writeBlobs(b); err != nil {
+		return err
+	}
 	s.lockWriter(b)
 	defer s.writer.mutex.Unlock()
 	if err := s.getFailure(); err != nil {
 		return err
 	}
 	frame := &s.writer.frame
-	defer s.writer.resetFrames()
+	defer releaseLargeFrame(frame)
 	if err := s.encodeBatch(b, frame); err != nil {
-		return err
-	}
-	if err := s.appendBlobFrames(); err != nil {
 		return err
 	}
 	end, err := s.log.AppendFrame(frame)
@@ -99,9 +90,7 @@ func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
 	if b.staged != nil {
 		logs = b.staged.logs
 	}
-	if err := b.encodeChunks(frame, logs); err != nil {
-		return err
-	}
+	b.encodeChunks(frame, logs)
 	b.edit.isStaged, b.edit.updates = b.staged != nil, make([]update, 0, len(b.writes))
 	for i := range b.writes {
 		if w := &b.writes[i]; w.isChanged() || b.isRelocation {
@@ -129,7 +118,7 @@ func (s *Store) refreshPrevious(b *Batch, w *write) error {
 	return s.findItem(&b.arena, w.previous.key, s.writer.entries, &w.previous)
 }
 
-func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) (err error) {
+func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) error {
 	if b.staged == nil {
 		if err := s.refreshPrevious(b, w); err != nil {
 			return err
@@ -144,16 +133,16 @@ func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) (err error
 	}
 	for index := range next.parts {
 		stored := &next.parts[index]
-		if b.isRelocation && stored.isBlob() && stored.pointer.Slot == b.sourceSlot {
-			if w.parts[index], err = s.readPart(&b.arena, stored); err != nil {
-				return err
+		if b.relocatesBlob(stored) {
+			// The current item has inherited the blob that was copied.
+			copied := part{pointer: b.getBlob(w, index).pointer}
+			if copied.getFingerprint() != stored.getFingerprint() {
+				return fmt.Errorf("record %x has gained a blob in segment slot %d during its relocation", next.key, b.sourceSlot)
 			}
-			w.hasParts[index] = true
+			w.parts[index], w.hasParts[index] = b.getBlob(w, index).value, true
 		}
 		if w.hasParts[index] && next.record != nil || w.hasRecord && w.record == nil {
-			if err := b.replacePart(w, index, stored); err != nil {
-				return err
-			}
+			b.replacePart(w, index, stored)
 		}
 	}
 	if next.record != nil {
@@ -170,23 +159,17 @@ func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) (err error
 	return nil
 }
 
-// replacePart sets stored to the write's part, and appends a large one as a blob.
-func (b *Batch) replacePart(w *write, index int, stored *part) (err error) {
+// replacePart sets stored to the write's part, or to its blob if it is large.
+func (b *Batch) replacePart(w *write, index int, stored *part) {
 	if stored.isBlob() {
 		b.edit.addBlobBytes(stored.pointer.Slot, -int64(stored.pointer.Size))
 	}
-	value := w.parts[index]
-	if len(value) <= b.store.maxInlineBytes || w.hasRecord && w.record == nil {
+	if value := w.parts[index]; len(value) <= b.store.maxInlineBytes || w.hasRecord && w.record == nil {
 		*stored = part{value: value}
-		return nil
+		return
 	}
-	pointer := w.logged.pointer
-	if index != embeddingPart || !bytes.Equal(w.logged.value, value) {
-		pointer, err = b.encodeBlob(b.selectStream(stored), w.previous.key, value)
-	}
-	*stored = part{pointer: pointer}
-	b.edit.addBlobBytes(pointer.Slot, int64(pointer.Size))
-	return err
+	*stored = part{pointer: b.getBlob(w, index).pointer}
+	b.edit.addBlobBytes(stored.pointer.Slot, int64(stored.pointer.Size))
 }
 
 // publishEdit makes an edit the current version, apart from its saved results.

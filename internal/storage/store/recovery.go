@@ -120,6 +120,7 @@ func (s *Store) replayFrame(frame *datalog.Frame, e *edit) (err error) {
 	if err := e.decode(frame.GetMetadata()); err != nil {
 		return err
 	}
+	s.directory.Prefetch(len(e.updates), func(i int) uint64 { return e.updates[i].hash })
 	s.publishEdit(e, frame.Position, nil)
 	if err := s.results.DeleteGroups(e.deletedGroups); err != nil {
 		return err

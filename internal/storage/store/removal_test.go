@@ -39,7 +39,7 @@ func TestRetiredSegmentIsRemovedWhileAWriteWaitsForSpace(t *testing.T) {
 			}
 			commitRecord(t, opened, 1, make([]byte, 2*testSegmentBytes))
 			view := opened.NewView()
-			require.NoError(t, opened.cleanSegment(opened.log.ListSegments()[1]))
+			require.NoError(t, opened.cleanSegment(opened.log.ListSegments()[0]))
 			require.NoError(t, opened.Flush())
 			require.True(t, hasRetired())
 

@@ -80,6 +80,7 @@ type Store struct {
 	replacementMutex sync.Mutex
 	flusher          flusher
 	writer           writer
+	blobWriter       blobWriter
 	// directoryMutex guards directory and current. They change only while
 	// writer.mutex is held too, so either mutex allows reading them.
 	directoryMutex sync.RWMutex

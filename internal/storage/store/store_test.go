@@ -91,7 +91,7 @@ func TestEditDuringCleaningKeepsItsBlob(t *testing.T) {
 		}
 	})()
 	commit(record.NewKey("filler"), make([]byte, testSegmentBytes))
-	require.NoError(t, opened.cleanSegment(opened.log.ListSegments()[1]))
+	require.NoError(t, opened.cleanSegment(opened.log.ListSegments()[0]))
 	require.NoError(t, errors.Join(opened.Flush(), opened.log.RemoveRetired(opened.isSegmentPinned)))
 	require.Zero(t, measureStream(opened, datalog.CreatedBlobs))
 	require.NoError(t, opened.WithView(func(view *View) error {
@@ -216,7 +216,7 @@ func TestDamagedFileIsCorruptionAtOpen(t *testing.T) {
 }
 
 func TestPointReadDetectsDamage(t *testing.T) {
-	for name, size := range map[string]int{"0000000001.segment": maxInlinePartBytes, "0000000002.segment": 2 * maxInlinePartBytes} {
+	for _, size := range []int{maxInlinePartBytes, 2 * maxInlinePartBytes} {
 		var failure error
 		config := newTestConfig(t, vfs.NewMem())
 		config.OnFailure = func(err error) { failure = err }
@@ -226,7 +226,7 @@ func TestPointReadDetectsDamage(t *testing.T) {
 		batch.SetRecord(key, &record.Record{HasEmbedding: true})
 		batch.SetEmbedding(key, make([]byte, size))
 		require.NoError(t, batch.Commit())
-		file, err := config.FS.OpenReadWrite("/store/log/"+name, vfs.WriteCategoryUnspecified)
+		file, err := config.FS.OpenReadWrite("/store/log/0000000001.segment", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		_, err = file.WriteAt([]byte{1}, 300)
 		require.NoError(t, errors.Join(err, file.Close()))

@@ -105,7 +105,7 @@ func (v *View) GetRecord(key record.Key) ([]byte, error) {
 }
 
 // GetRecordForUpdate is GetRecord for a key that batch may then write, and saves
-// the commit a read. The result is valid until that commit.
+// the commit a read. It also lets a replacing blob go to its own stream. The result is valid until that commit.
 func (v *View) GetRecordForUpdate(batch *Batch, key record.Key) ([]byte, error) {
 	previous := &batch.getWrite(key).previous
 	err := v.findItem(&batch.arena, key, previous)
