@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -115,6 +116,16 @@ func (x *Index) appendValidFields(valid, saved record.Fields, sequence uint32) r
 	return valid
 }
 
+// prefetchLoadedSlots overlaps the cache misses of linkLoadedRows for changesPerSlice rows.
+func (x *Index) prefetchLoadedSlots(firstRow uint32) {
+	var loaded uint32
+	for row := firstRow; row < min(firstRow+changesPerSlice, uint32(x.table.GetRowLimit())); row++ {
+		slot := x.links.getSlot(row)
+		loaded += x.links.getFirstRow(slot) + uint32(x.graph.GetGeneration(slot))
+	}
+	runtime.KeepAlive(loaded)
+}
+
 // linkLoadedRows attaches each row to its slot if the slot still holds the row's
 // embedding, and deletes the slots that get no row.
 func (x *Index) linkLoadedRows() error {
@@ -123,6 +134,9 @@ func (x *Index) linkLoadedRows() error {
 		return err
 	}
 	for row := range uint32(x.table.GetRowLimit()) {
+		if row%changesPerSlice == 0 {
+			x.prefetchLoadedSlots(row)
+		}
 		slot, generation := links.getSlot(row), uint8(links.previousRows.Get(row))
 		if slot != noSlot && (!x.table.IsLive(row) || !x.graph.IsLive(slot) || x.graph.GetGeneration(slot) != generation) {
 			slot = noSlot

@@ -26,14 +26,14 @@ func (t *Table) buildIndexes(workerCount int, reportDuplicate func(row uint32)) 
 		return err
 	}
 	defer scratch.Close()
-	entries, err := t.buildKeyIndex(scratch.Items[:0], reportDuplicate)
+	entries, err := t.buildKeyIndex(scratch.Items[:0], workerCount, reportDuplicate)
 	if err != nil {
 		return err
 	}
 	var group loadGroup
 	group.SetLimit(max(1, min(workerCount, maxConcurrentSorts)))
 	for _, c := range t.columns {
-		group.startTask(func() error { return c.buildIndex(entries) })
+		group.startTask(func() error { return c.buildIndex(entries, workerCount) })
 	}
 	return group.Wait()
 }
@@ -46,7 +46,7 @@ func (g *loadGroup) startTask(task func() error) {
 }
 
 // buildKeyIndex appends the index's entries, in key order, to entries.
-func (t *Table) buildKeyIndex(entries []uint32, reportDuplicate func(row uint32)) ([]uint32, error) {
+func (t *Table) buildKeyIndex(entries []uint32, workerCount int, reportDuplicate func(row uint32)) ([]uint32, error) {
 	scratch, err := memory.NewScratchArray[uint64](t.GetRowLimit())
 	if err != nil {
 		return nil, err
@@ -58,23 +58,28 @@ func (t *Table) buildKeyIndex(entries []uint32, reportDuplicate func(row uint32)
 			items = append(items, headers[row].keyHigh&^rowMask|uint64(row))
 		}
 	}
-	sortItems(items, rowMask, func(a, b uint64) int {
+	sortItems(items, rowMask, workerCount, func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(headers[a].keyHigh, headers[b].keyHigh), cmp.Compare(headers[a].keyLow, headers[b].keyLow))
 	})
 	for i, item := range items {
 		row := uint32(item & rowMask)
-		if i > 0 && item^items[i-1] <= rowMask && headers[row] == headers[entries[len(entries)-1]&t.rowMask] {
+		if i > 0 && item^items[i-1] <= rowMask && headers[row] == headers[entries[len(entries)-1]] {
 			t.deleteUnindexed(row)
 			reportDuplicate(row)
 		} else {
-			entries = append(entries, row|t.getFingerprint(headers[row].keyLow))
+			entries = append(entries, row)
 		}
 	}
+	runLoadParts(len(entries), workerCount, func(_, start, end int) {
+		for i := start; i < end; i++ {
+			entries[i] |= t.getFingerprint(headers[entries[i]].keyLow)
+		}
+	})
 	return entries, t.keyIndex.fillLeaves(len(entries), func(rank int) uint32 { return entries[rank] })
 }
 
 // buildIndex sorts the key index's entries by value, and keeps their order within a value.
-func (c *column) buildIndex(entries []uint32) error {
+func (c *column) buildIndex(entries []uint32, workerCount int) error {
 	if c.lists != nil {
 		return c.lists.buildIndex(entries)
 	}
@@ -84,13 +89,15 @@ func (c *column) buildIndex(entries []uint32) error {
 	}
 	defer scratch.Close()
 	items, rowMask := scratch.Items[:len(entries)], c.index.table.rowMask
-	for i, entry := range entries {
-		if c.dictionary != nil {
-			items[i] = uint64(c.keywordIDs.Items[entry&rowMask])
-		} else {
-			items[i] = c.codes.Items[entry&rowMask]
+	runLoadParts(len(entries), workerCount, func(_, start, end int) {
+		for i := start; i < end; i++ {
+			if c.dictionary != nil {
+				items[i] = uint64(c.keywordIDs.Items[entries[i]&rowMask])
+			} else {
+				items[i] = c.codes.Items[entries[i]&rowMask]
+			}
 		}
-	}
+	})
 	if c.dictionary != nil {
 		if err := c.dictionary.convertIDsToRanks(items); err != nil {
 			return err
@@ -118,8 +125,17 @@ func (c *column) buildIndex(entries []uint32) error {
 			return cmp.Compare(c.codes.Items[entries[a]&rowMask], c.codes.Items[entries[b]&rowMask])
 		}
 	}
-	sortItems(items[:count], indexMask, compareValues)
-	return c.index.fillLeaves(count, func(rank int) uint32 { return entries[items[rank]&indexMask] })
+	sortItems(items[:count], indexMask, workerCount, compareValues)
+	runLoadParts(count, workerCount, func(_, start, end int) {
+		for i := start; i < end; i++ {
+			items[i] = uint64(entries[items[i]&indexMask])
+		}
+	})
+	return c.index.fillLeaves(count, func(rank int) uint32 { return uint32(items[rank]) })
+}
+
+func runLoadParts(length, workerCount int, task func(part, start, end int)) {
+	concurrent.RunParts(length, concurrent.CountParts(length, minParallelLength, workerCount), task)
 }
 
 // convertIDsToRanks replaces each keyword ID except noKeyword with a positive
