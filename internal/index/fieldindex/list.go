@@ -251,15 +251,22 @@ func (s *listStore) changeEntries(row uint32, change func(element uint32)) {
 	}
 }
 
-// gatherSortKeys is orderedIndex.gatherSortKeys for elements.
+// gatherSortKeys is orderedIndex.gatherSortKeys for up to leafCapacity elements.
 func (s *listStore) gatherSortKeys(elements []uint32, keys []sortKey) {
+	var buffer leaf
+	numbers, headers := buffer[:len(elements)], s.index.table.rows.array.Items
 	for i, element := range elements {
-		id, _ := s.index.getKeywordID(element)
-		keys[i] = sortKey{keywordID: *id, payload: element}
+		numbers[i] = element / elementStride
 	}
+	vector.PrefetchRows(s.blocks.array.Items, 1, numbers)
 	for i, element := range elements {
-		key, header := &keys[i], s.index.table.rows.get(s.getRow(element))
-		key.keyHigh, key.keyLow, key.prefix = header.keyHigh, header.keyLow, s.dictionary.getPrefix(key.keywordID)
+		block := s.blocks.get(numbers[i])
+		keys[i].keywordID, keys[i].payload, numbers[i] = block.keywordIDs[element%elementStride], element, block.row
+	}
+	vector.PrefetchRows(headers, 1, numbers)
+	for i, row := range numbers {
+		key := &keys[i]
+		key.keyHigh, key.keyLow, key.prefix = headers[row].keyHigh, headers[row].keyLow, s.dictionary.getPrefix(key.keywordID)
 	}
 }
 
