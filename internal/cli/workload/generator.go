@@ -139,7 +139,7 @@ func (g *Generator) ComputeFields(listing Listing) Fields {
 		ExpiresAt: g.ComputeExpiry(listing),
 	}
 	if g.config.HasLists {
-		fields.Lists = computeLists(source.deriveStream(listsLabel))
+		fields.Lists = computeLists(source.deriveStream(listsLabel), category)
 	}
 	return fields
 }

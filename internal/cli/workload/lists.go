@@ -47,10 +47,12 @@ func DeclaresLists(fieldTypes map[string]string) bool {
 }
 
 // computeLists draws 1 to 6 adjacent sizes, 0 to 3 colors and 1 to 16 countries. The last two follow Zipf's law.
-func computeLists(source stream) (lists Lists) {
+// Each of the first categories has a further size of its own, which therefore correlates with the embeddings.
+func computeLists(source stream, category int) (lists Lists) {
 	drawBelow := func(limit int) int { return int(source.nextUniform() * float64(limit)) }
 	length := 1 + drawBelow(6)
 	lists[sizesList] = (1<<length - 1) << drawBelow(sizeCount-length+1)
+	lists[sizesList] |= getCategorySize(category)
 	for range drawBelow(4) {
 		lists[colorsList] |= 1 << ComputeZipfRank(source.nextUniform(), colorCount)
 	}
@@ -59,6 +61,8 @@ func computeLists(source stream) (lists Lists) {
 	}
 	return lists
 }
+
+func getCategorySize(category int) KeywordSet { return 1 << (sizeCount + category) & (foreignKeyword - 1) }
 
 func decodeLists(values map[string]*lagboundv1.Value) (lists Lists) {
 	for i, name := range ListFields {
@@ -130,7 +134,16 @@ func (g *Generator) listBrowseClasses() []SearchClass {
 			{Index: sizesList, Any: 0b11 * drawSize(random)}, {Index: colorsList, Any: 0b101}, {Index: shipsToList, Any: 1},
 		}}
 	}
+	newCategorySizeClass := func(name string, category Filter, required relation) SearchClass {
+		condition := ListCondition{Index: sizesList, Any: getCategorySize(slices.Index(g.categories, category.Categories[0]))}
+		return SearchClass{name, func(random *rand.Rand) Search {
+			return Search{g.drawSearch(random, category, required, 1).Embedding, Filter{Lists: []ListCondition{condition}}}
+		}}
+	}
 	return []SearchClass{
+		newCategorySizeClass("size of same category 9%", large, sameCategory),
+		newCategorySizeClass("size of other category 9%", large, otherCategory),
+		newCategorySizeClass("size of other category 1%", small, otherCategory),
 		newClass("size 10%", anyCategory, drawSizeFilter),
 		newClass("all of 2 sizes 1.4%", anyCategory, func(random *rand.Rand) Filter {
 			return Filter{Lists: []ListCondition{{Index: sizesList, All: 0b10001 * drawSize(random)}}}
