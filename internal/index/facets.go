@@ -111,8 +111,15 @@ func (s *facetScan) resetCounters() error {
 
 func (s *facetScan) countRows(rows []uint32) {
 	s.matchCount += len(rows)
-	for _, counter := range s.counters {
-		counter.CountRows(rows)
+	for len(rows) > 0 {
+		batch := rows[:min(len(rows), fieldindex.FacetBatchSize)]
+		rows = rows[len(batch):]
+		for _, counter := range s.counters {
+			if len(rows) > 0 {
+				counter.PrefetchRows(rows[:min(len(rows), fieldindex.FacetBatchSize)])
+			}
+			counter.CountRows(batch)
+		}
 	}
 }
 

@@ -90,9 +90,11 @@ func newSellerRow(number int, category, seller string) Change {
 // Between the slices of a count, sellers lose their only row, new ones take their IDs, and compactions renumber the rest.
 func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
 	t.Parallel()
-	const transientCount, stableCount = 30000, 15000
-	for name, scope := range map[string]Scope{"scan": fullScope, "walk": newScope(newRangeCondition(priceField, 29800, 30200))} {
-		x := newIndex(t, newConfig(t, 4, 64<<20))
+	const transientCount, stableCount = 70000, 15000
+	for name, scope := range map[string]Scope{"scan": fullScope, "walk": newScope(newRangeCondition(priceField, transientCount-200, transientCount+200))} {
+		config := newConfig(t, 4, 64<<20)
+		config.ScanBudget = memory.NewBudget("scan memory", 1<<30)
+		x := newIndex(t, config)
 		var rows []Change
 		for i := range transientCount {
 			rows = append(rows, newSellerRow(i, "c", fmt.Sprint("transient", i)))
@@ -130,6 +132,30 @@ func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
 	}
 }
 
+func TestListFacetsAreEqualWithAndWithoutBitmaps(t *testing.T) {
+	t.Parallel()
+	const listField = sellerField + 1
+	config, random := newConfig(t, 4, 64<<20), rand.New(rand.NewPCG(1, 2))
+	require.NoError(t, config.Schema.AddField("sizes", "keyword_list"))
+	x, facet := newIndex(t, config), Facet{Field: listField, Limit: 100}
+	var rows []Change
+	for _, keywordCount := range []int{20, 60} {
+		for range 5000 {
+			list := record.NewKeywordList(fmt.Sprint(random.IntN(3)), fmt.Sprint(random.IntN(keywordCount)))
+			fields := record.Fields{}.Append(priceField, record.NewInt64(random.Int64N(1000))).Append(listField, list)
+			rows = append(rows, Change{Key: getKey(len(rows)), Fields: fields})
+		}
+		require.NoError(t, x.Apply(rows))
+		for _, priceEnd := range []int64{3, 100, 1000} {
+			scope := newScope(newRangeCondition(priceField, 0, priceEnd))
+			result, err := x.CountFacets(t.Context(), scope, []Facet{facet})
+			require.NoError(t, err)
+			matches := slices.DeleteFunc(slices.Clone(rows), func(row Change) bool { return !scope.Filter.Matches(row.Key, row.Fields) })
+			require.Equal(t, computeFacetCounts(facet, matches), result.Facets[0])
+		}
+	}
+}
+
 func TestFacetsRespectTheScanBudgetAndTheLongQueue(t *testing.T) {
 	t.Parallel()
 	config := newConfig(t, 4, 64<<20)
@@ -137,10 +163,10 @@ func TestFacetsRespectTheScanBudgetAndTheLongQueue(t *testing.T) {
 	x := newIndex(t, config)
 	var rows []Change
 	for i := range 70000 {
-		rows = append(rows, newSellerRow(i, fmt.Sprint(i%30011), fmt.Sprint(i*i%40009)))
+		rows = append(rows, newSellerRow(i, fmt.Sprint(i*i%100003), fmt.Sprint(i*i%90001)))
 	}
 	require.NoError(t, x.Apply(rows))
-	facets := []Facet{{Field: categoryField, Limit: 500}, {Field: sellerField, Limit: 500}}
+	facets := []Facet{{Field: categoryField, Limit: 600}, {Field: sellerField, Limit: 600}}
 	require.Greater(t, 2*x.table.EstimateFacetBytes(&facets[0]), 1<<20)
 	result, err := x.CountFacets(t.Context(), fullScope, facets)
 	require.NoError(t, err)
@@ -150,7 +176,7 @@ func TestFacetsRespectTheScanBudgetAndTheLongQueue(t *testing.T) {
 	require.ErrorIs(t, err, ErrFacetTooLarge)
 
 	errLong := errors.New("no slot is free")
-	facets = []Facet{{Field: sellerField, Limit: 1}, {Field: priceField, Boundaries: []int64{5}}}
+	facets = []Facet{{Field: expiresField, Boundaries: []int64{5}}, {Field: priceField, Boundaries: []int64{5}}}
 	for rowCount, expected := range map[int64]error{100: nil, 70000: errLong} {
 		scope := newScope(newRangeCondition(priceField, 0, rowCount))
 		scope.OnLongRead = func() error { return errLong }
@@ -162,7 +188,7 @@ func TestFacetsRespectTheScanBudgetAndTheLongQueue(t *testing.T) {
 
 // BenchmarkFacets counts the sellers, brands and prices of categories of several sizes. docs/performance.md has a command.
 func BenchmarkFacets(b *testing.B) {
-	const brandField = expiresField
+	const brandField, listField = expiresField, sellerField + 1
 	rowCount, random := *workloadRowCount, rand.New(rand.NewPCG(1, 2))
 	zipfSellers, brands := rand.NewZipf(random, 1.0001, 100, uint64(rowCount)), rand.NewZipf(random, 1.1, 2, 2000)
 	for _, sellers := range []struct {
@@ -172,6 +198,7 @@ func BenchmarkFacets(b *testing.B) {
 		b.Run(sellers.name, func(b *testing.B) {
 			config := newConfig(b, 4, int64(400*rowCount+64<<20))
 			config.Schema.Fields[brandField].Type, config.ScanBudget = record.Keyword, memory.NewBudget("scan memory", 1<<30)
+			require.NoError(b, config.Schema.AddField("sizes", "keyword_list"))
 			x := newIndex(b, config)
 			for first := 0; first < rowCount; first += 4000 {
 				changes := make([]Change, 4000)
@@ -182,7 +209,11 @@ func BenchmarkFacets(b *testing.B) {
 						Append(brandField, record.NewKeyword(fmt.Sprint("b", brands.Uint64()))).
 						Append(priceField, record.NewInt64(random.Int64N(100_000))).
 						Append(sellerField, record.NewKeyword(fmt.Sprint("s", sellers.draw())))
-					changes[i] = Change{Key: getKey(first + i), Fields: fields}
+					sizes := make([]string, 1+random.IntN(5))
+					for j := range sizes {
+						sizes[j] = fmt.Sprint(30 + random.IntN(20))
+					}
+					changes[i] = Change{Key: getKey(first + i), Fields: fields.Append(listField, record.NewKeywordList(sizes...))}
 				}
 				require.NoError(b, x.Apply(changes))
 			}
@@ -194,6 +225,7 @@ func BenchmarkFacets(b *testing.B) {
 			for i, share := range []string{"10%", "1%", "0.1%", "0.01%"} {
 				scope := newScope(record.Condition{Field: categoryField, HasIn: true, In: []record.Value{record.NewKeyword(fmt.Sprint(i + 1))}})
 				b.Run(share, func(b *testing.B) { measureFacets(b, x, scope, facets) })
+				b.Run(share+", one list", func(b *testing.B) { measureFacets(b, x, scope, []Facet{{Field: listField, Limit: 72}}) })
 				scope.Ranges = record.FullRange.Divide(2)[:1]
 				b.Run(share+" of half the shards", func(b *testing.B) { measureFacets(b, x, scope, facets) })
 			}

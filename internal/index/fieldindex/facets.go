@@ -6,13 +6,14 @@ import (
 	"math/bits"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 const (
-	// facetBatchSize is the number of rows whose values are loaded before they are counted.
-	facetBatchSize = 512
+	// FacetBatchSize is the number of rows that are counted while the values of as many more are loaded.
+	FacetBatchSize = rowsPerWord
 	// counterBytes covers the buffers of a FacetCounter.
-	counterBytes = 16 << 10
+	counterBytes = 32 << 10
 	// keywordCountBytes covers one unit of Facet.Limit: two buffered values with their text, and one result.
 	keywordCountBytes = 2*(record.MaxKeywordBytes+48) + 24
 )
@@ -39,7 +40,9 @@ type FacetCounts struct {
 // FacetCounter counts the values of one field. The table may change between its calls, each of which
 // requires that its Matcher is up to date.
 type FacetCounter interface {
-	// CountRows counts the current values of live rows.
+	// PrefetchRows starts to load the values of rows.
+	PrefetchRows(rows []uint32)
+	// CountRows counts the current values of 1 to FacetBatchSize distinct live rows.
 	CountRows(rows []uint32)
 	// SelectCounts follows the last CountRows. It does a bounded part of the work, and is repeated until it is done.
 	SelectCounts() (_ FacetCounts, isDone bool)
@@ -78,7 +81,6 @@ type rangeCounter struct {
 	// minimumCount rows have math.MinInt64, whose code is 0 too. They belong to the range at minimumIndex.
 	minimumCount uint32
 	minimumIndex int
-	codes        [facetBatchSize]uint64
 }
 
 func newRangeCounter(c *column, boundaries []int64) *rangeCounter {
@@ -92,21 +94,17 @@ func newRangeCounter(c *column, boundaries []int64) *rangeCounter {
 	return r
 }
 
+func (r *rangeCounter) PrefetchRows(rows []uint32) {
+	vector.PrefetchRows(r.column.codes.Items, 1, rows)
+}
+
 func (r *rangeCounter) CountRows(rows []uint32) {
-	for start := 0; start < len(rows); start += facetBatchSize {
-		batch := rows[start:min(len(rows), start+facetBatchSize)]
-		wordCount := (len(batch) + rowsPerWord - 1) / rowsPerWord
-		r.column.gatherCodes(batch, r.codes[:])
-		clear(r.codes[len(batch) : wordCount*rowsPerWord])
-		for i, first := range r.starts {
-			var words [facetBatchSize / rowsPerWord]uint64
-			markRange64(words[:wordCount], r.codes[:], first, math.MaxUint64-first)
-			count := 0
-			for _, word := range words {
-				count += bits.OnesCount64(word)
-			}
-			r.countsFrom[i] += uint32(count)
-		}
+	var codes [FacetBatchSize]uint64
+	r.column.gatherCodes(rows, codes[:])
+	for i, first := range r.starts {
+		var words [1]uint64
+		markRange64(words[:], codes[:], first, math.MaxUint64-first)
+		r.countsFrom[i] += uint32(bits.OnesCount64(words[0]))
 	}
 	if r.column.usesMinimumRows {
 		for _, row := range rows {

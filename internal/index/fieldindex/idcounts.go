@@ -2,6 +2,9 @@ package fieldindex
 
 import (
 	"math/bits"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 const (
@@ -9,8 +12,10 @@ const (
 	// A countTable has from slotsPerEntry to twice as many slots for each entry, so that few lookups probe twice.
 	slotsPerEntry, minCountSlots = 4, 64
 	countSlotBytes               = 8
-	// Beyond maxSparseIDs, a countTable outgrows the second-level cache sooner than a byte for each ID.
-	maxSparseIDs = 4096
+	// Clearing and reading a byte for each of firstIDCount IDs takes some microseconds.
+	firstIDCount = 64 << 10
+	// A countTable of maxSparseIDs has cost about as much as a byte for each of a million IDs.
+	maxSparseIDs = 4000
 	// byteCountLimit is the count at which a byte overflows.
 	byteCountLimit = 1 << 8
 )
@@ -24,82 +29,92 @@ type countTable struct {
 }
 
 // findSlot returns the slot of id, or the free slot that it would take.
-func (t *countTable) findSlot(id uint32) *countSlot {
-	index, _ := bits.Mul64(uint64(id)*goldenRatio64, uint64(len(t.slots)))
-	for t.slots[index].id != id && t.slots[index].id != noKeyword {
-		index = (index + 1) & uint64(len(t.slots)-1)
+func findSlot(slots []countSlot, id uint32) *countSlot {
+	index, _ := bits.Mul64(uint64(id)*goldenRatio64, uint64(len(slots)))
+	for slots[index].id != id && slots[index].id != noKeyword {
+		index = (index + 1) & uint64(len(slots)-1)
 	}
-	return &t.slots[index]
+	return &slots[index]
 }
 
 func (t *countTable) addCount(id, count uint32) {
 	if id == noKeyword {
 		return
 	}
-	slot := t.findSlot(id)
+	slot := findSlot(t.slots, id)
 	t.entryCount += convertToInt(slot.id != id)
 	slot.id, slot.count = id, slot.count+count
 	if old := t.slots; slotsPerEntry*t.entryCount > len(old) {
 		t.slots = make([]countSlot, 2*len(old))
 		for _, moved := range old {
 			if moved.id != noKeyword {
-				*t.findSlot(moved.id) = moved
+				*findSlot(t.slots, moved.id) = moved
 			}
 		}
 	}
 }
 
 // idCounts counts keyword IDs. An ID's count is the sum of its entries in table and in lowBytes.
-// journal/facets.md compares this with other counters.
+// journal/facets.md has the measurements.
 type idCounts struct {
 	table countTable
-	// lowBytes is indexed by ID, and is nil while the IDs are few. Its length is a multiple of 8.
+	// lowBytes is indexed by ID, and its length is a multiple of 8. It covers only the first IDs, which
+	// most frequent keywords have, until the table has more than maxSparseIDs.
 	lowBytes []uint8
+	isDense  bool
 }
 
-func newIDCounts() idCounts {
-	return idCounts{table: countTable{slots: make([]countSlot, minCountSlots)}}
+var denseCounts = sync.Pool{New: func() any { return new([]uint8) }}
+
+func newIDCounts(idLimit int) idCounts {
+	return idCounts{table: countTable{slots: make([]countSlot, minCountSlots)}, lowBytes: make([]uint8, min(firstIDCount, idLimit+7)&^7)}
 }
 
 // estimateIDCountsBytes bounds the memory for valueCount occurrences of keywordCount IDs below idLimit.
 func estimateIDCountsBytes(valueCount, keywordCount, idLimit int) int {
 	// A table that grows holds its old slots too.
 	const bytesPerEntry = 3 * slotsPerEntry * countSlotBytes
-	distinctCount := min(valueCount, keywordCount)
-	if distinctCount <= computeMaxSparseIDs(idLimit) {
-		return distinctCount * bytesPerEntry
+	size, entryCount := min(firstIDCount, idLimit), valueCount/byteCountLimit
+	if idLimit > firstIDCount {
+		entryCount += maxSparseIDs
+		size += idLimit * convertToInt(keywordCount > maxSparseIDs)
 	}
-	return idLimit + min(distinctCount, computeMaxSparseIDs(idLimit)+facetBatchSize+valueCount/byteCountLimit)*bytesPerEntry
-}
-
-// computeMaxSparseIDs returns the number of distinct IDs beyond which lowBytes is cheaper than the table.
-func computeMaxSparseIDs(idLimit int) int {
-	return min(maxSparseIDs, idLimit/(2*slotsPerEntry*countSlotBytes))
+	return size + min(keywordCount, entryCount)*bytesPerEntry
 }
 
 // countIDs counts each of ids, which are below idLimit.
 func (c *idCounts) countIDs(ids []uint32, idLimit int) {
-	if c.lowBytes == nil && c.table.entryCount > computeMaxSparseIDs(idLimit) {
-		c.lowBytes = make([]uint8, (idLimit+7)&^7)
-	}
-	if c.lowBytes == nil {
-		for _, id := range ids {
-			if slot := c.table.findSlot(id); slot.id == id {
-				slot.count += uint32(convertToInt(id != noKeyword))
-			} else {
-				c.table.addCount(id, 1)
-			}
-		}
-		return
-	}
-	for {
-		ids = incrementBytes(c.lowBytes, ids)
-		if len(ids) == 0 {
-			return
-		}
+	for ids = incrementBytes(c.lowBytes, ids); len(ids) > 0; ids = incrementBytes(c.lowBytes, ids[1:]) {
 		c.table.addCount(ids[0], c.removeLowByte(ids[0])+1)
-		ids = ids[1:]
 	}
+	if !c.isDense && c.table.entryCount > maxSparseIDs && idLimit > firstIDCount {
+		c.extendLowBytes((idLimit + 7) &^ 7)
+	}
+}
+
+// prefetchCounts accepts IDs beyond lowBytes, because a prefetch cannot fault.
+func (c *idCounts) prefetchCounts(ids []uint32) {
+	if c.isDense {
+		vector.PrefetchRows(c.lowBytes, 1, ids)
+	}
+}
+
+func (c *idCounts) extendLowBytes(length int) {
+	dense := *denseCounts.Get().(*[]uint8)
+	if cap(dense) < length {
+		// The spare capacity lets the next request reuse it, although the dictionary grows.
+		dense = make([]uint8, length+length/64)
+	}
+	clear(dense[copy(dense[:length], c.lowBytes):length])
+	c.lowBytes, c.isDense = dense[:length], true
+}
+
+// releaseBytes ends the use of c.
+func (c *idCounts) releaseBytes() {
+	if c.isDense {
+		denseCounts.Put(new(c.lowBytes))
+	}
+	*c = idCounts{}
 }
 
 // incrementBytes returns the IDs from the first one whose byte is missing or would overflow.
@@ -125,7 +140,7 @@ func (c *idCounts) removeLowByte(id uint32) (count uint32) {
 
 // removeCount returns the count of id, and sets it to 0.
 func (c *idCounts) removeCount(id uint32) (count uint32) {
-	slot := c.table.findSlot(id)
+	slot := findSlot(c.table.slots, id)
 	count, slot.count = slot.count+c.removeLowByte(id), 0
 	return count
 }

@@ -1,5 +1,7 @@
 package fieldindex
 
+import "math/bits"
+
 // markRangePortable sets bit i of words if codes[i] is from first to first+span.
 // codes has rowsPerWord elements per word. The assembly kernels have the same contract.
 func markRangePortable[T uint32 | uint64](words []uint64, codes []T, first, span T) {
@@ -24,6 +26,24 @@ func markMembersPortable(words []uint64, codes, members []uint32) {
 		}
 		words[i] |= word
 	}
+}
+
+// listSetBitsPortable stores start plus the index of each set bit in rows, which has rowsPerWord elements per word.
+// It decodes eight bits at a time and discards the excess, so that few branches depend on the data.
+func listSetBitsPortable(rows []uint32, words []uint64, start uint32) (count int) {
+	const groupSize = 8
+	for i, word := range words {
+		base, end := start+uint32(i*rowsPerWord), count+bits.OnesCount64(word)
+		for ; count < end; count += groupSize {
+			group := (*[groupSize]uint32)(rows[count:])
+			for j := range group {
+				group[j] = base + uint32(bits.TrailingZeros64(word))
+				word &= word - 1
+			}
+		}
+		count = end
+	}
+	return count
 }
 
 // kernelCosts are the picoseconds per row of a pass of markRange32 and of markMembers.

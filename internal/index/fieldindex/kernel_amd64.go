@@ -1,6 +1,10 @@
 package fieldindex
 
-import "golang.org/x/sys/cpu"
+import (
+	"math/bits"
+
+	"golang.org/x/sys/cpu"
+)
 
 // GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
 var (
@@ -65,3 +69,23 @@ func markRange64AVX2(words []uint64, codes *uint64, first, span uint64)
 
 //go:noescape
 func markMembersAVX2(words []uint64, codes, members *uint32, lastBit uint32)
+
+// setBitsOfBytes holds, for each byte, the indexes of its set bits.
+var setBitsOfBytes = func() (table [256][8]uint8) { //nolint:unused // The assembly kernel reads it.
+	for value := range table {
+		for i, remaining := 0, uint(value); remaining != 0; i, remaining = i+1, remaining&(remaining-1) {
+			table[value][i] = uint8(bits.TrailingZeros(remaining))
+		}
+	}
+	return table
+}()
+
+func listSetBits(rows []uint32, words []uint64, start uint32) (count int) {
+	if hasAVX2 && len(words) > 0 {
+		return listSetBitsAVX2(&rows[:len(words)*rowsPerWord][0], words, start)
+	}
+	return listSetBitsPortable(rows, words, start)
+}
+
+//go:noescape
+func listSetBitsAVX2(rows *uint32, words []uint64, start uint32) (count int)

@@ -56,3 +56,16 @@ func TestMemberKernelAgreesWithPortableKernel(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestSetBitKernelAgreesWithPortableKernel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		var words [testWordCount]uint64
+		for i := range words {
+			words[i] = []uint64{0, math.MaxUint64, 1 << random.IntN(64), random.Uint64()}[random.IntN(4)]
+		}
+		var expected, actual [testWordCount * rowsPerWord]uint32
+		start := random.Uint32N(RowLimit)
+		require.Equal(t, expected[:listSetBitsPortable(expected[:], words[:], start)], actual[:listSetBits(actual[:], words[:], start)])
+	}
+}

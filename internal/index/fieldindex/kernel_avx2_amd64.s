@@ -113,3 +113,52 @@ next8Rows:
 	JNZ       next8Rows
 	VZEROUPPER
 	RET
+
+// LIST_BYTE stores eight numbers at DI, of which the first are the set bits of a byte, and advances past those.
+#define LIST_BYTE(offset) \
+	MOVBLZX   offset(SI), AX \
+	VPMOVZXBD (BX)(AX*8), Y3 \
+	VPADDD    Y0, Y3, Y3 \
+	VMOVDQU   Y3, (DI)(DX*4) \
+	POPCNTL   AX, AX \
+	ADDQ      AX, DX \
+	VPADDD    Y1, Y0, Y0
+
+// Registers: DI rows, DX their count, SI words, CX remaining words, Y0 the next byte's first row, Y1 8, Y2 64.
+TEXT ·listSetBitsAVX2(SB), NOSPLIT, $0-48
+	MOVQ         rows+0(FP), DI
+	MOVQ         words_base+8(FP), SI
+	MOVQ         words_len+16(FP), CX
+	MOVL         start+32(FP), AX
+	VMOVD        AX, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $8, AX
+	VMOVD        AX, X1
+	VPBROADCASTD X1, Y1
+	VPSLLD       $3, Y1, Y2
+	LEAQ         ·setBitsOfBytes(SB), BX
+	XORQ         DX, DX
+
+nextWord:
+	CMPQ (SI), $0
+	JNE  listWord
+	VPADDD Y2, Y0, Y0
+	JMP  endOfWord
+
+listWord:
+	LIST_BYTE(0)
+	LIST_BYTE(1)
+	LIST_BYTE(2)
+	LIST_BYTE(3)
+	LIST_BYTE(4)
+	LIST_BYTE(5)
+	LIST_BYTE(6)
+	LIST_BYTE(7)
+
+endOfWord:
+	ADDQ $8, SI
+	DECQ CX
+	JNZ  nextWord
+	MOVQ DX, count+40(FP)
+	VZEROUPPER
+	RET

@@ -13,3 +13,7 @@ func markRange64(words, codes []uint64, first, span uint64) {
 }
 
 func markMembers(words []uint64, codes, members []uint32) { markMembersPortable(words, codes, members) }
+
+func listSetBits(rows []uint32, words []uint64, start uint32) (count int) {
+	return listSetBitsPortable(rows, words, start)
+}

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // One call of SelectCounts reads the counts of idsPerSelection IDs, and the keywords of about keywordsPerSelection.
@@ -24,6 +26,8 @@ type keywordCounter struct {
 	counts     idCounts
 	idChanges  idLogCursor
 	ids        []uint32
+	// prefetchedBatch is the last batch of a list's bitmaps that was loaded.
+	prefetchedBatch [1]uint32
 
 	// nextSlot and nextID are the first parts of counts that SelectCounts has not read.
 	nextSlot, nextID int
@@ -35,15 +39,70 @@ type keywordCounter struct {
 
 func newKeywordCounter(c *column, facet *Facet) *keywordCounter {
 	d := c.dictionary
-	return &keywordCounter{column: c, dictionary: d, facet: facet, counts: newIDCounts(), idChanges: d.newIDLogCursor()}
+	return &keywordCounter{column: c, dictionary: d, facet: facet, counts: newIDCounts(d.cells.GetLimit()), idChanges: d.newIDLogCursor()}
+}
+
+func (k *keywordCounter) PrefetchRows(rows []uint32) {
+	switch lists := k.column.lists; {
+	case lists == nil:
+		vector.PrefetchRows(k.column.keywordIDs.Items, 1, rows)
+	case !lists.shouldCountByBitmaps(rows):
+		vector.PrefetchRows(lists.firstBlocks.Items, 1, rows)
+	case rows[len(rows)-1]/ScanBatchSize != k.prefetchedBatch[0]:
+		k.prefetchedBatch[0] = rows[len(rows)-1] / ScanBatchSize
+		vector.PrefetchRows(lists.bitmaps.batches.Items, 1, k.prefetchedBatch[:])
+	}
 }
 
 func (k *keywordCounter) CountRows(rows []uint32) {
+	k.countGatheredIDs()
 	k.idChanges.visitChanges(k.counts.applyChange)
-	for batch := range slices.Chunk(rows, facetBatchSize) {
-		k.gatherIDs(batch)
-		k.counts.countIDs(k.ids, k.dictionary.cells.GetLimit())
+	if lists := k.column.lists; lists != nil && lists.shouldCountByBitmaps(rows) {
+		k.countByBitmaps(&lists.bitmaps, rows)
+		return
 	}
+	k.gatherIDs(rows)
+	k.counts.prefetchCounts(k.ids)
+}
+
+// countGatheredIDs runs one call after gatherIDs, when the counts are in the cache. It must precede the
+// changes of IDs since then.
+func (k *keywordCounter) countGatheredIDs() {
+	k.counts.countIDs(k.ids, k.dictionary.cells.GetLimit())
+	k.ids = k.ids[:0]
+}
+
+// shouldCountByBitmaps reports whether every element is in a bitmap, and rows seem to share the bitmaps' words.
+func (s *listStore) shouldCountByBitmaps(rows []uint32) bool {
+	elementCount := 0
+	for _, count := range s.bitmaps.rowCounts[:presenceBitmap] {
+		elementCount += count
+	}
+	return elementCount == s.index.entryCount && int(rows[len(rows)-1]-rows[0]) < len(rows)*rowsPerWord
+}
+
+func (k *keywordCounter) countByBitmaps(bitmaps *keywordBitmaps, rows []uint32) {
+	for len(rows) > 0 {
+		var selected rowSelection
+		batchIndex, start, end := rows[0]/ScanBatchSize, uint32(wordsPerBatch), uint32(0)
+		for ; len(rows) > 0 && rows[0]/ScanBatchSize == batchIndex; rows = rows[1:] {
+			index := rows[0] % ScanBatchSize / rowsPerWord
+			selected[index] |= 1 << (rows[0] % rowsPerWord)
+			start, end = min(start, index), max(end, index+1)
+		}
+		for i, id := range &bitmaps.keywordIDs {
+			if id != noKeyword {
+				k.counts.table.addCount(id, countCommonBits(selected[start:end], bitmaps.batches.Items[batchIndex][i][start:end]))
+			}
+		}
+	}
+}
+
+func countCommonBits(a, b []uint64) (count uint32) {
+	for i, word := range a {
+		count += uint32(bits.OnesCount64(word & b[i]))
+	}
+	return count
 }
 
 // gatherIDs sets ids to the keywords of rows, in a loop whose cache misses overlap.
@@ -61,6 +120,7 @@ func (k *keywordCounter) gatherIDs(rows []uint32) {
 
 // SelectCounts removes each count that it reads, so a keyword that gets a new ID is selected once.
 func (k *keywordCounter) SelectCounts() (result FacetCounts, isDone bool) {
+	k.countGatheredIDs()
 	k.idChanges.visitChanges(func(change idChange) {
 		k.counts.applyChange(change)
 		if change.to != noKeyword {
@@ -72,12 +132,14 @@ func (k *keywordCounter) SelectCounts() (result FacetCounts, isDone bool) {
 			id := k.dictionary.find([]byte(value))
 			result.Counts = append(result.Counts, k.counts.removeCount(id)*uint32(convertToInt(id != noKeyword)))
 		}
+		k.counts.releaseBytes()
 		return result, true
 	}
 	// The table comes first, because it holds the high counts, which rule out most of the others.
 	if !k.selectFromTable() || !k.selectFromLowBytes() {
 		return result, false
 	}
+	k.counts.releaseBytes()
 	k.sortSelected()
 	for _, entry := range k.selected {
 		result.Values, result.Counts = append(result.Values, entry.value), append(result.Counts, entry.count)

@@ -2,7 +2,6 @@ package fieldindex
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 )
 
@@ -203,24 +202,10 @@ func (m *Matcher) AppendMatches(rows []uint32, start int) []uint32 {
 	return rows[:first+len(matches)]
 }
 
-// appendSetBits appends start plus the index of each set bit. It decodes eight
-// bits at a time and discards the excess, so that few branches depend on the data.
+// appendSetBits appends start plus the index of each set bit.
 func appendSetBits(rows []uint32, words *rowSelection, start int) []uint32 {
-	const groupSize = 8
-	count := len(rows)
-	rows = slices.Grow(rows, ScanBatchSize+groupSize)[:count+ScanBatchSize+groupSize]
-	for i, word := range words {
-		base, end := uint32(start+i*rowsPerWord), count+bits.OnesCount64(word)
-		for ; count < end; count += groupSize {
-			group := (*[groupSize]uint32)(rows[count:])
-			for j := range group {
-				group[j] = base + uint32(bits.TrailingZeros64(word))
-				word &= word - 1
-			}
-		}
-		count = end
-	}
-	return rows[:count]
+	rows = slices.Grow(rows, ScanBatchSize)
+	return rows[:len(rows)+listSetBits(rows[len(rows):cap(rows)], words[:], uint32(start))]
 }
 
 // EstimateScanNanoseconds returns the cost of AppendMatches for all rows. It
