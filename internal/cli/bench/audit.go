@@ -47,8 +47,8 @@ func (r *runner) readBack(ctx context.Context) error {
 		liveIDCount.Add(int64(liveCount))
 		return identities
 	}
-	err := r.processByShard(ctx, int(r.model.GetSlotCount()), listIdentities, func(identities []workload.Identity) error {
-		return r.checkIdentities(ctx, identities)
+	err := r.processByShard(ctx, int(r.model.GetSlotCount()), listIdentities, func() batchProcessor {
+		return func(identities []workload.Identity) error { return r.checkIdentities(ctx, identities) }
 	})
 	if err != nil {
 		return err

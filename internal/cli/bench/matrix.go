@@ -101,7 +101,7 @@ func (m matrixRun) measureRequests(ctx context.Context) (rows []RequestRow, err 
 		var mix workload.Mix
 		mix.Weights[kind] = 1
 		return func(ctx context.Context, target target, _ time.Time) error {
-			return m.sendPaced(ctx, target, m.model.PlanBatch(m.newRandom(), mix, 1))
+			return m.sendPaced(ctx, target, m.model.PlanBatch(m.newRandom(), mix, 1)).err
 		}
 	}
 	for _, request := range []struct {

@@ -111,9 +111,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	var probes sync.WaitGroup
 	probes.Go(func() { r.runProbes(probeContext, ctx, math.MaxInt64) })
 	allocate := func(first, end int) []workload.Identity { return r.model.AllocateIdentities(end - first) }
-	err = r.processByShard(ctx, missingCount, allocate, func(identities []workload.Identity) error {
-		return r.sendPaced(ctx, r.clients.newTarget(writeRequest), r.model.PlanCreatesOf(identities))
-	})
+	err = r.processByShard(ctx, missingCount, allocate, func() batchProcessor { return r.newLoader(ctx) })
 	stopProbes()
 	if err == nil {
 		r.report.Load, err = r.summarizeWrites(ctx, m)

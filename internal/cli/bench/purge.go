@@ -32,7 +32,7 @@ func (r *runner) runPurges(ctx context.Context, start time.Time) error {
 		r.recorder.Load().setEvent("purge", true)
 		if r.config.Purge.ByClient {
 			err = processRanges(ctx, r.config.Traffic.Concurrency, len(purge.Slots), r.computePacedBatchSize(), func(first, end int) error {
-				return r.sendPaced(ctx, r.clients.newTarget(purgeDeleteRequest), purge.PlanDeletes(first, end))
+				return r.sendPaced(ctx, r.clients.newTarget(purgeDeleteRequest), purge.PlanDeletes(first, end)).err
 			})
 		} else {
 			purge.BeginJob()

@@ -139,9 +139,9 @@ func (r *runner) sendChanges(ctx context.Context, scheduled time.Time) writeOutc
 }
 
 // sendPaced sends and measures a batch that must be applied completely.
-func (r *runner) sendPaced(ctx context.Context, target target, batch *model.Batch) error {
+func (r *runner) sendPaced(ctx context.Context, target target, batch *model.Batch) writeOutcome {
 	request := r.beginRequest(target.requestType, time.Now())
 	outcome := r.writeBatch(ctx, target, batch, retryRefusals)
 	request.finish(outcome.counts)
-	return outcome.err
+	return outcome
 }
