@@ -7,7 +7,7 @@ import (
 )
 
 // linksPerCheckSlice keeps CheckStructure between yields for some milliseconds.
-const linksPerCheckSlice = 2 << 10
+const linksPerCheckSlice, linksPerCheckItem = 8 << 10, 256
 
 // Comparison is the relation of a row to a base record.
 type Comparison uint8
@@ -51,19 +51,29 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 	if yield == nil {
 		yield = func() {}
 	}
-	duplicateCount, corruptCount = x.table.CheckStructure(yield)
-	for i := range max(x.table.GetRowLimit(), x.graph.GetStats().SlotCount) {
-		if i < x.table.GetRowLimit() && (!x.isRowLinkValid(uint32(i)) || !x.isRowCellValid(uint32(i))) {
-			corruptCount++
-		}
-		if !x.isSlotLinkValid(uint32(i)) {
-			corruptCount++
-		}
-		if i%linksPerCheckSlice == linksPerCheckSlice-1 {
-			yield()
-		}
+	pool := x.GetWorkerPool()
+	duplicateCount, corruptCount = x.table.CheckStructure(pool, yield)
+	limit := max(x.table.GetRowLimit(), x.graph.GetStats().SlotCount)
+	for first := 0; first < limit; first += linksPerCheckSlice {
+		corruptCount += pool.SumInParallel(min(linksPerCheckSlice, limit-first), linksPerCheckItem, func(start, end int) int {
+			return x.countInvalidLinks(first+start, first+end)
+		})
+		yield()
 	}
 	return duplicateCount, x.graph.CountUnreachable(yield), corruptCount
+}
+
+// countInvalidLinks checks the rows and the slots from start up to end.
+func (x *Index) countInvalidLinks(start, end int) (invalidCount int) {
+	for i := start; i < end; i++ {
+		if i < x.table.GetRowLimit() && (!x.isRowLinkValid(uint32(i)) || !x.isRowCellValid(uint32(i))) {
+			invalidCount++
+		}
+		if !x.isSlotLinkValid(uint32(i)) {
+			invalidCount++
+		}
+	}
+	return invalidCount
 }
 
 func (x *Index) isRowOfSlot(row, slot uint32) bool {

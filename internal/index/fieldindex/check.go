@@ -3,7 +3,9 @@ package fieldindex
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -13,21 +15,23 @@ const rowsPerCheckSlice = 4096
 // CheckStructure counts the rows whose key has another row, and the rows, leaves
 // and pages that violate an invariant. It calls yield every few milliseconds,
 // and the table may change during yield.
-func (t *Table) CheckStructure(yield func()) (duplicateCount, corruptCount int) {
+func (t *Table) CheckStructure(pool *concurrent.WorkerPool, yield func()) (duplicateCount, corruptCount int) {
 	var rows []uint32
+	var duplicateSum atomic.Int64
 	for start := 0; start < t.GetRowLimit(); start += rowsPerCheckSlice {
 		rows = t.AppendLiveRows(rows[:0], start, start+rowsPerCheckSlice)
-		for batch := range slices.Chunk(rows, MaxPrefetchCount) {
-			duplicates, corrupt := t.checkRows(batch)
-			duplicateCount, corruptCount = duplicateCount+bits.OnesCount64(duplicates), corruptCount+bits.OnesCount64(corrupt&^duplicates)
-		}
+		corruptCount += pool.SumInParallel(len(rows), MaxPrefetchCount, func(start, end int) int {
+			duplicates, corrupt := t.checkRows(rows[start:end])
+			duplicateSum.Add(int64(bits.OnesCount64(duplicates)))
+			return bits.OnesCount64(corrupt &^ duplicates)
+		})
 		yield()
 	}
-	corruptCount += t.keyIndex.checkPages(yield) + convertToInt(t.keyIndex.entryCount != t.GetRowCount())
+	corruptCount += t.keyIndex.checkPages(pool, yield) + convertToInt(t.keyIndex.entryCount != t.GetRowCount())
 	for _, c := range t.columns {
-		corruptCount += c.index.checkPages(yield)
+		corruptCount += c.index.checkPages(pool, yield)
 	}
-	return duplicateCount, corruptCount
+	return int(duplicateSum.Load()), corruptCount
 }
 
 // checkRows looks up at most MaxPrefetchCount rows in every index, with overlapping
@@ -94,7 +98,7 @@ func (d *dictionary) isReferenced(id uint32) bool {
 	return int(id) < d.cells.GetLimit() && d.cells.get(id).referenceCount > 0
 }
 
-func (x *orderedIndex) checkPages(yield func()) (corruptCount int) {
+func (x *orderedIndex) checkPages(pool *concurrent.WorkerPool, yield func()) (corruptCount int) {
 	entryCount := 0
 	for _, summary := range x.root {
 		entryCount += summary.entryCount
@@ -103,10 +107,11 @@ func (x *orderedIndex) checkPages(yield func()) (corruptCount int) {
 	for pageIndex := 0; pageIndex < len(x.root) && (x.column == nil || !x.column.isClosed); pageIndex++ {
 		summary, entryCount := x.root[pageIndex], 0
 		for leafIndex := range summary.leafCount {
-			at := location{pageIndex, leafIndex}
-			entryCount += len(x.getEntries(at))
-			corruptCount += convertToInt(!x.isLeafValid(at))
+			entryCount += len(x.getEntries(location{pageIndex, leafIndex}))
 		}
+		corruptCount += pool.SumInParallel(summary.leafCount, 1, func(leafIndex, _ int) int {
+			return convertToInt(!x.isLeafValid(location{pageIndex, leafIndex}))
+		})
 		first := x.getSeparator(location{pageIndex: pageIndex})
 		if entryCount != summary.entryCount || x.isLess(first, &summary.first) || x.isLess(&summary.first, first) {
 			corruptCount++

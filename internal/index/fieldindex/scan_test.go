@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -65,7 +66,7 @@ func TestBulkLoadKeepsFirstRowOfEachKey(t *testing.T) {
 				table.Delete(row)
 			}
 		}
-		duplicateCount, corruptCount := table.CheckStructure(func() {})
+		duplicateCount, corruptCount := table.CheckStructure(concurrent.NewWorkerPool(2), func() {})
 		require.Zero(t, duplicateCount+corruptCount)
 	}
 }

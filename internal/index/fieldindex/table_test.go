@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -35,7 +36,7 @@ func insertRow(t *testing.T, table *Table, number int) {
 }
 
 func requireValidStructure(t *testing.T, table *Table) {
-	duplicateCount, corruptCount := table.CheckStructure(func() {})
+	duplicateCount, corruptCount := table.CheckStructure(concurrent.NewWorkerPool(2), func() {})
 	require.Zero(t, duplicateCount+corruptCount)
 	for _, index := range []*orderedIndex{&table.keyIndex, &table.columns[0].index, &table.columns[1].index} {
 		require.LessOrEqual(t, index.leaves.GetUsedCount(), countMaxLeaves(index.entryCount))
@@ -113,7 +114,7 @@ func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 			insertRow(t, table, number)
 		}
 		damage(table)
-		duplicateCount, corruptCount := table.CheckStructure(func() {})
+		duplicateCount, corruptCount := table.CheckStructure(concurrent.NewWorkerPool(2), func() {})
 		require.Equal(t, [2]bool{name == "repeated key", name != "repeated key"}, [2]bool{duplicateCount > 0, corruptCount > 0}, name)
 	}
 }
