@@ -154,9 +154,8 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 		// A longer list costs little beside a second scan of every row.
 		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
 	} else {
-		// A client that limits the effort accepts a second round of reads if a candidate is
-		// stale. With like_id, the nearest candidate is always rejected.
-		collector.readsOnlyNearTies = ranking.Ef > 0 && ranking.Ef < planner.DefaultEf && ranking.LikeID == "" && ranking.Grouping == nil
+		// With like_id, the nearest candidate is always rejected.
+		collector.readsOnlyNearTies = ranking.Ef <= planner.DefaultEf && ranking.LikeID == "" && ranking.Grouping == nil
 	}
 	response := &lagboundv1.SearchResponse{}
 	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(ctx context.Context, assignments []routing.Assignment) error {

@@ -9,6 +9,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/planner"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -43,25 +44,26 @@ func TestSearchTakesOneScanAndOneRead(t *testing.T) {
 	require.Len(t, takeCalls[*peerpb.SearchRequest](f)[1], 1)
 	reads := takeCalls[*peerpb.ReadRequest](f)[1]
 	require.Len(t, reads, 1)
-	require.Len(t, reads[0].Keys, 14*record.KeySize)
+	require.Len(t, reads[0].Keys, 10*record.KeySize)
 }
 
-func TestSmallEfReadsOnlyResultsAndNearTies(t *testing.T) {
+func TestSearchReadsOnlyResultsAndNearTies(t *testing.T) {
 	f := newFixture(t, 1)
 	f.loadListings(100)
-	requireReadCount := func(expected int) {
+	requireReadCount := func(ef uint32, expected int) {
 		t.Helper()
-		require.Equal(t, listIDs(0, 10), f.searchOrigin(&lagboundv1.SearchRequest{Ef: new(uint32(20))}))
+		require.Equal(t, listIDs(0, 10), f.searchOrigin(&lagboundv1.SearchRequest{Ef: &ef}))
 		reads := takeCalls[*peerpb.ReadRequest](f)[1]
 		require.Len(t, reads, 1)
 		require.Len(t, reads[0].Keys, expected*record.KeySize)
 	}
-	requireReadCount(10)
+	requireReadCount(planner.DefaultEf, 10)
 	f.mustWrite(newPut("tie", 0, 9.1, 0, 0, 0))
-	requireReadCount(11)
+	requireReadCount(planner.DefaultEf, 11)
+	requireReadCount(planner.DefaultEf+1, 14)
 }
 
-func TestSmallEfReplacesStaleCandidates(t *testing.T) {
+func TestSecondReadReplacesStaleCandidates(t *testing.T) {
 	f := newFixture(t, 3)
 	f.loadListings(100)
 	f.deleteUnindexed(3)

@@ -42,7 +42,7 @@ func TestStragglerIsHedgedWithoutBecomingASuspect(t *testing.T) {
 		start := time.Now()
 		parts, failures := gather.Run(t.Context(), router.Assign([]record.Range{record.FullRange}))
 		require.Empty(t, failures)
-		require.Equal(t, (stragglerFactor+1)*callDuration, time.Since(start))
+		require.Equal(t, (minStragglerFactor+1)*callDuration, time.Since(start))
 		var served []record.Range
 		for _, part := range parts {
 			served = append(served, part.Ranges...)

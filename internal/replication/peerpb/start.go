@@ -28,10 +28,11 @@ func GetStartTime(ctx context.Context) (start time.Time, isRecorded bool) {
 // reading of its monotonic clock in nanoseconds since tokenOrigin.
 var tokenPrefix, tokenOrigin = []byte(rand.Text()[:16]), time.Now()
 
-// NewStartToken encodes the current time, which only this process can decode.
-func NewStartToken() []byte {
+// NewStartToken encodes the result of GetStartTime, which only this process can decode.
+func NewStartToken(ctx context.Context) []byte {
+	start, _ := GetStartTime(ctx)
 	token := append(make([]byte, 0, len(tokenPrefix)+8), tokenPrefix...)
-	return binary.LittleEndian.AppendUint64(token, uint64(time.Since(tokenOrigin)))
+	return binary.LittleEndian.AppendUint64(token, uint64(start.Sub(tokenOrigin)))
 }
 
 // ApplyStartToken returns the earlier of start and the time in token. It ignores

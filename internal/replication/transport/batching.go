@@ -16,6 +16,8 @@ const (
 	// maxResponseDelay for the other batched calls that its stream has in progress.
 	minRequestDelay  = 500 * time.Microsecond
 	maxResponseDelay = 4 * time.Millisecond
+	// The goroutines for the batched calls of a stream double in every batchedCallInterval in which calls wait.
+	batchedCallInterval = 2 * time.Millisecond
 )
 
 // Batch delays the calls of concurrent reads, so that those to one peer share a packet, a wake-up and a round

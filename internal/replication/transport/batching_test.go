@@ -89,3 +89,28 @@ func TestStartTimeOfBatchedCallFollowsItsSending(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondStepWaitsForEveryMemberOfItsBatch(t *testing.T) {
+	for _, lastLeaves := range []bool{false, true} {
+		a, b := startConnectedNodes(t)
+		batch := NewBatch(time.Hour)
+		first, _ := batch.Join(t.Context())
+		last, leave := batch.Join(t.Context())
+		startSecondStep := func(ctx context.Context) Call {
+			AdvanceBatchStep(ctx)
+			defer AdvanceBatchStep(ctx)
+			return a.startCheck(ctx, t, Completion{})
+		}
+		calls := []Call{startSecondStep(first)}
+		time.Sleep(10 * minRequestDelay)
+		require.EqualValues(t, 1, b.callCount.Load(), "only the call that opened the connection")
+		if lastLeaves {
+			leave()
+		} else {
+			calls = append(calls, startSecondStep(last))
+		}
+		for _, call := range calls {
+			require.NoError(t, call.Wait(t.Context(), &grpc_health_v1.HealthCheckResponse{}))
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -51,6 +53,8 @@ type callServer struct {
 	stream    *Stream
 	// batchedCount counts the batched calls that have no response yet.
 	batchedCount atomic.Int64
+	// batchedCalls runs the handlers of batched calls.
+	batchedCalls *concurrent.Queue
 	mutex        sync.Mutex
 	cancels      map[uint64]context.CancelFunc
 }
@@ -60,6 +64,7 @@ func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (e
 	ctx = context.WithoutCancel(ctx)
 	stream.budgets = t.backlogs
 	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
+	server.batchedCalls = concurrent.NewQueue(t.workers, max(1, runtime.GOMAXPROCS(0)/2), batchedCallInterval)
 	defer server.cancelAllCalls()
 	for err == nil {
 		err = server.readRequest(ctx)
@@ -97,13 +102,18 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	}
 	decoder := wire.NewDecoder(*buffer)
 	ctx = s.addCall(ctx, id, time.Duration(decoder.ReadUvarint())*time.Microsecond)
-	t.workers.Go(func() {
+	serve := func() {
 		defer t.releaseCall(size)
 		defer BufferPool.Put(buffer)
 		defer s.cancelCall(id)
 		response, err := t.invokeHandler(ctx, decoder)
 		s.sendResponse(id, response, err)
-	})
+	}
+	if isBatched {
+		s.batchedCalls.Go(serve)
+	} else {
+		t.workers.Go(serve)
+	}
 	return nil
 }
 

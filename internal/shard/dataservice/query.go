@@ -12,7 +12,7 @@ import (
 
 // Search implements peerpb.DataServer.
 func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
-	startToken := peerpb.NewStartToken()
+	startToken := peerpb.NewStartToken(ctx)
 	search := index.SearchRequest{
 		Embedding: record.Embedding(request.GetEmbedding()).Decode(nil),
 		Limit:     int(min(request.GetLimit(), peerpb.MaxCandidateCount)),
@@ -62,7 +62,7 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 		unindexed = s.unindexed.NewChanges()
 		defer unindexed.Release()
 	}
-	response := &peerpb.QueryResponse{StartToken: peerpb.NewStartToken()}
+	response := &peerpb.QueryResponse{StartToken: peerpb.NewStartToken(ctx)}
 	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), unindexed, func(current *index.Index, scope index.Scope) error {
 		query.Scope = scope
 		if unindexed != nil {
@@ -79,7 +79,7 @@ func (s *Service) Query(ctx context.Context, request *peerpb.QueryRequest) (*pee
 	if err != nil {
 		return nil, err
 	}
-	response.Watermarks, response.Refusals = outcome.watermarks, outcome.refusals
+	response.Watermarks, response.Refusals = outcome.listWatermarks(), outcome.refusals
 	return response, nil
 }
 

@@ -3,6 +3,7 @@ package dataservice
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -32,8 +33,16 @@ func (p *scopePart) isCurrent() bool {
 
 // scanOutcome says which parts of a scope a scan covered.
 type scanOutcome struct {
-	watermarks []*peerpb.Watermark
-	refusals   []*peerpb.Refusal
+	served   []scopePart
+	refusals []*peerpb.Refusal
+}
+
+func (o scanOutcome) listWatermarks() []*peerpb.Watermark {
+	watermarks := make([]*peerpb.Watermark, len(o.served))
+	for i, part := range o.served {
+		watermarks[i] = &peerpb.Watermark{Range: peerpb.NewRange(part.keyRange), Sequence: part.minSequence}
+	}
+	return watermarks
 }
 
 // scanIndex calls scan with the requested ranges for which the index is fresh
@@ -51,7 +60,7 @@ func (s *Service) scanIndex(
 		}
 	}
 	var outcome scanOutcome
-	var ranges []record.Range
+	ranges := make([]record.Range, 0, len(refusals))
 	for i, refusal := range refusals {
 		if refusal != nil {
 			outcome.refusals = append(outcome.refusals, refusal)
@@ -65,14 +74,11 @@ func (s *Service) scanIndex(
 	if err := s.runScan(ctx, ranges, request.GetFilter(), scan); err != nil {
 		return scanOutcome{}, apierror.From(err, apierror.Unavailable)
 	}
-	for _, part := range parts {
-		if refusals[part.rangeIndex] != nil {
-			continue
-		}
+	outcome.served = slices.DeleteFunc(parts, func(part scopePart) bool { return refusals[part.rangeIndex] != nil })
+	for _, part := range outcome.served {
 		if !part.isCurrent() {
 			return scanOutcome{}, apierror.From(builder.ErrNotReady, apierror.Unavailable)
 		}
-		outcome.watermarks = append(outcome.watermarks, &peerpb.Watermark{Range: peerpb.NewRange(part.keyRange), Sequence: part.minSequence})
 	}
 	return outcome, nil
 }
@@ -80,7 +86,7 @@ func (s *Service) scanIndex(
 // resolveScope returns the parts of the ranges that local replicas cover, and
 // sets the refusals of the others.
 func (s *Service) resolveScope(request *peerpb.Scope, refusals []*peerpb.Refusal) []scopePart {
-	var parts []scopePart
+	parts := make([]scopePart, 0, len(refusals))
 	for i, requested := range request.GetRanges() {
 		start, next, isCovered := len(parts), requested.GetFirst(), false
 		for _, replica := range s.findReplicas(requested.ToRange()) {

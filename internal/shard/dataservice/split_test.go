@@ -99,7 +99,7 @@ func startSplitFixture(t *testing.T) *splitFixture {
 		_, err := f.replica.WaitForIndex(t.Context(), true, 0)
 		assert.NoError(collect, err)
 	}, waitTimeout, time.Millisecond)
-	f.startToken = peerpb.NewStartToken()
+	f.startToken = peerpb.NewStartToken(t.Context())
 	return f
 }
 

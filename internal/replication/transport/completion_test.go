@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/health/grpc_health_v1"
+)
+
+// startConnectedNodes returns nodes 1 and 2, with an open connection from the first to the second.
+func startConnectedNodes(t *testing.T) (a, b *testNode) {
+	a, b = startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
+	a.SetAddress(2, b.config.AdvertiseAddress)
+	require.NoError(t, callCheck(a.GetConnection(2)))
+	return a, b
+}
+
+func (n *testNode) startCheck(ctx context.Context, t *testing.T, completion Completion) Call {
+	call, isStarted := n.TryStartCall(ctx, 2, grpc_health_v1.Health_Check_FullMethodName, &grpc_health_v1.HealthCheckRequest{}, completion)
+	require.True(t, isStarted)
+	return call
+}
+
+func TestEachStartedCallCompletesOnce(t *testing.T) {
+	for _, isPeerClosed := range []bool{false, true} {
+		a, b := startConnectedNodes(t)
+		calls := make([]Call, 5)
+		queue := NewCompletionQueue(len(calls))
+		if isPeerClosed {
+			b.handle.Store(new(func(ctx context.Context) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}))
+		}
+		for i := range calls {
+			calls[i] = a.startCheck(t.Context(), t, Completion{queue, i})
+		}
+		_, isStarted := a.TryStartCall(t.Context(), 3, "", nil, Completion{queue, len(calls)})
+		require.False(t, isStarted, "node 3 has no address")
+		if isPeerClosed {
+			b.Close()
+		}
+		var tags []int
+		for len(tags) < len(calls) {
+			<-queue.AwaitCount(len(calls))
+			for _, completed := range queue.TakeCalls() {
+				tags = append(tags, completed.Tag)
+				err := calls[completed.Tag].Wait(t.Context(), &grpc_health_v1.HealthCheckResponse{})
+				require.Equal(t, isPeerClosed, err != nil, err)
+			}
+		}
+		require.ElementsMatch(t, []int{0, 1, 2, 3, 4}, tags)
+	}
+}
