@@ -14,7 +14,7 @@ const (
 	// A batch lasts batchDurationPerNode for each node that a query asks. Timers cannot resolve a shorter one
 	// than minBatchDuration.
 	batchDurationPerNode               = 200 * time.Microsecond
-	minBatchDuration, maxBatchDuration = time.Millisecond, 4 * time.Millisecond
+	minBatchDuration, maxBatchDuration = time.Millisecond, 12 * time.Millisecond
 	// A batch outlasts the turn by turnJitter, because a few late queries would cost as many packets as all others.
 	turnJitter = 2 * time.Millisecond
 	// minBatchSize is the number of concurrent queries that justifies the wait.

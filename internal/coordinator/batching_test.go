@@ -36,7 +36,7 @@ func TestOnlyConcurrentQueriesOfALargeClusterWait(t *testing.T) {
 			require.Same(t, first, batch)
 			require.Equal(t, count == minBatchSize, isBusy)
 		}
-		time.Sleep(60 * maxBatchDuration)
+		time.Sleep(60 * 20 * batchDurationPerNode)
 		next, isBusy := joinBatch(60)
 		require.True(t, isBusy && next != first, "the node's next turn")
 		time.Sleep(time.Second)

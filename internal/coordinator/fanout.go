@@ -15,7 +15,7 @@ const (
 	callsPerProcessor = 64
 	fanOutTimeout     = time.Second
 	// Batched calls cost less, and a coordinator makes them only during its turn.
-	batchedCallsPerCall = 4
+	batchedCallsPerCall = 8
 )
 
 // fanOutLimiter bounds the calls that a coordinator's index queries have in

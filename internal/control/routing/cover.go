@@ -72,7 +72,7 @@ type uncoveredRange struct {
 	nodes    []transport.NodeID
 }
 
-// computeCover is a greedy set cover over the nodes that are not excluded.
+// computeCover is a greedy set cover over the nodes that are not excluded. It starts with the local node.
 func (r *Router) computeCover(table *Table, ranges []record.Range, excluded []transport.NodeID) []Assignment {
 	parts := table.SplitRanges(ranges...)
 	if len(parts) == 0 {
@@ -96,8 +96,11 @@ func (r *Router) computeCover(table *Table, ranges []record.Range, excluded []tr
 		}
 	}
 	var cover []Assignment
-	for len(uncovered) > 0 {
-		assignment := Assignment{Node: r.chooseNode(uncovered, rangeCounts)}
+	for maxCount := len(parts); len(uncovered) > 0; {
+		assignment := Assignment{Node: r.self}
+		if rangeCounts[r.self] == 0 {
+			assignment.Node, maxCount = chooseNode(uncovered, rangeCounts, maxCount)
+		}
 		uncovered = slices.DeleteFunc(uncovered, func(part uncoveredRange) bool {
 			if assignment.Node != 0 && !slices.Contains(part.nodes, assignment.Node) {
 				return false
@@ -113,21 +116,17 @@ func (r *Router) computeCover(table *Table, ranges []record.Range, excluded []tr
 	return cover
 }
 
-// chooseNode returns the local node if it is of use, otherwise the first one
-// that holds the most uncovered ranges, or 0.
-func (r *Router) chooseNode(uncovered []uncoveredRange, rangeCounts map[transport.NodeID]int) transport.NodeID {
-	if rangeCounts[r.self] > 0 {
-		return r.self
-	}
-	best, bestCount := transport.NodeID(0), 0
-	for _, part := range uncovered {
-		for _, node := range part.nodes {
+// chooseNode returns the first node that holds the most uncovered ranges, or 0, and their
+// count. No node holds more than maxCount.
+func chooseNode(uncovered []uncoveredRange, rangeCounts map[transport.NodeID]int, maxCount int) (best transport.NodeID, bestCount int) {
+	for i := 0; i < len(uncovered) && bestCount < maxCount; i++ {
+		for _, node := range uncovered[i].nodes {
 			if count := rangeCounts[node]; count > bestCount {
 				best, bestCount = node, count
 			}
 		}
 	}
-	return best
+	return best, bestCount
 }
 
 // listEligibleNodes returns, in random order, the shard's healthy voters, or else those

@@ -27,10 +27,9 @@ type fanOut[T any] struct {
 	start       time.Time
 	// pending has an element for each assignment, which is nil once it is finished or delegated.
 	pending []pendingReply[T]
-	// completed has the index of each call as its tag.
-	completed  *transport.CompletionQueue
-	takenCount int
-	delegated  sync.WaitGroup
+	// completed receives the index of each call that has returned.
+	completed chan int
+	delegated sync.WaitGroup
 
 	mutex  sync.Mutex
 	result outcome[T]
@@ -40,7 +39,7 @@ type fanOut[T any] struct {
 func (g *Gather[T]) runFanOut(ctx context.Context, assignments []Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
 	f := &fanOut[T]{
 		Gather: g, assignments: assignments, excluded: excluded, start: time.Now(),
-		pending: make([]pendingReply[T], len(assignments)), completed: transport.NewCompletionQueue(len(assignments)),
+		pending: make([]pendingReply[T], len(assignments)), completed: make(chan int, len(assignments)),
 		result: outcome[T]{parts: make([]Part[T], 0, len(assignments))},
 	}
 	callCount := 0
@@ -65,16 +64,14 @@ func (g *Gather[T]) runFanOut(ctx context.Context, assignments []Assignment, exc
 
 func (f *fanOut[T]) startCall(ctx context.Context, index int, call Call[T]) pendingReply[T] {
 	router, node := f.Router, f.assignments[index].Node
-	completion := transport.Completion{Queue: f.completed, Tag: index}
-	if node != router.self && call.tryStart(ctx, router.transport, node, completion) {
+	if node != router.self && call.tryStart(ctx, router.transport, node, transport.Completion{Queue: f.completed, Tag: index}) {
 		return call
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	running := &goroutineCall[T]{cancel: cancel, result: make(chan reply[T], 1)}
 	router.callers.Go(func() {
-		received := call.invoke(callContext, router.GetClient(node))
-		running.result <- received
-		completion.ReportReturn(!received.isComplete())
+		running.result <- call.invoke(callContext, router.GetClient(node))
+		f.completed <- index
 	})
 	return running
 }
@@ -83,38 +80,32 @@ func (f *fanOut[T]) startCall(ctx context.Context, index int, call Call[T]) pend
 func (f *fanOut[T]) takeResponses(ctx context.Context, callCount int) {
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
-	if !f.takeResponsesUntil(ctx, min(callCount, callCount/2+1), timer) {
-		return
-	}
-	elapsed := time.Since(f.start)
-	delay := time.Duration(float64(elapsed) * max(minStragglerFactor, math.Log(float64(callCount))))
-	timer.Reset(min(max(delay, minStragglerDelay), hedgeDelay) - elapsed)
-	f.takeResponsesUntil(ctx, callCount, timer)
-}
-
-// takeResponsesUntil reports whether count calls have returned in all before timer fired or ctx ended.
-func (f *fanOut[T]) takeResponsesUntil(ctx context.Context, count int, timer *time.Timer) bool {
-	isInTime := true
-	for isInTime && f.takenCount < count {
+	for count := range callCount {
+		if count == callCount/2+1 {
+			elapsed := time.Since(f.start)
+			delay := time.Duration(float64(elapsed) * max(minStragglerFactor, math.Log(float64(callCount))))
+			timer.Reset(min(max(delay, minStragglerDelay), hedgeDelay) - elapsed)
+		}
+		// A response that has arrived takes precedence, or a busy coordinator would hedge it.
+		if len(f.completed) > 0 {
+			f.takeResponse(ctx, <-f.completed)
+			continue
+		}
 		select {
-		case <-f.completed.AwaitCount(count):
+		case index := <-f.completed:
+			f.takeResponse(ctx, index)
 		case <-timer.C:
-			isInTime = false
+			return
 		case <-ctx.Done():
-			isInTime = false
-		}
-		for _, call := range f.completed.TakeCalls() {
-			f.takeResponse(ctx, call)
+			return
 		}
 	}
-	return isInTime
 }
 
-func (f *fanOut[T]) takeResponse(ctx context.Context, call transport.CompletedCall) {
-	assignment, received := f.assignments[call.Tag], f.pending[call.Tag].wait(ctx)
-	f.pending[call.Tag] = nil
-	f.takenCount++
-	f.recordReply(assignment.Node, call.ReturnedAt.Sub(f.start), received)
+func (f *fanOut[T]) takeResponse(ctx context.Context, index int) {
+	assignment, received := f.assignments[index], f.pending[index].wait(ctx)
+	f.pending[index] = nil
+	f.recordReply(assignment.Node, f.start, received)
 	if !received.isComplete() {
 		failed := received
 		f.delegate(func() outcome[T] { return f.handleIncomplete(ctx, assignment, failed, f.excluded) })

@@ -157,7 +157,7 @@ func (g *Gather[T]) waitWithHedge(
 		}
 	})
 	received := wait(callContext)
-	g.recordReply(assignment.Node, time.Since(start), received)
+	g.recordReply(assignment.Node, start, received)
 	timer.Stop()
 	cancel()
 	if received.isComplete() {
@@ -174,9 +174,9 @@ func (g *Gather[T]) waitWithHedge(
 	return g.handleIncomplete(ctx, assignment, received, excluded)
 }
 
-func (g *Gather[T]) recordReply(node transport.NodeID, latency time.Duration, received reply[T]) {
+func (g *Gather[T]) recordReply(node transport.NodeID, start time.Time, received reply[T]) {
 	health := g.Router.getHealth(node)
-	health.recordLatency(latency)
+	health.recordLatency(time.Since(start))
 	if g.PassesBarrier && received.isComplete() {
 		health.lastBarrier.setToNow()
 	}

@@ -16,8 +16,6 @@ const (
 	// maxResponseDelay for the other batched calls that its stream has in progress.
 	minRequestDelay  = 500 * time.Microsecond
 	maxResponseDelay = 4 * time.Millisecond
-	// The goroutines for the batched calls of a stream double in every batchedCallInterval in which calls wait.
-	batchedCallInterval = 2 * time.Millisecond
 )
 
 // Batch delays the calls of concurrent reads, so that those to one peer share a packet, a wake-up and a round
@@ -111,6 +109,9 @@ func (m *batchMember) sendFrame(stream *Stream, header, body []byte) error {
 	}
 }
 
+// delayBuffers, unlike BufferPool, does not clear its buffers, which stay mostly unused.
+var delayBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxUnchargedFrameBytes)) }}
+
 // delayedFrames are whole frames that wait for a timer, or for the stream's next Send.
 type delayedFrames struct {
 	// buffer is nil if there are none.
@@ -134,7 +135,7 @@ func (s *Stream) sendWithin(delay time.Duration, header, body []byte) error {
 		if delay == 0 || size > maxUnchargedFrameBytes || s.GetBacklogBytes() > 0 {
 			return s.writeFrameLocked(header, body)
 		}
-		delayed.buffer = BufferPool.Get(maxUnchargedFrameBytes)
+		delayed.buffer = delayBuffers.Get().(*[]byte)
 		*delayed.buffer = (*delayed.buffer)[:0]
 		s.scheduleFlushLocked(deadline)
 	}
@@ -167,7 +168,7 @@ func (s *Stream) flushDelayed() {
 
 func (s *Stream) flushLocked() error {
 	buffer := s.delayed.buffer
-	defer BufferPool.Put(buffer)
+	defer delayBuffers.Put(buffer)
 	s.delayed.buffer = nil
 	s.delayed.timer.Stop()
 	_, err := s.writer.Write(*buffer)

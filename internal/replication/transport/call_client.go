@@ -44,6 +44,13 @@ type callClient struct {
 	failedAt time.Time
 }
 
+// Completion lets one goroutine wait for many calls. Queue receives Tag once Call.Wait would not
+// block, and must have room for it. It may receive nothing for a canceled call.
+type Completion struct {
+	Queue chan<- int
+	Tag   int
+}
+
 type responseTarget struct {
 	responses  chan *[]byte
 	completion Completion
@@ -51,9 +58,10 @@ type responseTarget struct {
 
 // deliverResponse takes nil if the connection has failed.
 func (t responseTarget) deliverResponse(response *[]byte) {
-	hasFailed := response == nil || len(*response) == 0 || responseKind((*response)[0]) != responseMessage
 	t.responses <- response
-	t.completion.ReportReturn(hasFailed)
+	if t.completion.Queue != nil {
+		t.completion.Queue <- t.completion.Tag
+	}
 }
 
 // Call is a unary call whose request was sent or queued.

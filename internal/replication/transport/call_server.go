@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -53,8 +51,6 @@ type callServer struct {
 	stream    *Stream
 	// batchedCount counts the batched calls that have no response yet.
 	batchedCount atomic.Int64
-	// batchedCalls runs the handlers of batched calls.
-	batchedCalls *concurrent.Queue
 	mutex        sync.Mutex
 	cancels      map[uint64]context.CancelFunc
 }
@@ -64,7 +60,6 @@ func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (e
 	ctx = context.WithoutCancel(ctx)
 	stream.budgets = t.backlogs
 	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
-	server.batchedCalls = concurrent.NewQueue(t.workers, max(1, runtime.GOMAXPROCS(0)/2), batchedCallInterval)
 	defer server.cancelAllCalls()
 	for err == nil {
 		err = server.readRequest(ctx)
@@ -102,18 +97,13 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	}
 	decoder := wire.NewDecoder(*buffer)
 	ctx = s.addCall(ctx, id, time.Duration(decoder.ReadUvarint())*time.Microsecond)
-	serve := func() {
+	t.workers.Go(func() {
 		defer t.releaseCall(size)
 		defer BufferPool.Put(buffer)
 		defer s.cancelCall(id)
 		response, err := t.invokeHandler(ctx, decoder)
 		s.sendResponse(id, response, err)
-	}
-	if isBatched {
-		s.batchedCalls.Go(serve)
-	} else {
-		t.workers.Go(serve)
-	}
+	})
 	return nil
 }
 

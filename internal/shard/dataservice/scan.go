@@ -14,6 +14,9 @@ import (
 	"github.com/lagbound/lagbound/internal/shard"
 )
 
+// minEarlyBarrierShare is the share of the keys from which a node's candidates are nearly always read.
+const minEarlyBarrierShare = 0.24
+
 // scopePart is one replica's share of a requested range.
 type scopePart struct {
 	rangeIndex int
@@ -108,25 +111,26 @@ func (s *Service) resolveScope(request *peerpb.Scope, refusals []*peerpb.Refusal
 	return parts
 }
 
-// newBarrierRequest lets only the searches and queries of this node's own
-// coordinator be deferred, because their barriers overlap an index scan.
+// newBarrierRequest lets only batched calls be deferred, and the searches and queries
+// of this node's own coordinator, whose barriers overlap an index scan.
 func newBarrierRequest(ctx context.Context) shard.BarrierRequest {
 	start, isRecorded := peerpb.GetStartTime(ctx)
 	return shard.BarrierRequest{Since: start, IsDeferrable: isRecorded}
 }
 
-// waitForParts waits for the index of each part. A bounded scan for this node's
-// own coordinator starts the barriers that the read of its candidates will need.
+// waitForParts waits for the index of each part. A bounded scan of a large share of the
+// keys starts the barriers that the read of its candidates will need.
 func waitForParts(ctx context.Context, parts []scopePart, strong bool, unindexed *builder.UnindexedChanges) {
-	replicas := make([]*shard.Replica, len(parts))
+	replicas, keyShare := make([]*shard.Replica, len(parts)), 0.0
 	for i := range parts {
 		replicas[i] = parts[i].replica
+		keyShare += parts[i].keyRange.Fraction()
 	}
 	if request := newBarrierRequest(ctx); strong {
 		for i, barrier := range shard.PassBarriers(ctx, replicas, request) {
 			parts[i].minSequence, parts[i].err = max(parts[i].minSequence, barrier.Sequence), barrier.Err
 		}
-	} else if request.IsDeferrable {
+	} else if request.IsDeferrable && keyShare >= minEarlyBarrierShare {
 		shard.StartBarriers(replicas, request)
 	}
 	for i := range parts {

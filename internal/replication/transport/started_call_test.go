@@ -26,7 +26,7 @@ func TestEachStartedCallCompletesOnce(t *testing.T) {
 	for _, isPeerClosed := range []bool{false, true} {
 		a, b := startConnectedNodes(t)
 		calls := make([]Call, 5)
-		queue := NewCompletionQueue(len(calls))
+		queue := make(chan int, 2*len(calls))
 		if isPeerClosed {
 			b.handle.Store(new(func(ctx context.Context) error {
 				<-ctx.Done()
@@ -42,14 +42,14 @@ func TestEachStartedCallCompletesOnce(t *testing.T) {
 			b.Close()
 		}
 		var tags []int
-		for len(tags) < len(calls) {
-			<-queue.AwaitCount(len(calls))
-			for _, completed := range queue.TakeCalls() {
-				tags = append(tags, completed.Tag)
-				err := calls[completed.Tag].Wait(t.Context(), &grpc_health_v1.HealthCheckResponse{})
-				require.Equal(t, isPeerClosed, err != nil, err)
-			}
+		for range calls {
+			tag := <-queue
+			tags = append(tags, tag)
+			err := calls[tag].Wait(t.Context(), &grpc_health_v1.HealthCheckResponse{})
+			require.Equal(t, isPeerClosed, err != nil, err)
 		}
+		a.Close()
+		require.Empty(t, queue)
 		require.ElementsMatch(t, []int{0, 1, 2, 3, 4}, tags)
 	}
 }
