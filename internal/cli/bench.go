@@ -34,6 +34,7 @@ type benchCommand struct {
 	Matrix             bool          `group:"Measurement" help:"After the load, print the latency of each kind of request over gRPC and HTTP, instead of running traffic."`
 	MatrixCellDuration time.Duration `group:"Measurement" default:"500ms" help:"Time for each kind of request and filter of --matrix."`
 	PagesDuration      time.Duration `group:"Measurement" help:"After the run, measure each kind of later page, group_by and facets for this long, during --rate writes."`
+	PagesByClass       bool          `group:"Measurement" help:"With --pages-duration, measure the first page of each search class instead of later pages and group_by."`
 	WriteTimeout       time.Duration `group:"Measurement" default:"1m" help:"Limit on a write with its retries, and on a purge job without progress."`
 	SettleTimeout      time.Duration `group:"Measurement" default:"2m" help:"Limit on the wait for tombstones to be reclaimed and for nodes to recover."`
 	Output             string        `group:"Measurement" placeholder:"FILE" help:"Also write the report to FILE as JSON."`
@@ -139,7 +140,7 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 		duration, purgeFraction = 0, 0
 		config.MatrixCellDuration, config.RecallAfterLoad = c.MatrixCellDuration, c.RecallAfterLoad
 	}
-	config.PagesDuration = c.PagesDuration
+	config.PagesDuration, config.PagesByClass = c.PagesDuration, c.PagesByClass
 	config.RecordCount = getOrDefault(c.Data.Records, recordCount)
 	var err error
 	if config.Client, err = c.buildClientConfig(); err != nil {

@@ -56,6 +56,8 @@ type Config struct {
 	MatrixCellDuration time.Duration `json:"matrix_cell_duration_ns"`
 	// PagesDuration is the time for each kind of request of the pages phase. 0 skips it.
 	PagesDuration time.Duration `json:"pages_duration_ns"`
+	// PagesByClass makes that phase compare the search classes, instead of the kinds of pages.
+	PagesByClass bool `json:"pages_by_class,omitempty"`
 	// WriteTimeout limits a write with its retries, and a purge job that makes no progress.
 	WriteTimeout  time.Duration `json:"write_timeout_ns"`
 	SettleTimeout time.Duration `json:"settle_timeout_ns"`
@@ -133,6 +135,7 @@ func (c *Config) Validate() error {
 	require(c.ReadBackFraction >= 0 && c.ReadBackFraction <= 1, "read-back-fraction", c.ReadBackFraction, "0 to 1")
 	require(c.SearchOnlyDuration >= 0, "search-only-duration", c.SearchOnlyDuration, "at least 0")
 	require(c.WriteTimeout > 0 && c.WriteTimeout <= client.MaxWriteTimeout, "write-timeout", c.WriteTimeout, "above 0 and at most "+client.MaxWriteTimeout.String())
+	require(!c.PagesByClass || c.PagesDuration > 0, "pages-duration", c.PagesDuration, "above 0 with --pages-by-class")
 	require(c.PagesDuration == 0 || c.PagesDuration > 0 && c.PartitionCount == 1 && c.RecallQueryCount > 0 && c.MatrixCellDuration == 0,
 		"pages-duration", c.PagesDuration, "at least 0, with at least 1 of --recall-queries, and no --partition or --matrix")
 	require(c.SettleTimeout > 0, "settle-timeout", c.SettleTimeout, "above 0")

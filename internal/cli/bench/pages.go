@@ -64,8 +64,12 @@ func (r *runner) runPages(ctx context.Context) error {
 		r.newFacetsCase("category 1%", findClass("category 1%, same").Draw(random).Filter),
 		r.newFacetsCase("unfiltered", workload.Filter{}),
 	}
-	for _, name := range []string{"category 9%, same", "price 10%"} {
-		searchCases, err := r.newSearchCases(ctx, findClass(name), random)
+	pages := searchPages[:1]
+	if !r.config.PagesByClass {
+		pages, classes = searchPages, []workload.SearchClass{findClass("category 9%, same"), findClass("price 10%")}
+	}
+	for _, class := range classes {
+		searchCases, err := r.newSearchCases(ctx, class, pages, random)
 		if err != nil {
 			return err
 		}

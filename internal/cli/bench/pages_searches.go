@@ -26,15 +26,17 @@ var searchPages = []searchPage{
 	{"page 100", 99 * recallK, false}, {"group_by", 0, true}, {"group_by, page 2", recallK, true},
 }
 
-// newSearchCases returns a case for each of searchPages, on the same searches of class.
-func (r *runner) newSearchCases(ctx context.Context, class workload.SearchClass, random *rand.Rand) (cases []*pagesCase, _ error) {
+// newSearchCases returns a case for each of pages, on the same searches of class.
+func (r *runner) newSearchCases(
+	ctx context.Context, class workload.SearchClass, pages []searchPage, random *rand.Rand,
+) (cases []*pagesCase, _ error) {
 	searches := make([]model.Search, searchesPerRecallQuery*r.config.RecallQueryCount)
 	for i := range searches {
 		searches[i].Search = class.Draw(random)
 	}
 	checked := searches[:r.config.RecallQueryCount]
 	findNeighbors := sync.OnceValues(func() ([][]model.Neighbor, error) { return r.model.FindNearest(ctx, checked, record.MaxResultCount) })
-	for _, page := range searchPages {
+	for _, page := range pages {
 		messages := make([]*lagboundv1.SearchRequest, len(searches))
 		err := processRanges(ctx, recallConcurrency, len(searches), 1, func(i, _ int) (err error) {
 			messages[i], _, err = r.preparePage(ctx, searches[i], page)
@@ -56,6 +58,9 @@ func (r *runner) newSearchCases(ctx context.Context, class workload.SearchClass,
 				})
 			},
 			check: func(ctx context.Context) (float64, error) {
+				if r.config.PagesByClass {
+					return 0, nil // The recall phase checks all classes in one scan of the model.
+				}
 				neighbors, err := findNeighbors()
 				if err != nil {
 					return 0, err

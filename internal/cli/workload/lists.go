@@ -62,7 +62,9 @@ func computeLists(source stream, category int) (lists Lists) {
 	return lists
 }
 
-func getCategorySize(category int) KeywordSet { return 1 << (sizeCount + category) & (foreignKeyword - 1) }
+func getCategorySize(category int) KeywordSet {
+	return 1 << (sizeCount + category) & (foreignKeyword - 1)
+}
 
 func decodeLists(values map[string]*lagboundv1.Value) (lists Lists) {
 	for i, name := range ListFields {
