@@ -21,8 +21,6 @@ const (
 	exhaustedRetryDelay = 5 * time.Second
 )
 
-var sliceLimits = batchLimits{changeCount: sliceKeyCount, byteCount: maxBatchBytes}
-
 // ErrIndexFull reports that a replica answers no index query for lack of memory.
 var ErrIndexFull = errors.New("the records exceed the index memory that --memory-limit allows; delete records by id, or raise the limit")
 
