@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -24,6 +25,24 @@ var operationCatalog = []func(*cluster){
 	(*cluster).restoreVolumeSnapshot,
 	(*cluster).flipBit,
 	(*cluster).rebuildIndex,
+	(*cluster).failNodesInTurn,
+}
+
+// membershipOperations change the replicas that a group can count on.
+var membershipOperations = []func(*cluster){(*cluster).decommissionNode, (*cluster).replaceDisk, (*cluster).failNodesInTurn}
+
+// failNodesInTurn requires that a node which has just returned makes up for one that stays down.
+func (c *cluster) failNodesInTurn() {
+	c.WaitUntilRepaired()
+	second := c.chooseMachineToDamage()
+	first := chooseOne(c.listMembers(second)...)
+	c.logEvent("OPERATION stop %s, and later %s instead", first, second)
+	restartFirst := cutPower(first)
+	time.Sleep(rand.N(10 * time.Second))
+	restartSecond := cutPower(second)
+	restartFirst()
+	c.RequireProgress(c.listMembers(second))
+	restartSecond()
 }
 
 // joinNode causes splits and moves.

@@ -62,6 +62,9 @@ func (c *cluster) runOperations() {
 	if c.focus != "" && isChosen(0.7) {
 		c.joinNode()
 		c.waitForTrigger(c.faultPhaseDuration * 2 / 3)
+		if isChosen(0.6) {
+			chooseOne(membershipOperations...)(c)
+		}
 	}
 	operations := drawSubset(operationCatalog)
 	for time.Now().Before(c.faults.end) {
@@ -151,7 +154,7 @@ func (c *cluster) drawTrigger(name string) *trigger {
 
 // startTriggeredFaults starts faults now or soon, at m or elsewhere, and may stall its caller.
 func (c *cluster) startTriggeredFaults(m *machine, t *trigger) {
-	for isChosen(0.6) {
+	for isChosen(c.triggeredFaultProbability) {
 		target := chooseOne(m, chooseOne(c.listMembers()...))
 		if isChosen(0.7) {
 			c.startFault(target)

@@ -17,6 +17,8 @@ type settings struct {
 	maxFaultDuration time.Duration
 	// triggerShare is the share of event names at which faults start.
 	triggerShare float64
+	// triggeredFaultProbability applies to each further fault at one trigger.
+	triggeredFaultProbability float64
 	// focus arms more of the events whose names contain it, and makes them trigger more often.
 	focus string
 	// faultPhaseDuration is the time in which faults start.
@@ -31,19 +33,20 @@ type settings struct {
 func drawSettings() settings {
 	s := settings{
 		nodeCount: chooseOne(3, 3, 3, 3, 4, 5), replicaCount: 3, shardCount: chooseOne(1, 1, 2, 3),
-		rateDivisor:           chooseOne(20, 40, 80),
-		lagBound:              chooseOne(2*time.Second, 5*time.Second),
-		replaceAfter:          chooseOne(2*time.Second, time.Minute),
-		changeRetention:       chooseOne(time.Second, 10*time.Minute),
-		networkLatency:        drawLogUniform(50*time.Microsecond, 5*time.Millisecond),
-		syncLatency:           drawLogUniform(100*time.Microsecond, 10*time.Millisecond),
-		faultInterval:         drawLogUniform(200*time.Millisecond, 4*time.Second),
-		maxFaultDuration:      chooseOne(time.Second, 3*time.Second, 12*time.Second),
-		triggerShare:          chooseOne(0.01, 0.05, 0.2),
-		preemptionProbability: chooseOne(0, 0.01, 0.1),
-		hasSmallThresholds:    isChosen(0.8),
-		losesMajority:         isChosen(0.2),
-		endsWithRollback:      isChosen(0.15),
+		rateDivisor:               chooseOne(20, 40, 80),
+		lagBound:                  chooseOne(2*time.Second, 5*time.Second),
+		replaceAfter:              chooseOne(2*time.Second, time.Minute),
+		changeRetention:           chooseOne(time.Second, 10*time.Minute),
+		networkLatency:            drawLogUniform(50*time.Microsecond, 5*time.Millisecond),
+		syncLatency:               drawLogUniform(100*time.Microsecond, 10*time.Millisecond),
+		faultInterval:             drawLogUniform(200*time.Millisecond, 4*time.Second),
+		maxFaultDuration:          chooseOne(time.Second, 3*time.Second, 12*time.Second),
+		triggerShare:              chooseOne(0.01, 0.05, 0.2),
+		triggeredFaultProbability: chooseOne(0.2, 0.6, 0.6),
+		preemptionProbability:     chooseOne(0, 0.01, 0.1),
+		hasSmallThresholds:        isChosen(0.8),
+		losesMajority:             isChosen(0.2),
+		endsWithRollback:          isChosen(0.15),
 	}
 	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader")
 	s.faultPhaseDuration = 10*time.Second + s.maxFaultDuration
