@@ -108,16 +108,17 @@ func (c *cluster) rollBackMajority() {
 	c.logEvent("OPERATION roll back %s while %v lag and %v are down", restored, lagging, witnesses)
 	snapshot := restored.disk.TakeSnapshot()
 	restartLagging := applyToEach(lagging, killNode)
-	time.Sleep(drawLogUniform(time.Second, 8*time.Second))
+	time.Sleep(drawLogUniform(2*time.Second, 15*time.Second))
 
 	restartWitnesses := applyToEach(witnesses, killNode)
 	c.isOutsideFaultModel = true
 	restored.restartOnDisk(snapshot)
 	restartLagging()
 	time.Sleep(drawLogUniform(3*time.Second, 8*time.Second))
-	c.startFaults(3 * time.Second)
+	c.focus = chooseOne("apply", "apply", "snapshot", "install") // A node that returns causes these events.
+	c.startFaults(5 * time.Second)
 	restartWitnesses()
-	time.Sleep(3*time.Second + c.maxFaultDuration)
+	time.Sleep(8 * time.Second)
 }
 
 func (c *cluster) shuffleMembers() []*machine {

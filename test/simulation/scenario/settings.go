@@ -48,7 +48,7 @@ func drawSettings() settings {
 		losesMajority:             isChosen(0.2),
 		endsWithRollback:          isChosen(0.15),
 	}
-	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader")
+	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader", "apply")
 	s.faultPhaseDuration = 10*time.Second + s.maxFaultDuration
 	if s.nodeCount == 5 {
 		s.replicaCount = chooseOne(3, 5)
