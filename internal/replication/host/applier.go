@@ -167,7 +167,7 @@ func (a *applier) truncateLog() {
 func (a *applier) destroyReplica() error {
 	g := a.group
 	g.transfers.running.Wait()
-	g.checkNotFenced()
+	g.checkNotFenced("deletes its data")
 	failpoint.Reach("host/before-tombstone")
 	tombstone := wal.State{ReplicaID: max(g.replicaID, g.log.GetState().ReplicaID), IsRemoved: true}
 	if err := g.log.Reset(tombstone, wal.EntryID{}); err != nil {

@@ -27,9 +27,8 @@ func (g *Group) checkAppliedState(state membership.AppliedState) {
 	}
 }
 
-// checkNotFenced precedes the replacement or deletion of the replica's data.
-func (g *Group) checkNotFenced() {
+func (g *Group) checkNotFenced(action string) {
 	if g.log.GetState().IsFenced {
-		invariant.Failf("the fenced replica of group %d is about to lose its data", g.id)
+		invariant.Failf("the fenced replica of group %d %s", g.id, action)
 	}
 }

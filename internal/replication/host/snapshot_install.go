@@ -64,6 +64,7 @@ func (a *applier) installSnapshot(request *installRequest) error {
 	if err != nil {
 		return err
 	}
+	g.checkNotFenced("acknowledges a snapshot")
 	if committed := max(g.log.GetState().Commit, a.state.Index); committed < request.State.Index {
 		invariant.Failf("group %d acknowledges a snapshot at index %d, and has committed only %d", g.id, request.State.Index, committed)
 	}
@@ -77,7 +78,7 @@ func (a *applier) needsSnapshot(request *installRequest) bool {
 }
 
 func (a *applier) replaceMachine(request *installRequest) error {
-	a.group.checkNotFenced()
+	a.group.checkNotFenced("replaces its data")
 	failpoint.Reach("host/before-install")
 	machine, err := request.staged.Install()
 	if err != nil {

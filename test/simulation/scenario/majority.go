@@ -115,10 +115,31 @@ func (c *cluster) rollBackMajority() {
 	restored.restartOnDisk(snapshot)
 	restartLagging()
 	time.Sleep(drawLogUniform(3*time.Second, 8*time.Second))
-	c.focus = chooseOne("apply", "apply", "snapshot", "install") // A node that returns causes these events.
-	c.startFaults(5 * time.Second)
-	restartWitnesses()
-	time.Sleep(8 * time.Second)
+	c.StopWorkload()
+	c.repeatFromSnapshots(restartWitnesses)
+}
+
+// repeatFromSnapshots starts all nodes on their present disks several times, each time with other faults.
+func (c *cluster) repeatFromSnapshots(restart func()) {
+	const roundCount, roundDuration = 6, 3 * time.Second
+	members := c.listMembers()
+	var snapshots []*disk.Disk
+	for _, m := range members {
+		snapshots = append(snapshots, m.disk.TakeSnapshot())
+	}
+	for range roundCount {
+		// A node that returns causes these events.
+		c.focus, c.maxFaultDuration = chooseOne("apply", "install", "install"), time.Second
+		c.startFaults(roundDuration)
+		restart()
+		time.Sleep(roundDuration)
+		c.waitForActiveFaults()
+		c.logEvent("OPERATION restore every volume")
+		restart = applyToEach(members, cutPower)
+		for i, m := range members {
+			m.disk = snapshots[i].TakeSnapshot()
+		}
+	}
 }
 
 func (c *cluster) shuffleMembers() []*machine {
