@@ -160,6 +160,7 @@ func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 	added, err := c.processes.AddNode()
 	require.NoError(t, err)
 	requireRefusal(added)
+	c.StopWorkload() // The outdated release would get requests that it does not know.
 	require.NoError(t, node.stop())
 	for _, directory := range []string{outdatedCopy, t.TempDir()} {
 		require.NoError(t, os.RemoveAll(node.DataDirectory))

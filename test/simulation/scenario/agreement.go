@@ -5,32 +5,32 @@ import (
 	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
-	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // clusterChecker implements invariant.ClusterChecker.
 type clusterChecker struct {
-	// isExempt reports whether the calling node may have committed entries that its groups have lost.
-	isExempt func() bool
-	values   map[string]string
+	// isSuspended is set while a node may run with committed entries that its groups have lost.
+	isSuspended bool
+	values      map[string]string
 	// commits holds, by group, the lowest term that committed each index, in order.
 	commits map[uint64][]commit
 }
 
 type commit struct{ index, term uint64 }
 
-func newClusterChecker(isExempt func() bool) *clusterChecker {
-	return &clusterChecker{isExempt: isExempt, values: map[string]string{}, commits: map[uint64][]commit{}}
+func newClusterChecker() *clusterChecker {
+	return &clusterChecker{values: map[string]string{}, commits: map[uint64][]commit{}}
 }
 
-// reset forgets all earlier calls.
+// reset forgets all earlier calls, and ends a suspension.
 func (c *clusterChecker) reset() {
+	c.isSuspended = false
 	clear(c.values)
 	clear(c.commits)
 }
 
 func (c *clusterChecker) CheckAgreement(key, value string) {
-	if c.isExempt() {
+	if c.isSuspended {
 		return
 	}
 	if earlier, isKnown := c.values[key]; isKnown && earlier != value {
@@ -40,7 +40,7 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 }
 
 func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
-	if c.isExempt() || commitIndex <= membership.InitialIndex {
+	if c.isSuspended {
 		return
 	}
 	commits := c.commits[group]
@@ -48,6 +48,8 @@ func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader b
 	switch {
 	case position == len(commits) && !isLeader:
 		// A recovery has forced the entries, and a crash may still undo that.
+	case len(commits) == 0:
+		c.commits[group] = []commit{{index: commitIndex}} // The term may precede reset.
 	case position == len(commits):
 		c.commits[group] = append(commits, commit{commitIndex, term})
 	case term >= commits[position].term:

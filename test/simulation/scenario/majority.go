@@ -29,7 +29,7 @@ func (c *cluster) loseMajority() {
 	}
 	restart()
 	c.WaitUntilRepaired()
-	lost[0].hasForkedHistory = false
+	c.agreement.reset()
 }
 
 // stopMajorityAtOnce hides the last writes from the clients. It stops no node if a replica is unavailable.
@@ -91,10 +91,11 @@ func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossi
 	})
 	if acceptsDataLoss {
 		// Several lost nodes on their disks could still be a majority.
-		for _, m := range lost[rand.IntN(2):] {
+		returningCount := rand.IntN(2)
+		for _, m := range lost[returningCount:] {
 			m.disk = disk.New()
 		}
-		lost[0].mayBeDamaged, lost[0].hasForkedHistory = true, true
+		lost[0].mayBeDamaged, c.agreement.isSuspended = true, returningCount > 0
 	}
 	return isPossible
 }
@@ -111,7 +112,7 @@ func (c *cluster) rollBackMajority() {
 	time.Sleep(drawLogUniform(2*time.Second, 15*time.Second))
 
 	restartWitnesses := applyToEach(witnesses, killNode)
-	c.isOutsideFaultModel = true
+	c.isOutsideFaultModel, c.agreement.isSuspended = true, true
 	restored.restartOnDisk(snapshot)
 	restartLagging()
 	time.Sleep(drawLogUniform(3*time.Second, 8*time.Second))

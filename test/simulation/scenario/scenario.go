@@ -54,7 +54,7 @@ type cluster struct {
 func Run(seed uint64, output io.Writer) (err error) {
 	c := &cluster{output: output, thresholdLimits: map[[2]int64]int64{}}
 	concurrent.YieldHook = c.preemptGoroutine
-	c.agreement = newClusterChecker(func() bool { return c.isOutsideFaultModel || c.findCurrentMachine().hasForkedHistory })
+	c.agreement = newClusterChecker()
 	invariant.Cluster = c.agreement
 	failpoint.VaryHook = c.drawThreshold
 	failpoint.SetHook(func(name string) { c.findCurrentMachine().reportEvent(name) })
