@@ -131,9 +131,22 @@ func (m *Manager) stepShards(ctx context.Context, job cluster.Purge, counts *pro
 	})
 }
 
+// computeProgressInterval grows with the nodes and the active jobs, because each
+// update sends all of the metadata to every node. See journal/large-runs.md.
+func computeProgressInterval(state *cluster.State) time.Duration {
+	const nodesPerInterval, maxIntervalCount = 20, 30
+	copyCount := 0
+	for i := range state.Purges {
+		if isActive(&state.Purges[i]) {
+			copyCount += len(state.Nodes)
+		}
+	}
+	return time.Duration(min(max(copyCount/nodesPerInterval, 1), maxIntervalCount)) * progressInterval
+}
+
 // recordProgress stores the deleted count whenever it has grown, until ctx ends.
 func (m *Manager) recordProgress(ctx context.Context, job cluster.Purge, counts *progress) {
-	for recorded := job.DeletedCount; concurrent.Sleep(ctx, progressInterval); {
+	for recorded := job.DeletedCount; concurrent.Sleep(ctx, computeProgressInterval(m.cluster.GetState())); {
 		count := counts.sumCounts()
 		if count <= recorded {
 			continue
