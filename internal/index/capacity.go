@@ -21,8 +21,8 @@ const (
 type Stats struct {
 	RowCount int
 	// RecordCapacity is the number of rows, each with a distinct embedding, that
-	// fit in the budget with their cells, 7% more slots, the present keywords and a reserve
-	// for new ones.
+	// fit in the budget with 7% more slots, the present keywords, a reserve
+	// for new ones, and their cells unless those are optional.
 	RecordCapacity int
 	TombstoneCount int
 	// SpareSlotCount is the number of graph inserts possible before a sweep must finish.
@@ -46,12 +46,12 @@ func (x *Index) GetStats() Stats {
 	err := x.runShortRead(func() error {
 		graph := x.graph.GetStats()
 		stats = Stats{
-			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph),
+			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph, !x.areCellsOptional()),
 			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
 		}
 		_, freeBytes := x.table.GetKeywordBytes()
 		stats.LacksCells = !x.cells.isComplete && graph.LiveCount >= minCellEmbeddings
-		stats.SpareSlotCount = x.countSpareSlots(graph, stats.RecordCapacity)
+		stats.SpareSlotCount = x.countSpareSlots(graph)
 		stats.KeywordBytesAvailable = freeBytes + x.computeUnassignedBytes(graph)
 		return nil
 	})
@@ -100,26 +100,30 @@ func (x *Index) computeUnassignedBytes(graph hnsw.Stats) int64 {
 	return max(0, x.config.Budget.Limit()-size-x.estimateBytes(x.table.GetRowCount(), graph))
 }
 
-func (x *Index) computeRecordCapacity(graph hnsw.Stats) int {
+func (x *Index) computeRecordCapacity(graph hnsw.Stats, includesCells bool) int {
 	keywordBytes, freeKeywordBytes := x.table.GetKeywordBytes()
 	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool {
 		available := x.config.Budget.Limit() - keywordBytes - x.getKeywordReserveBytes()
+		if includesCells {
+			available -= x.estimateCellBytes(count + 1)
+		}
 		// A deleted row is reused at once, so for it the memory of deleted keywords need not be returned first.
 		if count < x.table.GetRowLimit() {
 			available += freeKeywordBytes
 		}
 		// Further records must fit without waiting for a compaction.
 		if count >= x.table.GetRowCount() {
-			return x.estimateBytes(count+1, graph)+x.estimateCellBytes(count+1) > available
+			return x.estimateBytes(count+1, graph) > available
 		}
-		return x.estimateCompactBytes(count+1)+x.estimateCellBytes(count+1) > available
+		return x.estimateCompactBytes(count+1) > available
 	})
 }
 
 // countSpareSlots keeps the graph from growing
-// into the memory of rows that do not exist yet. Existing rows always get their
+// into the memory of the cells, or of rows that do not exist yet. Existing rows always get their
 // slots: a rebuild has more rows than recordCapacity if keywords use the reserve.
-func (x *Index) countSpareSlots(graph hnsw.Stats, recordCapacity int) int {
+func (x *Index) countSpareSlots(graph hnsw.Stats) int {
+	recordCapacity := x.computeRecordCapacity(graph, true)
 	return graph.FreeCount + max(0, addTombstoneSlack(max(recordCapacity, x.table.GetRowCount()))-graph.SlotCount)
 }
 

@@ -15,10 +15,12 @@ const (
 	cellSampleSize = 64
 	// fillRowsPerSlice rows are assigned in some milliseconds.
 	fillRowsPerSlice = 4096
+	// A search that measures maxScannedCodeBytes of codes takes under 30 ms. See journal/cells.md.
+	maxScannedCodeBytes = 128 << 20
 )
 
-// cellIndex is the index's partition into cells. The record capacity leaves room for it. It can be computed again,
-// so an index that holds more records than that gives it up, and searches cost more until there is room.
+// cellIndex is the index's partition into cells. It can be computed again, so an index
+// whose records need its memory gives it up, and searches cost more until there is room.
 type cellIndex struct {
 	// Index.mutex guards the next four fields. partition may be nil.
 	partition *cells.Partition
@@ -102,6 +104,20 @@ func (x *Index) hasRoomForCells(rowCount int, reserveBytes int64) bool {
 	return size+reserveBytes <= x.config.Budget.Limit()
 }
 
+// areCellsOptional reports whether the index is so small that its record capacity leaves no room for cells.
+func (x *Index) areCellsOptional() bool {
+	return x.getMaxSlots()*x.graph.GetCodes().GetCodeLength() <= maxScannedCodeBytes
+}
+
+// getCellMarginBytes returns the memory that the cells must leave free. Optional cells give way
+// before the records that the capacity allows would take the keywords' reserve.
+func (x *Index) getCellMarginBytes() int64 {
+	if x.areCellsOptional() {
+		return x.getKeywordReserveBytes()
+	}
+	return 0
+}
+
 // closeCells runs under the lock.
 func (x *Index) closeCells() {
 	x.cells.partition.Close()
@@ -121,7 +137,7 @@ func (x *Index) dropCellsIfExhausted(err error) error {
 
 // makeRoomForRows drops the cells if rowCount rows need their memory.
 func (x *Index) makeRoomForRows(rowCount int) error {
-	if x.cells.partition == nil || x.hasRoomForCells(rowCount, 0) {
+	if x.cells.partition == nil || x.hasRoomForCells(rowCount, x.getCellMarginBytes()) {
 		return nil
 	}
 	return x.dropCellsIfExhausted(memory.ErrExhausted)
@@ -196,7 +212,8 @@ func (x *Index) FillCells() (hasWorked bool, err error) {
 func (x *Index) needsCells() bool {
 	rowCount, budget := x.table.GetRowCount(), x.config.Budget
 	return !x.isClosed.Load() && x.graph.GetStats().LiveCount >= minCellEmbeddings &&
-		x.hasRoomForCells(rowCount, x.getKeywordReserveBytes()/2) && budget.Used()+x.estimateCellBytes(rowCount) <= budget.Limit()
+		x.hasRoomForCells(rowCount, x.getCellMarginBytes()+x.getKeywordReserveBytes()/2) &&
+		budget.Used()+x.estimateCellBytes(rowCount) <= budget.Limit()
 }
 
 func (x *Index) createCells() error {

@@ -184,21 +184,22 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 	t.Parallel()
 	config := newConfig(t, 16, 12<<20)
 	x, c := newIndex(t, config), newCatalog(1000, 16)
-	capacity := x.GetStats().RecordCapacity
 	createRows := func(start, end int) {
-		for ; start < end; start += 100 {
-			var changes []Change
-			for number := start; number < min(end, start+100); number++ {
-				changes = append(changes, c.generateListing(number, true))
-			}
-			require.NoError(t, x.Apply(changes))
+		var changes []Change
+		for number := start; number < end; number++ {
+			changes = append(changes, c.generateListing(number, true))
 		}
+		require.NoError(t, x.Apply(changes))
 	}
-	createRows(0, capacity)
+	rowCount := 0
+	for ; rowCount+100 <= x.computeRecordCapacity(x.graph.GetStats(), true); rowCount += 50 {
+		createRows(rowCount, rowCount+50)
+	}
 	require.False(t, x.GetStats().LacksCells)
-	// An index without cells has room for this many.
-	overfullCount := capacity + int(int64(capacity)*x.estimateCellBytes(capacity)/config.Budget.Limit())
-	createRows(capacity, overfullCount)
+	for ; rowCount+100 <= x.GetStats().RecordCapacity; rowCount += 50 {
+		createRows(rowCount, rowCount+50)
+		require.Greater(t, x.GetStats().KeywordBytesAvailable, x.getKeywordReserveBytes()/2)
+	}
 	require.True(t, x.GetStats().LacksCells)
 	require.GreaterOrEqual(t, c.measureRecall(t, x, c.getSearchCases()[3], 10), 0.97)
 
@@ -206,8 +207,15 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 	loaded := loadCheckpoint(t, config, writeCheckpoint(t, x, func() {}))
 	fillCells(t, loaded)
 	require.False(t, loaded.GetStats().LacksCells)
-	require.Equal(t, overfullCount, loaded.cells.partition.GetRowCount())
+	require.Equal(t, rowCount, loaded.cells.partition.GetRowCount())
 	requireValidStructure(t, loaded)
+}
+
+func TestCapacityOfALargeIndexIncludesItsCells(t *testing.T) {
+	x := newIndex(t, newConfig(t, 64, 2<<30))
+	capacity := x.GetStats().RecordCapacity
+	require.True(t, x.hasRoomForCells(capacity, x.getKeywordReserveBytes()))
+	require.False(t, x.hasRoomForCells(capacity+1, x.getKeywordReserveBytes()))
 }
 
 func TestCheckStructureFindsDamagedCells(t *testing.T) {

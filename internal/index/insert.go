@@ -24,8 +24,7 @@ const (
 )
 
 func (x *Index) getSpareSlotCount() int {
-	stats := x.graph.GetStats()
-	return x.countSpareSlots(stats, x.computeRecordCapacity(stats))
+	return x.countSpareSlots(x.graph.GetStats())
 }
 
 // insertEmbeddings applies as many of changes as there are spare slots, and the

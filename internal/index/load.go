@@ -62,7 +62,7 @@ func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte) error
 		return err
 	}
 	x.saved.cells = partition.GetLogs()
-	if !x.hasRoomForCells(x.table.GetRowCount(), 0) {
+	if !x.hasRoomForCells(x.table.GetRowCount(), x.getCellMarginBytes()) {
 		partition.Close()
 		return nil
 	}

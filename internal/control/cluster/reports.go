@@ -99,7 +99,7 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 	}
 	if report.GetLacksCells() {
 		warnings = append(warnings, fmt.Sprintf("filtered searches on node %s are slow until it has built their index, "+
-			"which it does unless it is above its record capacity", name))
+			"which it does unless its records need that memory", name))
 	}
 	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
 		warnings = append(warnings, fmt.Sprintf(
