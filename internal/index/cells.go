@@ -243,10 +243,10 @@ func (x *Index) installCells(partition *cells.Partition) error {
 }
 
 // isRowCellValid reports whether the cells hold row exactly if it has an embedding.
-func (x *Index) isRowCellValid(row uint32) bool {
+func (x *Index) isRowCellValid(workerIndex int, row uint32) bool {
 	c, hasSlot := &x.cells, x.links.getSlot(row) != noSlot
 	if c.partition == nil || c.partition.GetCell(row) == cells.NoCell {
 		return !hasSlot || !c.isComplete
 	}
-	return hasSlot && c.partition.IsRowValid(row)
+	return hasSlot && c.partition.IsRowValid(workerIndex, row)
 }

@@ -55,8 +55,8 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 	duplicateCount, corruptCount = x.table.CheckStructure(pool, yield)
 	limit := max(x.table.GetRowLimit(), x.graph.GetStats().SlotCount)
 	for first := 0; first < limit; first += linksPerCheckSlice {
-		corruptCount += pool.SumInParallel(min(linksPerCheckSlice, limit-first), linksPerCheckItem, func(start, end int) int {
-			return x.countInvalidLinks(first+start, first+end)
+		corruptCount += pool.SumInParallel(min(linksPerCheckSlice, limit-first), linksPerCheckItem, func(workerIndex, start, end int) int {
+			return x.countInvalidLinks(workerIndex, first+start, first+end)
 		})
 		yield()
 	}
@@ -64,9 +64,9 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 }
 
 // countInvalidLinks checks the rows and the slots from start up to end.
-func (x *Index) countInvalidLinks(start, end int) (invalidCount int) {
+func (x *Index) countInvalidLinks(workerIndex, start, end int) (invalidCount int) {
 	for i := start; i < end; i++ {
-		if i < x.table.GetRowLimit() && (!x.isRowLinkValid(uint32(i)) || !x.isRowCellValid(uint32(i))) {
+		if i < x.table.GetRowLimit() && (!x.isRowLinkValid(uint32(i)) || !x.isRowCellValid(workerIndex, uint32(i))) {
 			invalidCount++
 		}
 		if !x.isSlotLinkValid(uint32(i)) {

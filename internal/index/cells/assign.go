@@ -39,6 +39,7 @@ type worker struct {
 	ranking    ranking
 	candidates []uint32
 	products   []int32
+	check      checkScratch
 }
 
 // SetWorkerPool sets the workers of the writer.

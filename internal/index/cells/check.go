@@ -5,9 +5,17 @@ import (
 	"slices"
 )
 
+// checkScratch is one worker's memory for IsRowValid.
+type checkScratch struct {
+	positions   [1]uint32
+	tags        [1]uint16
+	summaryTags []uint16
+	records     []byte
+}
+
 // IsRowValid reports whether row is at a used position of an open cell, with the code of its embedding and with
-// its tags. Only the writer may call it.
-func (p *Partition) IsRowValid(row uint32) bool {
+// its tags. Only the writer's workers may call it.
+func (p *Partition) IsRowValid(workerIndex int, row uint32) bool {
 	position, exists := p.findPosition(row)
 	if !exists || int(position) >= p.blocks.GetLimit()*blockRows || p.rows.Get(position) != row {
 		return false
@@ -16,12 +24,13 @@ func (p *Partition) IsRowValid(row uint32) bool {
 	if int(id) >= len(p.cells) || !p.cells[id].isOpen || !p.cells[id].hasPosition(position) {
 		return false
 	}
-	b, w := &p.batch, p.workers[0]
+	w := p.workers[workerIndex]
+	b := &w.check
 	b.positions[0] = row
 	for i, c := range p.columns {
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
 		isMissing := func(tag uint16) bool { return c.selectCells(id, 1<<(id%cellsPerWord), []TagRange{{First: tag}}) == 0 }
-		if c.tags.Items[position] != b.tags[0] || slices.ContainsFunc(p.listSummaryTags(i, position), isMissing) {
+		if c.tags.Items[position] != b.tags[0] || slices.ContainsFunc(p.listSummaryTags(&b.summaryTags, i, position), isMissing) {
 			return false
 		}
 	}

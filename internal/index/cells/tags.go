@@ -91,7 +91,7 @@ func (p *Partition) setTag(columnIndex int, id, position uint32, tag uint16) (ha
 		return false
 	}
 	words, bit, oldWords := c.getSummaryWords(id), uint64(1)<<(id%cellsPerWord), ^uint64(0)
-	for _, tag := range p.listSummaryTags(columnIndex, position) {
+	for _, tag := range p.listSummaryTags(&c.summaryTags, columnIndex, position) {
 		word := &words[int(tag)&(c.bucketCount-1)]
 		*word, oldWords = *word|bit, oldWords&*word
 	}
@@ -99,13 +99,13 @@ func (p *Partition) setTag(columnIndex int, id, position uint32, tag uint16) (ha
 }
 
 // listSummaryTags returns what the row at position adds to a summary. The result is valid until the next call.
-func (p *Partition) listSummaryTags(columnIndex int, position uint32) []uint16 {
+func (p *Partition) listSummaryTags(buffer *[]uint16, columnIndex int, position uint32) []uint16 {
 	c := p.columns[columnIndex]
 	if !c.HasElements {
 		return c.tags.Items[position:][:1]
 	}
-	c.summaryTags = p.config.Host.AppendElementTags(c.summaryTags[:0], columnIndex, p.rows.Get(position))
-	return c.summaryTags
+	*buffer = p.config.Host.AppendElementTags((*buffer)[:0], columnIndex, p.rows.Get(position))
+	return *buffer
 }
 
 // selectCells returns those of candidates, a set of the cells from firstID on, that may have a tag in ranges.

@@ -20,7 +20,7 @@ func (t *Table) CheckStructure(pool *concurrent.WorkerPool, yield func()) (dupli
 	var duplicateSum atomic.Int64
 	for start := 0; start < t.GetRowLimit(); start += rowsPerCheckSlice {
 		rows = t.AppendLiveRows(rows[:0], start, start+rowsPerCheckSlice)
-		corruptCount += pool.SumInParallel(len(rows), MaxPrefetchCount, func(start, end int) int {
+		corruptCount += pool.SumInParallel(len(rows), MaxPrefetchCount, func(_, start, end int) int {
 			duplicates, corrupt := t.checkRows(rows[start:end])
 			duplicateSum.Add(int64(bits.OnesCount64(duplicates)))
 			return bits.OnesCount64(corrupt &^ duplicates)
@@ -109,7 +109,7 @@ func (x *orderedIndex) checkPages(pool *concurrent.WorkerPool, yield func()) (co
 		for leafIndex := range summary.leafCount {
 			entryCount += len(x.getEntries(location{pageIndex, leafIndex}))
 		}
-		corruptCount += pool.SumInParallel(summary.leafCount, 1, func(leafIndex, _ int) int {
+		corruptCount += pool.SumInParallel(summary.leafCount, 1, func(_, leafIndex, _ int) int {
 			return convertToInt(!x.isLeafValid(location{pageIndex, leafIndex}))
 		})
 		first := x.getSeparator(location{pageIndex: pageIndex})
