@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -25,7 +26,10 @@ const (
 	// entryInterval on the wall clock. Shards that do so together share syncs and
 	// frames. A single writer never waits, and a clock error costs only that sharing.
 	entryInterval = 2 * time.Millisecond
-	maxEntryBytes = 256 << 10
+	// A write to many shards gives each a small command, and waits for the slowest anyway. So a busy shard
+	// with at most smallShardShare of the keys multiplies that interval by up to maxIntervalFactor.
+	smallShardShare, maxIntervalFactor = 1.0 / 16, 4
+	maxEntryBytes                      = 256 << 10
 	// proposalCopies counts a command's encodings in memory: the request and the entry.
 	proposalCopies = 2
 )
@@ -140,6 +144,15 @@ func (r *Replica) scheduleEntryLocked() bool {
 	return false
 }
 
+// computeEntryInterval returns the interval after an entry of at least two commands. Its factor is
+// a power of two, so that shards with different loads still share their syncs.
+func computeEntryInterval(commandCount int, keyShare float64) time.Duration {
+	if keyShare > smallShardShare {
+		return entryInterval
+	}
+	return entryInterval << (bits.Len(uint(min(commandCount-1, maxIntervalFactor))) - 1)
+}
+
 // resetTimer creates a timer for callback if timer is nil.
 func resetTimer(timer *time.Timer, delay time.Duration, callback func()) *time.Timer {
 	if timer == nil {
@@ -152,6 +165,7 @@ func resetTimer(timer *time.Timer, delay time.Duration, callback func()) *time.T
 func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Proposal) {
 	p := &r.proposer
 	header.Term = r.GetRaftStatus().Term
+	keyShare := r.GetState().Range.Fraction()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !r.scheduleEntryLocked() {
@@ -173,7 +187,8 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 		p.queuedBytes -= proposal.command.GetSize()
 	}
 	if now := time.Now(); count > 1 {
-		p.nextEntryAt = now.Add(entryInterval - time.Duration(now.UnixNano())%entryInterval)
+		interval := computeEntryInterval(count, keyShare)
+		p.nextEntryAt = now.Add(interval - time.Duration(now.UnixNano())%interval)
 	}
 
 	if header.Term != p.lastTerm {
