@@ -105,6 +105,7 @@ func (m *machine) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{requestShutdown: cancel, exited: make(chan struct{}), initialErrorCount: m.disk.ErrorCount}
 	m.process, p.WallClockOffset, m.disk.Intercept = p, m.wallClockOffset, m.interceptDiskOperation
+	p.ProcessorCount = m.cluster.processorCount
 	m.host.PowerOn()
 	p.Go(func() {
 		time.Sleep(executionDelay)

@@ -80,9 +80,10 @@ func Run(seed uint64, output io.Writer) (err error) {
 }
 
 func (c *cluster) runScenario(seed uint64) {
+	checker.Dimensions = c.dimensions
 	c.Driver = driver.Driver[*machine]{
 		Seed: seed, Recorder: checker.NewRecorder(seed, c.lagBound, math.MaxInt64), ReplicaCount: c.replicaCount,
-		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 2 * time.Second, RateDivisor: c.rateDivisor, RecordDivisor: 12,
+		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 2 * time.Second, RateDivisor: c.rateDivisor, RecordDivisor: c.recordDivisor,
 		ListNodes: c.listMembers, Fatalf: c.failf, LogEvent: c.logEvent,
 		// A recovery may lose a purge, or deletes of one that stays done.
 		OmitsPurges: c.losesMajority,
@@ -102,7 +103,8 @@ func (c *cluster) runScenario(seed uint64) {
 	c.WaitUntil("the cluster is initialized", func(ctx context.Context) error {
 		_, err := chooseOne(c.machines...).client.Service.Init(ctx, &lagboundv1.InitRequest{
 			Shards: uint32(c.shardCount), Replicas: uint32(c.replicaCount), ExpectNodes: uint32(c.nodeCount),
-			LagBoundMs: uint64(c.lagBound.Milliseconds()), Schema: &lagboundv1.Schema{Fields: checker.FieldTypes},
+			LagBoundMs: uint64(c.lagBound.Milliseconds()),
+			Schema:     &lagboundv1.Schema{Dimensions: uint32(c.dimensions), Fields: checker.FieldTypes},
 		})
 		return err
 	})

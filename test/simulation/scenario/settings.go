@@ -9,6 +9,7 @@ import (
 // settings are drawn once for a run. Runs that differ in kind find more than runs that each have some of everything.
 type settings struct {
 	nodeCount, replicaCount, shardCount, rateDivisor int
+	processorCount, recordDivisor, dimensions        int
 	lagBound, replaceAfter, changeRetention          time.Duration
 	networkLatency, syncLatency                      time.Duration
 	// faultInterval is the mean time between the faults that no event triggers.
@@ -33,6 +34,9 @@ type settings struct {
 func drawSettings() settings {
 	s := settings{
 		nodeCount: chooseOne(3, 3, 3, 3, 4, 5), replicaCount: 3, shardCount: chooseOne(1, 1, 2, 3),
+		processorCount:            chooseOne(1, 1, 2, 4, 16),
+		recordDivisor:             12,
+		dimensions:                chooseOne(64, 64, 64, 16, 256),
 		rateDivisor:               chooseOne(20, 40, 80),
 		lagBound:                  chooseOne(2*time.Second, 5*time.Second),
 		replaceAfter:              chooseOne(2*time.Second, time.Minute),
@@ -50,6 +54,10 @@ func drawSettings() settings {
 	}
 	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader", "apply")
 	s.faultPhaseDuration = 10*time.Second + s.maxFaultDuration
+	if isChosen(0.04) {
+		// Such a run costs as much as several others, and has batches, backlogs and many cells.
+		s.recordDivisor, s.rateDivisor, s.hasSmallThresholds = 1, 5, false
+	}
 	if s.nodeCount == 5 {
 		s.replicaCount = chooseOne(3, 5)
 	}

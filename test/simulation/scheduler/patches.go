@@ -49,6 +49,7 @@ func (p *patchList) patchRandomness() {
 func (p *patchList) patchScheduling() {
 	const path = "runtime/proc.go"
 	p.insertAfter("runtime/runtime2.go", "\tbubble  *synctestBubble", "process *simulatedProcess\nlockCount int32")
+	p.insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if p := getg().process; p != nil { return p.processorCount }")
 	p.insertAfter(path, "newg.bubble = callergp.bubble", "newg.process = callergp.process")
 	p.insertAfter(path, "\tgp.bubble = nil", "gp.process, gp.lockCount = nil, 0")
 	p.insertAfter(path, "func retake(now int64) uint32 {", "if simulation.isRunning { return 0 }")

@@ -27,8 +27,10 @@ var Environment = []string{"GOMAXPROCS=1", "GOGC=off"}
 type Process struct {
 	// WallClockOffset shifts time.Now, but not its monotonic reading.
 	WallClockOffset time.Duration
-	suspendCount    int
-	_               uintptr
+	// ProcessorCount is the result of runtime.GOMAXPROCS, which sizes pools of workers.
+	ProcessorCount int
+	suspendCount   int
+	_              uintptr
 }
 
 //go:linkname runSimulation runtime.runSimulation
