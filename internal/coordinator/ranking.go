@@ -19,8 +19,6 @@ type scan struct {
 	limit int
 	// share is the fraction of all candidates that the node is expected to hold.
 	share float64
-	// isWidened is set once the node has supplied more candidates than its share predicts.
-	isWidened bool
 	// continued is set once a scan has reached peerpb.MaxCandidateCount. It then
 	// starts after the given rank, or at the beginning if that is nil.
 	continued bool

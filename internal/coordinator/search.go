@@ -41,9 +41,6 @@ func (r *searchRanking) newScanCall(ranges []record.Range, plan scan) routing.Ca
 		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
 		Limit: uint32(plan.limit), Exact: r.Exact || plan.continued, Grouping: r.newGrouping(plan),
 	}
-	if !plan.isWidened && r.Cursor == nil && r.Grouping == nil {
-		message.ExpectedCount = float32(float64(r.K) * plan.share)
-	}
 	if r.Ef > 0 {
 		message.ClientEf = uint32(max(r.Ef, r.K))
 	}

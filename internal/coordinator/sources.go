@@ -102,7 +102,6 @@ func measureCandidates(candidates []rank) int {
 // Only past the largest limit does it resume.
 func (s *source) planWiderScan(neededCount int, canResume bool) (wider scan, isDue bool) {
 	wider = s.scan
-	wider.isWidened = true
 	if s.needsSpares {
 		wider.spareShift += spareShiftStep
 		return wider, true

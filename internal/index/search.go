@@ -22,9 +22,6 @@ type SearchRequest struct {
 	Embedding []float32
 	// Ef scales the effort of an approximate search. 0 selects planner.DefaultEf.
 	Limit, Ef int
-	// ExpectedCount is the mean number of candidates that the caller keeps after merging them with those of
-	// other indexes. 0 means Limit.
-	ExpectedCount float64
 	// Exact considers every match, and makes each Distance a lower bound.
 	Exact bool
 	// After, which requires Exact, is the last candidate of the previous page.

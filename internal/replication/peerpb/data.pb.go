@@ -914,9 +914,7 @@ type SearchRequest struct {
 	AfterDistance float32 `protobuf:"fixed32,6,opt,name=after_distance,json=afterDistance,proto3" json:"after_distance,omitempty"`
 	AfterKey      []byte  `protobuf:"bytes,7,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	// The ef that the client chose, or 0. It scales the search's effort.
-	ClientEf uint32 `protobuf:"varint,8,opt,name=client_ef,json=clientEf,proto3" json:"client_ef,omitempty"`
-	// The mean number of the client's results that the scope holds, or 0 if all of limit may be needed.
-	ExpectedCount float32   `protobuf:"fixed32,9,opt,name=expected_count,json=expectedCount,proto3" json:"expected_count,omitempty"`
+	ClientEf      uint32    `protobuf:"varint,8,opt,name=client_ef,json=clientEf,proto3" json:"client_ef,omitempty"`
 	Grouping      *Grouping `protobuf:"bytes,20,opt,name=grouping,proto3" json:"grouping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -997,13 +995,6 @@ func (x *SearchRequest) GetAfterKey() []byte {
 func (x *SearchRequest) GetClientEf() uint32 {
 	if x != nil {
 		return x.ClientEf
-	}
-	return 0
-}
-
-func (x *SearchRequest) GetExpectedCount() float32 {
-	if x != nil {
-		return x.ExpectedCount
 	}
 	return 0
 }
@@ -2673,7 +2664,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0emin_watermarks\x18\x04 \x03(\v2\x1b.lagbound.peer.v1.WatermarkR\rminWatermarks\"V\n" +
 	"\tWatermark\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xce\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa7\x02\n" +
 	"\rSearchRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12\x1c\n" +
 	"\tembedding\x18\x02 \x01(\fR\tembedding\x12\x14\n" +
@@ -2681,8 +2672,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x05exact\x18\x05 \x01(\bR\x05exact\x12%\n" +
 	"\x0eafter_distance\x18\x06 \x01(\x02R\rafterDistance\x12\x1b\n" +
 	"\tafter_key\x18\a \x01(\fR\bafterKey\x12\x1b\n" +
-	"\tclient_ef\x18\b \x01(\rR\bclientEf\x12%\n" +
-	"\x0eexpected_count\x18\t \x01(\x02R\rexpectedCount\x126\n" +
+	"\tclient_ef\x18\b \x01(\rR\bclientEf\x126\n" +
 	"\bgrouping\x18\x14 \x01(\v2\x1a.lagbound.peer.v1.GroupingR\bgroupingJ\x04\b\x04\x10\x05\"W\n" +
 	"\bGrouping\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\rR\x05field\x12\x14\n" +

@@ -18,9 +18,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 		Limit:     int(min(request.GetLimit(), peerpb.MaxCandidateCount)),
 		Ef:        int(min(request.GetClientEf(), peerpb.MaxCandidateCount)),
 		Exact:     request.GetExact(),
-
-		ExpectedCount: float64(request.GetExpectedCount()),
-		Grouping:      decodeGrouping(request.GetGrouping()),
+		Grouping:  decodeGrouping(request.GetGrouping()),
 	}
 	if len(request.GetAfterKey()) == record.KeySize {
 		search.After = &index.Candidate{Key: record.Key(request.GetAfterKey()), Distance: request.GetAfterDistance()}
