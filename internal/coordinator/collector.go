@@ -92,7 +92,7 @@ func (c *collector) collect(ctx context.Context, assignments []routing.Assignmen
 		}
 		// Batches grow with the wasted reads, so that n stale candidates take about
 		// log n rounds.
-		wastedCount := len(c.seen) - len(c.hits)
+		wastedCount := len(c.seen) - len(c.hits) - c.groups.countOutranked()
 		batchSize = min(maxBatchSize, max(4, c.firstBatchSize-len(c.hits)+wastedCount))
 	}
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -15,6 +16,8 @@ const (
 	firstSpareLimit, firstExactSpareLimit = 2, 16
 	// spareShiftStep makes each further scan for spares return eight times as many.
 	spareShiftStep = 3
+	// An approximate search accepts one group in this many hits that may have a slightly nearer record.
+	hitsPerMisorderedGroup = 50
 )
 
 // groupLimiter is the state of a search with group_by. The collector enforces the limit on current versions.
@@ -59,12 +62,21 @@ func (g *groupLimiter) countCandidate(group record.Group) (isSpare bool) {
 	return g.takenCounts[group] > g.limit
 }
 
+// countOutranked returns 0 if g is nil.
+func (g *groupLimiter) countOutranked() int {
+	if g == nil {
+		return 0
+	}
+	return len(g.outranked)
+}
+
 // newGrouping returns nil for a continued scan, which can resume only if it omits no row.
 func (r *searchRanking) newGrouping(plan scan) *peerpb.Grouping {
 	if r.Grouping == nil || plan.continued {
 		return nil
 	}
-	spareLimit := firstSpareLimit + r.Grouping.Limit/4
+	// A page with more groups is likelier to have one whose spares do not suffice.
+	spareLimit := max(firstSpareLimit, bits.Len(uint(r.K))/2) + r.Grouping.Limit/4
 	if r.Exact {
 		spareLimit = firstExactSpareLimit + r.Grouping.Limit
 	}
@@ -136,9 +148,14 @@ func (c *collector) makeRoomInGroup(inserted rank) bool {
 // fetchMissingSpares asks again wherever a node has cut off a group before a record that may belong in the
 // result, as when the group's candidates were deleted. It reports whether it has asked.
 func (c *collector) fetchMissingSpares(ctx context.Context) (hasAsked bool, _ error) {
+	toleratedCount := len(c.hits) / hitsPerMisorderedGroup
 	for i := range c.sources {
 		current := &c.sources[i]
 		current.needsSpares = slices.ContainsFunc(current.groupEnds, func(end int) bool {
+			if toleratedCount > 0 && c.isGroupMisordered(current.candidates[end]) {
+				toleratedCount--
+				return false
+			}
 			return end < current.next && !c.isGroupFinal(current.candidates[end])
 		})
 		hasAsked = hasAsked || current.needsSpares
@@ -147,6 +164,12 @@ func (c *collector) fetchMissingSpares(ctx context.Context) (hasAsked bool, _ er
 		return false, nil
 	}
 	return true, c.widenSources(ctx, 0)
+}
+
+// isGroupMisordered reports whether a full group of an approximate search has its last candidate as its last hit.
+func (c *collector) isGroupMisordered(end rank) bool {
+	index, isFull := c.findLastOfFullGroup(end.group)
+	return !c.groups.isExact && isFull && index >= 0 && c.hits[index].Key == end.Key
 }
 
 // isGroupFinal reports whether no record of a group that follows its candidate end can be a hit.

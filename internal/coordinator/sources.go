@@ -53,7 +53,8 @@ func (c *collector) openSources(ctx context.Context, assignments []routing.Assig
 	}
 	parts, failures := c.scanIndexes(ctx, assignments, func(ranges []record.Range) scan {
 		share := min(1, sumFractions(ranges)/totalFraction)
-		return scan{limit: computeShareLimit(totalLimit, share) + c.earlier.CountRecords(ranges), share: share}
+		// The distances on a deep page are nearly equal, so it reads more candidates than the first.
+		return scan{limit: computeShareLimit(totalLimit, share) + c.earlier.CountRecords(ranges)*9/8, share: share}
 	})
 	if err := c.checkFailures(failures); err != nil {
 		return err

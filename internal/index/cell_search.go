@@ -12,6 +12,10 @@ import (
 // rerankBatchSize proposed rows are measured before the limit on the distance is lowered.
 const rerankBatchSize = 32
 
+// checkWorkPerResult is the time in nanoseconds that sorting the results and findings takes for each result.
+// A scan does as much work before it checks again whether it may end.
+const checkWorkPerResult = 100
+
 // cellSearch is the state of one call of searchCells.
 type cellSearch struct {
 	*search
@@ -23,6 +27,8 @@ type cellSearch struct {
 	// findings are the nearest rows that the cells have proposed. The first sortedCount are in order.
 	findings    []planner.Finding
 	sortedCount int
+	// checkedWork is the work at which the findings were last sorted.
+	checkedWork float64
 	// hasFailed says that the cells cannot answer.
 	hasFailed bool
 	isDone    bool
@@ -77,6 +83,10 @@ func (c *cellSearch) advance() {
 	for c.rerankBatch(work) {
 		c.results.compactIfFillable()
 	}
+	if work-c.checkedWork < checkWorkPerResult*float64(c.results.keptCount) {
+		return
+	}
+	c.checkedWork = work
 	c.results.compact()
 	slices.SortStableFunc(c.findings, func(a, b planner.Finding) int { return cmp.Compare(a.Distance, b.Distance) })
 	c.dropSpareFindings()

@@ -1,11 +1,9 @@
 package index
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -184,14 +182,19 @@ func (c *cellSearch) dropCandidatesOfFullGroups() {
 	c.cursor.DropCandidates(c.distances)
 }
 
-// dropSpareFindings removes the findings that exceed their group's limit, and so say nothing about missed results.
+// dropSpareFindings removes the sorted findings that exceed their group's limit, and so say nothing about missed results.
 func (c *cellSearch) dropSpareFindings() {
 	if c.groups == nil {
 		return
 	}
-	maxDistance := c.getMaxDistance()
-	c.findings = slices.DeleteFunc(c.findings, func(finding planner.Finding) bool {
-		_, isCounted := slices.BinarySearchFunc(c.groups.countedDistances, finding.Distance, cmp.Compare)
-		return !isCounted && finding.Distance < maxDistance
-	})
+	maxDistance, counted, kept := c.getMaxDistance(), c.groups.countedDistances, c.findings[:0]
+	for _, finding := range c.findings {
+		for len(counted) > 0 && counted[0] < finding.Distance {
+			counted = counted[1:]
+		}
+		if finding.Distance >= maxDistance || len(counted) > 0 && counted[0] == finding.Distance {
+			kept = append(kept, finding)
+		}
+	}
+	c.findings = kept
 }

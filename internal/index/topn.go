@@ -50,9 +50,9 @@ func (t *topN[T]) add(item T) {
 	}
 }
 
-// compactIfFillable sets the last item as soon as there may be limit items.
+// compactIfFillable sets the last item soon after there are enough items.
 func (t *topN[T]) compactIfFillable() {
-	if !t.isFull && len(t.items) >= t.limit {
+	if !t.isFull && len(t.items) >= max(t.limit, t.keptCount+t.keptCount/4) {
 		t.compact()
 	}
 }
