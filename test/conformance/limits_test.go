@@ -108,6 +108,7 @@ func (c *testClient) checkLargeReads(requests map[string]object, expectedIDs []s
 type fillState struct {
 	*testClient
 	keywordLength int
+	hasTags       bool
 	random        *rand.Rand
 	nextIndex     int
 	storedIDs     []string
@@ -120,6 +121,9 @@ func (f *fillState) createBatch() (refusedIDs []string) {
 		operations[i] = object{
 			"op": "put", "id": fmt.Sprint("r", f.nextIndex), "embedding": generateVector(f.random, dimensions),
 			"fields": object{"seller": fmt.Sprintf("%0*d", f.keywordLength, f.nextIndex), "category": "c", "price": f.nextIndex},
+		}
+		if f.hasTags {
+			operations[i]["fields"].(object)["tags"] = generateNewTags(f.nextIndex)
 		}
 		f.nextIndex++
 	}
@@ -201,26 +205,29 @@ func TestFullClusterServesAndRecoversCapacity(t *testing.T) {
 			f.sendLargeRequests()
 			f.requireService()
 			c.requireMemoryWithin(*fillMemory << 20)
-
-			c.Kill()
-			require.NoError(t, c.StartNodes())
-			c.waitUntil("the full nodes are ready", func() bool {
-				reply, err := c.exchange("GET /readyz", "", "")
-				return err == nil && reply.status == http.StatusOK
-			})
-			f.requireService()
-
-			// Every fourth record is deleted, so that no page of memory becomes empty.
-			deletedCount := f.deleteRecords(1, 4)
-			c.waitUntil("creates have replaced half of the deleted records", func() bool {
-				f.createBatch()
-				return len(f.storedIDs) >= fullCount-deletedCount/2
-			})
-			f.requireService()
-			c.requireConsistent(len(f.storedIDs))
-			c.requireMemoryWithin(*fillMemory << 20)
+			f.restartAndReplaceRecords(fullCount)
 		})
 	}
+}
+
+func (f *fillState) restartAndReplaceRecords(fullCount int) {
+	f.Kill()
+	require.NoError(f.t, f.StartNodes())
+	f.waitUntil("the full nodes are ready", func() bool {
+		reply, err := f.exchange("GET /readyz", "", "")
+		return err == nil && reply.status == http.StatusOK
+	})
+	f.requireService()
+
+	// Every fourth record is deleted, so that no page of memory becomes empty.
+	deletedCount := f.deleteRecords(1, 4)
+	f.waitUntil("creates have replaced half of the deleted records", func() bool {
+		f.createBatch()
+		return len(f.storedIDs) >= fullCount-deletedCount/2
+	})
+	f.requireService()
+	f.requireConsistent(len(f.storedIDs))
+	f.requireMemoryWithin(*fillMemory << 20)
 }
 
 // deleteRecords deletes the first count of every period records, and returns their number.
