@@ -23,11 +23,12 @@ The 10% and the factor of 8 are estimates, not tuned values. The observed errors
 among near-duplicates, where quantization scrambles the order, without a change to the protocol.
 [Extended codes](extended-codes.md) added two conditions under which a graph search reads further.
 
-The first batch of a graph search holds k candidates and a quarter more, at least four. If the client chose an ef below 64,
+The first batch of a graph search holds k candidates and a quarter more, at least four. Unless the client chose an ef above 64,
 it holds only those spare candidates whose approximate distance is within 1.5% of the kth's. At 1,000,000 x 64 and k = 10,
 a search then reads 11.1 records instead of 14, 1% of the searches need a second round, and recall is unchanged at 0.95.
 The 1.5% is an estimate of three standard deviations of the quantization error there, and the only value tried. The default
-keeps all spares, because each stale candidate would otherwise cost a round trip.
+ef kept all spares at first, because a stale candidate now costs a round trip. That is rare, and each spare is a disk read and, in a large cluster,
+usually a call. Without them, `TestRecallWithUnequalDimensions` still passed on all its distributions, at 30,000 records.
 
 ## Simpler rules that give wrong answers
 
