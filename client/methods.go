@@ -42,7 +42,7 @@ func (c *Client) Facets(ctx context.Context, request *lagboundv1.FacetsRequest) 
 
 // Search returns the records nearest to an embedding.
 func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	response, err := call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Search, guardSearch(request))
+	response, err := call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Search, request)
 	markUnreadEmbeddings(request.GetWithEmbedding(), response.GetRecords()...)
 	return response, err
 }

@@ -1,10 +1,15 @@
 package rowformat
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // readListCell reads text as the only cell of the column sizes, or as the JSON value of that key.
@@ -82,5 +87,24 @@ func TestAmbiguousAndMalformedListsAreRejected(t *testing.T) {
 			_, err := readListCell(t, format, text, "")
 			require.ErrorContains(t, err, expected, text)
 		}
+	}
+}
+
+// BenchmarkWriteLists writes records that have a list of 64 keywords.
+func BenchmarkWriteLists(b *testing.B) {
+	schema, records := newOptions(b, map[string]string{"sizes": "keyword_list"}).Schema, make([]*lagboundv1.Record, 10_000)
+	for i := range records {
+		keywords := make([]string, record.MaxListLength)
+		for j := range keywords {
+			keywords[j] = fmt.Sprint("value-", i*j%2000)
+		}
+		records[i] = &lagboundv1.Record{Id: fmt.Sprint("m", i), Fields: client.Fields{"sizes": client.KeywordList(keywords...)}}
+	}
+	for _, format := range []Format{JSONLines, CSV, Parquet} {
+		b.Run(string(format), func(b *testing.B) {
+			for b.Loop() {
+				writeRecords(b, format, schema, records)
+			}
+		})
 	}
 }
