@@ -30,8 +30,15 @@ type PagesRow struct {
 	// CPUMicroseconds is the median over the rounds, without the CPU time of the writes.
 	CPUMicroseconds float64      `json:"cpu_us"`
 	Requests        RequestStats `json:"requests"`
-	// Recall is that of a search after the writes.
+	PageRecall
+}
+
+// PageRecall describes the answers of a search after the writes. It is zero for facets.
+type PageRecall struct {
+	// Recall covers the page and the records before it.
 	Recall float64 `json:"recall,omitempty"`
+	// RecallAlone compares the page with the nearest records that are not before it. It counts every earlier miss again.
+	RecallAlone float64 `json:"recall_alone,omitempty"`
 }
 
 // PagesPhase describes later pages, group_by and facets.
@@ -49,7 +56,7 @@ type pagesCase struct {
 	name string
 	send func(ctx context.Context, requestType string) error
 	// check runs after the writes. It reports violations, and returns the recall of a search.
-	check func(context.Context) (recall float64, _ error)
+	check func(context.Context) (PageRecall, error)
 	costs []float64
 }
 
@@ -89,7 +96,7 @@ func (r *runner) runPages(ctx context.Context) error {
 	for i := 0; i < len(cases) && err == nil; i++ {
 		slices.Sort(cases[i].costs)
 		row := PagesRow{Name: cases[i].name, CPUMicroseconds: cases[i].costs[pagesRoundCount/2], Requests: r.recorder.Load().computeStats(cases[i].name)}
-		row.Recall, err = cases[i].check(ctx)
+		row.PageRecall, err = cases[i].check(ctx)
 		phase.Rows = append(phase.Rows, row)
 	}
 	r.report.Pages = phase
@@ -173,7 +180,7 @@ func (r *runner) newFacetsCase(filterName string, filter workload.Filter) *pages
 				return func(model.Read) error { return model.CheckRangeTotal(response) }, err
 			})
 		},
-		check: func(ctx context.Context) (float64, error) {
+		check: func(ctx context.Context) (PageRecall, error) {
 			// The model does not know the records of probes, which have none of its categories.
 			listings := filter
 			if len(listings.Categories) == 0 {
@@ -183,7 +190,7 @@ func (r *runner) newFacetsCase(filterName string, filter workload.Filter) *pages
 			if err == nil && r.model.GetUnresolvedCount() == 0 {
 				r.reportViolation(r.model.CheckFacets(listings, response))
 			}
-			return 0, err
+			return PageRecall{}, err
 		},
 	}
 }
@@ -192,11 +199,11 @@ func (p *PagesPhase) writeTable(w io.Writer) {
 	if p == nil {
 		return
 	}
-	fmt.Fprintf(w, "\nresults pages, at %.0f changes/s\tCPU us\tp50 ms\tp99 ms\tunserved\trecall\n", p.ChangesPerSecond)
+	fmt.Fprintf(w, "\nresults pages, at %.0f changes/s\tCPU us\tp50 ms\tp99 ms\tunserved\trecall\tof the page alone\n", p.ChangesPerSecond)
 	for _, row := range p.Rows {
-		recall := "-"
+		recall := "-\t-"
 		if row.Recall > 0 {
-			recall = fmt.Sprintf("%.4f", row.Recall)
+			recall = fmt.Sprintf("%.4f\t%.4f", row.Recall, row.RecallAlone)
 		}
 		fmt.Fprintf(w, "%s\t%.0f\t%.1f\t%.1f\t%.1f%%\t%s\n",
 			row.Name, row.CPUMicroseconds, row.Requests.P50Ms, row.Requests.P99Ms, 100*row.Requests.computeUnservedShare(), recall)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,13 +58,13 @@ func (r *runner) newSearchCases(
 					}, err
 				})
 			},
-			check: func(ctx context.Context) (float64, error) {
+			check: func(ctx context.Context) (PageRecall, error) {
 				if r.config.PagesByClass {
-					return 0, nil // The recall phase checks all classes in one scan of the model.
+					return PageRecall{}, nil // The recall phase checks all classes in one scan of the model.
 				}
 				neighbors, err := findNeighbors()
 				if err != nil {
-					return 0, err
+					return PageRecall{}, err
 				}
 				return r.measurePageRecall(ctx, checked, neighbors, page)
 			},
@@ -94,45 +95,57 @@ func (r *runner) preparePage(ctx context.Context, search model.Search, page sear
 	return message, earlier.GetRecords(), err
 }
 
-// measurePageRecall compares page with the nearest of neighbors that the records before it leave.
-func (r *runner) measurePageRecall(ctx context.Context, searches []model.Search, neighbors [][]model.Neighbor, page searchPage) (float64, error) {
-	if err := r.waitUntilSearchable(ctx); err != nil {
-		return 0, err
+// getName returns what only one result may have: a seller or an id.
+func (p searchPage) getName(id string, fields workload.Fields) string {
+	if p.isGrouped {
+		return fields.Seller
 	}
-	// Only one record may have each name.
-	getName := func(id, seller string) string { return map[bool]string{false: id, true: seller}[page.isGrouped] }
-	tally := newRecallTally(page.name)
+	return id
+}
+
+// listExpectedDistances returns those of the first count neighbors with distinct names that are not in excluded.
+func (r *runner) listExpectedDistances(page searchPage, neighbors []model.Neighbor, excluded map[string]bool, count int) (distances []float32) {
+	names := map[string]bool{}
+	for _, neighbor := range neighbors {
+		name := page.getName(neighbor.Listing.FormatID(), r.generator.ComputeFields(neighbor.Listing))
+		if len(distances) < count && !excluded[name] && !names[name] {
+			distances, names[name] = append(distances, neighbor.Distance), true
+		}
+	}
+	return distances
+}
+
+func (r *runner) measurePageRecall(ctx context.Context, searches []model.Search, neighbors [][]model.Neighbor, page searchPage) (PageRecall, error) {
+	if err := r.waitUntilSearchable(ctx); err != nil {
+		return PageRecall{}, err
+	}
+	together, alone := newRecallTally(page.name), newRecallTally(page.name)
 	err := processRanges(ctx, recallConcurrency, len(searches), 1, func(i, _ int) error {
 		message, earlier, err := r.preparePage(ctx, searches[i], page)
 		if err != nil {
 			return err
 		}
-		names := map[string]bool{}
-		addNames := func(records []*lagboundv1.Record) {
-			for _, found := range records {
-				name := getName(found.GetId(), workload.DecodeFields(found.GetFields()).Seller)
-				if names[name] {
-					r.reportViolation(fmt.Errorf("repeated result: %s is twice among the records up to %s", name, page.name))
-				}
-				names[name] = true
-			}
-		}
-		addNames(earlier)
-		var expected []float32
-		expectedNames := map[string]bool{}
-		for _, neighbor := range neighbors[i] {
-			name := getName(neighbor.Listing.FormatID(), r.generator.ComputeFields(neighbor.Listing).Seller)
-			if len(expected) < recallK && !names[name] && !expectedNames[name] {
-				expected, expectedNames[name] = append(expected, neighbor.Distance), true
-			}
-		}
 		response, err := r.clients.retrying.Search(ctx, message)
-		if err == nil {
-			addNames(response.GetRecords())
-			r.checkResultCount(page.name, response.GetRecords(), len(expected))
-			tally.addSearch(countHits(response.GetRecords(), expected), len(expected), 0)
+		if err != nil {
+			return err
 		}
-		return err
+		// isEarlier has the name of every record.
+		all, isEarlier := slices.Concat(earlier, response.GetRecords()), map[string]bool{}
+		for index, found := range all {
+			isEarlier[page.getName(found.GetId(), workload.DecodeFields(found.GetFields()))] = index < len(earlier)
+		}
+		if len(isEarlier) < len(all) {
+			r.reportViolation(fmt.Errorf("repeated result: only %d of the %d records up to %s are distinct", len(isEarlier), len(all), page.name))
+		}
+		expected := r.listExpectedDistances(page, neighbors[i], nil, page.depth+recallK)
+		r.checkResultCount(page.name, all, len(expected))
+		together.addSearch(countHits(all, expected), len(expected), 0)
+		expected = r.listExpectedDistances(page, neighbors[i], isEarlier, recallK)
+		alone.addSearch(countHits(response.GetRecords(), expected), len(expected), 0)
+		return nil
 	})
-	return computeRecall(tally.counts.HitCount, tally.counts.ExpectedCount), err
+	return PageRecall{
+		Recall:      computeRecall(together.counts.HitCount, together.counts.ExpectedCount),
+		RecallAlone: computeRecall(alone.counts.HitCount, alone.counts.ExpectedCount),
+	}, err
 }
