@@ -33,7 +33,8 @@ type Loop struct {
 	ItemLength int
 	// MaxWorkers limits the workers to those whose share outweighs the cost of waking them. The caller always works.
 	MaxWorkers int
-	// An urgent loop precedes the others, and its caller never yields, so it may hold a lock that requests need.
+	// An urgent loop precedes the others, also on running workers beyond MaxWorkers. Its caller never yields,
+	// so it may hold a lock that requests need.
 	// Only one loop at a time may be not urgent.
 	IsUrgent bool
 	// ShouldStop, if not nil, is called after each item. Once it reports true, no further item starts.
@@ -125,7 +126,7 @@ func (p *WorkerPool) runWorker(workerIndex int) {
 // findLoop returns the first loop that has an item for a worker, or nil.
 func (p *WorkerPool) findLoop(workerIndex int) *runningLoop {
 	for _, l := range *p.loops.Load() {
-		if workerIndex < l.MaxWorkers && l.hasItem() {
+		if (l.IsUrgent || workerIndex < l.MaxWorkers) && l.hasItem() {
 			return l
 		}
 	}

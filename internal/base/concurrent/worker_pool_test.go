@@ -14,9 +14,10 @@ func TestConcurrentLoopsVisitEachIndexOnce(t *testing.T) {
 	RunParallel(3, func(caller int) {
 		for length := range 300 {
 			loop := Loop{Length: length, ItemLength: length % 7, MaxWorkers: length % 8, IsUrgent: caller > 0}
-			visitCounts, isBusy := make([]int, length), make([]atomic.Bool, max(1, min(loop.MaxWorkers, 5)))
+			visitCounts, isBusy := make([]int, length), make([]atomic.Bool, pool.GetWorkerCount())
 			count := pool.Run(loop, func(workerIndex, start, end int) {
 				assert.False(t, isBusy[workerIndex].Swap(true), "calls of worker %d overlap", workerIndex)
+				assert.True(t, loop.IsUrgent || workerIndex < max(1, loop.MaxWorkers))
 				defer isBusy[workerIndex].Store(false)
 				for i := start; i < end; i++ {
 					visitCounts[i]++

@@ -13,8 +13,8 @@ const (
 	maxBatchRows = 2048
 	// minRowsPerWorker makes a worker's share outweigh the cost of waking it.
 	minRowsPerWorker = 48
-	// rowsPerSlice keeps the readers out for under 0.1 ms at a time.
-	rowsPerSlice = 128
+	// rowsPerSlice keeps the readers out for about 0.2 ms at a time.
+	rowsPerSlice = 384
 	// prefetchRows embeddings are loaded together.
 	prefetchRows = 8
 	// A worker takes rowsPerItem rows at a time.

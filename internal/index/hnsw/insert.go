@@ -203,24 +203,32 @@ func (g *Graph) linkNewSlots() {
 			b.searched = append(b.searched, slot)
 		}
 	}
-	searchedCount, hintedCount := countGroups(b.searched), countGroups(b.hinted)
+	length := g.getGroupLength()
+	searchedCount, hintedCount := (len(b.searched)+length-1)/length, (len(b.hinted)+length-1)/length
 	workerCount := max(1, min(len(g.workers), (searchedCount+hintedCount/hintSpeedup)/minGroupsPerWorker))
 	g.runForEach(searchedCount+hintedCount, workerCount, func(w *worker, groupIndex int) {
 		if groupIndex < searchedCount {
-			w.insertGroup(b.searched, nil, groupIndex*groupSize, workerCount*groupSize)
+			w.insertGroup(b.searched, nil, groupIndex*length, workerCount*length)
 		} else {
-			w.insertGroup(b.hinted, b.hints, (groupIndex-searchedCount)*groupSize, workerCount*groupSize)
+			w.insertGroup(b.hinted, b.hints, (groupIndex-searchedCount)*length, workerCount*length)
 		}
 	})
 }
 
-func countGroups(slots []uint32) int { return (len(slots) + groupSize - 1) / groupSize }
+// getGroupLength returns the number of inserts that a worker interleaves. Long codes gain nothing from a full
+// group, which would delay the urgent loops. See journal/interleaving.md.
+func (g *Graph) getGroupLength() int {
+	if len(g.prefix.lengths) > 1 {
+		return groupSize / 2
+	}
+	return groupSize
+}
 
-// insertGroup links up to groupSize of slots, from index start on. A search
+// insertGroup links up to getGroupLength of slots, from index start on. A search
 // cannot find the windowSize slots before its own, which may still be unlinked,
 // so it starts from them too.
 func (w *worker) insertGroup(slots []uint32, hints []Hint, start, windowSize int) {
-	linkers := w.linkers[:min(groupSize, len(slots)-start)]
+	linkers := w.linkers[:min(w.getGroupLength(), len(slots)-start)]
 	for i := range linkers {
 		linkers[i].prepareLink(slots[start+i], admitLive, slots[max(0, start+i-windowSize):start+i])
 		linkers[i].prefixLength = w.prefix.getLength()
