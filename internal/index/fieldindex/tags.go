@@ -84,6 +84,7 @@ func (t *Table) GatherTags(columnIndex int, rows []uint32, tags []uint16) {
 		c.lists.gatherTags(t.tagSources[columnIndex].tagIndex, rows, tags)
 		return
 	}
+	c.prefetchValues(rows)
 	for i, row := range rows {
 		if c.dictionary != nil {
 			tags[i] = computeKeywordTag(c.keywordIDs.Items[row])

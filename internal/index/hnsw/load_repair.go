@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
@@ -16,7 +17,7 @@ type loadRepair struct {
 	*Graph
 	// ages says when each slot's rows were saved, and when it was allocated. It is nil for a legacy checkpoint.
 	ages []itemlog.Age
-	// recent holds the slots that may have been allocated after a row was saved, and damaged
+	// recent holds the slots that are free or may have been allocated after a row was saved, and damaged
 	// those that have lost so many edges that a search must link them again.
 	recent, damaged, hasParent bitset
 }
@@ -42,21 +43,26 @@ func (g *Graph) restoreInvariants(ages []itemlog.Age) {
 			r.recent.add(uint32(slot))
 		}
 	}
-	r.visitSlots(g.rebuildDuplicates, func(_ *worker, slot uint32) {
-		for layer := range g.edges.getLevel(slot) + 1 {
-			r.validateRow(slot, layer)
+	for i := range r.recent.words {
+		r.recent.words[i].Or(^g.slots.occupied.words[i].Load())
+	}
+	r.visitSlots(g.rebuildDuplicates, r.validateSlots)
+	r.visitSlots(func() {}, func(w *worker, slots []uint32) {
+		for _, slot := range slots {
+			r.restoreInEdges(w, slot)
 		}
 	})
-	r.visitSlots(func() {}, r.restoreInEdges)
-	r.visitSlots(func() {}, func(w *worker, slot uint32) {
-		if r.damaged.contains(slot) && g.slots.live.contains(slot) {
-			w.linkSlot(slot, 0)
+	r.visitSlots(func() {}, func(w *worker, slots []uint32) {
+		for _, slot := range slots {
+			if r.damaged.contains(slot) && g.slots.live.contains(slot) {
+				w.linkSlot(slot, 0)
+			}
 		}
 	})
 }
 
-// visitSlots calls visit for each occupied slot, and sideTask once, in parallel.
-func (r *loadRepair) visitSlots(sideTask func(), visit func(w *worker, slot uint32)) {
+// visitSlots calls visit for the occupied slots of each bitset word, and sideTask once, in parallel.
+func (r *loadRepair) visitSlots(sideTask func(), visit func(w *worker, slots []uint32)) {
 	wordCount := r.slots.getWordCount()
 	taskCount := 1 + (wordCount+minWordsPerWorker-1)/minWordsPerWorker
 	r.runForEach(taskCount, wordCount/minWordsPerWorker, func(w *worker, task int) {
@@ -64,10 +70,9 @@ func (r *loadRepair) visitSlots(sideTask func(), visit func(w *worker, slot uint
 			sideTask()
 			return
 		}
+		buffer := make([]uint32, 0, slotsPerWord)
 		for wordIndex := (task - 1) * minWordsPerWorker; wordIndex < min(wordCount, task*minWordsPerWorker); wordIndex++ {
-			for slot := range iterateSlots(wordIndex, r.slots.occupied.words[wordIndex].Load()) {
-				visit(w, slot)
-			}
+			visit(w, slices.AppendSeq(buffer, iterateSlots(wordIndex, r.slots.occupied.words[wordIndex].Load())))
 		}
 	})
 }
@@ -85,9 +90,31 @@ func (g *Graph) rebuildDuplicates() {
 	}
 }
 
-// isSavedBefore reports whether the rows of slot were saved before target got its code.
+// isSavedBefore reports whether the rows of slot were saved before target got its code, or lost it.
 func (r *loadRepair) isSavedBefore(slot, target uint32) bool {
-	return r.recent.contains(target) && r.ages[slot].Saved < r.ages[target].Changed
+	return r.recent.contains(target) &&
+		(r.ages != nil && r.ages[slot].Saved < r.ages[target].Changed || !r.slots.occupied.contains(target))
+}
+
+// validateSlots overlaps the cache misses of isSavedBefore for all edges of slots on layer 0.
+func (r *loadRepair) validateSlots(w *worker, slots []uint32) {
+	var buffer edgeBuffer
+	targets, wordIndexes := w.repairQueue.targets[:0], w.repairQueue.sources[:0]
+	lastSlot := uint32(r.slots.getCount() - 1)
+	for _, slot := range slots {
+		for _, target := range r.edges.getRow(slot, 0).loadTargets(&buffer) {
+			target = min(target, lastSlot)
+			targets, wordIndexes = append(targets, target), append(wordIndexes, target/slotsPerWord)
+		}
+	}
+	w.repairQueue = repairQueue{sources: wordIndexes, targets: targets}
+	vector.PrefetchRows(r.recent.words, 1, wordIndexes)
+	vector.PrefetchRows(r.ages, 1, slices.DeleteFunc(targets, func(target uint32) bool { return !r.recent.contains(target) }))
+	for _, slot := range slots {
+		for layer := range r.edges.getLevel(slot) + 1 {
+			r.validateRow(slot, layer)
+		}
+	}
 }
 
 // validateRow drops the edges that lead to no other slot of the layer or to a slot's previous code, or that
@@ -102,7 +129,7 @@ func (r *loadRepair) validateRow(slot uint32, layer int) {
 	isChanged := false
 	for _, edge := range edges {
 		target := edge &^ treeFlag
-		if target == slot || int(target) >= slotCount || !r.slots.occupied.contains(target) || r.isSavedBefore(slot, target) ||
+		if target == slot || int(target) >= slotCount || r.isSavedBefore(slot, target) ||
 			layer > 0 && r.edges.getLevel(target) < layer || hasLowByte[uint8(target)] && slices.Contains(targets, target) {
 			isChanged = true
 			continue
@@ -132,6 +159,7 @@ func (r *loadRepair) restoreInEdges(w *worker, slot uint32) {
 		for layer := range r.edges.getLevel(slot) + 1 {
 			neighbors := r.edges.getRow(slot, layer).loadTargets(&buffer)
 			r.edges.prefetch(neighbors, layer)
+			vector.PrefetchRows(r.ages, 1, neighbors)
 			for _, neighbor := range neighbors {
 				if r.ages == nil || r.isSavedBefore(neighbor, slot) {
 					w.addEdges(neighbor, layer, slot)

@@ -55,6 +55,10 @@ func (d *Directory) findPage(target Entry) int {
 // estimate returns the page whose bounds contain target, and about the index in it
 // of target. Hashes are uniform, so interpolation is within a few entries.
 func (d *Directory) estimate(target Entry) (pageIndex, index int) {
+	// A load inserts in ascending order.
+	if last := d.pages[len(d.pages)-1]; len(last) > 0 && last[len(last)-1].isLess(target) {
+		return len(d.pages) - 1, len(last)
+	}
 	pageIndex = d.findPage(target)
 	low, high := d.bounds[pageIndex].Hash, uint64(math.MaxUint64)
 	if pageIndex+1 < len(d.bounds) {
