@@ -17,6 +17,8 @@ const (
 	// The rows of a chunk of embeddings are written while the next is linked. A worker's share of a chunk
 	// outweighs its wait for the slowest worker.
 	minChunkLength, chunkLengthPerWorker = 512, 128
+	// The links of the first chunk and the rows of the last overlap nothing, so a large batch has at least minChunkCount.
+	minChunkCount = 8
 	// maxChunkBytes bounds the codes of a chunk.
 	maxChunkBytes = 2 << 20
 	// maxOverlappedReclaim bounds a slice of the sweep beside a row writer that is blocked.
@@ -68,13 +70,11 @@ func (x *Index) linkAndWriteRows(changes []netChange, mayReclaim bool) error {
 		linkErr, writeErr error
 		isWriterDone      atomic.Bool
 	)
-	linked := make(chan []netChange, len(changes)/min(minChunkLength, x.getChunkLength())+1)
+	chunkLength := min(x.getChunkLength(), max(minChunkLength, len(changes)/minChunkCount+1))
+	linked := make(chan []netChange, len(changes)/chunkLength+1)
 	linkChunks := func() {
 		defer close(linked)
-		for rest := changes; len(rest) > 0; {
-			// The chunks shrink, because nothing is linked while the rows of the last one are written.
-			chunk := rest[:min(len(rest), x.getChunkLength(), max(minChunkLength, len(rest)/2))]
-			rest = rest[len(chunk):]
+		for chunk := range slices.Chunk(changes, chunkLength) {
 			if linkErr = x.linkEmbeddings(chunk); linkErr != nil {
 				return
 			}

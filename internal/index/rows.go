@@ -62,7 +62,7 @@ func (x *Index) writeParallelSlice(slice []netChange) error {
 		x.prefetchLinks(group)
 	}
 	return x.runExclusive(func() (err error) {
-		writes.Perform(x.GetWorkerPool(), func() { err = x.writeEachRow(slice) })
+		writes.Perform(x.GetWorkerPool(), func() { x.unlinkDeletedRows(slice) }, func() { err = x.writeEachRow(slice) })
 		return err
 	})
 }
@@ -75,7 +75,10 @@ func (x *Index) writeSlice(slice []netChange) error {
 	}
 	x.prefetchLinks(slice)
 	x.table.PrefetchWrites(x.planWrites(slice))
-	return x.runExclusive(func() error { return x.writeEachRow(slice) })
+	return x.runExclusive(func() error {
+		x.unlinkDeletedRows(slice)
+		return x.writeEachRow(slice)
+	})
 }
 
 func (x *Index) planWrites(slice []netChange) []fieldindex.PlannedWrite {
@@ -114,6 +117,16 @@ func (x *Index) prefetchLinks(slice []netChange) {
 	}
 }
 
+// unlinkDeletedRows removes the rows that slice deletes from their slots and cells. It precedes writeEachRow.
+func (x *Index) unlinkDeletedRows(slice []netChange) {
+	for _, net := range slice {
+		if x.batch.changes[net.last].Deleted {
+			x.moveRow(net.row, noSlot)
+			x.updateRowInCells(net.row, 0, false)
+		}
+	}
+}
+
 func (x *Index) writeEachRow(slice []netChange) error {
 	for _, net := range slice {
 		if err := x.writeRow(net); err != nil {
@@ -130,8 +143,6 @@ func (x *Index) writeRow(net netChange) error {
 		x.links.changedRows.Add(net.row)
 	}
 	if change.Deleted {
-		x.moveRow(net.row, noSlot)
-		x.updateRowInCells(net.row, 0, false)
 		x.table.Delete(net.row)
 		return nil
 	}

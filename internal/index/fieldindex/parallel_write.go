@@ -52,16 +52,25 @@ func (t *Table) PlanParallelWrites(writes []PlannedWrite) ParallelWrites {
 
 // Perform calls write, which makes some or all of the planned calls, and must read no ordered index. It removes the
 // changing rows from those before write, and inserts them afterwards. It requires a preceding ReserveParallelWrites.
-func (w ParallelWrites) Perform(pool *concurrent.WorkerPool, write func()) {
+// If there are removals, besideRemovals runs meanwhile. It may read the columns, but no keyword.
+func (w ParallelWrites) Perform(pool *concurrent.WorkerPool, besideRemovals, write func()) {
 	t, indexes := w.table, w.table.listIndexes()
-	loop := concurrent.Loop{Length: len(indexes), MaxWorkers: len(indexes), IsUrgent: true}
+	newLoop := func(length int) concurrent.Loop {
+		return concurrent.Loop{Length: length, MaxWorkers: length, IsUrgent: true}
+	}
 	if slices.ContainsFunc(w.changedRows, func(rows []uint32) bool { return len(rows) > 0 }) {
-		pool.Run(loop, func(_, i, _ int) { indexes[i].changeRows(w.changedRows[i], indexes[i].remove) })
+		pool.Run(newLoop(1+len(indexes)), func(_, task, _ int) {
+			if i := task - 1; i < 0 {
+				besideRemovals()
+			} else {
+				indexes[i].changeRows(w.changedRows[i], indexes[i].remove)
+			}
+		})
 	}
 	t.isIndexingDeferred, t.insertedRows = true, t.insertedRows[:0]
 	write()
 	t.isIndexingDeferred = false
-	pool.Run(loop, func(_, i, _ int) {
+	pool.Run(newLoop(len(indexes)), func(_, i, _ int) {
 		// An insert may have reused the row of a delete.
 		rows := slices.DeleteFunc(slices.Concat(w.changedRows[i], t.insertedRows), func(row uint32) bool { return !t.IsLive(row) })
 		slices.Sort(rows)

@@ -40,7 +40,7 @@ func TestParallelWritesMayStopEarlyAndReuseRows(t *testing.T) {
 			writes = append(writes, write)
 		}
 		require.NoError(t, table.ReserveParallelWrites(writeCount))
-		table.PlanParallelWrites(writes).Perform(concurrent.NewWorkerPool(3), func() {
+		table.PlanParallelWrites(writes).Perform(concurrent.NewWorkerPool(3), func() {}, func() {
 			for _, write := range writes[:writeCount-random.IntN(100)] {
 				require.NoError(t, performWrite(write))
 			}
