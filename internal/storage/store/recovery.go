@@ -144,5 +144,5 @@ func (s *Store) replayFrame(frame *datalog.Frame, e *edit) (err error) {
 			return err
 		}
 	}
-	return s.applyReplacement(replaced)
+	return s.applyReplacement(replaced, s.editDirectory)
 }

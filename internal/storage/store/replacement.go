@@ -68,7 +68,7 @@ func (s *Store) finishReplacement(replaced *replacement, number uint64) {
 	err := s.waitForOlderViews(number)
 	if err == nil {
 		failpoint.Reach("store/before-replace")
-		if err = s.applyReplacement(replaced); err != nil {
+		if err = s.applyReplacement(replaced, s.editDirectoryAndPause); err != nil {
 			_ = s.fail(err)
 		}
 	}
@@ -110,13 +110,13 @@ func (s *Store) waitForOlderViews(number uint64) error {
 	return nil
 }
 
-// applyReplacement changes the directory, and lets other commits run in between.
-func (s *Store) applyReplacement(replaced *replacement) (err error) {
+// applyReplacement changes the directory in slices, each within one call of edit.
+func (s *Store) applyReplacement(replaced *replacement, edit func(change func())) (err error) {
 	removedBytes := map[datalog.Slot]int64{}
 	var entries []keydir.Entry
 	for _, keyRange := range replaced.ranges {
 		for isFirst := true; isFirst || len(entries) > 0; isFirst = false {
-			s.editDirectory(func() {
+			edit(func() {
 				entries, _ = s.directory.AppendRange(entries[:0], keyRange.First, keyRange.Last, scanEntryCount)
 				for _, entry := range slices.Backward(entries) {
 					s.applyUpdate(update{hash: entry.Hash, previous: entry.Location})
@@ -125,18 +125,18 @@ func (s *Store) applyReplacement(replaced *replacement) (err error) {
 			})
 		}
 	}
-	s.editDirectory(func() { s.writer.usage.estimateRemovedBlobs(replaced, removedBytes) })
+	edit(func() { s.writer.usage.estimateRemovedBlobs(replaced, removedBytes) })
 	for first, covered := uint64(0), uint64(0); replaced.table != nil && covered != math.MaxUint64; first = covered + 1 {
 		if entries, covered, err = replaced.table.AppendRange(entries[:0], first, math.MaxUint64, scanEntryCount); err != nil {
 			return err
 		}
-		s.editDirectory(func() {
+		edit(func() {
 			for _, entry := range entries {
 				s.applyUpdate(update{hash: entry.Hash, next: entry.Location})
 			}
 		})
 	}
-	s.editDirectory(func() { s.writer.usage.addBlobs(replaced.blobBytes, replaced.blobSamples) })
+	edit(func() { s.writer.usage.addBlobs(replaced.blobBytes, replaced.blobSamples) })
 	return nil
 }
 
@@ -146,4 +146,16 @@ func (s *Store) editDirectory(change func()) {
 	s.directoryMutex.Lock()
 	defer s.directoryMutex.Unlock()
 	change()
+}
+
+// editDirectoryAndPause holds the locks for at most half of the time. A reader locks the
+// directory for each key, so it would otherwise wait for a whole slice per key.
+func (s *Store) editDirectoryAndPause(change func()) {
+	var duration time.Duration
+	s.editDirectory(func() {
+		start := time.Now()
+		change()
+		duration = time.Since(start)
+	})
+	concurrent.Sleep(s.ctx, duration)
 }
