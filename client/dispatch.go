@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -19,7 +20,10 @@ const (
 	maxRequestsPerLeader = 2
 )
 
-type writeRPC = rpc[*lagboundv1.WriteRequest, *lagboundv1.WriteResponse]
+type (
+	writeRPC     = rpc[*lagboundv1.WriteRequest, *lagboundv1.WriteResponse]
+	writeOutcome = outcome[*lagboundv1.WriteResponse]
+)
 
 // dispatchGroups sends groups in concurrent requests, and returns when each has
 // succeeded or finally failed.
@@ -119,13 +123,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 			states = append(states, state)
 		}
 	}
-	remote := writeRPC{method: lagboundv1.LagboundClient.Write, request: request, kind: mutationCall, findRetryable: findRetryableResult}
-	var attempt outcome[*lagboundv1.WriteResponse]
-	if w.client.config.DisableRetries {
-		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)
-	} else {
-		attempt = remote.sendHedged(ctx, w.client.pool, target)
-	}
+	attempt := w.sendRequest(ctx, target, request)
 	// An unavailable shard fails only its operations. A node that fails the whole
 	// request, as an isolated one does, would fail the next too.
 	if attempt.failure != nil && attempt.failure.Code == Unavailable && ctx.Err() == nil {
@@ -152,6 +150,38 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 		state.mayBeApplied = state.mayBeApplied || attempt.isDuplicated || failure.Code == OutcomeUnknown
 		state.failure = selectFailure(ctx, state.failure, failure)
 	}
+}
+
+// sendRequest refuses request itself if target has lately refused most writes. Receiving a request
+// only to refuse it takes CPU time from the node's reads.
+func (w *writeCall) sendRequest(ctx context.Context, target *endpoint, request *lagboundv1.WriteRequest) (attempt writeOutcome) {
+	if !target.shedder.Admit(time.Now()) {
+		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)
+		attempt.failure.RetryAfter = admission.ShedRetryDelay
+		return attempt
+	}
+	remote := writeRPC{method: lagboundv1.LagboundClient.Write, request: request, kind: mutationCall, findRetryable: findRetryableResult}
+	if w.client.config.DisableRetries {
+		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)
+	} else {
+		attempt = remote.sendHedged(ctx, w.client.pool, target)
+	}
+	target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
+	return attempt
+}
+
+// computeAcceptedShare returns the share of the attempt's operations that were not Overloaded.
+func computeAcceptedShare(attempt writeOutcome) float64 {
+	if attempt.failure != nil && attempt.failure.Code == Overloaded {
+		return 0
+	}
+	results, refusedCount := attempt.response.GetResults(), 0
+	for _, result := range results {
+		if result.GetError().GetCode() == Overloaded {
+			refusedCount++
+		}
+	}
+	return 1 - float64(refusedCount)/float64(max(len(results), 1))
 }
 
 // followsFailure reports whether states[index] comes after a failed operation on its id, whose code it then shares.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
@@ -35,6 +36,8 @@ type endpoint struct {
 	connection, readConnection *grpc.ClientConn
 	// readSlots has an element for each read in progress.
 	readSlots chan struct{}
+	// shedder keeps most of the writes that the node would refuse off the network.
+	shedder admission.Shedder
 
 	isDown       atomic.Bool
 	isProbing    atomic.Bool

@@ -14,6 +14,8 @@ const (
 	shedHorizon = 150 * time.Millisecond
 	// graceCount recent requests pass whatever happened to them.
 	graceCount = 16
+	// ShedRetryDelay is the retry delay of a write that a Shedder refuses.
+	ShedRetryDelay = 100 * time.Millisecond
 )
 
 // Shedder refuses, before they are even read, the writes that shard leaders
