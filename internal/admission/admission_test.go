@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,13 +24,15 @@ type simulatedReplica struct {
 	isDown             bool
 	report             Report
 	maxLag             time.Duration
+	// contendedRate, unless 0, is the logged rate at which reads wait targetReadDelay.
+	contendedRate float64
 }
 
 type simulation struct {
 	now        time.Time
 	controller Controller
 	replicas   []*simulatedReplica
-	// admittedAt[i] is when weight i*testWeight was admitted.
+	// admittedAt[i] is when weight i*testWeight is logged.
 	admittedAt []time.Time
 	// foregroundRate is offered beside the rate that offer is given.
 	foregroundRate         float64
@@ -51,6 +54,13 @@ func (s *simulation) getLag(replica *simulatedReplica) time.Duration {
 	return 0
 }
 
+// getLoggedRate returns the weight per second over the last delayHorizon.
+func (s *simulation) getLoggedRate() float64 {
+	first, _ := slices.BinarySearchFunc(s.admittedAt, s.now.Add(-delayHorizon), time.Time.Compare)
+	end, _ := slices.BinarySearchFunc(s.admittedAt, s.now, time.Time.Compare)
+	return float64((end-first)*testWeight) / delayHorizon.Seconds()
+}
+
 func (s *simulation) exchangeReports() {
 	var reports []Report
 	for node, replica := range s.replicas {
@@ -62,6 +72,9 @@ func (s *simulation) exchangeReports() {
 				Serving: lag < testLagBound, IndexedWeight: uint64(replica.indexed), DrainRate: replica.reportedRate,
 				Window: ComputeWindow(Load{LagBound: testLagBound, Lag: lag, DrainRate: replica.reportedRate}),
 			}
+		}
+		if replica.contendedRate > 0 {
+			replica.report.ApplyDelay = time.Duration(float64(targetReadDelay) * math.Pow(s.getLoggedRate()/replica.contendedRate, 2))
 		}
 		reports = append(reports, replica.report)
 	}
@@ -82,8 +95,8 @@ func newController(reports ...Report) *Controller {
 func (s *simulation) sendStep(rate float64, elastic bool) (refusalCount int) {
 	for range int(rate * testStep.Seconds() / testWeight) {
 		request := Request{Weight: testWeight, Elastic: elastic}
-		if s.controller.Decide(s.now, s.getLeaderState(), request).Action == Admit {
-			s.admittedAt = append(s.admittedAt, s.now)
+		if decision := s.controller.Decide(s.now, s.getLeaderState(), request); decision.Action == Admit {
+			s.admittedAt = append(s.admittedAt, s.now.Add(decision.Delay).Truncate(testStep))
 		} else {
 			refusalCount++
 		}
@@ -180,6 +193,14 @@ func TestLaggingReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
 	s.pause(300_000, 20*time.Second)
 	s.replicas[2].rate = 25_000
 	require.Greater(t, s.offer(300_000, 2*time.Minute, false), 5_000.0)
+	require.Less(t, float64(s.getLeaderState().AppliedWeight)-s.replicas[2].indexed, 200_000.0)
+}
+
+func TestReplicaAtATenthOfTheRateGains(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.pause(300_000, 20*time.Second)
+	s.replicas[2].rate = 10_000
+	require.Greater(t, s.offer(300_000, 10*time.Minute, false), 5_000.0)
 	require.Less(t, float64(s.getLeaderState().AppliedWeight)-s.replicas[2].indexed, 200_000.0)
 }
 

@@ -12,12 +12,10 @@ const (
 	// repeated operations, and never pass on all shards at once.
 	minRequestsPerWindow = 8
 
-	// rateHorizon bounds both the credit and the debt of a limited rate.
-	rateHorizon = 250 * time.Millisecond
 	// elasticFloorInterval guarantees progress to elastic work under any load.
-	elasticFloorInterval = 100 * time.Millisecond
-	// foregroundIdleInterval without other writes gives elastic work most of the window.
-	foregroundIdleInterval = time.Second
+	elasticFloorInterval = maxWait
+	// IdleInterval is how long after the last read or write other work still yields to its kind.
+	IdleInterval = time.Second
 
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = time.Second
@@ -28,17 +26,18 @@ const (
 // Controller decides about the writes of one shard. Its zero value admits nothing
 // until Update. It is not safe for concurrent use.
 type Controller struct {
-	policy   Policy
-	laggards laggardSet
-	disk     diskLedger
-	pacer    windowPacer
-	// paidUntil is when the limited rate will have covered all admitted weight.
-	paidUntil   time.Time
+	policy    Policy
+	laggards  laggardSet
+	disk      diskLedger
+	readDelay readDelayLimit
+	// pacer spaces all writes, and bulkDeletes only those.
+	pacer, bulkDeletes pacer
+
 	lastElastic time.Time
 	// lastForeground is when a write that is not elastic last asked for admission.
 	lastForeground time.Time
 	// lastInteractive is the same for a write that is no bulk delete either.
-	lastInteractive, nextBulkDelete time.Time
+	lastInteractive time.Time
 }
 
 // Update replaces the reports of the shard's replicas, of which voterCount are voters.
@@ -50,6 +49,7 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 		c.policy.RecordLimit = previousRecordLimit
 	}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
+	c.readDelay.update(now, &c.policy)
 	c.disk.update(leader.getAdmittedWeight(), c.policy.IndexedWeight)
 }
 
@@ -87,11 +87,15 @@ func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) 
 	if decision := c.checkWindow(now, admittedWeight, request); decision.Action != Admit {
 		return decision
 	}
-	if decision := c.chargeRate(now, admittedWeight, request); decision.Action != Admit {
-		return decision
+	paced := c.chargeRate(now, admittedWeight, request)
+	if paced.Action != Admit {
+		return paced
 	}
+	admitted.Delay = paced.Delay
 	c.disk.admittedBytes += request.Bytes
-	c.chargeBulkDelete(now, request)
+	if request.isBulkDelete() {
+		c.bulkDeletes = pacer{now, request.Weight}
+	}
 	if request.Elastic {
 		c.lastElastic = now
 	}
@@ -131,9 +135,9 @@ func (c *Controller) checkSpace(admittedWeight uint64, request Request) Decision
 func (c *Controller) checkWindow(now time.Time, admittedWeight uint64, request Request) Decision {
 	policy := &c.policy
 	limit, reason := policy.Limit, IndexLag
-	if request.Elastic && now.Sub(c.lastElastic) < elasticFloorInterval {
+	if c.mustYield(now, request) {
 		limit, reason = policy.ElasticLimit, ElasticYield
-		if now.Sub(c.lastForeground) >= foregroundIdleInterval && policy.Limit > limit {
+		if now.Sub(c.lastForeground) >= IdleInterval && policy.Limit > limit {
 			// A fifth of the window does not keep the builder busy between reports.
 			limit += (policy.Limit - limit) * 3 / 4
 		}
@@ -144,26 +148,9 @@ func (c *Controller) checkWindow(now time.Time, admittedWeight uint64, request R
 	return Decision{}
 }
 
-// chargeRate applies the rate that a lagging minority allows, and the pace of the window.
-func (c *Controller) chargeRate(now time.Time, admittedWeight uint64, request Request) Decision {
-	policy, laggards := &c.policy, &c.laggards
-	floorRate := minorityFloorShare * policy.DrainRate
-	rate, isLimited := floorRate, admittedWeight >= laggards.limit
-	if laggards.catchUpRate > 0 && (!isLimited || laggards.catchUpRate < rate) {
-		rate, isLimited = laggards.catchUpRate, true
-	}
-	debt := c.paidUntil.Sub(now)
-	if isLimited && debt > 0 {
-		return newRefusal(CatchUp, debt)
-	}
-	// A minority's window must not lower the pace below floorRate.
-	room := min(policy.Limit, max(laggards.limit, admittedWeight+uint64(floorRate*paceHorizon.Seconds()))) - admittedWeight
-	if !request.Elastic && !c.pacer.admitWrite(now, request.Weight, room, policy.Window) {
-		return newRefusal(IndexLag, minRetryDelay)
-	}
-	// Every write is charged, so that the limited rate includes those that the windows admit.
-	c.paidUntil = now.Add(min(max(debt, -rateHorizon), rateHorizon) + convertToDuration(request.Weight, rate))
-	return Decision{}
+// mustYield reports whether request is elastic work that has had its guaranteed progress.
+func (c *Controller) mustYield(now time.Time, request Request) bool {
+	return request.Elastic && now.Sub(c.lastElastic) < elasticFloorInterval
 }
 
 func convertToDuration(weight uint64, rate float64) time.Duration {

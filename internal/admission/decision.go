@@ -34,7 +34,7 @@ func (s LeaderState) getAdmittedWeight() uint64 { return s.AppliedWeight + s.Pen
 type Action uint8
 
 const (
-	// Admit means that the request is charged and must be logged.
+	// Admit means that the request is charged and must be logged after Decision.Delay.
 	Admit Action = iota
 	// Wait means that the request must be decided again after Decision.Delay or the next Update.
 	Wait
@@ -52,6 +52,7 @@ const (
 	NoServingReplica Reason = "index_recovering"
 	IndexLag         Reason = "index_lag"
 	CatchUp          Reason = "replica_catch_up"
+	ReadDelay        Reason = "read_delay"
 	ElasticYield     Reason = "elastic"
 	ApplyBacklog     Reason = "apply_backlog"
 	DiskBacklog      Reason = "disk_backlog"

@@ -8,10 +8,7 @@ import (
 )
 
 const (
-	// Beyond the window of a serving replica outside the fastest majority, writes get
-	// minorityFloorShare of the majority's drain rate.
-	minorityFloorShare = 0.5
-	// The window of such a replica counts only while its reports are this recent.
+	// A replica outside the fastest majority limits writes only while its reports are this recent.
 	minorityReportLifetime = 500 * time.Millisecond
 
 	// catchUpDelay lets a replica that restarted or stalled catch up by itself, as it
@@ -21,11 +18,9 @@ const (
 	catchUpSlack = 5 * time.Second
 	// progressInterval is the least time over which progress is measured. It spans several builder turns.
 	progressInterval = time.Second
-	// A catch-up leaves writes at least catchUpFloorShare of the majority's drain rate.
+	// A catch-up leaves writes at least catchUpFloorShare of the majority's drain rate. A replica
+	// below that limits nothing: it could gain only if a minority blocked writes.
 	catchUpFloorShare = 0.05
-	// A replica below stalledShare of that rate limits nothing: it is building its index
-	// or is too slow to serve, and a minority must not block writes.
-	stalledShare = 3 * catchUpFloorShare
 )
 
 // laggard is a replica that is silent, does not serve, or is beyond its window.
@@ -98,7 +93,7 @@ func (l *laggard) addReport(now time.Time, report Report) {
 // computeAllowedRate returns the weight per second at which the replica clears backlog
 // by its deadline, or 0 for no limit.
 func (l *laggard) computeAllowedRate(now time.Time, backlog, majorityRate float64) float64 {
-	isStalled := l.progressRate < stalledShare*majorityRate
+	isStalled := l.progressRate <= catchUpFloorShare*majorityRate
 	// Without a backlog, progress measures the admitted rate rather than the replica.
 	hasBacklog := backlog > l.progressRate*progressInterval.Seconds()
 	if now.Sub(l.since) < catchUpDelay || isStalled || !hasBacklog {

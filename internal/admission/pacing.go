@@ -1,39 +1,74 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// Once half of the window is used, what is left is released over paceHorizon,
 	// which spans a few reports and builder turns.
 	paceHorizon = 300 * time.Millisecond
-	// paceBurst is how much of an unused pace may be spent at once.
+	// paceBurst is how much of an unused rate may be spent at once.
 	paceBurst = 10 * time.Millisecond
+	// maxPaceDelay bounds the time between a write's admission and its proposal.
+	maxPaceDelay = 100 * time.Millisecond
 
 	// A write of minBulkDeleteCount or more deletes and nothing else is a bulk delete.
 	minBulkDeleteCount = 8
-	// Beside other requests, bulk deletes get bulkDeleteShare of the drain rate.
+	// Beside other requests, bulk deletes get up to bulkDeleteShare of the drain rate.
 	bulkDeleteShare = 0.25
 )
 
-// windowPacer spreads the admissions of an overload evenly. Otherwise the room that a
-// report opens is taken at the offered rate, and read barriers wait behind that burst.
-type windowPacer struct {
-	updatedAt time.Time
-	balance   float64
+// pacer spreads writes evenly at a limited rate, because read barriers would wait behind a burst.
+type pacer struct {
+	// The previous write had weight, and was due at dueAt.
+	dueAt  time.Time
+	weight uint64
 }
 
-// admitWrite charges weight if the pace allows it. room is the unused part of window.
-func (p *windowPacer) admitWrite(now time.Time, weight, room, window uint64) bool {
-	rate := float64(room) / paceHorizon.Seconds()
-	p.balance, p.updatedAt = min(p.balance+rate*now.Sub(p.updatedAt).Seconds(), rate*paceBurst.Seconds()), now
-	if room >= window/2 {
-		p.balance = max(p.balance, 0)
+// getDelay returns the time until the next write is due at rate. It is at least -paceBurst.
+func (p pacer) getDelay(now time.Time, rate float64) time.Duration {
+	return max(p.dueAt.Add(convertToDuration(p.weight, rate)).Sub(now), -paceBurst)
+}
+
+// getRateLimit returns the lowest limit on the weight per second, which may be infinite, and its cause.
+func (c *Controller) getRateLimit(admittedWeight uint64) (rate float64, reason Reason) {
+	rate = math.Inf(1)
+	applyLimit := func(limit float64, cause Reason) {
+		if limit > 0 && limit < rate {
+			rate, reason = limit, cause
+		}
 	}
-	if p.balance < 0 {
-		return false
+	applyLimit(c.getWindowRate(c.policy.Limit, admittedWeight), IndexLag)
+	applyLimit(max(c.getWindowRate(c.laggards.limit, admittedWeight), c.policy.getFloorRate()), CatchUp)
+	applyLimit(c.laggards.catchUpRate, CatchUp)
+	applyLimit(c.readDelay.rate, ReadDelay)
+	return rate, reason
+}
+
+func (c *Controller) getWindowRate(limit, admittedWeight uint64) float64 {
+	room := limit - min(limit, admittedWeight)
+	if room >= c.policy.Window/2 {
+		return math.Inf(1)
 	}
-	p.balance -= float64(weight)
-	return true
+	return float64(room) / paceHorizon.Seconds()
+}
+
+// chargeRate admits request with the delay that the rate limit requires. Elastic work
+// is admitted only without a delay, so it gets the rate that other writes leave.
+func (c *Controller) chargeRate(now time.Time, admittedWeight uint64, request Request) Decision {
+	rate, reason := c.getRateLimit(admittedWeight)
+	delay := c.pacer.getDelay(now, rate)
+	if delay > maxPaceDelay {
+		return newRefusal(reason, delay-maxPaceDelay)
+	}
+	if delay > 0 && c.mustYield(now, request) && now.Sub(c.lastForeground) < IdleInterval {
+		return newRefusal(ElasticYield, delay)
+	}
+	c.pacer = pacer{now.Add(delay), request.Weight}
+	c.readDelay.admittedWeight += request.Weight
+	return Decision{Delay: max(delay, 0)}
 }
 
 func (r Request) isBulkDelete() bool {
@@ -43,15 +78,13 @@ func (r Request) isBulkDelete() bool {
 // getBulkDeleteDelay is positive if request must wait. A delete is so small that a few
 // clients can log them much faster than any other change, and every other request would
 // wait until they are applied. A refusal would make the node shed other writes too.
+// Their share falls to 0 as reads approach the delay at which other writes are limited.
 func (c *Controller) getBulkDeleteDelay(now, lastRead time.Time, request Request) time.Duration {
-	if !request.isBulkDelete() || min(now.Sub(lastRead), now.Sub(c.lastInteractive)) >= foregroundIdleInterval {
+	readDelay := c.policy.ApplyDelay + c.policy.ScanDelay
+	isAlone := readDelay == 0 && min(now.Sub(lastRead), now.Sub(c.lastInteractive)) >= IdleInterval
+	if !request.isBulkDelete() || isAlone {
 		return 0
 	}
-	return min(c.nextBulkDelete.Sub(now), maxWait-request.Waited)
-}
-
-func (c *Controller) chargeBulkDelete(now time.Time, request Request) {
-	if request.isBulkDelete() {
-		c.nextBulkDelete = now.Add(convertToDuration(request.Weight, bulkDeleteShare*c.policy.DrainRate))
-	}
+	share := bulkDeleteShare * (1 - float64(readDelay)/float64(targetReadDelay))
+	return min(c.bulkDeletes.getDelay(now, share*c.policy.DrainRate), maxWait-request.Waited)
 }

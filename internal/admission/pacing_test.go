@@ -40,7 +40,7 @@ func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 			}
 			require.Equal(t, Admit, decision.Action)
 		}
-		now = now.Add(foregroundIdleInterval)
+		now = now.Add(IdleInterval)
 		return delays
 	}
 	paced, unpaced := []int64{0, 100, 100, 100}, make([]int64, 4)

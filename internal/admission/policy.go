@@ -12,6 +12,8 @@ const (
 
 	// elasticWindowDivisor leaves most of each window to foreground writes.
 	elasticWindowDivisor = 5
+	// Neither waiting reads nor a minority's window limit writes to less than floorShare of the majority's drain rate.
+	floorShare = 0.5
 )
 
 // Report is the latest news from one replica of a shard.
@@ -34,6 +36,9 @@ type Report struct {
 	IndexFull bool
 	// IsSlowMachine means that the network, disk or processor of its node is much slower than the others'.
 	IsSlowMachine bool
+	// ApplyDelay and ScanDelay are how long reads on its node wait for apply and for other
+	// scans, by DelayMeter. Both are 0 if the node serves no reads.
+	ApplyDelay, ScanDelay time.Duration
 }
 
 func (r Report) isServing() bool { return r.Serving && r.Age < ReportLifetime }
@@ -62,7 +67,11 @@ type Policy struct {
 	KeywordWindow uint64
 	// KeywordBytes of new keywords fit in every serving voter beside RecordLimit records.
 	KeywordBytes uint64
+	// ApplyDelay and ScanDelay are the highest of the serving voters, apart from slow machines.
+	ApplyDelay, ScanDelay time.Duration
 }
+
+func (p *Policy) getFloorRate() float64 { return floorShare * p.DrainRate }
 
 // allowsKeywords reports whether request may set new keyword values. Weight overstates
 // short keywords many times, so a write beyond KeywordWindow is judged by their size.
@@ -121,6 +130,8 @@ func newPolicy(reports []Report, voterCount int) Policy {
 		policy.KeywordBytes = min(policy.KeywordBytes, report.KeywordBytes)
 		if report.Age < minorityReportLifetime && !report.IsSlowMachine {
 			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
+			policy.ApplyDelay = max(policy.ApplyDelay, report.ApplyDelay)
+			policy.ScanDelay = max(policy.ScanDelay, report.ScanDelay)
 		}
 	}
 	return policy

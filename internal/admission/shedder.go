@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"sync"
 	"time"
 )
@@ -31,7 +30,7 @@ type Shedder struct {
 
 func (s *Shedder) decay(now time.Time) {
 	if elapsed := now.Sub(s.updatedAt); elapsed >= time.Millisecond {
-		factor := math.Exp(-elapsed.Seconds() / shedHorizon.Seconds())
+		factor := computeDecay(elapsed, shedHorizon)
 		s.offered, s.accepted, s.updatedAt = s.offered*factor, s.accepted*factor, now
 	}
 }

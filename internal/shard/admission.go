@@ -39,12 +39,22 @@ func (r *Replica) HasServingReport() bool {
 	return r.proposer.controller.GetPolicy().HasServingReplica
 }
 
-// RecordRead notes that the node serves reads, to which bulk deletes yield.
+// RecordRead notes that the node serves reads, to which writes yield.
 func (s *Set) RecordRead() {
 	const resolution = 100 * time.Millisecond
 	if time.Since(*s.lastRead.Load()) > resolution {
 		s.lastRead.Store(new(time.Now()))
 	}
+}
+
+// GetApplyDelay returns how long the node's reads wait for apply, or 0 if it serves none.
+func (s *Set) GetApplyDelay() (delay time.Duration) {
+	if now := time.Now(); now.Sub(*s.lastRead.Load()) < admission.IdleInterval {
+		for _, replica := range s.List() {
+			delay = max(delay, replica.applyDelay.GetDelay(now))
+		}
+	}
+	return delay
 }
 
 // Propose submits command for admission and then for the log, without blocking.
@@ -97,10 +107,9 @@ func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
 	decision := p.controller.Decide(now, r.getLeaderStateLocked(), *request)
 	switch decision.Action {
 	case admission.Admit:
-		proposal.shortage = decision.Shortage
+		proposal.shortage, proposal.dueAt = decision.Shortage, now.Add(decision.Delay)
 		p.queue = append(p.queue, proposal)
 		p.pendingWeight += request.Weight
-		p.queuedBytes += proposal.command.GetSize()
 	case admission.Wait:
 		r.scheduleDecisionLocked(now.Add(decision.Delay))
 	case admission.Refuse:

@@ -39,10 +39,12 @@ type Proposal struct {
 	command     statemachine.Command
 	request     admission.Request
 	submittedAt time.Time
-	shortage    admission.Shortage
-	done        chan struct{}
-	result      statemachine.Result
-	err         *apierror.Error
+	// dueAt is the earliest time for the command's entry.
+	dueAt    time.Time
+	shortage admission.Shortage
+	done     chan struct{}
+	result   statemachine.Result
+	err      *apierror.Error
 }
 
 func (p *Proposal) getMemoryBytes() int64 { return int64(proposalCopies * p.request.Bytes) }
@@ -90,7 +92,6 @@ type proposer struct {
 	// pendingWeight sums the commands that are queued or in flight.
 	pendingWeight uint64
 	inFlightCount int
-	queuedBytes   int
 	// nextEntryAt is when a small entry may be proposed. timer fires then.
 	nextEntryAt time.Time
 	timer       *time.Timer
@@ -137,7 +138,17 @@ func (r *Replica) scheduleEntryLocked() bool {
 	if p.inFlightCount > 0 {
 		delay = max(delay, pipelineDelay-time.Since(p.lastTime))
 	}
-	if delay <= 0 || p.queuedBytes >= pipelinedBytes {
+	// An entry of pipelinedBytes waits only until its last command is due.
+	size := 0
+	for _, proposal := range p.queue {
+		size += proposal.command.GetSize()
+		if size >= pipelinedBytes {
+			delay = min(delay, time.Until(proposal.dueAt))
+			break
+		}
+	}
+	delay = max(delay, time.Until(p.queue[0].dueAt))
+	if delay <= 0 {
 		return true
 	}
 	p.timer = resetTimer(p.timer, delay, r.proposeQueued)
@@ -171,11 +182,11 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	if !r.scheduleEntryLocked() {
 		return header, nil
 	}
-	count, size := 1, p.queue[0].command.GetSize()
+	count, size, now := 1, p.queue[0].command.GetSize(), time.Now()
 	for ; count < len(p.queue) && !statemachine.IsExclusive(p.queue[0].command); count++ {
-		next := p.queue[count].command
-		size += next.GetSize()
-		if size > maxEntryBytes || statemachine.IsExclusive(next) || p.queue[count].shortage != p.queue[0].shortage {
+		next := p.queue[count]
+		size += next.command.GetSize()
+		if size > maxEntryBytes || next.dueAt.After(now) || statemachine.IsExclusive(next.command) || next.shortage != p.queue[0].shortage {
 			break
 		}
 	}
@@ -183,10 +194,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	clear(p.queue[:count])
 	p.queue = p.queue[count:]
 	p.inFlightCount++
-	for _, proposal := range proposals {
-		p.queuedBytes -= proposal.command.GetSize()
-	}
-	if now := time.Now(); count > 1 {
+	if count > 1 {
 		interval := computeEntryInterval(count, keyShare)
 		p.nextEntryAt = now.Add(interval - time.Duration(now.UnixNano())%interval)
 	}

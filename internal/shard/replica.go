@@ -32,6 +32,7 @@ type Replica struct {
 
 	state      atomic.Pointer[store.ShardState]
 	applyMeter admission.Meter
+	applyDelay admission.DelayMeter
 	proposer   proposer
 	freshness  freshness
 	checksums  checksumSnapshots
@@ -166,7 +167,9 @@ func (m *raftMachine) Apply(commands []host.Entry, applied membership.AppliedSta
 		results[i] = entryResults[i]
 	}
 	if weight := m.replica.GetState().Weight - startWeight; weight > 0 {
-		m.replica.applyMeter.Record(weight, time.Since(start))
+		now := time.Now()
+		m.replica.applyMeter.Record(weight, now.Sub(start))
+		m.replica.applyDelay.Record(now, now.Sub(start))
 	}
 	return results, nil
 }

@@ -2397,6 +2397,9 @@ type NodeReport struct {
 	DiskBytes         uint64                 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	DiskCapacityBytes uint64                 `protobuf:"varint,31,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	WrittenBytes      uint64                 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// How long the node's reads wait for apply and for other scans. Leaders limit writes by them.
+	ApplyDelayUs int64 `protobuf:"varint,52,opt,name=apply_delay_us,json=applyDelayUs,proto3" json:"apply_delay_us,omitempty"`
+	ScanDelayUs  int64 `protobuf:"varint,53,opt,name=scan_delay_us,json=scanDelayUs,proto3" json:"scan_delay_us,omitempty"`
 	// Too little disk is left for anything but deletes.
 	DiskFull bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Too little index memory is left for new keyword values.
@@ -2524,6 +2527,20 @@ func (x *NodeReport) GetDiskCapacityBytes() uint64 {
 func (x *NodeReport) GetWrittenBytes() uint64 {
 	if x != nil {
 		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetApplyDelayUs() int64 {
+	if x != nil {
+		return x.ApplyDelayUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetScanDelayUs() int64 {
+	if x != nil {
+		return x.ScanDelayUs
 	}
 	return 0
 }
@@ -2788,7 +2805,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\xb9\a\n" +
+	"\f_disk_window\"\x83\b\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2803,7 +2820,9 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x1f \x01(\x04R\x11diskCapacityBytes\x12#\n" +
-	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x12\x1b\n" +
+	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x12$\n" +
+	"\x0eapply_delay_us\x184 \x01(\x03R\fapplyDelayUs\x12\"\n" +
+	"\rscan_delay_us\x185 \x01(\x03R\vscanDelayUs\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12#\n" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12\x1f\n" +

@@ -158,5 +158,7 @@ func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member me
 		IndexedWeight: replica.GetIndexedWeight(), Window: replica.GetWeightWindow(), DrainRate: replica.GetDrainRate(),
 		RecordLimit: replica.GetRecordLimit(), DiskWindow: diskWindow,
 		KeywordWindow: replica.GetKeywordWindow(), KeywordBytes: replica.GetKeywordBytes(),
+		ApplyDelay: time.Duration(p.report.GetApplyDelayUs()) * time.Microsecond,
+		ScanDelay:  time.Duration(p.report.GetScanDelayUs()) * time.Microsecond,
 	}
 }

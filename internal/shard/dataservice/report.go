@@ -71,6 +71,8 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	stats, diskWindow := data.Builder.GetIndexStats(), max(s.config.GetDiskWindow(), 0)
 	report.DiskFull = diskWindow == 0
 	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
+	report.ApplyDelayUs = data.Replicas.GetApplyDelay().Microseconds()
+	report.ScanDelayUs = s.scans.delay.GetDelay(time.Now()).Microseconds()
 	report.LacksCells = stats.LacksCells
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
@@ -19,7 +20,11 @@ var errNoLongSlot = errors.New("no slot is free for a long read")
 
 // scanQueue bounds the concurrent reads of the index, which leaves processors to Raft. Every read starts in a short
 // slot, and changes to a long one after some milliseconds, so a cheap read never waits for a long scan.
-type scanQueue struct{ short, long *semaphore.Weighted }
+type scanQueue struct {
+	short, long *semaphore.Weighted
+	// delay measures the waits for a slot.
+	delay admission.DelayMeter
+}
 
 func newScanQueue(processorCount int) *scanQueue {
 	return &scanQueue{
@@ -38,8 +43,18 @@ func (q *scanQueue) runRead(ctx context.Context, read func(onLongRead func() err
 	return err
 }
 
+func (q *scanQueue) acquireSlot(ctx context.Context, slots *semaphore.Weighted) bool {
+	if slots.TryAcquire(1) {
+		return true
+	}
+	start := time.Now()
+	isAcquired := concurrent.AcquireWithin(ctx, slots, 1, scanQueueTimeout)
+	q.delay.Record(time.Now(), time.Since(start))
+	return isAcquired
+}
+
 func (q *scanQueue) runInSlot(ctx context.Context, slots *semaphore.Weighted, name string, read func(func() error) error) error {
-	if !concurrent.AcquireWithin(ctx, slots, 1, scanQueueTimeout) {
+	if !q.acquireSlot(ctx, slots) {
 		return apierror.NewOverloaded(overloadRetryDelay, "%s have waited more than %s on this node", name, scanQueueTimeout)
 	}
 	defer func() { slots.Release(1) }()

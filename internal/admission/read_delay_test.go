@@ -1,0 +1,72 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDelayMeterWeighsWaitsByTheirTime(t *testing.T) {
+	var meter DelayMeter
+	now := testStart
+	for range 1000 {
+		now = now.Add(8 * time.Millisecond)
+		meter.Record(now, 4*time.Millisecond)
+	}
+	require.InEpsilon(t, 2*time.Millisecond, meter.GetDelay(now), 0.05)
+	meter.Record(now, time.Minute)
+	require.Less(t, meter.GetDelay(now.Add(2*delayHorizon)), targetReadDelay)
+}
+
+// newContendedSimulation has a follower whose reads wait targetReadDelay at rate.
+func newContendedSimulation(rate float64) *simulation {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.replicas[2].contendedRate = rate
+	return s
+}
+
+func TestBurstIsLimitedByTheReadDelayOfAFollower(t *testing.T) {
+	s := newContendedSimulation(80_000)
+	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
+	require.Less(t, s.offer(600_000, time.Second, false), 120_000.0)
+	require.InEpsilon(t, 80_000, s.offer(600_000, 20*time.Second, false), 0.03)
+	s.offer(60_000, time.Second, false)
+	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
+}
+
+func TestBurstWithinTheReadDelayIsAdmittedWhole(t *testing.T) {
+	s := newContendedSimulation(100_000)
+	s.offer(10_000, 5*time.Second, false)
+	require.InDelta(t, 80_000, s.offer(80_000, 5*time.Second, false), 1)
+}
+
+func TestReadDelayDoesNotBlockWrites(t *testing.T) {
+	require.InDelta(t, 40_000, newContendedSimulation(1_000).offer(40_000, time.Minute, false), 1)
+}
+
+func TestElasticWorkYieldsToReadsBeforeOtherWrites(t *testing.T) {
+	s := newContendedSimulation(70_000)
+	s.foregroundRate = 50_000
+	require.InEpsilon(t, 70_000, s.offer(1_000_000, 20*time.Second, true), 0.05)
+	require.Zero(t, s.foregroundRefusalCount)
+}
+
+func TestBulkDeletesYieldToWaitingReadsOnAnyReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		follower Report
+		expected time.Duration
+	}{
+		"half of the target": {Report{ApplyDelay: targetReadDelay / 2}, 200 * time.Millisecond},
+		"queued scans":       {Report{ScanDelay: 2 * targetReadDelay}, maxWait},
+		"slow machine":       {Report{ScanDelay: 2 * targetReadDelay, IsSlowMachine: true}, 0},
+		"outdated report":    {Report{ScanDelay: 2 * targetReadDelay, Age: minorityReportLifetime}, 0},
+	} {
+		healthy := Report{Serving: true, Window: 1 << 30, DrainRate: 100_000}
+		test.follower.Serving, test.follower.Window = true, healthy.Window-1
+		controller := newController(healthy, healthy, test.follower)
+		bulkDelete := Request{Weight: 2500, HasDelete: true, IsDeleteOnly: true}
+		require.Equal(t, Admit, controller.Decide(testStart, LeaderState{}, bulkDelete).Action, name)
+		require.Equal(t, test.expected, controller.Decide(testStart, LeaderState{}, bulkDelete).Delay, name)
+	}
+}
