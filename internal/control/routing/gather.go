@@ -164,10 +164,11 @@ func (g *Gather[T]) waitWithHedge(
 		return outcome[T]{parts: []Part[T]{{assignment, received.response}}}
 	}
 	if result := hedged.Load(); result != nil {
-		if time.Since(start) >= hedgeDelay {
+		// A node that answers other calls is only busy. Avoiding it would add remote calls to an overload.
+		if health := g.Router.getHealth(assignment.Node); time.Since(start) >= hedgeDelay && health.lastBarrier.getAge() > silenceInterval {
 			g.Router.markSuspect(assignment.Node)
 		} else {
-			g.Router.getHealth(assignment.Node).recordLatency(hedgeDelay) // The true latency is unknown.
+			health.recordLatency(hedgeDelay) // The true latency is unknown.
 		}
 		return *result
 	}
