@@ -17,7 +17,7 @@ const (
 	// A write of minBulkDeleteCount or more deletes and nothing else is a bulk delete.
 	minBulkDeleteCount = 8
 	// Beside other requests, bulk deletes get up to bulkDeleteShare of the drain rate.
-	bulkDeleteShare = 0.25
+	bulkDeleteShare = 0.5
 )
 
 // pacer spreads writes evenly at a limited rate, because read barriers would wait behind a burst.

@@ -33,7 +33,9 @@ func (m *DelayMeter) Record(now time.Time, wait time.Duration) {
 	defer m.mutex.Unlock()
 	// One stall, such as a process pause, must not limit writes for long.
 	wait = min(wait, delayHorizon/2)
-	m.delay, m.updatedAt = m.getDelayLocked(now)+wait*wait/delayHorizon, now
+	// Concurrent waits share their time.
+	covered := min(wait, max(now.Sub(m.updatedAt), 0))
+	m.delay, m.updatedAt = m.getDelayLocked(now)+wait*covered/delayHorizon, now
 }
 
 // GetDelay returns the mean over the recent time, where time without a wait counts as 0.
