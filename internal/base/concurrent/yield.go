@@ -49,20 +49,11 @@ func (y *Yielder) YieldIfDue() {
 	start := time.Now()
 	// A longer gap between calls was probably idle time.
 	y.credit = min(y.credit+min(worked, 4*yieldInterval), maxYieldCredit)
-	if y.credit > 0 {
-		YieldProcessor()
+	if y.credit > 0 && !schedulerLoad.hasIdleProcessor(start) && waitInPoller() != nil {
+		runtime.Gosched()
 	}
 	y.resumedAt = time.Now()
 	y.credit = max(y.credit-y.resumedAt.Sub(start), -maxYieldCredit)
-}
-
-// YieldProcessor lets all runnable goroutines run, and the network be polled, unless a processor is idle.
-func YieldProcessor() {
-	if YieldHook != nil {
-		YieldHook()
-	} else if !schedulerLoad.hasIdleProcessor(time.Now()) && waitInPoller() != nil {
-		runtime.Gosched()
-	}
 }
 
 // loadSampler shares one reading of the scheduler's state among all yielders, because it takes the scheduler's lock.

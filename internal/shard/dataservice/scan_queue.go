@@ -50,8 +50,6 @@ func (q *scanQueue) acquireSlot(ctx context.Context, slots *semaphore.Weighted) 
 	start := time.Now()
 	isAcquired := concurrent.AcquireWithin(ctx, slots, 1, scanQueueTimeout)
 	q.delay.Record(time.Now(), time.Since(start))
-	// Queued scans would otherwise pass their processors to each other, ahead of Raft and writes.
-	concurrent.YieldProcessor()
 	return isAcquired
 }
 
