@@ -19,11 +19,11 @@ var testStart = time.Unix(1000, 0)
 
 // simulatedReplica drains a fixed weight per second.
 type simulatedReplica struct {
-	rate, reportedRate float64
-	indexed            float64
-	isDown             bool
-	report             Report
-	maxLag             time.Duration
+	rate, reportedRate    float64
+	indexed               float64
+	isDown, isSlowMachine bool
+	report                Report
+	maxLag                time.Duration
 	// contendedRate, unless 0, is the logged rate at which reads wait targetReadDelay.
 	contendedRate float64
 }
@@ -68,7 +68,7 @@ func (s *simulation) exchangeReports() {
 		if replica.report.Age += 10 * testStep; !replica.isDown {
 			replica.maxLag = max(replica.maxLag, lag)
 			replica.report = Report{
-				Node: uint64(node), DiskWindow: math.MaxUint64,
+				Node: uint64(node), DiskWindow: math.MaxUint64, IsSlowMachine: replica.isSlowMachine,
 				Serving: lag < testLagBound, IndexedWeight: uint64(replica.indexed), DrainRate: replica.reportedRate,
 				Window: ComputeWindow(Load{LagBound: testLagBound, Lag: lag, DrainRate: replica.reportedRate}),
 			}
@@ -185,6 +185,23 @@ func TestCatchUpRefusesNothingIfTheReplicaMeetsItsDeadline(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 100_000)
 	s.pause(40_000, 20*time.Second)
 	require.InDelta(t, 40_000, s.offer(40_000, 30*time.Second, false), 1)
+	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
+}
+
+func TestCatchUpThatMakesItsMachineSeemSlowStillLimitsWrites(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.pause(300_000, 20*time.Second)
+	s.replicas[2].isSlowMachine = true
+	s.offer(300_000, 30*time.Second, false)
+	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
+}
+
+func TestCatchUpAfterAnIndexBuildRefusesNothing(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.replicas[2].rate = 0
+	s.offer(40_000, time.Minute, false)
+	s.replicas[2].rate = 100_000
+	require.InDelta(t, 40_000, s.offer(40_000, time.Minute, false), 1)
 	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
 }
 

@@ -14,7 +14,7 @@ const (
 	// catchUpDelay lets a replica that restarted or stalled catch up by itself, as it
 	// usually does, before its progress limits writes.
 	catchUpDelay = 10 * time.Second
-	// A replica that was silent for some time gets that time plus catchUpSlack to clear its backlog.
+	// A replica that was silent or stalled for some time gets that time plus catchUpSlack to clear its backlog.
 	catchUpSlack = 5 * time.Second
 	// progressInterval is the least time over which progress is measured. It spans several builder turns.
 	progressInterval = time.Second
@@ -28,6 +28,8 @@ type laggard struct {
 	node uint64
 	// since is when it fell behind, and deadline is when it should have caught up.
 	since, deadline time.Time
+	// Until busyUntil, its catch-up after a silence may be all that makes its machine seem slow.
+	busyUntil time.Time
 	// limitedAt is when it last limited writes. It stays a laggard for catchUpDelay after
 	// that, because a slow replica would otherwise fall out of service again.
 	limitedAt time.Time
@@ -53,12 +55,15 @@ func (s *laggardSet) update(now time.Time, admittedWeight uint64, reports []Repo
 	previous := s.members
 	*s = laggardSet{limit: math.MaxUint64}
 	for _, report := range reports {
-		if report.IsSlowMachine {
-			continue // Writes would otherwise run at its pace. It catches up once the machine recovers.
-		}
 		member := laggard{node: report.Node, since: now}
 		if i := slices.IndexFunc(previous, func(other laggard) bool { return other.node == report.Node }); i >= 0 {
 			member = previous[i]
+		}
+		if report.Age >= ReportLifetime && !report.IsSlowMachine {
+			member.busyUntil = now.Add(report.Age + catchUpSlack)
+		}
+		if report.IsSlowMachine && now.After(member.busyUntil) {
+			continue // Writes would otherwise run at its pace. It catches up once the machine recovers.
 		}
 		isBehind := !report.isServing() || admittedWeight >= report.getLimit()
 		member.wasOutOfService = !report.isServing() || member.wasOutOfService && isBehind
@@ -87,6 +92,9 @@ func (l *laggard) addReport(now time.Time, report Report) {
 	case elapsed >= progressInterval && report.IndexedWeight > l.sampledWeight, elapsed >= catchUpSlack:
 		l.progressRate = float64(report.IndexedWeight-l.sampledWeight) / elapsed.Seconds()
 		l.sampledAt, l.sampledWeight = reportedAt, report.IndexedWeight
+		if l.progressRate == 0 && !report.Serving {
+			l.deadline = now.Add(now.Sub(l.since) + catchUpSlack)
+		}
 	}
 }
 

@@ -43,7 +43,7 @@ func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 		now = now.Add(IdleInterval)
 		return delays
 	}
-	paced, unpaced := []int64{0, 100, 100, 100}, make([]int64, 4)
+	paced, unpaced := []int64{0, 50, 50, 50}, make([]int64, 4)
 	require.Equal(t, unpaced, sendDeletes(time.Time{}))
 	require.Equal(t, paced, sendDeletes(now))
 	controller.Decide(now, LeaderState{}, Request{Weight: ComputeWeight(true, false, 0), HasDelete: true, IsDeleteOnly: true})

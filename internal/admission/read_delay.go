@@ -8,7 +8,7 @@ import (
 
 const (
 	// targetReadDelay is the DelayMeter value up to which writes may delay reads. See journal/read-delay.md.
-	targetReadDelay = 10 * time.Millisecond
+	targetReadDelay = 6 * time.Millisecond
 	// delayHorizon is the time constant of a DelayMeter and of the admitted rate. It spans two reports.
 	delayHorizon = 200 * time.Millisecond
 	// The headroom is targetReadDelay over the delay. In each second, the limit changes by a power of it.

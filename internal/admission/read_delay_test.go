@@ -16,7 +16,7 @@ func TestDelayMeterWeighsWaitsByTheirTime(t *testing.T) {
 	}
 	require.InEpsilon(t, 2*time.Millisecond, meter.GetDelay(now), 0.05)
 	meter.Record(now, time.Minute)
-	require.Less(t, meter.GetDelay(now.Add(2*delayHorizon)), targetReadDelay)
+	require.Less(t, meter.GetDelay(now.Add(3*delayHorizon)), targetReadDelay)
 }
 
 // newContendedSimulation has a follower whose reads wait targetReadDelay at rate.
@@ -37,8 +37,8 @@ func TestBurstIsLimitedByTheReadDelayOfAFollower(t *testing.T) {
 
 func TestBurstWithinTheReadDelayIsAdmittedWhole(t *testing.T) {
 	s := newContendedSimulation(100_000)
-	s.offer(10_000, 5*time.Second, false)
-	require.InDelta(t, 80_000, s.offer(80_000, 5*time.Second, false), 1)
+	s.offer(20_000, 5*time.Second, false)
+	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
 }
 
 func TestReadDelayDoesNotBlockWrites(t *testing.T) {
@@ -57,7 +57,7 @@ func TestBulkDeletesYieldToWaitingReadsOnAnyReplica(t *testing.T) {
 		follower Report
 		expected time.Duration
 	}{
-		"half of the target": {Report{ApplyDelay: targetReadDelay / 2}, 200 * time.Millisecond},
+		"half of the target": {Report{ApplyDelay: targetReadDelay / 2}, 100 * time.Millisecond},
 		"queued scans":       {Report{ScanDelay: 2 * targetReadDelay}, maxWait},
 		"slow machine":       {Report{ScanDelay: 2 * targetReadDelay, IsSlowMachine: true}, 0},
 		"outdated report":    {Report{ScanDelay: 2 * targetReadDelay, Age: minorityReportLifetime}, 0},

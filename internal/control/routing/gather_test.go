@@ -72,6 +72,7 @@ func TestCallThatAwaitsAnIndexIsHedgedEarlyWithinTheBudget(t *testing.T) {
 			_, failures := gather.Run(t.Context(), router.Assign([]record.Range{record.FullRange}))
 			require.Empty(t, failures)
 			require.Equal(t, test.isEarly, time.Since(start) == hedgeDelay, "%+v", test)
+			require.False(t, router.isSuspect(1), "a node that answers other calls is only busy")
 		})
 	}
 }
