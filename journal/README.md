@@ -71,6 +71,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Tests that failed under CPU starvation](flaky-tests.md)
 - [The Raft library](raft-library.md)
 - [The Raft log and its driver](raft-log.md)
+- [Limiting writes by the delay of reads](read-delay.md)
 - [The cost of an idle node](idle-cost.md)
 - [The cost of the request path](request-path.md)
 - [The lag bound on reads](lag-bound.md)
