@@ -88,6 +88,15 @@ func (f *workloadFixture) listFilterClasses() (classes []filterClass) {
 		{"size instead of price", "other 9% and price 10%", func(random *rand.Rand, plain filter) filter {
 			return filter{plain[0], drawSize(random)}
 		}},
+		{"price 3% instead", "other 9% and price 10%", func(_ *rand.Rand, plain filter) filter {
+			low, end := plain[1].Lower.Value.Int64, plain[1].Upper.Value.Int64
+			return filter{plain[0], newRangeCondition(priceField, low, low+(end-low)/4)}
+		}},
+		{"2 sizes and 2 tags instead of price", "other 9% and price 10%", func(random *rand.Rand, plain filter) filter {
+			size := 10 + random.IntN(sizeCount-15)
+			sizes := newInCondition(sizesField, strconv.Itoa(size), strconv.Itoa(size+1))
+			return filter{plain[0], sizes, newInCondition(tagsField, "2", "3")}
+		}},
 		{"or tag 1%", "category 1%, other", func(random *rand.Rand, plain filter) filter {
 			return filter{newDisjunction(plain, drawTag(34)(random, nil))}
 		}},

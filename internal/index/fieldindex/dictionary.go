@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
-	"iter"
 	"math"
 	"math/bits"
 	"sync"
@@ -84,20 +83,11 @@ func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err e
 
 // releaseAll returns the cells of every keyword to the pool. Only close may follow.
 func (d *dictionary) releaseAll() {
-	for id := range d.iterateIDs() {
-		d.releaseCells(id)
-	}
-}
-
-// iterateIDs yields the ID of each keyword.
-func (d *dictionary) iterateIDs() iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for _, id := range d.buckets.Items[:d.bucketCount] {
-			for ; id != noKeyword; id = d.cells.get(id).nextInBucket {
-				if !yield(id) {
-					return
-				}
-			}
+	for _, id := range d.buckets.Items[:d.bucketCount] {
+		for id != noKeyword {
+			next := d.cells.get(id).nextInBucket
+			d.releaseCells(id)
+			id = next
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,8 +14,7 @@ import (
 const (
 	// loadedLeafCount is the number of entries that a bulk load puts in a leaf.
 	loadedLeafCount = 108
-	// maxConcurrentSorts bounds a bulk load's scratch memory at 20 bytes per row,
-	// plus 8 per cell of the dictionaries that are being sorted.
+	// maxConcurrentSorts bounds a bulk load's scratch memory at 20 bytes per row.
 	maxConcurrentSorts = 2
 )
 
@@ -31,9 +29,17 @@ func (t *Table) buildIndexes(workerCount int, reportDuplicate func(row uint32)) 
 		return err
 	}
 	var group loadGroup
-	group.SetLimit(max(1, min(workerCount, maxConcurrentSorts)))
+	group.SetLimit(max(1, workerCount))
+	sorts := make(chan struct{}, maxConcurrentSorts)
 	for _, c := range t.columns {
-		group.startTask(func() error { return c.buildIndex(entries, workerCount) })
+		group.startTask(func() error {
+			if c.dictionary != nil {
+				return c.dictionary.withSortedIDs(func(ids []uint32) error { return c.buildKeywordIndex(entries, ids) })
+			}
+			sorts <- struct{}{}
+			defer func() { <-sorts }()
+			return c.buildIndex(entries, workerCount)
+		})
 	}
 	return group.Wait()
 }
@@ -78,11 +84,8 @@ func (t *Table) buildKeyIndex(entries []uint32, workerCount int, reportDuplicate
 	return entries, t.keyIndex.fillLeaves(len(entries), func(rank int) uint32 { return entries[rank] })
 }
 
-// buildIndex sorts the key index's entries by value, and keeps their order within a value.
+// buildIndex sorts the key index's entries by an Int64 column, and keeps their order within a value.
 func (c *column) buildIndex(entries []uint32, workerCount int) error {
-	if c.lists != nil {
-		return c.lists.buildIndex(entries)
-	}
 	scratch, err := memory.NewScratchArray[uint64](len(entries))
 	if err != nil {
 		return err
@@ -91,18 +94,9 @@ func (c *column) buildIndex(entries []uint32, workerCount int) error {
 	items, rowMask := scratch.Items[:len(entries)], c.index.table.rowMask
 	runLoadParts(len(entries), workerCount, func(_, start, end int) {
 		for i := start; i < end; i++ {
-			if c.dictionary != nil {
-				items[i] = uint64(c.keywordIDs.Items[entries[i]&rowMask])
-			} else {
-				items[i] = c.codes.Items[entries[i]&rowMask]
-			}
+			items[i] = c.codes.Items[entries[i]&rowMask]
 		}
 	})
-	if c.dictionary != nil {
-		if err := c.dictionary.convertIDsToRanks(items); err != nil {
-			return err
-		}
-	}
 	isPresent := func(i int) bool { return items[i] != 0 || c.get(entries[i]&rowMask).isPresent }
 	lowest, highest := uint64(math.MaxUint64), uint64(0)
 	for i, code := range items {
@@ -120,7 +114,6 @@ func (c *column) buildIndex(entries []uint32, workerCount int) error {
 	}
 	var compareValues func(a, b uint64) int
 	if shift < bits.Len64(indexMask) {
-		// Only an int64 can lose bits: a keyword's rank has at most 32.
 		compareValues = func(a, b uint64) int {
 			return cmp.Compare(c.codes.Items[entries[a]&rowMask], c.codes.Items[entries[b]&rowMask])
 		}
@@ -136,41 +129,6 @@ func (c *column) buildIndex(entries []uint32, workerCount int) error {
 
 func runLoadParts(length, workerCount int, task func(part, start, end int)) {
 	concurrent.RunParts(length, concurrent.CountParts(length, minParallelLength, workerCount), task)
-}
-
-// convertIDsToRanks replaces each keyword ID except noKeyword with a positive
-// number in the order of the keywords.
-func (d *dictionary) convertIDsToRanks(ids []uint64) error {
-	cellCount := d.cells.GetLimit()
-	scratch, err := memory.NewScratchArray[uint32](2 * cellCount)
-	if err != nil {
-		return err
-	}
-	defer scratch.Close()
-	ranks, distinctIDs := scratch.Items[:cellCount], scratch.Items[cellCount:cellCount]
-	for _, id := range ids {
-		if id != noKeyword && ranks[id] == 0 {
-			ranks[id], distinctIDs = 1, append(distinctIDs, uint32(id))
-		}
-	}
-	d.sortIDs(distinctIDs)
-	for i, id := range distinctIDs {
-		ranks[id] = uint32(i + 1)
-	}
-	for i, id := range ids {
-		ids[i] = uint64(ranks[id])
-	}
-	return nil
-}
-
-// sortIDs sorts ids in the order of their keywords.
-func (d *dictionary) sortIDs(ids []uint32) {
-	slices.SortFunc(ids, func(a, b uint32) int {
-		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
-			return order
-		}
-		return d.compareIDs(a, b)
-	})
 }
 
 func countLoadedLeaves(entryCount int) int {

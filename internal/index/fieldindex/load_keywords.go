@@ -1,0 +1,114 @@
+package fieldindex
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+// withSortedIDs calls use with all IDs in the order of their keywords. They take the memory of the hash table, because
+// the keywords of lists may fill the whole budget. So use must not look up, add or free a keyword.
+func (d *dictionary) withSortedIDs(use func(ids []uint32) error) error {
+	ids := slices.DeleteFunc(d.buckets.Items[:d.bucketCount], func(id uint32) bool { return id == noKeyword })
+	for i := 0; i < len(ids); i++ {
+		if next := d.cells.get(ids[i]).nextInBucket; next != noKeyword {
+			ids = append(ids, next)
+		}
+	}
+	slices.SortFunc(ids, func(a, b uint32) int {
+		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
+			return order
+		}
+		return d.compareIDs(a, b)
+	})
+	err := use(ids)
+	// In the order of their IDs, the cells are read sequentially.
+	slices.Sort(ids)
+	var chain uint32
+	for _, id := range ids {
+		d.cells.get(id).nextInBucket, chain = chain, id
+	}
+	clear(d.buckets.Items[:d.bucketCount])
+	for chain != noKeyword {
+		id := chain
+		chain = d.cells.get(id).nextInBucket
+		d.linkToBucket(id)
+	}
+	return err
+}
+
+// buildKeywordIndex is buildIndex for keywords and lists, whose sorted IDs it takes. It is a counting sort
+// into the leaves, with the reference counts as its counters, so it needs no scratch memory.
+func (c *column) buildKeywordIndex(entries, sortedIDs []uint32) error {
+	cells, x, count := c.dictionary.cells, &c.index, 0
+	if c.lists != nil {
+		c.lists.assignBitmapsByFrequency(sortedIDs)
+	}
+	for _, id := range sortedIDs {
+		counter := &cells.get(id).referenceCount
+		*counter, count = uint32(count), count+int(*counter)
+	}
+	leafCount := countLoadedLeaves(count)
+	if err := x.leaves.reserve(leafCount - 1); err != nil {
+		return err
+	}
+	// This is where fillLeaves puts each rank.
+	getEntry := func(rank int) *uint32 {
+		leafIndex := ((rank+1)*leafCount - 1) / count
+		return &x.leaves.get(uint32(leafIndex))[rank-leafIndex*count/leafCount]
+	}
+	var elements, ids []uint32
+	for batch := range slices.Chunk(entries, filterBatchSize) {
+		if c.lists != nil {
+			elements = c.lists.appendElementsOfEntries(elements[:0], batch)
+			batch = elements
+		}
+		ids = ids[:0]
+		for _, entry := range batch {
+			id, _ := x.getKeywordID(entry)
+			ids = append(ids, *id)
+		}
+		vector.PrefetchRows(cells.array.Items, 1, ids)
+		for i, id := range ids {
+			if id != noKeyword {
+				counter := &cells.get(id).referenceCount
+				*getEntry(int(*counter)) = batch[i]
+				*counter++
+			}
+		}
+	}
+	for i := len(sortedIDs) - 1; i > 0; i-- {
+		cells.get(sortedIDs[i]).referenceCount -= cells.get(sortedIDs[i-1]).referenceCount
+	}
+	return x.fillLeaves(count, func(rank int) uint32 { return *getEntry(rank) })
+}
+
+// appendElementsOfEntries appends the elements of the rows of up to filterBatchSize entries of the key index.
+func (s *listStore) appendElementsOfEntries(elements, entries []uint32) []uint32 {
+	var rows, blocks [filterBatchSize]uint32
+	for i, entry := range entries {
+		rows[i] = entry & s.index.table.rowMask
+	}
+	s.gatherFirstBlocks(rows[:len(entries)], blocks[:])
+	for _, row := range rows[:len(entries)] {
+		elements = s.appendElements(elements, row)
+	}
+	return elements
+}
+
+func (s *listStore) assignBitmapsByFrequency(ids []uint32) {
+	// assigned is in ascending order of reference counts, of which noKeyword has none.
+	assigned, cells := s.bitmaps.keywordIDs[:presenceBitmap], s.dictionary.cells
+	for _, id := range ids {
+		for i := 0; i < len(assigned) && cells.get(assigned[i]).referenceCount < cells.get(id).referenceCount; i++ {
+			assigned[max(0, i-1)] = assigned[i]
+			assigned[i] = id
+		}
+	}
+	for row := range uint32(s.index.table.GetRowLimit()) {
+		for _, id := range s.iterateElements(s.firstBlocks.Items[row]) {
+			s.bitmaps.setKeyword(id, row, true)
+		}
+	}
+}
