@@ -33,6 +33,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Import, export and the Python client](import.md)
 - [Incremental index checkpoints](incremental-checkpoints.md)
 - [Independent check of the promises](independent-check.md)
+- [Lists and new filters at the interfaces](list-interfaces.md)
 - [Model review of faults and upgrades before 0.4.0](upgrade-and-fault-review.md)
 - [Index density](index-density.md)
 - [Interleaving searches](interleaving.md)
@@ -66,6 +67,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Separating a replica's decisions from its I/O](replica-and-host.md)
 - [Shorter codes at 768 dimensions](short-codes.md)
 - [Slow nodes](slow-nodes.md)
+- [Small changes to large records](large-records.md)
 - [Sweeps of few tombstones](local-sweeps.md)
 - [Testing the promises under faults](fault-testing.md)
 - [Tests that failed under CPU starvation](flaky-tests.md)

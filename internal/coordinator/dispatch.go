@@ -188,11 +188,21 @@ func (d *dispatcher) applyResult(batch *shardBatch, result *peerpb.ShardWriteRes
 		slices.ContainsFunc(result.Errors, func(failure *peerpb.OperationError) bool { return int(failure.Index) >= len(chunk) }) {
 		return apierror.New(apierror.OutcomeUnknown, "the leader's result does not match the %d operations sent", len(chunk))
 	}
-	for i, pending := range chunk {
-		pending.version, pending.found = result.Versions[i], result.Found[i]
-	}
 	for _, failure := range result.Errors {
-		chunk[failure.Index].fail(apierror.FromProto(failure.Error))
+		cause := apierror.FromProto(failure.Error)
+		if cause.Code != apierror.Overloaded {
+			chunk[failure.Index].fail(cause)
+			continue
+		}
+		// The log entry ended early, so the next chunk starts with this operation.
+		if failure.Index == 0 {
+			return apierror.New(apierror.Unavailable, "%s", cause.Message)
+		}
+		batch.chunkSize = int(failure.Index)
+		break
+	}
+	for i, pending := range chunk[:batch.chunkSize] {
+		pending.version, pending.found = result.Versions[i], result.Found[i]
 	}
 	return nil
 }

@@ -1,8 +1,11 @@
 package driver
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 
 	"github.com/lagbound/lagbound/test/checker"
 )
@@ -96,4 +99,26 @@ func (d *Driver[N]) countBrowseMatches(node N) {
 			d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: filter})
 		}
 	}
+}
+
+// SendLargeRecords creates, edits and deletes records in one batch, which is too large for one log entry to apply.
+func (w *Workload[N]) SendLargeRecords(ctx context.Context, random Generator, node N) {
+	if !random.usesLists {
+		return
+	}
+	writes := Batch{Key: GenerateToken()}
+	sizes := checker.NewList(slices.Repeat([]string{strings.Repeat("z", 256)}, maxListLength)...)
+	for _, kind := range []checker.WriteKind{checker.Put, checker.Patch, checker.Patch, checker.Delete} {
+		for i := range 7 {
+			write := &checker.Write{Kind: kind, ID: fmt.Sprintf("large-%s-%d", writes.Key, i)}
+			switch kind {
+			case checker.Put:
+				write.Content = checker.Content{Sizes: sizes, Payload: GenerateToken()}
+			case checker.Patch:
+				write.Content, write.Parts = checker.Content{Payload: GenerateToken()}, checker.PayloadPart
+			}
+			writes.Writes = append(writes.Writes, write)
+		}
+	}
+	w.SendBatch(ctx, random, node, writes)
 }

@@ -115,6 +115,7 @@ func (f *featureWorkload) startFeatures() {
 	w.StartClient(nil, 150*time.Millisecond, f.changeIndex)
 	w.StartClient(nil, 400*time.Millisecond, f.Workload.ReadSnapshot)
 	w.StartClient(nil, 300*time.Millisecond, f.runBackup)
+	w.StartClient(nil, 500*time.Millisecond, f.Workload.SendLargeRecords)
 	for range 3 {
 		w.StartClient(nil, 40*time.Millisecond, f.Workload.SendRepeatedIDs)
 		w.StartClient(nil, 100*time.Millisecond, f.sendPartialQuery)

@@ -104,8 +104,12 @@ func addJob(state *cluster.State, filter record.Filter) (uint64, error) {
 	if err := cmp.Or(state.CheckWritable(), state.CheckFilterSupport(filter), checkCapacity(state, job)); err != nil {
 		return 0, err
 	}
-	if filter.GetFieldSet()&(state.Schema.Building|state.Schema.Dropped) != 0 {
-		return 0, apierror.New(apierror.InvalidArgument, "filter names a field whose index was dropped or is still being built")
+	unindexed := filter.GetFieldSet() & (state.Schema.Building | state.Schema.Dropped)
+	for _, field := range state.Schema.Fields {
+		if unindexed.Contains(field.ID) {
+			return 0, apierror.New(apierror.InvalidArgument,
+				"filter names the field %q, whose index was dropped or is still being built", field.Name)
+		}
 	}
 	state.Purges, state.NextPurgeID = append(state.Purges, job), job.ID+1
 	return job.ID, nil

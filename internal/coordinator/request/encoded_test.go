@@ -17,12 +17,13 @@ func TestEncodedRecordMarshalsLikeRecordMessage(t *testing.T) {
 		drawText := func(label string) []byte { return []byte(rapid.StringN(0, 300, -1).Draw(t, label)) }
 		base := record.Record{ID: drawText("id"), Version: rapid.Uint64().Draw(t, "version"), Payload: drawText("payload")}
 		for id := range schema.Fields {
-			if rapid.Bool().Draw(t, "isKeyword") {
+			switch {
+			case rapid.Bool().Draw(t, "isKeyword"):
 				base.Fields = base.Fields.Append(record.FieldID(id), record.NewKeyword(rapid.StringN(0, -1, 256).Draw(t, "keyword")))
-			} else if rapid.Bool().Draw(t, "isList") {
+			case rapid.Bool().Draw(t, "isList"):
 				keywords := rapid.SliceOf(rapid.StringN(0, -1, 256)).Draw(t, "keywords")
 				base.Fields = base.Fields.Append(record.FieldID(id), record.NewKeywordList(keywords...))
-			} else if rapid.Bool().Draw(t, "isInt64") {
+			case rapid.Bool().Draw(t, "isInt64"):
 				base.Fields = base.Fields.Append(record.FieldID(id), record.NewInt64(rapid.Int64().Draw(t, "int64")))
 			}
 		}

@@ -117,8 +117,12 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.R
 	for {
 		count := min(len(keys), purgeBatchSize)
 		command := &statemachine.Purge{ID: p.request.GetPurgeId(), Filter: p.filter, Keys: keys[:count], Done: isLastPage && count == len(keys)}
-		refusal := p.service.execute(ctx, p.replica, p.request.GetRange().ToRange(), command, true)
+		proposal := p.service.propose(p.replica, command, true)
+		result, refusal := p.service.waitForResult(ctx, p.request.GetRange().ToRange(), proposal)
 		if refusal == nil {
+			if len(result.Errors) > 0 {
+				count = result.Errors[0].Index
+			}
 			if keys = keys[count:]; len(keys) == 0 {
 				return nil
 			}

@@ -105,11 +105,9 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 			return nil, err
 		}
 	}
-	t.header, t.state.AppliedIndex = header, entry.Index
+	t.header, t.state.AppliedIndex, t.entryFieldBytes = header, entry.Index, 0
 	t.advanceClock()
-	if err := t.loadRows(commands); err != nil {
-		return nil, err
-	}
+	t.prefetchRows(commands...)
 	results := make([]Result, len(commands))
 	for i, command := range commands {
 		t.state.Weight += command.GetWeight()

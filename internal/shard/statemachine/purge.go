@@ -15,7 +15,7 @@ import (
 const maxFinishedPurges = 64
 
 // Purge deletes those of Keys that still match Filter, and records the job's
-// progress.
+// progress. If its entry ends early, the Result has an error at the first key that is left.
 type Purge struct {
 	ID     uint64
 	Filter record.Filter
@@ -67,9 +67,16 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 	if progress.Done {
 		return Result{}, nil
 	}
-	for _, key := range p.Keys {
+	for i, key := range p.Keys {
 		if !t.state.Range.Contains(key.Hash()) {
 			continue
+		}
+		if t.isEntryFull() {
+			savePurge(t.state, progress)
+			return Result{Errors: []OperationError{{Index: i, Error: errDeferred}}}, nil
+		}
+		if err := t.accessRow(key); err != nil {
+			return Result{}, err
 		}
 		if target := t.getRow(key); target.exists && p.Filter.Matches(key, target.record.Fields) {
 			t.state.Version++

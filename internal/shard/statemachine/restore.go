@@ -73,11 +73,12 @@ func (r *Restore) applyTo(t *transaction) (Result, error) {
 		failure := apierror.New(apierror.InvalidArgument, "the restore has finished in shard %d", t.state.ID)
 		return Result{Errors: []OperationError{{Error: failure}}}, nil
 	}
-	if err := t.loadRows([]Command{r.Records}); err != nil {
-		return Result{}, err
-	}
+	t.prefetchRows(r.Records)
 	for i := range r.Records.operations {
 		operation := &r.Records.operations[i]
+		if err := t.accessRow(operation.Key); err != nil {
+			return Result{}, err
+		}
 		target := t.getRow(operation.Key)
 		if target.exists {
 			continue

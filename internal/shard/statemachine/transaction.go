@@ -30,7 +30,9 @@ type transaction struct {
 	previous, state *store.ShardState
 
 	header Header
-	view   *store.View
+	// entryFieldBytes is the sum of countFieldBytes in the current entry.
+	entryFieldBytes int
+	view            *store.View
 	// These are nil outside a transaction, because no budget counts what an idle shard retains.
 	batch *store.Batch
 	*transactionBuffers
@@ -88,8 +90,8 @@ func (t *transaction) closeView() {
 	}
 }
 
-// loadRows reads the records that commands name.
-func (t *transaction) loadRows(commands []Command) error {
+// prefetchRows announces the reads of the records that commands name.
+func (t *transaction) prefetchRows(commands ...Command) {
 	var keys []record.Key
 	for _, command := range commands {
 		switch command := command.(type) {
@@ -101,20 +103,24 @@ func (t *transaction) loadRows(commands []Command) error {
 			keys = append(keys, command.Keys...)
 		}
 	}
-	view := t.getView()
-	view.Prefetch(keys, store.Parts{})
-	for _, key := range keys {
-		if _, isLoaded := t.rowIndexes[key]; !isLoaded {
-			if err := t.loadRow(view, key); err != nil {
-				return err
-			}
+	t.getView().Prefetch(keys, store.Parts{})
+}
+
+// accessRow makes the row of key available to getRow, and counts it toward the entry's limit.
+func (t *transaction) accessRow(key record.Key) error {
+	index, isLoaded := t.rowIndexes[key]
+	if !isLoaded {
+		index = len(t.rows)
+		if err := t.loadRow(key); err != nil {
+			return err
 		}
 	}
+	t.countFieldBytes(&t.rows[index])
 	return nil
 }
 
-func (t *transaction) loadRow(view *store.View, key record.Key) error {
-	encoded, err := view.GetRecordForUpdate(t.batch, key)
+func (t *transaction) loadRow(key record.Key) error {
+	encoded, err := t.getView().GetRecordForUpdate(t.batch, key)
 	if err != nil {
 		return err
 	}

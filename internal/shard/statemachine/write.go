@@ -119,6 +119,13 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 	var failures map[record.Key]*apierror.Error
 	for i := range w.operations {
 		operation := &w.operations[i]
+		if t.isEntryFull() {
+			result.Errors = append(result.Errors, OperationError{Index: i, Error: errDeferred})
+			continue
+		}
+		if err := t.accessRow(operation.Key); err != nil {
+			return Result{}, err
+		}
 		var applied outcome
 		var failure *apierror.Error
 		if earlier := failures[operation.Key]; earlier != nil {

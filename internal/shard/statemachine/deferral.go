@@ -1,0 +1,28 @@
+package statemachine
+
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+)
+
+// An entry commits atomically, and an operation of a few bytes copies all fields of its record several times.
+// To bound that memory, an entry ends early. See journal/large-records.md.
+const (
+	// deferralVersion is the first entry version that ends early.
+	deferralVersion = 3
+	// Up to uncountedFieldBytes per operation, the size of the entry is a sufficient bound.
+	uncountedFieldBytes = 128
+	maxEntryFieldBytes  = 256 << 10
+)
+
+// errDeferred is the only Overloaded result. All later operations of the entry get it too, and are to be proposed again.
+var errDeferred = apierror.NewOverloaded(time.Millisecond, "the log entry is full of changes to large records")
+
+func (t *transaction) isEntryFull() bool {
+	return t.entryFieldBytes >= maxEntryFieldBytes && t.header.Version >= deferralVersion
+}
+
+func (t *transaction) countFieldBytes(target *row) {
+	t.entryFieldBytes += max(0, len(target.record.Fields)-uncountedFieldBytes)
+}
