@@ -87,21 +87,24 @@ func TestCellsKeepRecallForEachMetricAndScale(t *testing.T) {
 		"dot":           {vector.Dot, func(_ *rand.Rand, values []float32) { values[0] += 5 }},
 		"unequal norms": {vector.Dot, func(random *rand.Rand, values []float32) { scaleVector(values, math.Pow(1000, random.Float64())) }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			config := newConfig(t, 150, 64<<20)
-			config.Schema.Metric = test.metric
-			x, c := newIndex(t, config), newCatalog(16_000, 150)
-			c.fillTransformed(t, x, c.Perm(c.rowCount), func(values []float32) { test.transform(c.Rand, values) })
-			requireValidStructure(t, x)
-			for _, class := range c.getSearchCases() {
-				require.GreaterOrEqual(t, measureCellRecall(t, x, 20, func() SearchRequest {
-					request := c.generateSearch(class)
-					test.transform(c.Rand, request.Embedding)
-					return request
-				}), 0.95, class.name)
-			}
-		})
+		// The longer codes have heads and tails.
+		for _, dimensions := range []int{150, 400} {
+			t.Run(fmt.Sprintf("%s/%d", name, dimensions), func(t *testing.T) {
+				t.Parallel()
+				config := newConfig(t, dimensions, 64<<20)
+				config.Schema.Metric = test.metric
+				x, c := newIndex(t, config), newCatalog(16_000, dimensions)
+				c.fillTransformed(t, x, c.Perm(c.rowCount), func(values []float32) { test.transform(c.Rand, values) })
+				requireValidStructure(t, x)
+				for _, class := range c.getSearchCases() {
+					require.GreaterOrEqual(t, measureCellRecall(t, x, 20, func() SearchRequest {
+						request := c.generateSearch(class)
+						test.transform(c.Rand, request.Embedding)
+						return request
+					}), 0.95, class.name)
+				}
+			})
+		}
 	}
 }
 

@@ -34,10 +34,11 @@ func (p *Partition) IsRowValid(workerIndex int, row uint32) bool {
 			return false
 		}
 	}
-	b.records = append(b.records[:0], p.getRecord(position)...)
+	b.records = p.records.appendRecord(append(b.records[:0], make([]byte, p.recordBytes)...), position)
+	expected, stored := b.records[:p.recordBytes], b.records[p.recordBytes:]
 	w.loadPoint(row, w.point)
-	w.point.encode(b.records, p.cells[id].centroid, p.getCentroidComponents(id))
-	return bytes.Equal(b.records, p.getRecord(position))
+	w.point.encode(expected, p.cells[id].centroid, p.getCentroidComponents(id))
+	return bytes.Equal(expected, stored)
 }
 
 func (c *cell) hasPosition(position uint32) bool {

@@ -56,7 +56,7 @@ func (p *Partition) BeginCheckpoint(getEmbeddingID func(row uint32) uint64) *Che
 				return buffer
 			}
 			buffer = binary.LittleEndian.AppendUint64(buffer, p.getLabel(p.owners.Items[position/blockRows]))
-			return append(binary.LittleEndian.AppendUint64(buffer, getEmbeddingID(row)), p.getRecord(position)...)
+			return p.records.appendRecord(binary.LittleEndian.AppendUint64(buffer, getEmbeddingID(row)), position)
 		},
 	}}
 }

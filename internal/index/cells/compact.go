@@ -5,7 +5,7 @@ import "slices"
 // RenumberRow follows a move of a row to a lower number that is in no cell. The caller excludes the readers.
 func (p *Partition) RenumberRow(from, to uint32) {
 	if position, exists := p.findPosition(from); exists {
-		p.storeRow(position, to, p.getRecord(position))
+		p.setRow(position, to)
 		p.positions.Set(from, 0)
 		p.changedRows.Add(from)
 		p.changedRows.Add(to)
@@ -33,7 +33,7 @@ func (p *Partition) Compact(rowLimit, maxMoveCount int) bool {
 	positionCount := p.blocks.GetLimit() * blockRows
 	p.owners.Shrink(p.blocks.GetLimit())
 	p.rows.Shrink(positionCount)
-	p.records.Shrink(positionCount * p.recordBytes)
+	p.records.shrink(positionCount)
 	for _, c := range p.columns {
 		c.tags.Shrink(positionCount)
 	}

@@ -2,7 +2,6 @@ package cells
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -14,9 +13,6 @@ const (
 	// their cache misses overlap.
 	stepMatches, stepBlocks = 1024, 512
 )
-
-// candidateErrors is how many standard errors a row's estimated distance may exceed the limit by.
-const candidateErrors = 2.3
 
 // Progress describes what a Cursor has read.
 type Progress struct {
@@ -50,6 +46,9 @@ type Cursor struct {
 	ends    []int
 	bounds  []float32
 	indexes []uint32
+	// difference and joined are the scratch memory of boundHeads and boundRecords.
+	difference *point
+	joined     []byte
 	// candidates holds positions by the lower bound of their score.
 	candidates entryHeap
 }
@@ -59,7 +58,8 @@ var cursors = sync.Pool{New: func() any { return new(Cursor) }}
 // EstimateCursorBytes returns an upper estimate of the Go heap that a Cursor holds.
 func (c *Config) EstimateCursorBytes(rowCount int) int {
 	const bytesPerCell, bytesPerPosition = 48, 32
-	return bytesPerCell*computeMaxCells(rowCount) + bytesPerPosition*(stepBlocks*blockRows/4+computeSplitRows(rowCount))
+	return len(joinedPositions)*getRecordBytes(c.Dimensions) + bytesPerCell*computeMaxCells(rowCount) +
+		bytesPerPosition*(stepBlocks*blockRows/4+computeSplitRows(rowCount))
 }
 
 // NewCursor starts a search among the rows that conditions admit. query has unit length for the cosine metric.
@@ -73,6 +73,7 @@ func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
 		c.Release()
 		return nil
 	}
+	c.query.roundValues()
 	c.ranking.begin(p, c.query, conditions, nil)
 	return c
 }
@@ -86,7 +87,7 @@ func (c *Cursor) Release() {
 func (c *Cursor) setQuery(query []float32) {
 	s := c.partition.space
 	if c.query == nil || len(c.query.values) != s.getLength() {
-		c.query = newPoint(s.getLength())
+		c.query, c.difference = newPoint(s.getLength()), newPoint(c.partition.records.getHeadBits())
 	}
 	unit := float64(s.unit)
 	c.ranking.isProduct, c.distanceOrigin = s.metric == vector.Dot, 0
@@ -142,7 +143,6 @@ func (c *Cursor) GetProgress() Progress { return c.progress }
 // Advance scans the next few cells for the rows that may be within maxDistance, and reports false if there are no
 // more cells. The partition must not change until PopCandidates has returned the last of those rows.
 func (c *Cursor) Advance(maxDistance float32) bool {
-	p := c.partition
 	c.selectStep()
 	if len(c.step) == 0 {
 		return false
@@ -150,18 +150,7 @@ func (c *Cursor) Advance(maxDistance float32) bool {
 	c.matchConditions(c.conditions, c.masks, 0)
 	c.listPositions()
 	c.progress.MatchCount += len(c.positions)
-	c.bounds = slices.Grow(c.bounds[:0], len(c.positions)+8)[:len(c.positions)]
-	start := 0
-	for i, scored := range c.step {
-		estimator := c.ranking.newEstimator(scored.getScore(), candidateErrors)
-		estimateScores(c.query.components, p.records.Items, c.positions[start:], c.bounds[start:c.ends[i]], estimator)
-		start = c.ends[i]
-	}
-	c.indexes = listIndexesInRange(c.indexes, c.bounds, float32(math.NaN()), c.computeMaxScore(maxDistance))
-	c.candidates = c.candidates[:0]
-	for _, index := range c.indexes {
-		c.candidates.Push(newEntry(c.bounds[index], c.positions[index]))
-	}
+	c.selectCandidates(c.computeMaxScore(maxDistance))
 	return true
 }
 
@@ -170,19 +159,26 @@ func (c *Cursor) selectStep() {
 	c.step, c.blocks, c.masks = c.step[:0], c.blocks[:0], c.masks[:0]
 	// The share of the rows that have matched so far predicts that of the step.
 	rowLimit := min(stepBlocks*blockRows, c.progress.RowCount/2, stepMatches*c.progress.RowCount/(c.progress.MatchCount+1))
-	for len(c.blocks)*blockRows <= rowLimit {
+	for blockCount := 0; blockCount*blockRows <= rowLimit; {
 		scored, exists := c.popCell()
 		if !exists {
-			return
+			break
 		}
 		selected := &c.partition.cells[scored.getNumber()]
-		scored = newEntry(c.examineScore(selected, scored.getScore()), scored.getNumber())
-		c.step, c.blocks = append(c.step, scored), append(c.blocks, selected.blocks...)
-		for remaining := selected.rowCount; remaining > 0; remaining -= blockRows {
-			c.masks = append(c.masks, math.MaxUint32>>max(0, blockRows-remaining))
-		}
+		c.step = append(c.step, newEntry(c.examineScore(selected, scored.getScore()), scored.getNumber()))
+		vector.PrefetchRows(selected.blocks, len(selected.blocks), joinedPositions[:1])
+		blockCount += len(selected.blocks)
 		c.progress.CellCount++
 		c.progress.RowCount += int(selected.rowCount)
+	}
+	for _, scored := range c.step {
+		selected := &c.partition.cells[scored.getNumber()]
+		c.blocks, c.masks = append(c.blocks, selected.blocks...), append(c.masks, selected.blocks...)
+		masks := c.masks[len(c.masks)-len(selected.blocks):]
+		for i := range masks {
+			masks[i] = math.MaxUint32
+		}
+		masks[len(masks)-1] >>= -selected.rowCount & (blockRows - 1)
 	}
 }
 
@@ -206,11 +202,9 @@ func (c *Cursor) listPositions() {
 	c.ends = c.ends[:0]
 	for _, scored := range c.step {
 		end := start + len(c.partition.cells[scored.getNumber()].blocks)
-		for i, mask := range c.masks[start:end] {
-			for first := c.blocks[start+i] * blockRows; mask != 0; mask &= mask - 1 {
-				positions = append(positions, first+uint32(bits.TrailingZeros32(mask)))
-			}
-		}
+		positions = slices.Grow(positions, (end-start)*blockRows)
+		count := expandMasks(c.blocks[start:end], c.masks[start:end], positions[len(positions):cap(positions)])
+		positions = positions[:len(positions)+count]
 		c.ends, start = append(c.ends, len(positions)), end
 	}
 	c.positions = positions

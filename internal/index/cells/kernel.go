@@ -9,6 +9,7 @@ import (
 // The portable kernels define the results of the assembly kernels, which replace them where the CPU allows.
 var (
 	estimateScores    = estimateScoresPortable
+	expandMasks       = expandMasksPortable
 	selectRange       = selectRangePortable
 	matchTags         = matchTagsPortable
 	matchTagSet       = matchTagSetPortable
@@ -31,12 +32,12 @@ func estimateScoresPortable(query, records []byte, positions []uint32, scores []
 			}
 		}
 		offset, scale := readFactors(record[codeBytes:])
-		scores[i] = e.base + e.offsetWeight*offset + scale*(e.sumWeight*float32(sum)+e.scaleWeight)
+		scores[i] = e.base + e.offsetWeight*offset + scale*(e.sumWeight*float32(sum)+e.scaleWeight+e.squareWeight*scale)
 	}
 }
 
 // estimator holds the coefficients of estimateScores.
-type estimator struct{ base, offsetWeight, sumWeight, scaleWeight float32 }
+type estimator struct{ base, offsetWeight, sumWeight, scaleWeight, squareWeight float32 }
 
 // selectRangePortable stores the indexes of the scores that are neither at most low nor above high, and returns
 // their number. The length of scores is a multiple of 8.
@@ -86,6 +87,18 @@ func matchTagSetPortable(tags []uint16, set, blocks, masks []uint32) {
 		}
 		masks[i] &= matches
 	}
+}
+
+// expandMasksPortable stores the position of each bit of masks[i] in blocks[i], and returns their number.
+// positions has room for every row of blocks.
+func expandMasksPortable(blocks, masks, positions []uint32) (count int) {
+	for i, mask := range masks {
+		for first := blocks[i] * blockRows; mask != 0; mask &= mask - 1 {
+			positions[count] = first + uint32(bits.TrailingZeros32(mask))
+			count++
+		}
+	}
+	return count
 }
 
 // transformHadamardPortable multiplies values by factors, and applies the Walsh-Hadamard transform.

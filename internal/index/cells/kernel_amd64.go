@@ -15,7 +15,7 @@ func init() {
 		transformHadamard, encodeResidual, subtractOffsets = transformHadamardAVX2, encodeResidualAVX2, subtractOffsetsAVX2
 	}
 	if hasVNNI {
-		estimateScores, matchTags = estimateScoresVNNI, matchTagsAVX512
+		estimateScores, matchTags, expandMasks = estimateScoresVNNI, matchTagsAVX512, expandMasksAVX512
 	}
 }
 
@@ -30,6 +30,8 @@ func matchTagsAVX512(tags []uint16, ranges []TagRange, blocks, masks []uint32)
 func matchTagsAVX2(tags []uint16, ranges []TagRange, blocks, masks []uint32)
 
 func matchTagSetAVX2(tags []uint16, set, blocks, masks []uint32)
+
+func expandMasksAVX512(blocks, masks, positions []uint32) (count int)
 
 func transformHadamardAVX2(values, factors []float32)
 

@@ -1,10 +1,13 @@
 #include "textflag.h"
 
 // The scans load the memory of the item that is LOOKAHEAD items ahead. Their index starts at -LOOKAHEAD.
-#define LOOKAHEAD 24
+#define LOOKAHEAD 48
+
+// An earlier condition may have emptied most blocks.
+#define BLOCK_LOOKAHEAD 96
 
 // Registers of estimateScores: SI query, R8 code bytes, R9 record bytes, DI records, R10 positions,
-// R11 their count, R12 scores, R14 their count, CX index, X8 to X11 the estimator.
+// R11 their count, R12 scores, R14 their count, CX index, X7 to X11 the estimator.
 #define LOAD_SUM_ARGUMENTS \
 	MOVQ query_base+0(FP), SI; \
 	MOVQ query_len+8(FP), R8; \
@@ -19,6 +22,7 @@
 	VMOVSS e_offsetWeight+100(FP), X9; \
 	VMOVSS e_sumWeight+104(FP), X10; \
 	VMOVSS e_scaleWeight+108(FP), X11; \
+	VMOVSS e_squareWeight+112(FP), X7; \
 	MOVQ $-LOOKAHEAD-1, CX
 
 // NEXT_RECORD advances CX, and sets BX to the record, R13 to the end of its code and DX to the query.
@@ -62,11 +66,12 @@ prefetched: \
 	VPSLLD      $16, X1, X2; \
 	VPBLENDW    $1, X2, X1, X1; \
 	VFMADD213SS X11, X10, X0; \
+	VFMADD231SS X7, X2, X0; \
 	VFMADD213SS X8, X9, X1; \
 	VFMADD213SS X1, X2, X0; \
 	VMOVSS      X0, (R12)(CX*4)
 
-TEXT ·estimateScoresVNNI(SB), NOSPLIT, $0-112
+TEXT ·estimateScoresVNNI(SB), NOSPLIT, $0-116
 	LOAD_SUM_ARGUMENTS
 	MOVL         $1, AX
 	VPBROADCASTB AX, Z15
@@ -125,7 +130,7 @@ DATA byteIndexes<>+24(SB)/8, $0x0303030303030303
 GLOBL byteIndexes<>(SB), RODATA|NOPTR, $32
 
 // The 16-bit sums cannot overflow: 4,096 components give 128 terms of at most 254.
-TEXT ·estimateScoresAVX2(SB), NOSPLIT, $0-112
+TEXT ·estimateScoresAVX2(SB), NOSPLIT, $0-116
 	LOAD_SUM_ARGUMENTS
 	VPCMPEQB     Y12, Y12, Y12
 	VPABSB       Y12, Y15
@@ -196,7 +201,7 @@ done:
 #define PREPARE_MATCH \
 	LEAQ (R8)(R8*2), R8; \
 	LEAQ (SI)(R8*2), R8; \
-	MOVQ $-LOOKAHEAD-1, CX
+	MOVQ $-BLOCK_LOOKAHEAD-1, CX
 
 // NEXT_BLOCK advances CX, and sets BX to the offset of the block's tags and DX to the first range.
 // For an empty mask it takes block 0, which is in the cache.
@@ -205,7 +210,7 @@ next: \
 	INCQ CX; \
 	CMPQ CX, R11; \
 	JGE  done; \
-	LEAQ LOOKAHEAD(CX), AX; \
+	LEAQ BLOCK_LOOKAHEAD(CX), AX; \
 	CMPQ AX, R11; \
 	JGE  prefetched; \
 	MOVL (R12)(AX*4), BX; \
@@ -276,7 +281,7 @@ TEXT ·matchTagSetAVX2(SB), NOSPLIT, $0-96
 	MOVQ     blocks_base+48(FP), R10
 	MOVQ     blocks_len+56(FP), R11
 	MOVQ     masks_base+72(FP), R12
-	MOVQ     $-LOOKAHEAD-1, CX
+	MOVQ     $-BLOCK_LOOKAHEAD-1, CX
 	VPCMPEQD Y14, Y14, Y14
 	VPSRLD   $27, Y14, Y14
 	NEXT_BLOCK
@@ -337,4 +342,43 @@ test:
 
 done:
 	VZEROUPPER
+	RET
+DATA laneIndexes<>+0(SB)/8, $0x0706050403020100
+DATA laneIndexes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+GLOBL laneIndexes<>(SB), RODATA|NOPTR, $16
+
+// EXPAND_16 appends the positions for the 16 bits at offset in a mask. Z0 has the block's first position.
+#define EXPAND_16(offset, indexes) \
+	MOVWLZX       offset(R12)(CX*4), AX; \
+	KMOVW         AX, K1; \
+	VPADDD        indexes, Z0, Z1; \
+	VPCOMPRESSD.Z Z1, K1, Z1; \
+	VMOVDQU32     Z1, (DI)(DX*4); \
+	POPCNTL       AX, AX; \
+	ADDQ          AX, DX
+
+TEXT ·expandMasksAVX512(SB), NOSPLIT, $0-80
+	MOVQ         blocks_base+0(FP), R10
+	MOVQ         blocks_len+8(FP), R11
+	MOVQ         masks_base+24(FP), R12
+	MOVQ         positions_base+48(FP), DI
+	VPMOVZXBD    laneIndexes<>(SB), Z2
+	MOVL         $16, AX
+	VPBROADCASTD AX, Z3
+	VPADDD       Z2, Z3, Z3
+	XORQ         DX, DX
+	XORQ         CX, CX
+	JMP          test
+
+expand:
+	VPSLLD.BCST $5, (R10)(CX*4), Z0
+	EXPAND_16(0, Z2)
+	EXPAND_16(2, Z3)
+	INCQ        CX
+
+test:
+	CMPQ CX, R11
+	JL   expand
+	VZEROUPPER
+	MOVQ DX, count+72(FP)
 	RET

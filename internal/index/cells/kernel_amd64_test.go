@@ -46,7 +46,8 @@ func TestEstimateKernelsAgree(t *testing.T) {
 		}
 		positions := append(generateSlice(70, func() uint32 { return random.Uint32N(recordCount) }), 0)
 		for _, count := range []int{0, 1, 30, len(positions)} {
-			e, expected := estimator{base: 3, offsetWeight: 2, sumWeight: 0.5, scaleWeight: -7}, make([]float32, len(positions))
+			e := estimator{base: 3, offsetWeight: 2, sumWeight: 0.5, scaleWeight: -7, squareWeight: 4}
+			expected := make([]float32, len(positions))
 			estimateScoresPortable(query, records, positions, expected[:count], e)
 			for _, kernel := range kernels {
 				scores := make([]float32, len(positions))
@@ -54,6 +55,17 @@ func TestEstimateKernelsAgree(t *testing.T) {
 				require.Equal(t, expected, scores, "length %d", length)
 			}
 		}
+	}
+}
+
+func TestMaskKernelsAgree(t *testing.T) {
+	random := requireAVX2(t)
+	masks := append(generateSlice(50, random.Uint32), 0, 1, 1<<31, math.MaxUint32)
+	blocks := generateSlice(len(masks), func() uint32 { return random.Uint32N(1 << 26) })
+	for _, count := range []int{0, 1, len(masks)} {
+		expected, positions := make([]uint32, count*blockRows), make([]uint32, count*blockRows)
+		expected = expected[:expandMasksPortable(blocks[:count], masks[:count], expected)]
+		require.Equal(t, expected, positions[:expandMasks(blocks[:count], masks[:count], positions)])
 	}
 }
 

@@ -174,7 +174,7 @@ func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age
 	err := directory.ReadNewest(&p.saved.Rows, ages, len(p.workers), func(_ int, items []itemlog.Item) error {
 		for _, item := range items {
 			if position, exists := p.findPosition(item.Number); exists {
-				copy(p.getRecord(position), item.Content[rowHeaderBytes:])
+				p.records.setRecord(position, item.Content[rowHeaderBytes:])
 			}
 		}
 		return nil
@@ -182,7 +182,7 @@ func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age
 	for id := range p.cells {
 		c := &p.cells[id]
 		for i := range c.rowCount {
-			_, scale := readFactors(p.getRecord(c.getPosition(i))[p.recordBytes-factorBytes:])
+			scale := p.records.getScale(c.getPosition(i))
 			c.scaleSum += float64(scale)
 		}
 	}

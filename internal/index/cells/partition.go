@@ -93,7 +93,7 @@ type Partition struct {
 	rowCount  int
 	// rows and records are indexed by position.
 	rows    memory.PackedArray
-	records *memory.Array[byte]
+	records recordTable
 	columns []*column
 	// owners holds the cell of each block.
 	owners *memory.Array[uint32]
@@ -131,7 +131,7 @@ func (c *Config) EstimateBytes(rowCount, cellLimit int, columns []Column) int64 
 		memory.EstimateArrayBytes(int64(cellCount*recordBytes)) +
 		memory.EstimatePackedBytes(rowCount, uint32(c.getMaxPositions())) + itemlog.EstimateChangeSetBytes(rowCount) +
 		memory.EstimatePackedBytes(positionCount, uint32(c.MaxRows)) +
-		memory.EstimateArrayBytes(int64(positionCount*recordBytes)) +
+		estimateRecordTableBytes(c.Dimensions, positionCount) +
 		memory.EstimateArrayBytes(int64(4*positionCount/blockRows))
 	for _, column := range columns {
 		size += column.estimateBytes(positionCount, cellCount, c.getSummaryBuckets())
@@ -157,7 +157,7 @@ func newInSpace(config Config, space *space) (*Partition, error) {
 	p.centroidRecords, errs[1] = memory.NewArray[byte](budget, maxCells*p.recordBytes)
 	p.positions, errs[2] = memory.NewPackedArray(budget, config.MaxRows, uint32(maxPositions))
 	p.rows, errs[3] = memory.NewPackedArray(budget, maxPositions, uint32(config.MaxRows))
-	p.records, errs[4] = memory.NewArray[byte](budget, maxPositions*p.recordBytes)
+	errs[4] = p.records.initialize(budget, config.Dimensions, maxPositions)
 	p.owners, errs[5] = memory.NewArray[uint32](budget, maxPositions/blockRows)
 	errs[6] = p.changedRows.Initialize(budget, config.MaxRows)
 	if err := errors.Join(errs[:]...); err != nil {
@@ -177,7 +177,7 @@ func (p *Partition) Close() {
 	p.centroidRecords.Close()
 	p.positions.Close()
 	p.rows.Close()
-	p.records.Close()
+	p.records.close()
 	p.owners.Close()
 	p.changedRows.Close()
 	for _, c := range p.columns {
@@ -209,10 +209,6 @@ func (p *Partition) findPosition(row uint32) (position uint32, exists bool) {
 	}
 	link := p.positions.Get(row)
 	return link - 1, link != 0
-}
-
-func (p *Partition) getRecord(position uint32) []byte {
-	return p.records.Items[int(position)*p.recordBytes:][:p.recordBytes]
 }
 
 func (p *Partition) getCentroidComponents(id uint32) []byte {
@@ -260,11 +256,9 @@ func (p *Partition) addCell(center *point) (uint32, error) {
 
 // openCell uses only the int8 approximation of center.
 func (p *Partition) openCell(id uint32, center *point) {
-	for i, component := range center.components {
-		center.values[i] = center.step * float32(int8(component))
-	}
+	center.roundValues()
 	center.isOutOfRange = false
-	p.cells[id] = cell{centroid: centroid{center.step, center.squaredNorm, sumComponents(center.components)}, isOpen: true}
+	p.cells[id] = cell{centroid: centroid{center.step, center.squaredNorm, center.sumComponents()}, isOpen: true}
 	p.cells[id].label = computeLabel(id, center)
 	copy(p.getCentroidComponents(id), center.components)
 	center.encode(p.centroidRecords.Items[int(id)*p.recordBytes:][:p.recordBytes], centroid{}, center.components)
@@ -286,7 +280,7 @@ func (p *Partition) reserveBlock() error {
 
 func (p *Partition) growBlocks(blockCount int) error {
 	positionCount := blockCount * blockRows
-	err := errors.Join(p.owners.Grow(blockCount), p.rows.Grow(positionCount), p.records.Grow(positionCount*p.recordBytes))
+	err := errors.Join(p.owners.Grow(blockCount), p.rows.Grow(positionCount), p.records.grow(positionCount))
 	for _, c := range p.columns {
 		err = errors.Join(err, c.grow(positionCount, 0))
 	}
@@ -321,20 +315,21 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 	position := c.getPosition(c.rowCount)
 	_, scale := readFactors(record[len(record)-factorBytes:])
 	c.rowCount, c.scaleSum, p.rowCount = c.rowCount+1, c.scaleSum+float64(scale), p.rowCount+1
-	p.storeRow(position, row, record)
+	p.records.setRecord(position, record)
+	p.setRow(position, row)
 	p.changedRows.Add(row)
 	return nil
 }
 
-func (p *Partition) storeRow(position, row uint32, record []byte) {
-	copy(p.getRecord(position), record)
+func (p *Partition) setRow(position, row uint32) {
 	p.rows.Set(position, row)
 	p.positions.Set(row, position+1)
 }
 
 // copyPosition moves a row, with its record and its tags, within its cell.
 func (p *Partition) copyPosition(from, to uint32) {
-	p.storeRow(to, p.rows.Get(from), p.getRecord(from))
+	p.records.copyRecord(from, to)
+	p.setRow(to, p.rows.Get(from))
 	for _, column := range p.columns {
 		column.tags.Items[to] = column.tags.Items[from]
 	}
@@ -348,7 +343,7 @@ func (p *Partition) Remove(row uint32) bool {
 	}
 	id := p.owners.Items[position/blockRows]
 	c := &p.cells[id]
-	_, scale := readFactors(p.getRecord(position)[p.recordBytes-factorBytes:])
+	scale := p.records.getScale(position)
 	c.rowCount, c.scaleSum, p.rowCount = c.rowCount-1, max(0, c.scaleSum-float64(scale)), p.rowCount-1
 	last := c.getPosition(c.rowCount)
 	if last != position {

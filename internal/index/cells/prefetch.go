@@ -44,7 +44,7 @@ func (p *Partition) prefetchCellEnds(ids []uint32) {
 }
 
 func (p *Partition) prefetchPositions(positions []uint32) {
-	vector.PrefetchRows(p.records.Items, p.recordBytes, positions)
+	p.records.prefetchRecords(positions)
 	for _, c := range p.columns {
 		vector.PrefetchRows(c.tags.Items, 1, positions)
 	}

@@ -35,7 +35,7 @@ type ranking struct {
 
 // begin ranks the cells for which isEligible reports true and whose summaries admit conditions.
 func (r *ranking) begin(p *Partition, query *point, conditions []Condition, isEligible func(*cell) bool) {
-	r.query, r.componentSum, r.ids, r.measured = query, sumComponents(query.components), r.ids[:0], r.measured[:0]
+	r.query, r.componentSum, r.ids, r.measured = query, query.sumComponents(), r.ids[:0], r.measured[:0]
 	for first := 0; first < len(p.cells); first += cellsPerWord {
 		selected := p.selectCells(uint32(first), ^uint64(0)>>max(0, first+cellsPerWord-len(p.cells)), conditions)
 		for ; selected != 0; selected &= selected - 1 {

@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -119,16 +120,22 @@ func (p *point) quantize() {
 	p.measureComponents()
 }
 
+// roundValues replaces the values by their int8 approximation.
+func (p *point) roundValues() {
+	clear(p.values)
+	vector.AddComponents(p.values, p.components, p.step)
+}
+
 func (p *point) measureComponents() {
 	vector.MultiplyComponents(p.components, p.components, p.zero[:], p.sum[:])
 	p.squaredNorm = p.step * p.step * float32(p.sum[0])
 }
 
-func sumComponents(components []byte) (sum int32) {
-	for _, component := range components {
-		sum += int32(int8(component))
-	}
-	return sum
+var unitComponents = bytes.Repeat([]byte{1}, vector.MaxDimensions)
+
+func (p *point) sumComponents() int32 {
+	vector.MultiplyComponents(p.components, unitComponents, p.zero[:], p.sum[:])
+	return p.sum[0]
 }
 
 // centroid describes the int8 components of a cell's center.

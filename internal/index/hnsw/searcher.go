@@ -12,7 +12,7 @@ const (
 	// scanBatchSize is the number of slots that a scan prefetches ahead.
 	scanBatchSize = 32
 	// A search's beam above layer 0 is this fraction of that on layer 0, and at least minUpperWidth.
-	upperWidthDivisor, minUpperWidth = 8, 2
+	upperWidthDivisor, minUpperWidth = 8, 4
 )
 
 // Neighbor is a search result.
@@ -28,6 +28,7 @@ type Searcher struct {
 	traversal traversal
 	query     vector.Query
 	epoch     uint32
+	linkTable slotHashTable
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query
@@ -53,6 +54,9 @@ func (s *Searcher) Release() {
 	g := s.traversal.graph
 	g.readers.leave(s.epoch)
 	s.traversal.releaseLargeBuffers()
+	if cap(s.linkTable.keys) > minVisitedLength {
+		s.linkTable.keys = nil
+	}
 	g.searchers.Put(s)
 }
 
@@ -89,20 +93,22 @@ func (t *traversal) appendResults(results []Neighbor) (neighbors []Neighbor, com
 // beam. A search misses about as many slots as it finds by only one way.
 func (s *Searcher) CountSingleLinks(beam []Neighbor, count int) (singleCount int) {
 	t := &s.traversal
-	targets := &t.filtered
-	targets.reset(16 * count)
+	// The table does not resolve collisions. A slot that it has lost gets the count of the one that replaced it.
+	s.linkTable.reset(32 * count)
+	length := len(s.linkTable.keys) / 2
+	slots, linkCounts := s.linkTable.keys[:length], s.linkTable.keys[length:]
 	for _, neighbor := range beam[:count] {
-		targets.add(neighbor.Slot)
+		slots[hashKey(neighbor.Slot, length)] = neighbor.Slot
 	}
-	linkCounts := make([]uint16, len(targets.keys))
 	var buffer edgeBuffer
 	for _, neighbor := range beam {
 		for _, target := range t.graph.edges.getRow(neighbor.Slot, 0).loadTargets(&buffer) {
-			linkCounts[targets.findIndex(target)]++
+			index := hashKey(target, length)
+			linkCounts[index] += uint32(convertToInt(slots[index] == target))
 		}
 	}
 	for _, neighbor := range beam[:count] {
-		singleCount += convertToInt(linkCounts[targets.findIndex(neighbor.Slot)] <= 1)
+		singleCount += convertToInt(linkCounts[hashKey(neighbor.Slot, length)] <= 1)
 	}
 	return singleCount
 }

@@ -14,7 +14,7 @@ const MaxBeamWidth = 2048
 
 // The error model of a traversal: it misses about 2% of its nearest slots if its beam exceeds their number by
 // beamMargin, in data of referenceDimension. The margin grows with the square of the local intrinsic dimension.
-const beamMargin, referenceDimension, maxLocalRatio = 42, 17, 0.6
+const beamMargin, referenceDimension, maxLocalRatio = 30, 17, 0.6
 
 // The share of its results that a traversal reached by a single edge grows with the share that it missed,
 // as in the Good-Turing estimate.
@@ -151,7 +151,7 @@ func (s *Search) PlanFirstStep() Step {
 	if s.NonzeroCount > 0 && s.NonzeroCount*sparseDivisor <= s.Dimensions && s.getEffort() >= 1 {
 		return Step{Method: Collect}
 	}
-	width := s.computeWidth(float64(s.Limit), 1.1*referenceDimension)
+	width := s.computeWidth(float64(s.Limit), referenceDimension)
 	if width > MaxBeamWidth {
 		return s.PlanWithoutGraph()
 	}

@@ -1,0 +1,94 @@
+package cells
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+// candidateErrors is how many standard errors a row's estimated distance may exceed the limit by.
+const candidateErrors = 2.3
+
+// joinedPositions numbers the records that boundRecords joins at a time.
+var joinedPositions = func() (positions [64]uint32) {
+	for i := range positions {
+		positions[i] = uint32(i)
+	}
+	return positions
+}()
+
+// selectCandidates sets the candidates to those of the step's positions whose score may be at most maxScore.
+func (c *Cursor) selectCandidates(maxScore float32) {
+	if c.partition.records.tailBytes == 0 {
+		c.keepPositions(maxScore, c.boundWholeHeads)
+	} else {
+		c.keepPositions(maxScore, c.boundHeads)
+		c.partition.records.prefetchTails(c.positions)
+		c.keepPositions(maxScore, c.boundRecords)
+	}
+	c.candidates = c.candidates[:0]
+	for i, index := range c.indexes {
+		c.candidates.Push(newEntry(c.bounds[index], c.positions[i]))
+	}
+}
+
+// keepPositions calls bound for the positions of each cell, and keeps those whose bound is at most maxScore.
+// It leaves their indexes in bounds in c.indexes.
+func (c *Cursor) keepPositions(maxScore float32, bound func(scored entry, start, end int)) {
+	c.bounds = slices.Grow(c.bounds[:0], len(c.positions)+8)[:len(c.positions)]
+	start := 0
+	for i, end := range c.ends {
+		if end > start {
+			bound(c.step[i], start, end)
+		}
+		start = end
+	}
+	c.indexes = listIndexesInRange(c.indexes, c.bounds, float32(math.NaN()), maxScore)
+	count := 0
+	for i, end := range c.ends {
+		for ; count < len(c.indexes) && int(c.indexes[count]) < end; count++ {
+			c.positions[count] = c.positions[c.indexes[count]]
+		}
+		c.ends[i] = count
+	}
+	c.positions = c.positions[:count]
+}
+
+func (c *Cursor) boundWholeHeads(scored entry, start, end int) {
+	estimator := c.ranking.newEstimator(scored.getScore(), candidateErrors)
+	estimateScores(c.query.components, c.partition.records.heads.Items, c.positions[start:], c.bounds[start:end], estimator)
+}
+
+// boundHeads extrapolates from the bits in the heads. A stored offset applies to all bits, so for distances it
+// subtracts the centroid from the query, and derives the residual's length from its scale.
+func (c *Cursor) boundHeads(scored entry, start, end int) {
+	p, id, difference := c.partition, scored.getNumber(), c.difference
+	length := float32(len(c.query.values))
+	copy(difference.values, c.query.values)
+	weight, squaredLength, squareWeight := float32(1), c.query.squaredNorm, float32(0)
+	if !c.ranking.isProduct {
+		vector.AddComponents(difference.values, p.getCentroidComponents(id), -p.cells[id].step)
+		weight, squaredLength, squareWeight = 2, scored.getScore(), lengthPerScale*lengthPerScale*length
+	}
+	difference.quantize()
+	extrapolation := length / float32(len(difference.values))
+	deviation := weight * computeRoot(squaredLength*(extrapolation-lengthPerScale*lengthPerScale))
+	weight *= extrapolation * difference.step
+	estimateScores(difference.components, p.records.heads.Items, c.positions[start:], c.bounds[start:end], estimator{
+		base: scored.getScore(), sumWeight: 2 * weight, squareWeight: squareWeight,
+		scaleWeight: -weight*float32(difference.sumComponents()) - candidateErrors*deviation,
+	})
+}
+
+func (c *Cursor) boundRecords(scored entry, start, end int) {
+	estimator := c.ranking.newEstimator(scored.getScore(), candidateErrors)
+	for ; start < end; start += len(joinedPositions) {
+		count, joined := min(len(joinedPositions), end-start), c.joined[:0]
+		for _, position := range c.positions[start:][:count] {
+			joined = c.partition.records.appendRecord(joined, position)
+		}
+		estimateScores(c.query.components, joined, joinedPositions[:count], c.bounds[start:][:count], estimator)
+		c.joined = joined
+	}
+}

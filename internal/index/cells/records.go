@@ -1,0 +1,97 @@
+package cells
+
+import (
+	"errors"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+// A head has one of headDivisor bits of its code. Below minHeadBits it would reject too few rows, and has them all.
+const headDivisor, minHeadBits = 3, 128
+
+// recordTable holds a record per position. Most of a scan reads only the heads: the first bits of each code with
+// its factors. The tails have the other bits.
+type recordTable struct {
+	heads, tails         *memory.Array[byte]
+	headBytes, tailBytes int
+}
+
+func computeRecordParts(dimensions int) (headBytes, tailBytes int) {
+	length := vector.GetPaddedLength(dimensions)
+	if length/headDivisor >= minHeadBits {
+		tailBytes = (length - vector.GetPaddedLength(length/headDivisor)) / 8
+	}
+	return getRecordBytes(dimensions) - tailBytes, tailBytes
+}
+
+func estimateRecordTableBytes(dimensions, positionCount int) int64 {
+	headBytes, tailBytes := computeRecordParts(dimensions)
+	return memory.EstimateArrayBytes(int64(positionCount*headBytes)) +
+		memory.EstimateArrayBytes(int64(positionCount*tailBytes))
+}
+
+func (t *recordTable) initialize(budget *memory.Budget, dimensions, maxPositions int) error {
+	t.headBytes, t.tailBytes = computeRecordParts(dimensions)
+	var headsErr, tailsErr error
+	t.heads, headsErr = memory.NewArray[byte](budget, maxPositions*t.headBytes)
+	t.tails, tailsErr = memory.NewArray[byte](budget, max(1, maxPositions*t.tailBytes))
+	return errors.Join(headsErr, tailsErr)
+}
+
+func (t *recordTable) grow(positionCount int) error {
+	return errors.Join(t.heads.Grow(positionCount*t.headBytes), t.tails.Grow(positionCount*t.tailBytes))
+}
+
+func (t *recordTable) shrink(positionCount int) {
+	t.heads.Shrink(positionCount * t.headBytes)
+	t.tails.Shrink(positionCount * t.tailBytes)
+}
+
+func (t *recordTable) close() {
+	t.heads.Close()
+	t.tails.Close()
+}
+
+func (t *recordTable) getHeadBits() int { return 8 * (t.headBytes - factorBytes) }
+
+func (t *recordTable) getHead(position uint32) []byte {
+	return t.heads.Items[int(position)*t.headBytes:][:t.headBytes]
+}
+
+func (t *recordTable) getTail(position uint32) []byte {
+	return t.tails.Items[int(position)*t.tailBytes:][:t.tailBytes]
+}
+
+func (t *recordTable) getScale(position uint32) float32 {
+	_, scale := readFactors(t.getHead(position)[t.headBytes-factorBytes:])
+	return scale
+}
+
+func (t *recordTable) appendRecord(buffer []byte, position uint32) []byte {
+	head, codeBytes := t.getHead(position), t.headBytes-factorBytes
+	return append(append(append(buffer, head[:codeBytes]...), t.getTail(position)...), head[codeBytes:][:factorBytes]...)
+}
+
+func (t *recordTable) setRecord(position uint32, record []byte) {
+	head, codeBytes := t.getHead(position), t.headBytes-factorBytes
+	copy(head, record[:codeBytes])
+	copy(t.getTail(position), record[codeBytes:])
+	copy(head[codeBytes:], record[codeBytes+t.tailBytes:])
+}
+
+func (t *recordTable) copyRecord(from, to uint32) {
+	copy(t.getHead(to), t.getHead(from))
+	copy(t.getTail(to), t.getTail(from))
+}
+
+func (t *recordTable) prefetchRecords(positions []uint32) {
+	vector.PrefetchRows(t.heads.Items, t.headBytes, positions)
+	t.prefetchTails(positions)
+}
+
+func (t *recordTable) prefetchTails(positions []uint32) {
+	if t.tailBytes > 0 {
+		vector.PrefetchRows(t.tails.Items, t.tailBytes, positions)
+	}
+}
