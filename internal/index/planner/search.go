@@ -26,13 +26,13 @@ const sparseDivisor = 16
 
 // The error model of a scan of cells: it misses about as many if at most toleratedShare of its nearest rows came
 // from the second half of its work. minCellWork, in nanoseconds, precedes both halves.
-const toleratedShare, minCellWork = 0.072, 30_000
+const toleratedShare, minCellWork = 0.072, 130_000
 
 // That test takes findingsPerResult rows per result, and at least minFindings.
 const findingsPerResult, minFindings = 4, 32
 
 // A widened beam is often widened again or given up, so its expected cost is this multiple of one step.
-const wideningFactor = 4
+const wideningFactor = 2
 
 // Method is a way to find candidates.
 type Method uint8
@@ -105,7 +105,7 @@ func (s *Search) estimateTraversal(width float64) float64 {
 // ComputeCellWork returns the cost of scanning cellCount cells with rowCount rows, of which matchCount match.
 func (s *Search) ComputeCellWork(cellCount, rowCount, matchCount int) float64 {
 	dimensions := float64(s.Dimensions)
-	return float64(cellCount)*(100+dimensions/5) + float64(rowCount)/4 + float64(matchCount)*(3+dimensions/150)
+	return float64(cellCount)*(300+0.7*dimensions) + float64(rowCount)/2 + float64(matchCount)*(3+dimensions/300)
 }
 
 // estimateCellScan assumes a typical search, which reads rows in proportion to the square root of their number,
@@ -160,7 +160,7 @@ func (s *Search) PlanFirstStep() Step {
 		cost += min(s.estimateCellScan(), s.estimateTraversal(s.computeWidth(uncorrelatedCount, referenceDimension)))
 	}
 	// A wasted traversal is worth its cost if a correlation may save far more.
-	if collection := s.estimateCollection(); collection <= min(cost, 8*s.estimateTraversal(width)) {
+	if collection := s.estimateCollection(); collection <= min(cost, 4*s.estimateTraversal(width)) {
 		return Step{Method: Collect}
 	}
 	return Step{Method: Traverse, BeamWidth: int(width)}

@@ -26,11 +26,11 @@ func newBeam(dimension float64) Beam {
 func TestFirstStep(t *testing.T) {
 	require.Equal(t, Step{Method: Collect}, newSearch(500).PlanFirstStep())
 	for _, matchCount := range []int{200_000, 2_000_000, 20_000_000} {
-		require.Equal(t, Step{Method: Traverse, BeamWidth: DefaultEf}, newSearch(matchCount).PlanFirstStep())
+		require.Equal(t, Step{Method: Traverse, BeamWidth: 44}, newSearch(matchCount).PlanFirstStep())
 	}
 	s := newSearch(20_000_000)
 	s.Ef = 4 * DefaultEf
-	require.InEpsilon(t, s.Ef, s.PlanFirstStep().BeamWidth, 0.2)
+	require.Equal(t, 134, s.PlanFirstStep().BeamWidth)
 	s.Ef = 100 * DefaultEf
 	require.Equal(t, ScanCells, s.PlanFirstStep().Method)
 	s.Ef, s.NonzeroCount = 0, 5
@@ -44,7 +44,7 @@ func TestStepAfterTraversal(t *testing.T) {
 	}{
 		"low dimension":         {func(*Beam) {}, Done},
 		"whole graph":           {func(b *Beam) { b.Length, b.FarDistance = 20, 1 }, Done},
-		"moderate dimension":    {func(b *Beam) { *b = newBeam(22) }, Traverse},
+		"moderate dimension":    {func(b *Beam) { *b = newBeam(26) }, Traverse},
 		"many single links":     {func(b *Beam) { b.SingleLinkCount = 3 }, Traverse},
 		"half of the beam":      {func(b *Beam) { b.MatchCount, b.ResultEnd = 25, 45 }, Traverse},
 		"outside the data":      {func(b *Beam) { *b = newBeam(200) }, ScanCells},
@@ -73,9 +73,9 @@ func TestCellScanEndsOnceFindingsAreRare(t *testing.T) {
 	s := newSearch(2_000_000)
 	findings := slices.Repeat([]Finding{{Work: 100_000}}, s.CountFindings())
 	require.False(t, s.IsCellWorkSufficient(minCellWork, nil))
-	require.False(t, s.IsCellWorkSufficient(200_000, findings))
-	findings[0].Work = 300_000
-	require.True(t, s.IsCellWorkSufficient(300_000, findings))
-	s.Ef = 2 * DefaultEf
 	require.False(t, s.IsCellWorkSufficient(300_000, findings))
+	findings[0].Work = 400_000
+	require.True(t, s.IsCellWorkSufficient(400_000, findings))
+	s.Ef = 2 * DefaultEf
+	require.False(t, s.IsCellWorkSufficient(400_000, findings))
 }
