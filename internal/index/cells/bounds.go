@@ -64,11 +64,11 @@ func (c *Cursor) boundWholeHeads(scored entry, start, end int) {
 // subtracts the centroid from the query, and derives the residual's length from its scale.
 func (c *Cursor) boundHeads(scored entry, start, end int) {
 	p, id, difference := c.partition, scored.getNumber(), c.difference
-	length := float32(len(c.query.values))
-	copy(difference.values, c.query.values)
+	length, first := float32(len(c.query.values)), 8*p.records.headStart
+	copy(difference.values, c.query.values[first:])
 	weight, squaredLength, squareWeight := float32(1), c.query.squaredNorm, float32(0)
 	if !c.ranking.isProduct {
-		vector.AddComponents(difference.values, p.getCentroidComponents(id), -p.cells[id].step)
+		vector.AddComponents(difference.values, p.getCentroidComponents(id)[first:], -p.cells[id].step)
 		weight, squaredLength, squareWeight = 2, scored.getScore(), lengthPerScale*lengthPerScale*length
 	}
 	difference.quantize()

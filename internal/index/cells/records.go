@@ -10,11 +10,13 @@ import (
 // A head has one of headDivisor bits of its code. Below minHeadBits it would reject too few rows, and has them all.
 const headDivisor, minHeadBits = 3, 128
 
-// recordTable holds a record per position. Most of a scan reads only the heads: the first bits of each code with
+// recordTable holds a record per position. Most of a scan reads only the heads: a run of each code's bits, with
 // its factors. The tails have the other bits.
 type recordTable struct {
 	heads, tails         *memory.Array[byte]
 	headBytes, tailBytes int
+	// headStart bytes of a code precede those of its head.
+	headStart int
 }
 
 func computeRecordParts(dimensions int) (headBytes, tailBytes int) {
@@ -33,6 +35,10 @@ func estimateRecordTableBytes(dimensions, positionCount int) int64 {
 
 func (t *recordTable) initialize(budget *memory.Budget, dimensions, maxPositions int) error {
 	t.headBytes, t.tailBytes = computeRecordParts(dimensions)
+	// The rotation spreads a vector evenly on each side of the end of its first window, but not between the sides.
+	// So a head takes the same share of both.
+	length := vector.GetPaddedLength(dimensions)
+	t.headStart = t.tailBytes * getWindowLength(length) / length
 	var headsErr, tailsErr error
 	t.heads, headsErr = memory.NewArray[byte](budget, maxPositions*t.headBytes)
 	t.tails, tailsErr = memory.NewArray[byte](budget, max(1, maxPositions*t.tailBytes))
@@ -69,14 +75,16 @@ func (t *recordTable) getScale(position uint32) float32 {
 }
 
 func (t *recordTable) appendRecord(buffer []byte, position uint32) []byte {
-	head, codeBytes := t.getHead(position), t.headBytes-factorBytes
-	return append(append(append(buffer, head[:codeBytes]...), t.getTail(position)...), head[codeBytes:][:factorBytes]...)
+	head, tail, codeBytes := t.getHead(position), t.getTail(position), t.headBytes-factorBytes
+	buffer = append(append(buffer, tail[:t.headStart]...), head[:codeBytes]...)
+	return append(append(buffer, tail[t.headStart:]...), head[codeBytes:][:factorBytes]...)
 }
 
 func (t *recordTable) setRecord(position uint32, record []byte) {
-	head, codeBytes := t.getHead(position), t.headBytes-factorBytes
-	copy(head, record[:codeBytes])
-	copy(t.getTail(position), record[codeBytes:])
+	head, tail, codeBytes := t.getHead(position), t.getTail(position), t.headBytes-factorBytes
+	copy(tail, record[:t.headStart])
+	copy(head, record[t.headStart:][:codeBytes])
+	copy(tail[t.headStart:], record[t.headStart+codeBytes:])
 	copy(head[codeBytes:], record[codeBytes+t.tailBytes:])
 }
 

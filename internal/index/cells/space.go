@@ -36,7 +36,7 @@ func newSpace(metric vector.Metric, origin []float32, unit float32) *space {
 	length := vector.GetPaddedLength(len(origin))
 	s := &space{metric: metric, dimensions: len(origin), origin: make([]float32, length), unit: unit}
 	copy(s.origin, origin)
-	random, window := rand.NewPCG(1, 2), 1<<(bits.Len(uint(length))-1)
+	random, window := rand.NewPCG(1, 2), getWindowLength(length)
 	for round := range s.factors {
 		for i := range window {
 			factor := float32(1/math.Sqrt(float64(window))) * float32(1-2*int(random.Uint64()>>63))
@@ -49,6 +49,9 @@ func newSpace(metric vector.Metric, origin []float32, unit float32) *space {
 	}
 	return s
 }
+
+// getWindowLength returns the number of components that a round of the rotation transforms.
+func getWindowLength(length int) int { return 1 << (bits.Len(uint(length)) - 1) }
 
 // fitSpace returns a space with the mean of sample as its origin, and the deviation as its unit.
 func fitSpace(metric vector.Metric, sample [][]float32) *space {
