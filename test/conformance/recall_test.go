@@ -73,6 +73,15 @@ func makeSparse(random *rand.Rand, _ float64, point []float64) {
 	}
 }
 
+// makeTightClusters draws from 20 clusters that are about as narrow as int8 codes resolve, so that
+// plain and extended codes are mixed.
+func makeTightClusters(random *rand.Rand, _ float64, point []float64) {
+	cluster := rand.New(rand.NewPCG(random.Uint64N(20), 1))
+	for i := range point {
+		point[i] = cluster.NormFloat64() + random.NormFloat64()/(1+float64(i)/8)
+	}
+}
+
 var distributions = []distribution{
 	{"ordinary", vector.Cosine, 64, func(*rand.Rand, float64, []float64) {}},
 	{"ordinary", vector.Dot, 64, func(*rand.Rand, float64, []float64) {}},
@@ -86,6 +95,9 @@ var distributions = []distribution{
 	{"offsets", vector.L2, 64, addOffsets},
 	{"offsets", vector.Cosine, 100, addOffsets},
 	{"offsets", vector.Dot, 64, addOffsets},
+	{"tight_clusters", vector.Cosine, 512, makeTightClusters},
+	{"tight_clusters", vector.L2, 400, makeTightClusters},
+	{"tight_clusters", vector.Dot, 400, makeTightClusters},
 	{"norms", vector.Dot, 64, scaleNorm},
 	{"norms", vector.L2, 64, scaleNorm},
 	{"isotropic", vector.Cosine, 64, makeIsotropic},

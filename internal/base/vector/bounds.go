@@ -97,6 +97,34 @@ func (t *CodeTable) computePlainBounds(query *Query, slots []uint32, bounds []fl
 	}
 }
 
+// subtractRoundingErrors lowers the results of computePlainDistances by their mean error, and by errorCount standard
+// deviations. A lower bound assumes aligned errors, so in many dimensions it would prefer far plain codes.
+func (t *CodeTable) subtractRoundingErrors(query *Query, slots []uint32, distances []float32) {
+	const errorCount = 2
+	if !query.hasErrorTerms {
+		t.computeErrorTerms(query)
+	}
+	dimensions, queryStep := float64(t.dimensions), float64(t.getStep(&query.Code))
+	queryVariance := query.errorNorm * query.errorNorm * queryStep * queryStep / dimensions
+	for i, slot := range slots {
+		step, distance := float64(t.GetStep(slot)), float64(distances[i])
+		variance := queryVariance + step*step/12
+		lowerSquare := func(squared float64) float64 {
+			return max(0, squared-dimensions*variance-2*errorCount*math.Sqrt(squared*variance))
+		}
+		switch t.metric {
+		case Cosine:
+			distance = lowerSquare(2*distance) / 2
+		case L2:
+			distance = math.Sqrt(lowerSquare(distance * distance))
+		case Dot:
+			distance -= errorCount * step * math.Sqrt(queryVariance*float64(t.squaredNorms.Items[slot])+
+				queryStep*queryStep*float64(query.squaredNorm)/12)
+		}
+		distances[i] = clampToFloat32(distance)
+	}
+}
+
 // computeDecodedBound returns the lower bound for an extended code that decodes to values.
 func (t *CodeTable) computeDecodedBound(query *Query, values []float32, step float64) float32 {
 	distance := float64(ComputeDistance(t.metric, query.embedding, values))

@@ -177,11 +177,10 @@ func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
 // ComputeDistances stores the approximate distance from query to each of slots,
 // in the units of ComputeDistance. Slots must be below the table's maxSlots.
 func (t *CodeTable) ComputeDistances(query *Query, slots []uint32, distances []float32) {
+	t.computePlainDistances(&query.Code, slots, distances)
 	if query.isNearCenter {
 		// An embedding that preceded its center has a plain code, whose error would rank it behind all later ones.
-		t.computePlainBounds(query, slots, distances)
-	} else {
-		t.computePlainDistances(&query.Code, slots, distances)
+		t.subtractRoundingErrors(query, slots, distances)
 	}
 	t.measureExtendedSlots(slots, distances, func(_ uint32, values []float32) float32 {
 		return ComputeDistance(t.metric, query.embedding, values)
