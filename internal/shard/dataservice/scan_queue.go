@@ -28,7 +28,7 @@ type scanQueue struct {
 
 func newScanQueue(processorCount int) *scanQueue {
 	return &scanQueue{
-		short: semaphore.NewWeighted(int64(min(max(processorCount*3/4, 2), 32))),
+		short: semaphore.NewWeighted(int64(min(max(processorCount*7/8, 2), 32))),
 		long:  semaphore.NewWeighted(int64(min(max(processorCount/2, 2), 16))),
 	}
 }
