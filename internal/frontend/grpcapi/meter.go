@@ -66,10 +66,11 @@ type messageMeter struct {
 	heapBytes int64
 	// packedBytes is the size of the packed lists so far. The decoder copies a
 	// list each time that it extends it.
-	packedBytes  int64
-	hasMap       bool
-	elementCount int
-	depth        int
+	packedBytes int64
+	hasMap      bool
+	// elementCounts is indexed like the fields of a request. Those beyond its length share the last count.
+	elementCounts [4]int
+	depth         int
 }
 
 // measureRequestFields measures the complete fields at the start of data, and
@@ -122,7 +123,9 @@ func (m *messageMeter) countElement(field wireField) error {
 			return nil
 		}
 	}
-	if m.elementCount++; m.elementCount > limit {
+	count := &m.elementCounts[min(field.descriptor.Index(), len(m.elementCounts)-1)]
+	*count++
+	if *count > limit {
 		return apierror.New(apierror.InvalidArgument, "%s has more than the limit of %d elements", field.descriptor.Name(), limit)
 	}
 	return nil
