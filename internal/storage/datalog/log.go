@@ -58,8 +58,9 @@ type Segment struct {
 	CreatedAt Position
 	// WrittenAt is the end of the log after the segment's last frame was appended.
 	WrittenAt Position
-	// RetiredAt is the end of the log at the call of Retire, or zero.
+	// RetiredAt is the end of the log at the call of Retire, which sets isRetired.
 	RetiredAt Position
+	isRetired bool
 	// epoch is the one in which the segment was written.
 	epoch uint64
 }
@@ -67,7 +68,7 @@ type Segment struct {
 func (s Segment) getEnd() Position { return Position{s.Number, s.Size} }
 
 // IsRetired reports whether Retire was called for the segment.
-func (s Segment) IsRetired() bool { return s.RetiredAt != Position{} }
+func (s Segment) IsRetired() bool { return s.isRetired }
 
 type segmentFile struct {
 	Segment
@@ -256,7 +257,7 @@ func (l *Log) Retire(number uint64) {
 	defer l.mutex.Unlock()
 	for _, segment := range l.segments {
 		if segment.Number == number {
-			segment.RetiredAt = l.end
+			segment.RetiredAt, segment.isRetired = l.end, true
 		}
 	}
 }
