@@ -109,13 +109,14 @@ func (c *cluster) rollBackMajority() {
 	c.logEvent("OPERATION roll back %s while %v lag and %v are down", restored, lagging, witnesses)
 	snapshot := restored.disk.TakeSnapshot()
 	restartLagging := applyToEach(lagging, killNode)
-	time.Sleep(drawLogUniform(2*time.Second, 15*time.Second))
+	time.Sleep(drawLogUniform(5*time.Second, 20*time.Second))
 
 	restartWitnesses := applyToEach(witnesses, killNode)
 	c.isOutsideFaultModel, c.agreement.isSuspended = true, true
+	c.minimizeThresholds()
 	restored.restartOnDisk(snapshot)
 	restartLagging()
-	time.Sleep(drawLogUniform(3*time.Second, 8*time.Second))
+	time.Sleep(drawLogUniform(3*time.Second, 6*time.Second))
 	c.StopWorkload()
 	c.repeatFromSnapshots(restartWitnesses)
 }
@@ -128,9 +129,10 @@ func (c *cluster) repeatFromSnapshots(restart func()) {
 	for _, m := range members {
 		snapshots = append(snapshots, m.disk.TakeSnapshot())
 	}
+	c.maxFaultDuration, c.triggerShare, c.triggeredFaultProbability = time.Second, 0.01, 0.8
 	for range roundCount {
 		// A node that returns causes these events.
-		c.focus, c.maxFaultDuration = chooseOne("apply", "install", "install"), time.Second
+		c.focus = chooseOne("apply", "install", "install")
 		c.startFaults(roundDuration)
 		restart()
 		time.Sleep(roundDuration)

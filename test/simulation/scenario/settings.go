@@ -77,6 +77,13 @@ func (c *cluster) drawThreshold(normal, minimum int64) int64 {
 	return drawLogUniform(minimum, c.thresholdLimits[key])
 }
 
+// minimizeThresholds lets the nodes that start next truncate their logs within seconds.
+func (c *cluster) minimizeThresholds() {
+	for key := range c.thresholdLimits {
+		c.thresholdLimits[key] = key[1]
+	}
+}
+
 func isChosen(probability float64) bool { return rand.Float64() < probability }
 
 func chooseOne[T any](options ...T) T { return options[rand.IntN(len(options))] }
