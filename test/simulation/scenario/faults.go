@@ -21,9 +21,11 @@ var faultCatalog = []fault{
 	{"power-loss", cutPower},
 	{"power-loss-of-several", applyToSeveral(cutPower)},
 	{"kill-several", applyToSeveral(killNode)},
+	{"kill-the-others", applyToOthers(killNode)},
 	{"crash-loop", crashRepeatedly},
 	{"shutdown", shutDownNode},
 	{"pause", pauseNode},
+	{"pause-the-others", applyToOthers(pauseNode)},
 	{"slow-step", slowStep},
 	{"slow-step-of-several", applyToSeveral(slowStep)},
 	{"starved-goroutines", starveGoroutines},
@@ -53,6 +55,10 @@ func applyToEach(machines []*machine, start func(*machine) func()) (end func()) 
 		ends = append(ends, start(m))
 	}
 	return combineEnds(ends)
+}
+
+func applyToOthers(start func(*machine) func()) func(*machine) func() {
+	return func(m *machine) func() { return applyToEach(m.cluster.listMembers(m), start) }
 }
 
 func applyToSeveral(start func(*machine) func()) func(*machine) func() {

@@ -129,7 +129,7 @@ func (c *cluster) repeatFromSnapshots(restart func()) {
 	for _, m := range members {
 		snapshots = append(snapshots, m.disk.TakeSnapshot())
 	}
-	c.maxFaultDuration, c.triggerShare, c.triggeredFaultProbability = time.Second, 0.01, 0.8
+	c.maxFaultDuration, c.triggerShare, c.triggeredFaultProbability = 3*time.Second, 0.01, 0.7
 	for range roundCount {
 		// A node that returns causes these events.
 		c.focus = chooseOne("apply", "install", "install")

@@ -143,7 +143,7 @@ func (m *machine) reportEvent(name string) {
 
 func (c *cluster) drawTrigger(name string) *trigger {
 	switch {
-	case c.focus != "" && strings.Contains(name, c.focus) && isChosen(0.5):
+	case c.focus != "" && strings.Contains(name, c.focus) && isChosen(0.7):
 		return &trigger{weight: focusWeight}
 	case isChosen(c.triggerShare):
 		return &trigger{weight: 1}
