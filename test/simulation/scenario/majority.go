@@ -100,51 +100,6 @@ func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossi
 	return isPossible
 }
 
-// rollBackMajority leaves the fault model: a node returns to an earlier state while all witnesses of its later
-// one are down, and forms a majority with lagging nodes. Only the assertions within each node hold afterwards.
-func (c *cluster) rollBackMajority() {
-	c.StartWorkload()
-	members := c.shuffleMembers()
-	restored, lagging, witnesses := members[0], members[1:1+c.replicaCount/2], members[1+c.replicaCount/2:]
-	c.logEvent("OPERATION roll back %s while %v lag and %v are down", restored, lagging, witnesses)
-	snapshot := restored.disk.TakeSnapshot()
-	restartLagging := applyToEach(lagging, killNode)
-	time.Sleep(drawLogUniform(5*time.Second, 20*time.Second))
-
-	restartWitnesses := applyToEach(witnesses, killNode)
-	c.isOutsideFaultModel, c.agreement.isSuspended = true, true
-	c.minimizeThresholds()
-	restored.restartOnDisk(snapshot)
-	restartLagging()
-	time.Sleep(drawLogUniform(3*time.Second, 6*time.Second))
-	c.StopWorkload()
-	c.repeatFromSnapshots(restartWitnesses)
-}
-
-// repeatFromSnapshots starts all nodes on their present disks several times, each time with other faults.
-func (c *cluster) repeatFromSnapshots(restart func()) {
-	const roundCount, roundDuration = 6, 3 * time.Second
-	members := c.listMembers()
-	var snapshots []*disk.Disk
-	for _, m := range members {
-		snapshots = append(snapshots, m.disk.TakeSnapshot())
-	}
-	c.maxFaultDuration, c.triggerShare, c.triggeredFaultProbability = 3*time.Second, 0.01, 0.7
-	for range roundCount {
-		// A node that returns causes these events.
-		c.focus = chooseOne("apply", "install", "install")
-		c.startFaults(roundDuration)
-		restart()
-		time.Sleep(roundDuration)
-		c.waitForActiveFaults()
-		c.logEvent("OPERATION restore every volume")
-		restart = applyToEach(members, cutPower)
-		for i, m := range members {
-			m.disk = snapshots[i].TakeSnapshot()
-		}
-	}
-}
-
 func (c *cluster) shuffleMembers() []*machine {
 	members := c.listMembers()
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })

@@ -50,7 +50,7 @@ func drawSettings() settings {
 		preemptionProbability:     chooseOne(0, 0.01, 0.1),
 		hasSmallThresholds:        isChosen(0.8),
 		losesMajority:             isChosen(0.2),
-		endsWithRollback:          isChosen(0.15),
+		endsWithRollback:          isChosen(0.08),
 	}
 	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader", "apply")
 	s.faultPhaseDuration = 10*time.Second + s.maxFaultDuration

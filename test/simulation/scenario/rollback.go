@@ -1,0 +1,46 @@
+package scenario
+
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/test/simulation/disk"
+)
+
+const (
+	rollbackCount = 4
+	// returnDuration is the time in which faults start after the witnesses of a rollback return.
+	returnDuration = 3 * time.Second
+)
+
+// rollBackMajority leaves the fault model: a node returns to an earlier state while all witnesses of its later
+// one are down, and forms a majority with lagging nodes. Only the assertions within each node hold afterwards.
+func (c *cluster) rollBackMajority() {
+	c.StartWorkload()
+	members := c.shuffleMembers()
+	outdated, witnesses := members[:1+c.replicaCount/2], members[1+c.replicaCount/2:]
+	snapshots := []*disk.Disk{members[0].disk.TakeSnapshot()}
+	restartLagging := applyToEach(outdated[1:], killNode)
+	time.Sleep(drawLogUniform(5*time.Second, 20*time.Second))
+	for _, m := range members[1:] {
+		snapshots = append(snapshots, m.disk.TakeSnapshot())
+	}
+	restartLagging()
+
+	c.isOutsideFaultModel, c.agreement.isSuspended = true, true
+	c.maxFaultDuration, c.triggerShare, c.triggeredFaultProbability = returnDuration, 0.01, 0.7
+	c.minimizeThresholds()
+	for range rollbackCount {
+		c.logEvent("OPERATION roll back %s while %v lag and %v are down", outdated[0], outdated[1:], witnesses)
+		restartOutdated, restartWitnesses := applyToEach(outdated, killNode), applyToEach(witnesses, killNode)
+		for i, m := range members {
+			m.disk = snapshots[i].TakeSnapshot()
+		}
+		restartOutdated()
+		time.Sleep(drawLogUniform(3*time.Second, 6*time.Second))
+		c.focus = chooseOne("apply", "install", "install") // A node that returns causes these events.
+		c.startFaults(returnDuration)
+		restartWitnesses()
+		time.Sleep(returnDuration)
+		c.waitForActiveFaults()
+	}
+}
