@@ -61,6 +61,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Request memory at the HTTP and gRPC servers](request-memory.md)
 - [Restart time](restart.md)
 - [Returning the memory of deleted records](index-compaction.md)
+- [Review of the earlier reviews' fixes](review-of-fixes.md)
 - [Review of the defaults](defaults.md)
 - [Review of the fixes for lost acknowledged data](review-acknowledged-data.md)
 - [Review of the storage code and of index compaction](review-storage.md)

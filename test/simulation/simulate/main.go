@@ -19,14 +19,14 @@ func main() {
 	profilePath := flag.String("cpuprofile", "", "the file for a CPU profile")
 	heapSeed := flag.Uint64("heap-seed", 0, "selects the addresses of objects, which must not change the log")
 	flag.Parse()
-	defer runtime.KeepAlive(fragmentHeap(*heapSeed))
-	if err := runSeed(*seed, *profilePath); err != nil {
+	if err := runSeed(*seed, *heapSeed, *profilePath); err != nil {
 		fmt.Println("FAILED:", err)
 		os.Exit(1)
 	}
 }
 
-func runSeed(seed uint64, profilePath string) error {
+func runSeed(seed, heapSeed uint64, profilePath string) error {
+	defer runtime.KeepAlive(fragmentHeap(heapSeed))
 	if profilePath != "" {
 		profile, err := os.Create(profilePath)
 		if err != nil {
