@@ -22,15 +22,7 @@ func TestBrowseClassesHaveTheSharesInTheirNames(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, class := range g.listBrowseClasses() {
-		matchCount := 0
-		for range searchCount {
-			filter := class.Draw(random).Filter
-			for _, fields := range listings {
-				if filter.Matches(fields) {
-					matchCount++
-				}
-			}
-		}
+		matchCount := countMatches(class, random, searchCount, listings)
 		percent, err := strconv.ParseFloat(class.Name[strings.LastIndex(class.Name, " ")+1:len(class.Name)-1], 64)
 		require.NoError(t, err)
 		assert.InEpsilon(t, percent, 100*float64(matchCount)/(searchCount*listingCount), 0.2, class.Name)

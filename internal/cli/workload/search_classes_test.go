@@ -19,15 +19,7 @@ func TestSearchClassesHaveTheSharesInTheirNames(t *testing.T) {
 		}
 		expected := []float64{1, 0.09, 0.09, 0.01, 0.01, 0.1, 0.33, 0.1, 0.01, 0.001, 0.009, 0.009, 0.0001, sellerShare}
 		for i, class := range g.ListSearchClasses() {
-			matchCount := 0
-			for range searchCount {
-				filter := class.Draw(random).Filter
-				for _, fields := range listings {
-					if filter.Matches(fields) {
-						matchCount++
-					}
-				}
-			}
+			matchCount := countMatches(class, random, searchCount, listings)
 			require.InEpsilon(t, expected[i], float64(matchCount)/listingCount/searchCount, 0.25, "%s: %s", name, class.Name)
 		}
 	}
@@ -36,4 +28,17 @@ func TestSearchClassesHaveTheSharesInTheirNames(t *testing.T) {
 func TestUnknownDatasetIsRejected(t *testing.T) {
 	_, err := NewSyntheticDataset("uniform", 1, 8)
 	require.ErrorContains(t, err, `data set "uniform" is unknown`)
+}
+
+// countMatches sums the matches among listings over searchCount searches of class.
+func countMatches(class SearchClass, random *rand.Rand, searchCount int, listings []Fields) (matchCount int) {
+	for range searchCount {
+		filter := class.Draw(random).Filter
+		for _, fields := range listings {
+			if filter.Matches(fields) {
+				matchCount++
+			}
+		}
+	}
+	return matchCount
 }
