@@ -20,7 +20,7 @@ type identityLister func(first, end int) []workload.Identity
 
 type batchProcessor func([]workload.Identity) error
 
-// writePacer adapts a pause before each write, so that about one in eight is refused.
+// writePacer adapts a pause before each write, so that about one in three is refused.
 // A refused write is sent again, which costs as much network time as the first attempt.
 type writePacer struct{ pause atomic.Int64 }
 
@@ -28,10 +28,10 @@ func (p *writePacer) getPause() time.Duration { return time.Duration(p.pause.Loa
 
 // recordOutcome may lose one of two concurrent updates.
 func (p *writePacer) recordOutcome(wasRefused bool) {
-	const step, maxPause = 2 * time.Millisecond, 500 * time.Millisecond
-	pause := p.getPause() * 97 / 100
+	const step, maxPause = time.Millisecond, 500 * time.Millisecond
+	pause := p.getPause() * 95 / 100
 	if wasRefused {
-		pause = min(p.getPause()*5/4+step, maxPause)
+		pause = min(p.getPause()*11/10+step, maxPause)
 	}
 	p.pause.Store(int64(pause))
 }
