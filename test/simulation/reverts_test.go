@@ -45,8 +45,11 @@ func listReverts() []revert {
 			replaceText(applier, " && g.host.ctx.Err() == nil {", " {"),
 			replaceText(applier, "a.state, entries = applied.State, entries[count:]",
 				"entries = entries[count:]\nif g.host.ctx.Err() == nil { a.state = applied.State }"))},
-		{"read-ahead-to-commit", replaceText("replication/replica/storage.go",
-			"r.startRead(low, high, term, true)", "r.startRead(low, max(high, r.hardState.Commit+1), term, true)")},
+		{"read-ahead-to-commit", slices.Concat(
+			replaceText("replication/replica/storage.go",
+				"r.startRead(low, high, term, true)", "r.startRead(low, max(high, r.hardState.Commit+1), term, true)"),
+			// The fix for the late read of a removed replica hides this fault too.
+			replaceText("replication/host/group.go", "raft.ErrUnavailable)", "raft.ErrUnavailable) && g.isRemoved.Load()"))},
 		{"apply-before-term", replaceText(ready, "r.outbox.releaseAfterTerm(m)", "r.outbox.release(m)")},
 		{"uncommitted-snapshot", returnEarly(install, "storeCommit(index uint64) error", "nil")},
 		{"sender-term", returnEarly(install, "senderTerm uint64) error", "nil")},

@@ -158,6 +158,7 @@ func (m *Manager) copyLog(ctx context.Context, group *host.Group, request *peerp
 		}
 		failpoint.Reach("recover/after-copy")
 	}
+	m.config.Logger.Info("copied a more recent log", "group", request.Group, "peer", transport.NodeID(request.LogSource))
 	return nil
 }
 

@@ -23,7 +23,9 @@ func (c *cluster) loseMajority() {
 		return
 	}
 	c.agreement.reset()
-
+	if survivors := c.listMembers(lost...); len(survivors) > 1 && isChosen(0.5) {
+		chooseOne(survivors...).restartAsDiverged()
+	}
 	if c.recoverWithout(lost, false) && !c.recoverWithout(lost, true) {
 		c.failf("recover refused what its dry run had accepted")
 	}
@@ -73,7 +75,7 @@ func (c *cluster) synchronizeReplicas() bool {
 	return err == nil
 }
 
-// recoverWithout returns false if the command advises to start a lost node again.
+// recoverWithout returns false if the command cannot keep all that the survivors have.
 func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossible bool) {
 	request := &lagboundv1.RecoverRequest{AcceptDataLoss: acceptsDataLoss}
 	for _, m := range lost {
@@ -84,7 +86,7 @@ func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossi
 		response, err := survivor.operator.Recover(ctx, request)
 		c.logEvent("recover at %s with accept_data_loss %t: %d shards, error %v", survivor, acceptsDataLoss, len(response.GetShards()), err)
 		isPossible = err == nil || strings.Contains(err.Error(), "nothing to recover")
-		if isPossible || strings.Contains(err.Error(), "start one of the lost nodes") {
+		if isPossible || strings.Contains(err.Error(), "start one of the lost nodes") || strings.Contains(err.Error(), "to give them up") {
 			return nil
 		}
 		return err

@@ -26,6 +26,7 @@ var operationCatalog = []func(*cluster){
 	(*cluster).flipBit,
 	(*cluster).rebuildIndex,
 	(*cluster).failNodesInTurn,
+	(*cluster).divergeNode,
 }
 
 // membershipOperations change the replicas that a group can count on.

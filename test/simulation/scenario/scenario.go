@@ -57,7 +57,11 @@ func Run(seed uint64, output io.Writer) (err error) {
 	c.agreement = newClusterChecker()
 	invariant.Cluster = c.agreement
 	failpoint.VaryHook = c.drawThreshold
-	failpoint.SetHook(func(name string) { c.findCurrentMachine().reportEvent(name) })
+	failpoint.SetHook(func(name string) {
+		if m := c.findCurrentMachine(); m != nil {
+			m.reportEvent(name)
+		}
+	})
 	scheduler.Run(seed, c.preemptGoroutine, func() {
 		c.settings, c.result, c.faults.triggered = drawSettings(), make(chan error), make(chan struct{})
 		go c.runScenario(seed)

@@ -61,6 +61,9 @@ func drawSettings() settings {
 	if s.nodeCount == 5 {
 		s.replicaCount = chooseOne(3, 5)
 	}
+	if s.losesMajority && isChosen(0.3) {
+		s.nodeCount, s.replicaCount = 5, 5 // A group then has two survivors.
+	}
 	return s
 }
 
