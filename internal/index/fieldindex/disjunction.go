@@ -58,7 +58,7 @@ func (d *disjunction) getScanCost() (cost scanCost) {
 	for _, alternative := range d.alternatives {
 		for _, p := range alternative {
 			part := p.getScanCost()
-			cost.pass, cost.perRow = cost.pass+part.pass, cost.perRow+part.perRow
+			cost = scanCost{cost.pass + part.pass, cost.perRow + part.perRow, cost.columns | part.columns}
 		}
 	}
 	return cost

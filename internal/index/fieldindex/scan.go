@@ -2,7 +2,10 @@ package fieldindex
 
 import (
 	"math"
+	"math/bits"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -38,7 +41,11 @@ func (s *rowSelection) unite(other *rowSelection) {
 
 // scanCost holds the picoseconds that a scan spends on a predicate: pass for every row, and perRow for each
 // that the passes of all predicates have left. If perRow is 0, the pass decides.
-type scanCost struct{ pass, perRow int }
+type scanCost struct {
+	pass, perRow int
+	// columns each add columnReadCost, however many passes read them.
+	columns record.FieldSet
+}
 
 // codeRange holds the codes from first to last, inclusive.
 type codeRange struct{ first, last uint64 }
@@ -143,7 +150,7 @@ func (p *valuePredicate) buildCodeRanges() []codeRange {
 
 func (p *valuePredicate) getScanCost() scanCost {
 	if plan := p.getScanPlan(); !plan.isPerRow {
-		return scanCost{pass: columnReadCost + plan.cost}
+		return scanCost{pass: plan.cost, columns: record.NewFieldSet(p.column.field.ID)}
 	}
 	return scanCost{perRow: rowFilterCost}
 }
@@ -219,9 +226,11 @@ func (m *Matcher) EstimateScanNanoseconds() int {
 		}
 		cost := t.predicate.getScanCost()
 		total.pass, total.perRow = total.pass+cost.pass, max(total.perRow, cost.perRow)
+		total.columns |= cost.columns
 		if cost.perRow == 0 {
 			remainingCount = min(remainingCount, t.rowCount)
 		}
 	}
+	total.pass += columnReadCost * bits.OnesCount64(uint64(total.columns))
 	return (rowLimit*total.pass + remainingCount*total.perRow) / 1000
 }
