@@ -34,7 +34,9 @@ func (t *Table) buildIndexes(workerCount int, reportDuplicate func(row uint32)) 
 	for _, c := range t.columns {
 		group.startTask(func() error {
 			if c.dictionary != nil {
-				return c.dictionary.withSortedIDs(func(ids []uint32) error { return c.buildKeywordIndex(entries, ids) })
+				return c.dictionary.withSortedIDs(workerCount, func(ids []uint32) error {
+					return c.buildKeywordIndex(entries, ids)
+				})
 			}
 			sorts <- struct{}{}
 			defer func() { <-sorts }()

@@ -4,24 +4,20 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // withSortedIDs calls use with all IDs in the order of their keywords. They take the memory of the hash table, because
 // the keywords of lists may fill the whole budget. So use must not look up, add or free a keyword.
-func (d *dictionary) withSortedIDs(use func(ids []uint32) error) error {
+func (d *dictionary) withSortedIDs(workerCount int, use func(ids []uint32) error) error {
 	ids := slices.DeleteFunc(d.buckets.Items[:d.bucketCount], func(id uint32) bool { return id == noKeyword })
 	for i := 0; i < len(ids); i++ {
 		if next := d.cells.get(ids[i]).nextInBucket; next != noKeyword {
 			ids = append(ids, next)
 		}
 	}
-	slices.SortFunc(ids, func(a, b uint32) int {
-		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
-			return order
-		}
-		return d.compareIDs(a, b)
-	})
+	d.sortIDs(ids, workerCount)
 	err := use(ids)
 	// In the order of their IDs, the cells are read sequentially.
 	slices.Sort(ids)
@@ -36,6 +32,46 @@ func (d *dictionary) withSortedIDs(use func(ids []uint32) error) error {
 		d.linkToBucket(id)
 	}
 	return err
+}
+
+// sortIDs is a quicksort that prefetches the cells until those of a part fit in the CPU cache.
+func (d *dictionary) sortIDs(ids []uint32, workerCount int) {
+	const maxCachedCount, sampleCount = 4096, 31
+	compare := func(a, b uint32) int {
+		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
+			return order
+		}
+		return d.compareIDs(a, b)
+	}
+	if len(ids) <= maxCachedCount {
+		slices.SortFunc(ids, compare)
+		return
+	}
+	var sample [sampleCount]uint32
+	for i := range sample {
+		sample[i] = ids[i*len(ids)/sampleCount]
+	}
+	slices.SortFunc(sample[:], compare)
+	pivot, split := sample[sampleCount/2], 0
+	pivotPrefix := d.getPrefix(pivot)
+	for i, id := range ids {
+		if i%filterBatchSize == 0 {
+			vector.PrefetchRows(d.cells.array.Items, 1, ids[i:min(len(ids), i+filterBatchSize)])
+		}
+		prefix := d.getPrefix(id)
+		isBefore := prefix < pivotPrefix
+		if prefix == pivotPrefix {
+			isBefore = d.compareIDs(id, pivot) < 0
+		}
+		ids[i], ids[split] = ids[split], id
+		split += convertToInt(isBefore)
+	}
+	parts := [][]uint32{ids[:split], ids[split:]}
+	concurrent.RunParts(len(parts), min(len(parts), max(1, workerCount)), func(_, start, end int) {
+		for _, part := range parts[start:end] {
+			d.sortIDs(part, workerCount/2)
+		}
+	})
 }
 
 // buildKeywordIndex is buildIndex for keywords and lists, whose sorted IDs it takes. It is a counting sort

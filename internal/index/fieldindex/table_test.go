@@ -134,3 +134,21 @@ func TestDroppedColumnLeavesItsKeywordMemoryToOthers(t *testing.T) {
 	require.Equal(t, cellCount, table.cells.GetLimit())
 	requireValidStructure(t, table)
 }
+
+func TestBulkLoadSortsManyKeywords(t *testing.T) {
+	rows := make([]LoadedRow, 20_000)
+	for i := range rows {
+		keyword := record.NewKeyword(fmt.Sprint(strings.Repeat("-", i%3*10), i))
+		rows[i] = LoadedRow{Row: uint32(i), Key: getKey(i), Fields: record.Fields{}.Append(1, keyword)}
+	}
+	table := newTestTable(t, len(rows))
+	loader := table.NewRowLoader(1)
+	require.NoError(t, loader.Grow(len(rows)))
+	require.NoError(t, loader.SetRows(0, rows))
+	require.NoError(t, loader.BuildIndexes(3, func(uint32) {}))
+	requireValidStructure(t, table)
+	for _, row := range rows {
+		table.Delete(row.Row)
+	}
+	require.Equal(t, 1, table.cells.GetUsedCount())
+}
