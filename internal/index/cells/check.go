@@ -27,6 +27,7 @@ func (p *Partition) IsRowValid(workerIndex int, row uint32) bool {
 	w := p.workers[workerIndex]
 	b := &w.check
 	b.positions[0] = row
+	p.prefetchPositions([]uint32{position})
 	for i, c := range p.columns {
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
 		isMissing := func(tag uint16) bool { return c.selectCells(id, 1<<(id%cellsPerWord), []TagRange{{First: tag}}) == 0 }

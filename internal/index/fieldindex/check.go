@@ -121,12 +121,9 @@ func (x *orderedIndex) checkPages(pool *concurrent.WorkerPool, yield func()) (co
 	return corruptCount
 }
 
-func (x *orderedIndex) isItemValid(item uint32) bool {
-	if x.lists != nil {
-		return x.lists.isElementValid(item)
-	}
-	return x.table.IsLive(item) && (x.column == nil || x.column.get(item).isPresent) &&
-		(x.dictionary == nil || x.dictionary.isReferenced(x.column.keywordIDs.Items[item]))
+func (x *orderedIndex) isRowValid(row uint32) bool {
+	return x.table.IsLive(row) && (x.column == nil || x.column.get(row).isPresent) &&
+		(x.dictionary == nil || x.dictionary.isReferenced(x.column.keywordIDs.Items[row]))
 }
 
 // isLeafValid reports whether a leaf holds distinct live rows between its separators.
@@ -135,9 +132,12 @@ func (x *orderedIndex) isLeafValid(at location) bool {
 	entries := sorted[:copy(sorted[:], x.getEntries(at))]
 	slices.Sort(entries)
 	for i, entry := range entries {
-		if i > 0 && entry == entries[i-1] || !x.isItemValid(entry&x.itemMask) {
+		if i > 0 && entry == entries[i-1] || x.lists == nil && !x.isRowValid(entry&x.itemMask) {
 			return false
 		}
+	}
+	if x.lists != nil && !x.lists.areElementsValid(entries) {
+		return false
 	}
 	var keys [leafCapacity]sortKey
 	x.gatherSortKeys(entries, keys[:])

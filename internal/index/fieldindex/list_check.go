@@ -28,9 +28,17 @@ func (s *listStore) isRowValid(row uint32) bool {
 	if !s.areBlocksValid(row) {
 		return false
 	}
-	for element, id := range s.iterateElements(s.firstBlocks.Items[row]) {
-		key := s.index.getSortKey(element)
-		if !s.dictionary.isValid(id) || !slices.Contains(s.index.getEntries(s.index.locate(&key)), element) {
+	var (
+		buffer    listBuffer
+		keys      [len(buffer)]sortKey
+		locations [len(buffer)]location
+	)
+	elements := s.appendElements(buffer[:0], row)
+	s.gatherSortKeys(elements, keys[:])
+	s.index.prefetchLeaves(keys[:len(elements)], locations[:])
+	for i, element := range elements {
+		entries := s.index.getEntries(locations[i])
+		if !s.dictionary.isValid(keys[i].keywordID) || findEntry(entries, 0, element, 0) == len(entries) {
 			return false
 		}
 	}
@@ -43,12 +51,21 @@ func (s *listStore) isRowValid(row uint32) bool {
 	return true
 }
 
-// isElementValid reports whether element is in the list of a live row.
-func (s *listStore) isElementValid(element uint32) bool {
-	if int(element/elementStride) >= s.blocks.GetLimit() {
+// areElementsValid reports whether each of a leaf's elements is in the list of a live row.
+func (s *listStore) areElementsValid(elements []uint32) bool {
+	if slices.ContainsFunc(elements, func(element uint32) bool { return int(element/elementStride) >= s.blocks.GetLimit() }) {
 		return false
 	}
-	var buffer listBuffer
-	row := s.getRow(element)
-	return s.index.table.IsLive(row) && s.areBlocksValid(row) && slices.Contains(s.appendElements(buffer[:0], row), element)
+	var rowBuffer, buffer leaf
+	rows := s.convertToRows(append(rowBuffer[:0], elements...), nil)
+	if slices.ContainsFunc(rows, func(row uint32) bool { return !s.index.table.IsLive(row) }) {
+		return false
+	}
+	s.gatherFirstBlocks(rows, buffer[:])
+	for i, row := range rows {
+		if !s.areBlocksValid(row) || !slices.Contains(s.appendElements(buffer[:0], row), elements[i]) {
+			return false
+		}
+	}
+	return true
 }
