@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
@@ -86,16 +87,26 @@ func (s *Store) replayLog() error {
 	start, end := s.maintenance.replayStart, s.log.GetEnd()
 	var replayed edit
 	isPresent := map[datalog.Slot]bool{}
+	var segments []datalog.Segment
 	for _, segment := range s.log.ListSegments() {
 		isPresent[datalog.GetSlot(segment.Number)] = true
-		if segment.Number < start.Segment || segment.Stream != datalog.MainStream {
-			continue
+		if segment.Number >= start.Segment && segment.Stream == datalog.MainStream {
+			segments = append(segments, segment)
 		}
+	}
+	var prefetch sync.WaitGroup
+	defer prefetch.Wait()
+	for i, segment := range segments {
 		offset := uint64(0)
 		if segment.Number == start.Segment {
 			offset = start.Offset
 		}
-		s.log.PrefetchSegment(segment, offset)
+		if i == 0 {
+			s.log.PrefetchSegment(segment, offset)
+		}
+		if i+1 < len(segments) {
+			prefetch.Go(func() { s.log.PrefetchSegment(segments[i+1], 0) })
+		}
 		if err := s.log.ScanFrames(segment, offset, func(frame *datalog.Frame) error { return s.replayFrame(frame, &replayed) }); err != nil {
 			return err
 		}
