@@ -51,7 +51,7 @@ func startNodeWithWorkers(t *testing.T, fs vfs.FS, retention builder.Retention, 
 	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
 	n.state = machinetest.LoadState(t, n.store)
 	n.builder = builder.New(builder.Config{
-		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: slog.New(slog.DiscardHandler), CheckpointInterval: time.Hour,
+		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: newErrorLogger(t), CheckpointInterval: time.Hour,
 		Retention: retention,
 		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: workerCount},
 	})
@@ -65,6 +65,11 @@ func startNodeWithWorkers(t *testing.T, fs vfs.FS, retention builder.Retention, 
 	})
 	n.builder.Start()
 	return n
+}
+
+// newErrorLogger shows why a run failed.
+func newErrorLogger(t *testing.T) *slog.Logger {
+	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 }
 
 func (n *testNode) close() {

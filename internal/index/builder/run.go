@@ -82,8 +82,11 @@ func (b *Builder) runUntilFailure(ctx context.Context, useCheckpoint bool) error
 		return err
 	}
 	r.savedWatermarks = loaded.watermarks
-	b.assignWatermarks(loaded.watermarks)
+	// A feed may be ready at once, and a ready feed implies a run.
+	r.turn.Lock()
 	b.run.Store(r)
+	b.assignWatermarks(loaded.watermarks)
+	r.turn.Unlock()
 
 	var tasks sync.WaitGroup
 	tasks.Go(r.prefetchChanges)
