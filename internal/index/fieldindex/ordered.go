@@ -142,11 +142,8 @@ func (x *orderedIndex) gatherSortKeys(entries []uint32, keys []sortKey) {
 		x.lists.gatherSortKeys(entries, keys)
 		return
 	}
-	rows, rowMask := x.table.rows.array.Items, x.table.rowMask
-	for i, entry := range entries {
-		header := &rows[entry&rowMask]
-		keys[i] = sortKey{keyHigh: header.keyHigh, keyLow: header.keyLow, payload: entry}
-	}
+	x.gatherRowKeys(&sortKey{}, entries, keys)
+	rowMask := x.table.rowMask
 	switch {
 	case x.dictionary != nil:
 		for i, entry := range entries {
@@ -159,6 +156,15 @@ func (x *orderedIndex) gatherSortKeys(entries []uint32, keys []sortKey) {
 		for i, entry := range entries {
 			keys[i].prefix = x.column.codes.Items[entry&rowMask]
 		}
+	}
+}
+
+// gatherRowKeys is gatherSortKeys for entries that all have the value of template.
+func (x *orderedIndex) gatherRowKeys(template *sortKey, entries []uint32, keys []sortKey) {
+	rows, rowMask := x.table.rows.array.Items, x.table.rowMask
+	for i, entry := range entries {
+		header := &rows[entry&rowMask]
+		keys[i] = sortKey{template.prefix, header.keyHigh, header.keyLow, template.keywordID, entry}
 	}
 }
 

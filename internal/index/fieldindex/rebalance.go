@@ -12,6 +12,9 @@ const (
 	// maxRebalancedCount is the most entries that a rebalance puts in a leaf. After
 	// an underflow, a window must fit in its own leaves at this count.
 	maxRebalancedCount = 123
+	// An index at its largest size is probably growing, so an overflow adds a leaf from maxGrowingCount on.
+	// The last rebalances before maxRebalancedCount each gain room for only a few entries.
+	maxGrowingCount = 116
 	// maxMergedPageCount is the most leaves that a merge puts in a page.
 	maxMergedPageCount = 56
 )
@@ -33,7 +36,11 @@ func (x *orderedIndex) rebalanceLeaves(at location) {
 		entries = append(entries, x.getEntries(location{at.pageIndex, start + i})...)
 		oldEnds[i] = len(entries)
 	}
-	newCount := max(1, oldCount-1, (len(entries)+maxRebalancedCount-1)/maxRebalancedCount)
+	maxCount := maxRebalancedCount
+	if len(x.getEntries(at)) == leafCapacity && x.leaves.GetFreeCount() == 0 {
+		maxCount = maxGrowingCount
+	}
+	newCount := max(1, oldCount-1, (len(entries)+maxCount-1)/maxCount)
 	getBoundary := func(i int) int { return i * len(entries) / newCount }
 
 	// The old leaves are ordered among themselves, so each new boundary needs a
@@ -43,7 +50,8 @@ func (x *orderedIndex) rebalanceLeaves(at location) {
 		for ; oldEnds[oldLeaf] <= getBoundary(i); oldLeaf++ {
 			segmentStart = oldEnds[oldLeaf]
 		}
-		separators[i] = x.partitionEntries(entries[segmentStart:oldEnds[oldLeaf]], getBoundary(i)-segmentStart)
+		segment := entries[segmentStart:oldEnds[oldLeaf]]
+		separators[i] = x.partitionEntries(location{at.pageIndex, start + oldLeaf}, segment, getBoundary(i)-segmentStart)
 		x.dictionary.retain(separators[i].keywordID)
 		segmentStart = getBoundary(i)
 	}
@@ -72,12 +80,22 @@ func (x *orderedIndex) rebalanceLeaves(at location) {
 	}
 }
 
-// partitionEntries moves the rank smallest entries to the front, and returns the
+// gatherLeafKeys is gatherSortKeys for entries of the leaf at source. It reads no value if the separators imply it.
+func (x *orderedIndex) gatherLeafKeys(source location, entries []uint32, keys []sortKey) {
+	low, high := x.getSeparator(source), x.getNextSeparator(source)
+	if x.lists != nil || high == nil || low.prefix != high.prefix || low.keywordID != high.keywordID {
+		x.gatherSortKeys(entries, keys)
+	} else {
+		x.gatherRowKeys(low, entries, keys)
+	}
+}
+
+// partitionEntries moves the rank smallest entries, which are from the leaf at source, to the front, and returns the
 // sort key of the smallest other entry (quickselect).
-func (x *orderedIndex) partitionEntries(entries []uint32, rank int) sortKey {
+func (x *orderedIndex) partitionEntries(source location, entries []uint32, rank int) sortKey {
 	var keys [leafCapacity]sortKey
 	var order [leafCapacity]uint8
-	x.gatherSortKeys(entries, keys[:])
+	x.gatherLeafKeys(source, entries, keys[:])
 	for i := range entries {
 		order[i] = uint8(i)
 	}
