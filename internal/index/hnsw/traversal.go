@@ -320,10 +320,11 @@ func (t *traversal) computeDistances(slots []uint32) []float32 {
 // queues those that are only traversed.
 func (t *traversal) admitCandidates(candidates []candidate) []candidate {
 	states := &t.graph.slots
+	_, tombstoneCount := states.getStateCounts()
 	switch {
 	case t.admission == admitUnretired:
 		return slices.DeleteFunc(candidates, func(item candidate) bool { return states.retired.contains(item.getSlot()) })
-	case t.layer > t.targetLayer:
+	case t.layer > t.targetLayer, t.query == nil && tombstoneCount == 0:
 		return candidates
 	}
 	admitted := candidates[:0]
