@@ -12,7 +12,7 @@ const (
 	// of the pool's live data, and for any segment with less than sparseRatio live. Items cost
 	// more CPU time per byte, and blobs take most of the disk: see journal/blob-streams.md.
 	mainGarbageRatio     = 0.7
-	blobGarbageRatio     = 0.26
+	blobGarbageRatio     = 0.24
 	diskFullGarbageRatio = 0.1
 	sparseRatio          = 0.1
 
