@@ -41,6 +41,8 @@ func (r *searchRanking) newScanCall(ranges []record.Range, plan scan) routing.Ca
 		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
 		Limit: uint32(plan.limit), Exact: r.Exact || plan.continued, Grouping: r.newGrouping(plan),
 	}
+	depth := r.Cursor.GetDepth()
+	message.SkippedShare = float32(depth) / float32(depth+r.K)
 	if r.Ef > 0 {
 		message.ClientEf = uint32(max(r.Ef, r.K))
 	}

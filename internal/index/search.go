@@ -22,6 +22,8 @@ type SearchRequest struct {
 	Embedding []float32
 	// Ef scales the effort of an approximate search. 0 selects planner.DefaultEf.
 	Limit, Ef int
+	// SkippedShare is the share of the candidates that the caller's earlier pages hold.
+	SkippedShare float64
 	// Exact considers every match, and makes each Distance a lower bound.
 	Exact bool
 	// After, which requires Exact, is the last candidate of the previous page.
@@ -117,7 +119,7 @@ func (s *search) makePlans() error {
 		s.plan = planner.Search{
 			Dimensions: len(s.request.Embedding), RowCount: s.index.table.GetRowCount(),
 			MatchCount: matchCount, ListingNanoseconds: s.collection.cost * walkRowNanoseconds,
-			Limit: s.request.Limit, Ef: s.request.Ef, HasCells: s.index.cells.isComplete,
+			Limit: s.request.Limit, Ef: s.request.Ef, SkippedShare: s.request.SkippedShare, HasCells: s.index.cells.isComplete,
 		}
 		for _, value := range s.request.Embedding {
 			if value != 0 {

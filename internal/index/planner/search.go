@@ -16,6 +16,10 @@ const MaxBeamWidth = 2048
 // beamMargin, in data of referenceDimension. The margin grows with the square of the local intrinsic dimension.
 const beamMargin, referenceDimension, maxLocalRatio = 30, 17, 0.6
 
+// A later page lacks every slot that was missed before it, so its beam grows by skippedMargin for each skipped slot.
+// See journal/search-pages.md.
+const skippedMargin = 1.5
+
 // The share of its results that a traversal reached by a single edge grows with the share that it missed,
 // as in the Good-Turing estimate.
 const maxSingleLinkShare = 0.13
@@ -64,7 +68,9 @@ type Search struct {
 	MatchCount, ListingNanoseconds int
 	// Limit is the number of results. Ef scales the effort, and 0 means DefaultEf.
 	Limit, Ef int
-	HasCells  bool
+	// SkippedShare of the results are on earlier pages.
+	SkippedShare float64
+	HasCells     bool
 }
 
 // Beam describes the outcome of a traversal.
@@ -142,7 +148,7 @@ func (s *Search) chooseStep(width, paidCost float64) Step {
 
 // computeWidth returns the beam that finds the nearest count slots in data of the given intrinsic dimension.
 func (s *Search) computeWidth(count, dimension float64) float64 {
-	return count + s.getEffort()*beamMargin*dimension*dimension/(referenceDimension*referenceDimension)
+	return count*(1+skippedMargin*s.SkippedShare) + s.getEffort()*beamMargin*dimension*dimension/(referenceDimension*referenceDimension)
 }
 
 // PlanFirstStep starts with a traversal, unless the matches are few. A filter may correlate with the embeddings,

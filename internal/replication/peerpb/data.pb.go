@@ -914,8 +914,10 @@ type SearchRequest struct {
 	AfterDistance float32 `protobuf:"fixed32,6,opt,name=after_distance,json=afterDistance,proto3" json:"after_distance,omitempty"`
 	AfterKey      []byte  `protobuf:"bytes,7,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	// The ef that the client chose, or 0. It scales the search's effort.
-	ClientEf      uint32    `protobuf:"varint,8,opt,name=client_ef,json=clientEf,proto3" json:"client_ef,omitempty"`
-	Grouping      *Grouping `protobuf:"bytes,20,opt,name=grouping,proto3" json:"grouping,omitempty"`
+	ClientEf uint32    `protobuf:"varint,8,opt,name=client_ef,json=clientEf,proto3" json:"client_ef,omitempty"`
+	Grouping *Grouping `protobuf:"bytes,20,opt,name=grouping,proto3" json:"grouping,omitempty"`
+	// The share of the candidates that earlier pages hold.
+	SkippedShare  float32 `protobuf:"fixed32,21,opt,name=skipped_share,json=skippedShare,proto3" json:"skipped_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1006,13 @@ func (x *SearchRequest) GetGrouping() *Grouping {
 		return x.Grouping
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetSkippedShare() float32 {
+	if x != nil {
+		return x.SkippedShare
+	}
+	return 0
 }
 
 // Grouping limits the candidates that share a value of a field.
@@ -2681,7 +2690,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0emin_watermarks\x18\x04 \x03(\v2\x1b.lagbound.peer.v1.WatermarkR\rminWatermarks\"V\n" +
 	"\tWatermark\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa7\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xcc\x02\n" +
 	"\rSearchRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12\x1c\n" +
 	"\tembedding\x18\x02 \x01(\fR\tembedding\x12\x14\n" +
@@ -2690,7 +2699,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x0eafter_distance\x18\x06 \x01(\x02R\rafterDistance\x12\x1b\n" +
 	"\tafter_key\x18\a \x01(\fR\bafterKey\x12\x1b\n" +
 	"\tclient_ef\x18\b \x01(\rR\bclientEf\x126\n" +
-	"\bgrouping\x18\x14 \x01(\v2\x1a.lagbound.peer.v1.GroupingR\bgroupingJ\x04\b\x04\x10\x05\"W\n" +
+	"\bgrouping\x18\x14 \x01(\v2\x1a.lagbound.peer.v1.GroupingR\bgrouping\x12#\n" +
+	"\rskipped_share\x18\x15 \x01(\x02R\fskippedShareJ\x04\b\x04\x10\x05\"W\n" +
 	"\bGrouping\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\rR\x05field\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +

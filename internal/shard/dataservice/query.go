@@ -19,6 +19,8 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 		Ef:        int(min(request.GetClientEf(), peerpb.MaxCandidateCount)),
 		Exact:     request.GetExact(),
 		Grouping:  decodeGrouping(request.GetGrouping()),
+
+		SkippedShare: float64(request.GetSkippedShare()),
 	}
 	if len(request.GetAfterKey()) == record.KeySize {
 		search.After = &index.Candidate{Key: record.Key(request.GetAfterKey()), Distance: request.GetAfterDistance()}
