@@ -111,14 +111,15 @@ func (s *facetScan) resetCounters() error {
 
 func (s *facetScan) countRows(rows []uint32) {
 	s.matchCount += len(rows)
-	for len(rows) > 0 {
-		batch := rows[:min(len(rows), fieldindex.FacetBatchSize)]
-		rows = rows[len(batch):]
+	const batchSize, prefetchDistance = fieldindex.FacetBatchSize, 2 * fieldindex.FacetBatchSize
+	for start := -prefetchDistance; start < len(rows); start += batchSize {
 		for _, counter := range s.counters {
-			if len(rows) > 0 {
-				counter.PrefetchRows(rows[:min(len(rows), fieldindex.FacetBatchSize)])
+			if ahead := start + prefetchDistance; ahead < len(rows) {
+				counter.PrefetchRows(rows[ahead:min(len(rows), ahead+batchSize)])
 			}
-			counter.CountRows(batch)
+			if start >= 0 {
+				counter.CountRows(rows[start:min(len(rows), start+batchSize)])
+			}
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// FacetBatchSize is the number of rows that are counted while the values of as many more are loaded.
+	// FacetBatchSize is the number of rows that are counted, or prefetched, at a time.
 	FacetBatchSize = rowsPerWord
 	// counterBytes covers the buffers of a FacetCounter.
 	counterBytes = 32 << 10

@@ -2,6 +2,7 @@ package fieldindex
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -74,16 +75,20 @@ func newIDCounts(idLimit int) idCounts {
 func estimateIDCountsBytes(valueCount, keywordCount, idLimit int) int {
 	// A table that grows holds its old slots too.
 	const bytesPerEntry = 3 * slotsPerEntry * countSlotBytes
-	size, entryCount := min(firstIDCount, idLimit), valueCount/byteCountLimit
-	if idLimit > firstIDCount {
-		entryCount += maxSparseIDs
-		size += idLimit * convertToInt(keywordCount > maxSparseIDs)
+	size, entryCount := min(firstIDCount, idLimit), maxSparseIDs+valueCount/byteCountLimit
+	if idLimit > firstIDCount && keywordCount > maxSparseIDs {
+		size += idLimit
 	}
 	return size + min(keywordCount, entryCount)*bytesPerEntry
 }
 
 // countIDs counts each of ids, which are below idLimit.
 func (c *idCounts) countIDs(ids []uint32, idLimit int) {
+	// Increments of one byte wait for each other, as when the filter fixes the field.
+	if len(ids) > 1 && slices.Equal(ids[1:], ids[:len(ids)-1]) && c.table.entryCount < maxSparseIDs {
+		c.table.addCount(ids[0], uint32(len(ids)))
+		return
+	}
 	for ids = incrementBytes(c.lowBytes, ids); len(ids) > 0; ids = incrementBytes(c.lowBytes, ids[1:]) {
 		c.table.addCount(ids[0], c.removeLowByte(ids[0])+1)
 	}
