@@ -91,7 +91,7 @@ func TestPartitionsShareTotalsAndMeasureRecall(t *testing.T) {
 	var drivers errgroup.Group
 	for partition := range reports {
 		config := config
-		config.Partition, config.Purge = partition, PurgeSchedule{Fraction: 0.2, Starts: []time.Duration{0}, ByClient: true}
+		config.Partition, config.Purge = partition, PurgeSchedule{Fraction: 0.2, Starts: []time.Duration{0}}
 		drivers.Go(func() (err error) {
 			reports[partition], err = Run(t.Context(), config)
 			return err

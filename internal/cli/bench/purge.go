@@ -8,6 +8,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/cli/bench/model"
 )
 
 // PurgeResult describes one purge.
@@ -20,7 +21,7 @@ type PurgeResult struct {
 
 // runPurges runs the scheduled purges one at a time.
 func (r *runner) runPurges(ctx context.Context, start time.Time) error {
-	for _, offset := range r.config.Purge.Starts {
+	for index, offset := range r.config.Purge.Starts {
 		if !concurrent.Sleep(ctx, time.Until(start.Add(offset))) {
 			return context.Cause(ctx)
 		}
@@ -35,10 +36,7 @@ func (r *runner) runPurges(ctx context.Context, start time.Time) error {
 				return r.sendPaced(ctx, r.clients.newTarget(purgeDeleteRequest), purge.PlanDeletes(first, end)).err
 			})
 		} else {
-			purge.BeginJob()
-			if err = r.runPurgeJob(ctx, purge.Filter.ToProto()); err == nil {
-				purge.CompleteJob()
-			}
+			err = r.runPurgeJobInTurn(ctx, index, purge)
 		}
 		if err != nil {
 			return fmt.Errorf("purge: %w", err)
@@ -47,6 +45,23 @@ func (r *runner) runPurges(ctx context.Context, start time.Time) error {
 		result := PurgeResult{purgeStart.Sub(start).Seconds(), time.Since(purgeStart).Seconds(), len(purge.Slots)}
 		r.printProgress("purged %d listings in %.1f s", result.DeletedCount, result.Seconds)
 		r.report.Purges = append(r.report.Purges, result)
+	}
+	return nil
+}
+
+// runPurgeJobInTurn returns when the jobs of all drivers are done. They run one after another, like a single job.
+func (r *runner) runPurgeJobInTurn(ctx context.Context, purgeIndex int, purge *model.Purge) error {
+	for partition := range r.config.PartitionCount {
+		if partition == r.config.Partition {
+			purge.BeginJob()
+			if err := r.runPurgeJob(ctx, purge.Filter.ToProto()); err != nil {
+				return err
+			}
+			purge.CompleteJob()
+		}
+		if _, err := r.sumOverPartitions(ctx, fmt.Sprintf("purge-%d-%d", purgeIndex, partition), 0); err != nil {
+			return err
+		}
 	}
 	return nil
 }
