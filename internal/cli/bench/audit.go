@@ -61,8 +61,14 @@ func (r *runner) readBack(ctx context.Context) error {
 	if difference := int64(actualCount) - liveCount; max(difference, -difference) > unresolvedCount {
 		r.reportViolation(fmt.Errorf("count is %d; expected %d, with %d unresolved writes", actualCount, liveCount, unresolvedCount))
 	}
-	r.report.ReadBack = &ReadBackResult{
-		LiveCount: liveIDCount.Load(), DeletedCount: idCount.Load() - liveIDCount.Load(), Seconds: time.Since(start).Seconds(),
+	results, err := exchangeValues(ctx, r, "read-back", ReadBackResult{LiveCount: liveIDCount.Load(), DeletedCount: idCount.Load() - liveIDCount.Load()})
+	if err != nil {
+		return err
+	}
+	r.report.ReadBack = &ReadBackResult{Seconds: time.Since(start).Seconds()}
+	for _, result := range results {
+		r.report.ReadBack.LiveCount += result.LiveCount
+		r.report.ReadBack.DeletedCount += result.DeletedCount
 	}
 	return nil
 }
