@@ -65,14 +65,7 @@ type batch struct {
 // harmless. It retains no part of changes. After memory.ErrExhausted the index
 // is consistent, the deletes have taken effect, each other key has either its
 // old or its new state, and the same changes may be applied again.
-func (x *Index) Apply(changes []Change) error {
-	if err := x.applyOwnChanges(changes); err != nil {
-		return err
-	}
-	return x.applyToSubgraphs(changes)
-}
-
-func (x *Index) applyOwnChanges(changes []Change) error { return x.apply(changes, false) }
+func (x *Index) Apply(changes []Change) error { return x.apply(changes, false) }
 
 // ApplyAndReclaim is like Apply. While the graph's workers would only wait for the
 // rows of a large batch to be written, they run the sweep, as in Reclaim.

@@ -50,9 +50,6 @@ type Index struct {
 	config Config
 	graph  *hnsw.Graph
 
-	subgraphs  []subgraph
-	isSubgraph bool
-
 	// mutex guards the next six fields. The writer reads them without it.
 	mutex    sync.RWMutex
 	table    *fieldindex.Table
@@ -126,9 +123,6 @@ func (x *Index) getGraphConfig() hnsw.Config {
 // Close waits for the running reads, which it ends at their next slice, and
 // releases all memory. No writer method may be running. Close is idempotent.
 func (x *Index) Close() {
-	for _, s := range x.subgraphs {
-		s.index.Close()
-	}
 	if x.isClosed.Swap(true) {
 		return
 	}

@@ -79,7 +79,6 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	if err := request.validate(x.config.Schema.Dimensions); err != nil {
 		return nil, err
 	}
-	x = x.selectIndex(request.Filter)
 	r, err := x.openReader(ctx, x.estimateSearchBytes(&request))
 	if err != nil {
 		return nil, err
@@ -120,8 +119,7 @@ func (s *search) makePlans() error {
 		s.plan = planner.Search{
 			Dimensions: len(s.request.Embedding), RowCount: s.index.table.GetRowCount(),
 			MatchCount: matchCount, ListingNanoseconds: s.collection.cost * walkRowNanoseconds,
-			Limit: s.request.Limit, Ef: s.request.Ef, SkippedShare: s.request.SkippedShare,
-			HasCells: s.index.cells.isComplete && !s.index.isSubgraph,
+			Limit: s.request.Limit, Ef: s.request.Ef, SkippedShare: s.request.SkippedShare, HasCells: s.index.cells.isComplete,
 		}
 		for _, value := range s.request.Embedding {
 			if value != 0 {

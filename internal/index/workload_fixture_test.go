@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"flag"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,7 +26,6 @@ var (
 	workloadDataset    = flag.String("workload-dataset", "clustered", "clustered, hard, isotropic or fashion-mnist")
 	workloadTurnovers  = flag.Int("workload-turnovers", 0, "number of times that every listing is replaced")
 	workloadWorkers    = flag.Int("workload-workers", 4, "parallelism of the index's construction")
-	workloadSubgraphs  = flag.Bool("workload-subgraphs", false, "add a subgraph for each keyword of the search classes")
 	workloadCheckpoint = flag.String("workload-checkpoint", "", "file that caches the index between runs")
 )
 
@@ -100,12 +98,6 @@ func (f *workloadFixture) buildChange(listing workload.Listing, hasEmbedding boo
 func (f *workloadFixture) buildIndex(b *testing.B) {
 	const batchSize = 4000
 	f.index = newIndex(b, f.config)
-	for _, class := range f.generator.ListSearchClasses() {
-		filter := convertFilter(class.Draw(rand.New(rand.NewPCG(1, 1))).Filter).Filter
-		if *workloadSubgraphs && len(filter) == 1 && len(filter[0].In) == 1 && f.index.selectIndex(filter) == f.index {
-			require.NoError(b, f.index.AddSubgraphs([]SubgraphKeyword{{filter[0].Field, filter[0].In[0]}}))
-		}
-	}
 	for generation := range 1 + *workloadTurnovers {
 		var microseconds int64
 		for first := 0; first < *workloadRowCount; first += batchSize {
