@@ -86,7 +86,70 @@ The sorted queries of `bench` take 0.10, 0.18 and 0.40 ms at a limit of 5, 20 an
 code, they were refused because searches held every scan slot: a query then first waited for the builder, and after that for a slot. A read now
 changes to a second queue after 128 slices. An order that correlates with the filter still costs up to three times the collection of the matches.
 
-## Not built
+## Cheaper scans
 
-Per-keyword subgraphs were compared only as a prototype outside the product: 0.2-0.7 ms for one keyword, but recall of 0.87-0.94 from outside
-the category, over 900 bytes per member, and nothing for ranges or lists. A list of 90 keywords costs one comparison per keyword and block; a bitmap would be faster.
+On 20,000,000 hard listings the graph is no alternative: a beam of 64 finds 0.73 of the nearest ten, and 0.956 needs 512, with 9,000 distances.
+A search of the mix scanned 35,000 codes, at the machine's memory bandwidth. Ratios are from settings that alternated every ten searches in one process.
+
+| change | effect | kept |
+|---|---|---|
+| A third of each code is stored apart, and read first | It passes 5% of the mix's rows, and 30% for shifted queries. With the next row, the mix went from 1.74 to 1.21 ms and the worst class from 5.9 to 4.1 (one run each). | yes |
+| Tags are prefetched 96 blocks ahead, not 24; masks are expanded with AVX-512 | not measured alone | yes |
+| A first beam of 44 instead of 64 | 109 to 96 µs for one of 20 nodes at 64 dimensions; 356 to 341 µs for the clustered mix; nothing on hard data | yes |
+| A first beam of 31 | 111 µs, 353 µs and 2% less | no |
+| Prefetching the edges of only the next 3, 6 or 9 candidates | within 2% | no |
+| Measuring centroids later, by the lowest penalty; twice as many cutoffs | 3%; nothing | no |
+| Telling the planner the node's share of the results | The margin is the cost, not the count: 1,214 to 1,349 distances against 1,400, but recall 0.87 on Gaussian data where it gained most. From traces. | no |
+
+**Wrong guess:** that a recall of 0.99 on hard data leaves room to stop sooner. Twenty rules were replayed on traces of 29 classes: shorter windows, smooth
+weights, and samples of all proposed rows. Each that saved more than a fifth on the hard mix fell below 0.95 on isotropic or LSA data.
+
+New LSA vectors then gave 0.948 with the rule unchanged. A few queries have results in one distant cell. Measuring the graph neighbors of the results
+gave 0.004. A cell also took four times its estimated cost. With that corrected, a minimum work of 90, 130 and 180 µs gave 0.955-0.959, 0.962-0.965
+and 0.966-0.970. It is 130, which costs the mix 9%.
+
+A test of the divided codes at 400 dimensions failed without them too. Near a center, plain codes were ranked by the triangle inequality, which in many
+dimensions is far too low, so distant records displaced the nearest. Through the API, recall was 0.87 for dot products in tight clusters. Plain codes
+are now lowered by their mean error and two standard deviations, which gives 0.999.
+
+## Each rule removed alone
+
+`BenchmarkFiles` on twelve sets with new seeds: Gaussian in 14 to 36 dimensions, Fashion-MNIST, LSA, sparse, near-duplicates and three for dot products.
+Each has three filters and three limits, so 108 cases. Time is their geometric mean, and differences under 5% are noise. The minimum work was fitted to this LSA set.
+
+| removed | ms | cases below 0.95 | lowest recall | why it stays, if not for that |
+|---|---|---|---|---|
+| nothing | 0.48 | 0 | 0.960 | |
+| the margin's growth with the dimension | 0.48 | 2 | 0.940 | |
+| single links | 0.39 | 15 | 0.791 | |
+| the far distance | 0.49 | 5 | 0.921 | |
+| the minimum work | 0.39 | 8 | 0.858 | |
+| the test of the findings | 0.46 | 1 | 0.950 | 0.83 on isotropic listings |
+| sparse queries measure every match | 0.46 | 0 | 0.950 | no margin at 512 dimensions, and see above for 1,024 |
+| the test of the results | 0.49 | 0 | 0.955 | free, and 0.01 on LSA |
+| at least 32 findings | 0.49 | 0 | 0.960 | 0.945 for one of 20 nodes on isotropic listings |
+| the penalty for diffuse cells | 0.49 | 0 | 0.959 | 0.85 on isotropic listings |
+| the graph's cells first | 0.50 | 0 | 0.962 | a change of model |
+| the cost factor of a widening | 0.44 | 0 | 0.955 | on hard listings, a widened beam is usually given up |
+| the surplus of a widening | 0.46 | 0 | 0.955 | it bounds the number of steps |
+| a traversal that may be wasted | 0.50 | 0 | 0.960 | 8-10% of the mix at 5,000,000 and 20,000,000 rows |
+
+## Per-keyword subgraphs
+
+Commit aeebe65 gives each chosen keyword an index of its own without cells, fed by `Apply` and searched by the same planner. The next commit removes it.
+It had no checkpoint. 5,000,000 x 768, 200 searches per class, one run of each at the same time. Cells are ms with cells, and then with subgraphs.
+
+| class | clustered | hard |
+|---|---|---|
+| category 9%, same | 0.30, 0.24 | 0.94, 2.9 |
+| category 9%, other | 0.64, 9.0 | 1.2, 22 |
+| category 1%, same | 0.24, 0.19 | 0.53, 0.50 |
+| category 1%, other | 0.94, 2.1 | 2.5, 3.3 |
+| same 9% and price 10% | 0.78, 0.84 | 1.1, 2.3 |
+| other 9% and price 10% | 1.2, 3.4 | 3.2, 5.7 |
+| other 1% and price 1% | 0.54, 0.12 | 0.47, 0.15 |
+| large seller | 0.70, 1.2 | 2.1, 8.6 |
+
+Recall was at least 0.97 in both. For a query from outside the keyword, the planner cannot trust the beam and measures every match. A prototype that
+trusted it took 0.2-0.7 ms, at a recall of 0.87-0.94. Subgraphs for three keywords added 146-178 bytes and 16-19 µs per listing, more than all cells do.
+Subgraphs for all categories would double the index. They win only the narrowest conjunction clearly, and serve no range.

@@ -80,7 +80,7 @@ func (f *fileFixture) computeNearestDistances(percent int) [][]float32 {
 func (f *fileFixture) measureSearches(b *testing.B) {
 	for _, percent := range []int{100, 50, 5} {
 		scope, nearest := newScope(newRangeCondition(priceField, 0, int64(percent))), f.computeNearestDistances(percent)
-		for _, shape := range searchShapes[:2] {
+		for _, shape := range searchShapes {
 			b.Run(fmt.Sprintf("%d%%/%s", percent, shape.name), func(b *testing.B) {
 				results, start := make([][]Candidate, len(f.queries)), process.GetCPUTime()
 				for b.Loop() {
