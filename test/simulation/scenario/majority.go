@@ -48,10 +48,13 @@ func (c *cluster) stopMajorityAtOnce() (lost []*machine, restart func()) {
 
 // stopMajorityInTwoSteps leaves each acknowledged write on at least one survivor.
 func (c *cluster) stopMajorityInTwoSteps() (lost []*machine, restart func()) {
-	lost = c.shuffleMembers()[:c.replicaCount/2+1]
-	c.logEvent("OPERATION lose %s", lost[0])
+	members := c.shuffleMembers()
+	lost = members[:c.replicaCount/2+1]
+	lagging := members[len(lost):][:c.replicaCount/2-1]
+	c.logEvent("OPERATION lose %s while %v lag", lost[0], lagging)
+	defer applyToEach(lagging, killNode)()
 	restartFirst := cutPower(lost[0])
-	c.RequireProgress(c.listMembers(lost[0]))
+	c.RequireProgress(lost[1:])
 	c.waitForTrigger(drawLogUniform(10*time.Millisecond, 4*time.Second))
 	c.logEvent("OPERATION lose %v too", lost[1:])
 	return lost, combineEnds([]func(){restartFirst, applyToEach(lost[1:], cutPower)})

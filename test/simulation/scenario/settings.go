@@ -54,7 +54,7 @@ func drawSettings() settings {
 	}
 	s.focus = chooseOne("", "", "split", "split", "snapshot", "install", "membership", "leader", "apply")
 	s.faultPhaseDuration = 10*time.Second + s.maxFaultDuration
-	if isChosen(0.04) {
+	if isChosen(0.02) {
 		// Such a run costs as much as several others, and has batches, backlogs and many cells.
 		s.recordDivisor, s.rateDivisor, s.hasSmallThresholds = 1, 5, false
 	}
