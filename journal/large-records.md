@@ -31,5 +31,8 @@ an entry. The coordinator, or the purge, proposes the rest again.
 The same load then stayed within the earlier peak of 113 MiB, and applied 28,000 patches instead of at most 5,000. One batch of 1,000 such patches
 takes 0.5 s. The regression test reached 572 MiB before the change. These are single runs on a busy machine.
 
+Rows are now read as each operation needs one. Price edits of ordinary records, closed-loop on one node, took 4-8% more CPU time in three alternating
+pairs of runs, and from 3% less to 3% more in five later pairs with the order reversed.
+
 Entries of versions 1 and 2 are applied whole, as 0.3.0 does. Until a cluster is upgraded, records with dozens of long keywords are therefore not covered.
 A deferred operation's weight is counted at each proposal, and a patch's weight still ignores the size of its record.
