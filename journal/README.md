@@ -25,11 +25,13 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Detecting a restored disk](restored-disks.md)
 - [Deterministic simulation](simulation.md)
 - [Disk growth, and an index that does not fit](disk-growth.md)
+- [Facets](facets.md)
 - [Failed syncs](failed-syncs.md)
 - [Field indexes](field-indexes.md)
 - [Filter planner](filter-planner.md)
 - [Finding replicas that differ](replica-digests.md)
 - [Graph repair and slot reuse](graph-repair.md)
+- [Groups](groups.md)
 - [Import, export and the Python client](import.md)
 - [Incremental index checkpoints](incremental-checkpoints.md)
 - [Independent check of the promises](independent-check.md)
@@ -65,6 +67,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Review of the defaults](defaults.md)
 - [Review of the fixes for lost acknowledged data](review-acknowledged-data.md)
 - [Review of the storage code and of index compaction](review-storage.md)
+- [Search pages](search-pages.md)
 - [Separating a replica's decisions from its I/O](replica-and-host.md)
 - [Shorter codes at 768 dimensions](short-codes.md)
 - [Slow nodes](slow-nodes.md)
