@@ -69,8 +69,9 @@ type search struct {
 	collection collectionPlan
 	plan       planner.Search
 
-	slots     []uint32
-	distances []float32
+	slots      []uint32
+	distances  []float32
+	sharedRows [sharedRowsPerBatch]uint32
 }
 
 // Search returns candidates in order of distance, then key. It returns fewer

@@ -45,6 +45,10 @@ func (t *topN[T]) accepts(item T) bool {
 
 // add stores an accepted item.
 func (t *topN[T]) add(item T) {
+	const maxInitialCapacity = 32
+	if t.items == nil {
+		t.items = make([]T, 0, min(t.limit, maxInitialCapacity))
+	}
 	if t.items = append(t.items, item); len(t.items)/2 >= max(t.limit, t.keptCount, 8) {
 		t.compact()
 	}

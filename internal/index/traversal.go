@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/hnsw"
@@ -43,19 +44,10 @@ func (s *search) searchApproximately(step planner.Step) (complete bool, err erro
 
 // examineBeam returns the next step, and offers the results if there is none.
 func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor, width int) planner.Step {
-	slots := make([]uint32, len(neighbors))
-	for i, neighbor := range neighbors {
-		slots[i] = neighbor.Slot
-	}
-	slots = s.filterSlots(slots)
-	beam, matches := planner.Beam{Width: width, Length: len(neighbors), MatchCount: len(slots)}, make([]hnsw.Neighbor, 0, len(slots))
-	for i, neighbor := range neighbors {
-		if len(matches) < len(slots) && slots[len(matches)] == neighbor.Slot {
-			matches = append(matches, neighbor)
-			if len(matches) == s.request.Limit {
-				beam.ResultEnd = i + 1
-			}
-		}
+	matches := s.listMatches(neighbors)
+	beam := planner.Beam{Width: width, Length: len(neighbors), MatchCount: len(matches)}
+	if limit := s.request.Limit; len(matches) >= limit {
+		beam.ResultEnd = slices.Index(neighbors, matches[limit-1]) + 1
 	}
 	if s.groups != nil && !s.offerGroupedBeam(&beam, neighbors, matches) {
 		return s.plan.PlanWithoutGraph()
@@ -69,6 +61,35 @@ func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor,
 		return s.plan.PlanWithoutGraph()
 	}
 	return step
+}
+
+// listMatches returns the neighbors that have a matching row. Each test misses the cache, so it omits the
+// others if the nearest Limit and their ties all match.
+func (s *search) listMatches(neighbors []hnsw.Neighbor) []hnsw.Neighbor {
+	end := min(s.request.Limit, len(neighbors))
+	for end < len(neighbors) && neighbors[end].Distance <= neighbors[end-1].Distance {
+		end++
+	}
+	matches := s.appendMatches(nil, neighbors[:end])
+	if len(matches) == end && s.groups == nil {
+		return matches
+	}
+	return s.appendMatches(matches, neighbors[end:])
+}
+
+func (s *search) appendMatches(matches, neighbors []hnsw.Neighbor) []hnsw.Neighbor {
+	slots := make([]uint32, len(neighbors))
+	for i, neighbor := range neighbors {
+		slots[i] = neighbor.Slot
+	}
+	slots = s.filterSlots(slots)
+	matches = slices.Grow(matches, len(slots))
+	for _, neighbor := range neighbors {
+		if len(slots) > 0 && slots[0] == neighbor.Slot {
+			matches, slots = append(matches, neighbor), slots[1:]
+		}
+	}
+	return matches
 }
 
 // measureBeam sets the distances of beam. They stay 0 if the order of neighbors is not that of a Euclidean
@@ -105,7 +126,7 @@ func (s *search) multiplyLengths(slot uint32) float64 {
 func (s *search) filterSlots(slots []uint32) []uint32 {
 	links := &s.index.links
 	rows := links.replaceByFirstRows(append((*s.rows)[:0], slots...))
-	s.slots = s.slots[:0]
+	s.slots = slices.Grow(s.slots[:0], len(rows))
 	for _, row := range rows {
 		s.slots = append(s.slots, links.getNextRow(row))
 	}
@@ -138,13 +159,12 @@ func (s *search) filterSlots(slots []uint32) []uint32 {
 // visitSharedRows calls visit for the matches in a slot's list from row on, until
 // it returns false. It reports false if it used up remainingRows first.
 func (s *search) visitSharedRows(row uint32, remainingRows *int, visit func(row uint32) bool) bool {
-	var buffer [sharedRowsPerBatch]uint32
 	for row != noRow {
 		if *remainingRows <= 0 {
 			return false
 		}
-		rows := buffer[:0]
-		for ; row != noRow && len(rows) < len(buffer); row = s.index.links.getNextRow(row) {
+		rows := s.sharedRows[:0]
+		for ; row != noRow && len(rows) < sharedRowsPerBatch; row = s.index.links.getNextRow(row) {
 			rows = append(rows, row)
 		}
 		*remainingRows -= len(rows)

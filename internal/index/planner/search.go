@@ -80,7 +80,7 @@ type Beam struct {
 	// LastDistance and EighthDistance are the Euclidean distances of the last slot, and of that at Length/8.
 	// FarDistance is the largest in a sample of all slots.
 	LastDistance, EighthDistance, FarDistance float64
-	// MatchCount slots match. If those are at least Limit, the nearest Limit are among the first ResultEnd slots.
+	// MatchCount slots are known to match. If those are at least Limit, the nearest Limit are among the first ResultEnd slots.
 	// Of the first CountCheckedSlots, SingleLinkCount are the target of at most one edge from the beam.
 	MatchCount, ResultEnd, SingleLinkCount int
 }
