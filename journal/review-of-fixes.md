@@ -10,6 +10,7 @@ Each test failed before its fix.
 |---|---|---|
 | `recover` ignored a diverged survivor with its log, and **lost 100 of 200 acknowledged records**. It also ignored a survivor whose log removed it. | See below. | `TestRecoverKeepsTheLogOfADivergedSurvivor` |
 | A survivor whose Raft had stopped, or that was installing a snapshot, reported no replica. **`recover` could continue from an older log**, or refuse after it had begun. | The inspection fails, and the operator repeats it. | `TestRecoveryWaitsForASurvivorWhoseRaftHasStopped` |
+| A survivor's log can end in a later term, and yet lack an entry that another knows to be committed. `recover` **preferred it**. This was shown on the plan only, not on a cluster. | Logs are ordered by that entry first. | `TestRecoveryPrefersACommittedEntryToALaterTerm` |
 | After the last reserve file, a waiting commit or flush blocked the removal of retired segments. | The removal takes neither mutex, and has its own goroutine. | `TestRetiredSegmentIsRemovedWhileAWriteWaitsForSpace` |
 | A 0.3.0 node joined an upgraded cluster, whose entries it cannot apply. | The join is refused, also after a return on an old directory. The metadata leader refuses any update that lowers the version, which no test covers. | `TestUpgradedClusterRefusesOutdatedNodes` |
 
@@ -36,6 +37,5 @@ Only the last option for the first fault was built.
 ## Left, from reading
 
 - With no byte free, no manifest can be written, so a segment whose retirement is not yet durable stays.
-- Among five replicas, a survivor's log can end in a later term and yet lack an entry that another knows to be committed. `recover` prefers the first, and the second is then fenced with its data.
 - The only replica of a split's child has no peer to compare its digest with.
 - Each start begins up to four segments, and small ones that stay live are never merged.

@@ -69,12 +69,26 @@ func newRecoveryPlan(responses map[transport.NodeID]*peerpb.InspectSurvivorRespo
 	return plan, cmp.Or(plan.checkCoverage(), plan.checkLogSources())
 }
 
-func compareLogs(a, b survivingReplica) int {
-	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+// findLastCommitted returns the last entry that any of replicas knows to be committed.
+func findLastCommitted(replicas []survivingReplica) (index, term uint64) {
+	newest := slices.MaxFunc(replicas, func(a, b survivingReplica) int { return cmp.Compare(a.CommitIndex, b.CommitIndex) })
+	for _, term := range slices.Sorted(maps.Keys(newest.LastIndexByTerm)) {
+		if newest.LastIndexByTerm[term] >= newest.CommitIndex {
+			return newest.CommitIndex, term
+		}
+	}
+	return 0, 0
 }
 
 // selectSources orders the replicas of group id, and sets its element of logSources.
 func (p *recoveryPlan) selectSources(id uint64) {
+	// Without a majority, Raft's order does not ensure that the most recent log has every committed entry.
+	commitIndex, commitTerm := findLastCommitted(p.replicas[id])
+	compareLogs := func(a, b survivingReplica) int {
+		return cmp.Or(
+			cmp.Compare(min(a.LastIndexByTerm[commitTerm], commitIndex), min(b.LastIndexByTerm[commitTerm], commitIndex)),
+			cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	}
 	slices.SortFunc(p.replicas[id], func(a, b survivingReplica) int {
 		return cmp.Or(compareLogs(b, a), cmp.Compare(a.node, b.node))
 	})

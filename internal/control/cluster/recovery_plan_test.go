@@ -94,3 +94,20 @@ func TestRecoveryWaitsForASurvivorWhoseRaftHasStopped(t *testing.T) {
 	_, err := c.nodes[0].Recover(c.newContext(), request)
 	require.ErrorContains(t, err, c.nodes[1].self.Name+" did not")
 }
+
+// A leader of term 4 has committed an entry of term 2, in place of the one of term 3.
+func TestRecoveryPrefersACommittedEntryToALaterTerm(t *testing.T) {
+	committed, later := newSurvivingReplica(1, record.FullRange), newSurvivingReplica(1, record.FullRange)
+	committed.LastTerm, committed.LastIndex, committed.CommitIndex = 2, 50, 50
+	later.LastTerm, later.LastIndex, later.CommitIndex = 3, 50, 49
+	committed.LastIndexByTerm, later.LastIndexByTerm = map[uint64]uint64{2: 50}, map[uint64]uint64{2: 49, 3: 50}
+	findSource := func() transport.NodeID {
+		plan, err := planRecovery(t, []Shard{{ID: 1, Range: record.FullRange}},
+			[]*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), committed}, []*peerpb.SurvivingReplica{later})
+		require.NoError(t, err)
+		return plan.logSources[1].node
+	}
+	require.EqualValues(t, 1, findSource())
+	later.LastIndex, later.LastIndexByTerm = 51, map[uint64]uint64{2: 50, 3: 51}
+	require.EqualValues(t, 2, findSource())
+}

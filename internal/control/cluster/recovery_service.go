@@ -115,6 +115,7 @@ func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte)
 	survivor := &peerpb.SurvivingReplica{
 		Shard: group.GetStatus().ToShardInfo(uint64(id), nil), LastIndex: tail.State.Index, LastTerm: tail.State.Term,
 		UnconfirmedCopy: group.IsUnconfirmedCopy(), LogOnly: tail.IsLogOnly, FirstIndex: tail.FirstIndex,
+		CommitIndex: tail.CommitIndex, LastIndexByTerm: tail.LastIndexByTerm,
 	}
 	if tail.LeaderlessDuration != nil {
 		survivor.LeaderlessMs = new(uint64(tail.LeaderlessDuration.Milliseconds()))

@@ -19,7 +19,9 @@ import (
 type LogTail struct {
 	State membership.AppliedState
 	// FirstIndex is the first entry that the log has not discarded.
-	FirstIndex uint64
+	FirstIndex, CommitIndex uint64
+	// LastIndexByTerm covers the last applied entry and all after it.
+	LastIndexByTerm map[uint64]uint64
 	// IsLogOnly means that the replica is diverged, or that its log removes it, so it cannot continue its group.
 	IsLogOnly bool
 	// LeaderlessDuration is nil if the replica has had no leader since the host opened.
@@ -36,7 +38,8 @@ func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err
 		return tail, cmp.Or(stopErr, fmt.Errorf("the replica of group %d is installing a snapshot", g.id))
 	}
 	base, _ := g.log.GetBounds()
-	tail.State, tail.FirstIndex = position.Applied, base.Index+1
+	tail.State, tail.FirstIndex, tail.CommitIndex = position.Applied, base.Index+1, position.CommitIndex
+	tail.LastIndexByTerm = map[uint64]uint64{tail.State.Term: tail.State.Index}
 	if position.LeaderTick != 0 {
 		tail.LeaderlessDuration = new(time.Duration(g.host.tick.Load()-position.LeaderTick) * g.host.config.TickInterval)
 	}
@@ -47,6 +50,7 @@ func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err
 		entries, err := g.log.Entries(tail.State.Index+1, position.LastIndex+1, replica.MaxApplyingBytes)
 		for _, entry := range entries {
 			tail.State.Index, tail.State.Term = entry.GetIndex(), entry.GetTerm()
+			tail.LastIndexByTerm[tail.State.Term] = tail.State.Index
 			if replica.IsMembershipEntry(entry) {
 				tail.State, _ = tail.State.ApplyChange(entry.GetData())
 			} else if len(entry.GetData()) > 0 {

@@ -152,9 +152,12 @@ type SurvivingReplica struct {
 	// The replica is diverged, or its log removes it from the group. Another replica can continue from its log.
 	LogOnly bool `protobuf:"varint,8,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	// The first entry that the log has not discarded.
-	FirstIndex    uint64 `protobuf:"varint,9,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstIndex  uint64 `protobuf:"varint,9,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// Covers the last applied entry and all after it.
+	LastIndexByTerm map[uint64]uint64 `protobuf:"bytes,11,rep,name=last_index_by_term,json=lastIndexByTerm,proto3" json:"last_index_by_term,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SurvivingReplica) Reset() {
@@ -248,6 +251,20 @@ func (x *SurvivingReplica) GetFirstIndex() uint64 {
 		return x.FirstIndex
 	}
 	return 0
+}
+
+func (x *SurvivingReplica) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *SurvivingReplica) GetLastIndexByTerm() map[uint64]uint64 {
+	if x != nil {
+		return x.LastIndexByTerm
+	}
+	return nil
 }
 
 type BanNodesRequest struct {
@@ -564,7 +581,7 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\".lagbound.peer.v1.SurvivingReplicaR\breplicas\x12)\n" +
 	"\x10responsive_nodes\x18\x03 \x03(\x06R\x0fresponsiveNodes\x12\x1d\n" +
 	"\n" +
-	"has_banned\x18\x04 \x01(\bR\thasBanned\"\xf3\x02\n" +
+	"has_banned\x18\x04 \x01(\bR\thasBanned\"\xc0\x04\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -576,7 +593,13 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\x10unconfirmed_copy\x18\a \x01(\bR\x0funconfirmedCopy\x12\x19\n" +
 	"\blog_only\x18\b \x01(\bR\alogOnly\x12\x1f\n" +
 	"\vfirst_index\x18\t \x01(\x04R\n" +
-	"firstIndexB\x10\n" +
+	"firstIndex\x12!\n" +
+	"\fcommit_index\x18\n" +
+	" \x01(\x04R\vcommitIndex\x12d\n" +
+	"\x12last_index_by_term\x18\v \x03(\v27.lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntryR\x0flastIndexByTerm\x1aB\n" +
+	"\x14LastIndexByTermEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
 	"\x0e_leaderless_ms\"0\n" +
 	"\x0fBanNodesRequest\x12\x1d\n" +
 	"\n" +
@@ -616,7 +639,7 @@ func file_lagbound_peer_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_recovery_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
 	(*InspectSurvivorRequest)(nil),  // 0: lagbound.peer.v1.InspectSurvivorRequest
 	(*InspectSurvivorResponse)(nil), // 1: lagbound.peer.v1.InspectSurvivorResponse
@@ -627,24 +650,26 @@ var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
 	(*ReadLogResponse)(nil),         // 6: lagbound.peer.v1.ReadLogResponse
 	(*ForceMembershipRequest)(nil),  // 7: lagbound.peer.v1.ForceMembershipRequest
 	(*ForceMembershipResponse)(nil), // 8: lagbound.peer.v1.ForceMembershipResponse
-	(*ShardInfo)(nil),               // 9: lagbound.peer.v1.ShardInfo
+	nil,                             // 9: lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	(*ShardInfo)(nil),               // 10: lagbound.peer.v1.ShardInfo
 }
 var file_lagbound_peer_v1_recovery_proto_depIdxs = []int32{
-	2, // 0: lagbound.peer.v1.InspectSurvivorResponse.replicas:type_name -> lagbound.peer.v1.SurvivingReplica
-	9, // 1: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
-	0, // 2: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
-	3, // 3: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
-	5, // 4: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
-	7, // 5: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
-	1, // 6: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
-	4, // 7: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
-	6, // 8: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
-	8, // 9: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2,  // 0: lagbound.peer.v1.InspectSurvivorResponse.replicas:type_name -> lagbound.peer.v1.SurvivingReplica
+	10, // 1: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
+	9,  // 2: lagbound.peer.v1.SurvivingReplica.last_index_by_term:type_name -> lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	0,  // 3: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
+	3,  // 4: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
+	5,  // 5: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
+	7,  // 6: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
+	1,  // 7: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
+	4,  // 8: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
+	6,  // 9: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
+	8,  // 10: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_recovery_proto_init() }
@@ -660,7 +685,7 @@ func file_lagbound_peer_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_recovery_proto_rawDesc), len(file_lagbound_peer_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

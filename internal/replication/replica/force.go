@@ -17,8 +17,8 @@ const forcedTermGap = 1 << 32
 // Position is what a Force is planned from.
 type Position struct {
 	Applied membership.AppliedState
-	// LastIndex includes pending writes.
-	LastIndex uint64
+	// LastIndex and CommitIndex include pending writes.
+	LastIndex, CommitIndex uint64
 	// LeaderTick is when the replica last had a leader, or zero.
 	LeaderTick int64
 }
@@ -28,7 +28,7 @@ func (r *Replica) GetPosition() Position {
 	if r.node == nil {
 		return Position{}
 	}
-	return Position{r.applied, r.lastIndex, r.getLastLeaderTick()}
+	return Position{r.applied, r.lastIndex, r.hardState.Commit, r.getLastLeaderTick()}
 }
 
 // handleForce causes one Write, so a crash leaves all of its entries or none.
