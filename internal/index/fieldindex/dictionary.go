@@ -18,6 +18,8 @@ const (
 	cellDataBytes  = 18
 	bucketBytes    = 4
 	maxKeywordCell = (record.MaxKeywordBytes + cellDataBytes - 1) / cellDataBytes
+	// The cells of maxCachedKeywords fit in the CPU cache.
+	maxCachedKeywords = 4096
 	// noKeyword is the ID of an absent value. Its cell reads as the empty string.
 	noKeyword = 0
 )
@@ -211,8 +213,10 @@ func (d *dictionary) findLink(id uint32) *uint32 {
 	return link
 }
 
+func (d *dictionary) getNextSplit() int { return d.bucketCount - 1<<(bits.Len(uint(d.bucketCount))-1) }
+
 func (d *dictionary) splitBucket() {
-	index := d.bucketCount - 1<<(bits.Len(uint(d.bucketCount))-1)
+	index := d.getNextSplit()
 	d.bucketCount++
 	d.rehashBucket(index)
 }

@@ -137,12 +137,19 @@ func (s *listStore) acquireList(list *record.Value) (firstBlock uint32, err erro
 	var buffer listBuffer
 	ids, err := s.acquireKeywords(buffer[:0], list)
 	if err == nil {
-		err = errors.Join(s.blocks.reserve(countBlocks(len(ids))), s.reserveEntries(len(ids)))
+		firstBlock, err = s.allocateList(ids)
 	}
 	if err != nil {
 		for _, id := range ids {
 			s.dictionary.release(id)
 		}
+	}
+	return firstBlock, err
+}
+
+// allocateList is acquireList for distinct IDs, whose references it takes over.
+func (s *listStore) allocateList(ids []uint32) (firstBlock uint32, err error) {
+	if err := errors.Join(s.blocks.reserve(countBlocks(len(ids))), s.reserveEntries(len(ids))); err != nil {
 		return noBlock, err
 	}
 	link := &firstBlock
@@ -164,6 +171,7 @@ func countBlocks(elementCount int) int { return (elementCount + blockCapacity - 
 
 // acquireKeywords appends the IDs of the distinct keywords of list. Each has a new reference, also after an error.
 func (s *listStore) acquireKeywords(ids []uint32, list *record.Value) ([]uint32, error) {
+	s.dictionary.prefetchList(list)
 	count := 0
 	for keyword := range list.Keywords() {
 		count++

@@ -36,14 +36,14 @@ func (d *dictionary) withSortedIDs(workerCount int, use func(ids []uint32) error
 
 // sortIDs is a quicksort that prefetches the cells until those of a part fit in the CPU cache.
 func (d *dictionary) sortIDs(ids []uint32, workerCount int) {
-	const maxCachedCount, sampleCount = 4096, 31
+	const sampleCount = 31
 	compare := func(a, b uint32) int {
 		if order := cmp.Compare(d.getPrefix(a), d.getPrefix(b)); order != 0 {
 			return order
 		}
 		return d.compareIDs(a, b)
 	}
-	if len(ids) <= maxCachedCount {
+	if len(ids) <= maxCachedKeywords {
 		slices.SortFunc(ids, compare)
 		return
 	}

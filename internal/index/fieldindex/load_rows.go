@@ -3,6 +3,7 @@ package fieldindex
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,15 +32,20 @@ type RowLoader struct {
 }
 
 type loadWorker struct {
-	// deferred holds the values that need the exclusive lock, whose keywords alias keywords.
-	deferred []deferredValue
-	keywords []byte
+	// deferred holds the values that need the exclusive lock, which alias keywords and keywordIDs.
+	deferred   []deferredValue
+	keywords   []byte
+	keywordIDs []uint32
 }
+
+func (w *loadWorker) getDeferredBytes() int { return len(w.keywords) + 4*len(w.keywordIDs) }
 
 type deferredValue struct {
 	column *column
 	row    uint32
 	value  record.Value
+	// keywordIDs replaces value for a list whose keywords are all in the dictionary.
+	keywordIDs []uint32
 }
 
 // NewRowLoader starts a bulk load by workerCount goroutines.
@@ -80,21 +86,49 @@ func (l *RowLoader) storeRows(w *loadWorker, rows []LoadedRow) []LoadedRow {
 	defer l.mutex.RUnlock()
 	t := l.table
 	values := make([]record.Value, len(t.columns))
-	for ; len(rows) > 0 && len(w.deferred) < maxDeferredCount && len(w.keywords) < maxDeferredBytes; rows = rows[1:] {
+	for ; len(rows) > 0 && len(w.deferred) < maxDeferredCount && w.getDeferredBytes() < maxDeferredBytes; rows = rows[1:] {
 		row, halves := rows[0].Row, splitKey(rows[0].Key)
 		*t.rows.get(row), t.versions.Items[row] = rowHeader{keyHigh: halves.keyHigh, keyLow: halves.keyLow}, rows[0].VersionByte
 		atomic.OrUint64(&t.liveRows.array.Items[row/rowsPerWord], 1<<(row%rowsPerWord))
 		clear(values)
 		t.decodeValues(rows[0].Fields, values)
 		for i, c := range t.columns {
-			if !c.tryStoreShared(row, &values[i]) {
+			if !c.tryStoreShared(row, &values[i]) && !w.tryDeferKeywordIDs(c, row, &values[i]) {
 				w.keywords = append(w.keywords, values[i].Keyword...)
 				values[i].Keyword = w.keywords[len(w.keywords)-len(values[i].Keyword):]
-				w.deferred = append(w.deferred, deferredValue{c, row, values[i]})
+				w.deferred = append(w.deferred, deferredValue{column: c, row: row, value: values[i]})
 			}
 		}
 	}
 	return rows
+}
+
+// tryDeferKeywordIDs looks up the keywords of a list under the shared lock. It reports false for a new or repeated one.
+func (w *loadWorker) tryDeferKeywordIDs(c *column, row uint32, value *record.Value) bool {
+	if c.lists == nil || value.Type != record.KeywordList {
+		return false
+	}
+	ids, start := w.keywordIDs, len(w.keywordIDs)
+	for keyword := range value.Keywords() {
+		id := c.dictionary.find(keyword)
+		if id == noKeyword || len(ids)-start == record.MaxListLength || slices.Contains(ids[start:], id) {
+			return false
+		}
+		ids = append(ids, id)
+	}
+	w.keywordIDs, w.deferred = ids, append(w.deferred, deferredValue{column: c, row: row, keywordIDs: ids[start:]})
+	return true
+}
+
+func (v *deferredValue) acquireValue() (storedValue, error) {
+	if len(v.keywordIDs) == 0 {
+		return v.column.acquireValue(&v.value)
+	}
+	for _, id := range v.keywordIDs {
+		v.column.dictionary.retain(id)
+	}
+	block, err := v.column.lists.allocateList(v.keywordIDs)
+	return storedValue{code: uint64(block), isPresent: true}, err
 }
 
 // tryStoreShared stores value, without counting a reference, if that writes only the row's own element.
@@ -117,7 +151,7 @@ func (l *RowLoader) storeDeferred(w *loadWorker) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, deferred := range w.deferred {
-		stored, err := deferred.column.acquireValue(&deferred.value)
+		stored, err := deferred.acquireValue()
 		if err != nil {
 			return err
 		}
@@ -127,7 +161,7 @@ func (l *RowLoader) storeDeferred(w *loadWorker) error {
 			l.table.cells.get(uint32(stored.code)).referenceCount = 0
 		}
 	}
-	w.deferred, w.keywords = w.deferred[:0], w.keywords[:0]
+	w.deferred, w.keywords, w.keywordIDs = w.deferred[:0], w.keywords[:0], w.keywordIDs[:0]
 	return nil
 }
 

@@ -127,6 +127,34 @@ func (t *Table) prefetchKeywords(columnIndex int, rows []uint32) {
 	vector.PrefetchRows(t.cells.array.Items, 1, ids)
 }
 
+// prefetchList loads what acquire reads for the keywords of list, if the dictionary exceeds the CPU cache: the first
+// cells in their buckets, and in those that as many new keywords split.
+func (d *dictionary) prefetchList(list *record.Value) {
+	const chainLength = 2
+	if d.keywordCount <= maxCachedKeywords {
+		return
+	}
+	var (
+		bucketBuffer [record.MaxListLength]*uint32
+		idBuffer     [2 * record.MaxListLength]uint32
+	)
+	buckets := bucketBuffer[:0]
+	for keyword := range list.Keywords() {
+		buckets = append(buckets, d.getBucket(keyword))
+	}
+	nextSplits := d.buckets.Items[d.getNextSplit():d.bucketCount]
+	ids := append(idBuffer[:0], nextSplits[:min(len(buckets), len(nextSplits))]...)
+	for _, bucket := range buckets {
+		ids = append(ids, *bucket)
+	}
+	for range chainLength {
+		for i, id := range ids {
+			ids[i] = d.cells.get(id).nextInBucket
+		}
+	}
+	vector.PrefetchRows(d.cells.array.Items, 1, ids)
+}
+
 // appendChangedKeys appends the sort keys that write removes from the column's
 // index and adds to it. That of a keyword without an ID is approximate.
 func (c *column) appendChangedKeys(keys []sortKey, write *PlannedWrite, value *record.Value) []sortKey {
