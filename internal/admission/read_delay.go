@@ -11,12 +11,14 @@ const (
 	targetReadDelay = 6 * time.Millisecond
 	// delayHorizon is the time constant of a DelayMeter and of the admitted rate. It spans two reports.
 	delayHorizon = 200 * time.Millisecond
-	// The headroom is targetReadDelay over the delay. In each second, the limit changes by a power of it.
-	// It rises slowly, because the delay stays low until shortly before the processors are saturated.
-	increaseExponent, decreaseExponent = 0.15, 1.0
+	// sustainedHorizon is the time constant of the admitted rate that outlasts a stall.
+	sustainedHorizon = time.Second
+
+	// The headroom is targetReadDelay over the delay. The exponents are those of a proportional-integral
+	// controller on its logarithm. The rate rises slowly, because the delay stays low until shortly before saturation.
+	proportionalExponent               = 0.25
+	increaseExponent, decreaseExponent = 0.15, 0.3
 	minHeadroom                        = 0.25
-	// The rate may rise at once by this power of the headroom.
-	burstExponent = 0.25
 )
 
 // DelayMeter measures how long reads wait for a resource. It weighs each wait by its share of
@@ -57,9 +59,11 @@ func computeDecay(elapsed, horizon time.Duration) float64 {
 // readDelayLimit finds the write rate at which reads wait targetReadDelay for apply. That wait
 // includes every cause of a slow apply: its backlog, the schedulers, the collector and the disk.
 type readDelayLimit struct {
-	// rate is the limit, and admittedRate the recent mean, in weight per second.
-	rate, admittedRate float64
-	updatedAt          time.Time
+	// Rates are in weight per second. rate is the limit, and is below baseRate only while the delay
+	// exceeds its target, so a short stall leaves little trace.
+	rate, baseRate              float64
+	admittedRate, sustainedRate float64
+	updatedAt                   time.Time
 	// admittedWeight is the sum since updatedAt.
 	admittedWeight uint64
 }
@@ -67,15 +71,20 @@ type readDelayLimit struct {
 func (l *readDelayLimit) update(now time.Time, policy *Policy) {
 	elapsed := min(now.Sub(l.updatedAt), delayHorizon)
 	if elapsed > 0 {
-		l.admittedRate += (float64(l.admittedWeight)/elapsed.Seconds() - l.admittedRate) * (1 - computeDecay(elapsed, delayHorizon))
+		sample := float64(l.admittedWeight) / elapsed.Seconds()
+		l.admittedRate += (sample - l.admittedRate) * (1 - computeDecay(elapsed, delayHorizon))
+		l.sustainedRate += (l.admittedRate - l.sustainedRate) * (1 - computeDecay(elapsed, sustainedHorizon))
 		l.updatedAt, l.admittedWeight = now, 0
 	}
 	headroom, exponent := max(float64(targetReadDelay)/float64(policy.ApplyDelay+1), minHeadroom), increaseExponent
 	if headroom < 1 {
 		exponent = decreaseExponent
 	}
+	factor := math.Pow(headroom, proportionalExponent)
 	// An unused limit stays near the admitted rate, so it is in force before a burst shows in any report.
-	burstFactor := math.Pow(max(headroom, 1), burstExponent)
-	l.rate = min(l.rate, burstFactor*l.admittedRate) * math.Pow(headroom, exponent*elapsed.Seconds())
-	l.rate = max(l.rate, burstFactor*policy.getFloorRate())
+	l.baseRate = min(l.baseRate, max(factor, 1)*max(l.admittedRate, l.sustainedRate))
+	l.baseRate *= math.Pow(headroom, exponent*elapsed.Seconds())
+	// A lightly loaded shard must take a burst at once.
+	l.baseRate = max(l.baseRate, max(factor, 1)*policy.getFloorRate())
+	l.rate = max(l.baseRate*min(factor, 1), policy.getFloorRate())
 }
