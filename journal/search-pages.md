@@ -30,4 +30,4 @@ The table has three runs of `bench --pages-duration` on 5,000,000 x 768, within 
 | 10 | 1.4-1.8 | 1.9-2.4 | 0.983 | 0.998 | 0.828 | 0.982 |
 | 100 | 7.1-7.4 | 7.1-8.3 | 0.999 | 1.000 | 0.915 | 0.959 |
 
-Recalls are the lowest of the runs. The wider beam takes page 10 past twice the cost of page 1, and was kept, because a buyer who pages that far is looking for what the first pages lacked.
+Recalls are the lowest of the runs. The wider beam takes page 10 past twice the cost of page 1. It was kept, because recall comes before cost.

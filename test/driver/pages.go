@@ -21,17 +21,18 @@ func (g Generator) generateFacets() []checker.Facet {
 }
 
 // sendBrowseQuery asks for facets, or for the pages of a search, perhaps with groups, from several nodes.
-func (w *Workload[N]) sendBrowseQuery(ctx context.Context, random Generator, node N) {
+// Facets and strong searches wait for a builder, and require mayBlock.
+func (w *Workload[N]) sendBrowseQuery(ctx context.Context, random Generator, node N, mayBlock bool) {
 	if random.omitsUpserts {
 		return
 	}
-	if random.IsChosen(40) {
+	if mayBlock && random.IsChosen(65) {
 		request, facets := random.GenerateQuery(checker.Count, random.IsChosen(50)), random.generateFacets()
 		request.Facets = facets[random.IntN(len(facets)):]
 		node.GetClient().Query(ctx, request)
 		return
 	}
-	request := random.GenerateQuery(checker.Search, random.IsChosen(30))
+	request := random.GenerateQuery(checker.Search, mayBlock)
 	request.MaxPages = 1 + random.IntN(4)
 	if random.IsChosen(65) {
 		request.GroupField, request.GroupLimit = []string{"seller", "seller", "category", "price"}[random.IntN(4)], max(1, random.IntN(4))

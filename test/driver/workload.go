@@ -93,7 +93,11 @@ func (w *Workload[N]) StartClients(node N) {
 		request.OrderByPrice = true
 		node.GetClient().Query(ctx, request)
 	})
-	w.StartClient(node, 80*time.Millisecond, w.sendBrowseQuery)
+	for _, mayBlock := range []bool{false, true} {
+		w.StartClient(node, 80*time.Millisecond, func(ctx context.Context, random Generator, node N) {
+			w.sendBrowseQuery(ctx, random, node, mayBlock)
+		})
+	}
 	w.StartClient(node, 300*time.Millisecond, func(ctx context.Context, _ Generator, node N) {
 		node.SampleStatus(ctx)
 	})
