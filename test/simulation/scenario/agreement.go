@@ -22,11 +22,13 @@ func newClusterChecker() *clusterChecker {
 	return &clusterChecker{values: map[string]string{}, commits: map[uint64][]commit{}}
 }
 
-// reset forgets all earlier calls, and ends a suspension.
+// reset ends a suspension, and forgets the values and the terms of all earlier calls.
 func (c *clusterChecker) reset() {
 	c.isSuspended = false
 	clear(c.values)
-	clear(c.commits)
+	for group, commits := range c.commits {
+		c.commits[group] = []commit{{index: commits[len(commits)-1].index}}
+	}
 }
 
 func (c *clusterChecker) CheckAgreement(key, value string) {
@@ -40,19 +42,16 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 }
 
 func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
-	if c.isSuspended {
-		return
-	}
 	commits := c.commits[group]
 	position := sort.Search(len(commits), func(i int) bool { return commits[i].index >= commitIndex })
 	switch {
 	case position == len(commits) && !isLeader:
 		// A recovery has forced the entries, and a crash may still undo that.
 	case len(commits) == 0:
-		c.commits[group] = []commit{{index: commitIndex}} // The term may precede reset.
+		c.commits[group] = []commit{{index: commitIndex}} // A group starts with committed entries.
 	case position == len(commits):
 		c.commits[group] = append(commits, commit{commitIndex, term})
-	case term >= commits[position].term:
+	case c.isSuspended || term >= commits[position].term:
 	case isLeader:
 		// Delayed acknowledgments show a deposed leader that its own term had committed these entries.
 		for i := range commits[:position] {
