@@ -56,8 +56,7 @@ func computeDecay(elapsed, horizon time.Duration) float64 {
 	return math.Exp(-max(elapsed, 0).Seconds() / horizon.Seconds())
 }
 
-// readDelayLimit finds the write rate at which reads wait targetReadDelay for apply. That wait
-// includes every cause of a slow apply: its backlog, the schedulers, the collector and the disk.
+// readDelayLimit finds the write rate at which reads wait targetReadDelay for apply.
 type readDelayLimit struct {
 	// Rates are in weight per second. rate is the limit, and is below baseRate only while the delay
 	// exceeds its target, so a short stall leaves little trace.

@@ -56,13 +56,14 @@ type Data struct {
 // Service is safe for concurrent use.
 type Service struct {
 	peerpb.UnimplementedDataServer
-	config    Config
-	data      atomic.Pointer[Data]
-	scans     *scanQueue
-	sample    atomic.Pointer[nodeSample]
-	exchange  *reportExchange
-	unindexed *builder.UnindexedCache
-	tasks     *concurrent.Group
+	config         Config
+	data           atomic.Pointer[Data]
+	scans          *scanQueue
+	sample         atomic.Pointer[nodeSample]
+	exchange       *reportExchange
+	unindexed      *builder.UnindexedCache
+	tasks          *concurrent.Group
+	schedulerDelay concurrent.SchedulerDelay
 	// verification admits one Verify at a time.
 	verification *semaphore.Weighted
 }
