@@ -1,4 +1,91 @@
 # Limiting writes by the delay of reads
 
-In a write burst, a search waited for its read barrier, and the barrier for apply: leaders admitted 400 ms of apply at once.
-Each node now reports how long reads wait for apply, and leaders pace writes by that. [architecture.md](../docs/architecture.md#admission) has the rules.
+## Problem
+
+In a write burst, search p99 rose 5.5 to 9 times. On 60 full nodes, a purge made 14% of the sorted queries fail.
+The guess was that saturated nodes queue reads in the Go scheduler.
+
+Unless stated, figures are from three 4-core AMD EPYC virtual machines over a tunnel, with 200,000 x 64 and `marketplace`. One of them was
+slower than the others, and their closed-loop capacity drifted between 67,000 and 81,000 changes/s. A burst is 15 s at 3x, from 44,000 to 56,000/s.
+Each figure is one run, so only large differences mean much.
+
+## Where a search waited
+
+Timers around each stage, as p99 in ms on the three nodes:
+
+| | search | scan | read index round | barrier | one batch of apply | runnable goroutine | collections a second |
+|---|---|---|---|---|---|---|---|
+| before | 25-64 | 3-11 | 11-14 | 21-49 | 5-17 | 2-4 | 2 |
+| burst | 208-339 | 8-24 | 28-32 | 142-263 | 34-178 | 7-17 | 6-11 |
+
+So the scheduler was only the trigger. A search waits for its barrier, and that for apply. While the window of index lag was empty,
+leaders admitted 400 ms of apply at once. Those requests filled the heap, collections ran back to back, and in a trace, which adds to the heap, the three
+appliers were blocked in the collector for 2.3 s of 6. The node that suffered most was the slowest, as a follower, which no leader observed.
+
+## Options
+
+| option | search p99 before, during | goodput | verdict |
+|---|---|---|---|
+| At most 15 ms of apply pending at the leader | 84, 116 | 69,000 | It refused 0.8% before the burst. |
+| Entries of at most 2 ms of apply, and 60 ms pending | 79, 210 | 58,700 | The slow follower still fell behind. |
+| Pacing by the window alone | 53, 289 | 45,200 | With the next row's yields. |
+| Read delay limit, and a builder that yields up to 8/9 of its time | 62, 102 | 51,200 | Lag rose to 1.9 s. Not kept. |
+| Read delay limit, in proportion to the headroom | 44, 253 | 66,500 | It oscillated every 3 s: the delay is 1-3 ms until saturation, and then 70. |
+| The same, rising slowly, with a target of 10 ms | 36, 120; 47, 138; 30, 106 | 56,100-67,900 | No measurable cost in a closed loop. |
+| and a hedge of the barrier after 20 ms | 52, 161; 60, 96 | 62,900-77,900 | No clear gain. |
+| A target of 6 ms (be5dd11) | 47, 73; 50, 93 | 49,300-54,900 | A closed loop lost 15-22%, since each stall cut the rate for seconds. |
+| and entries of at most 2 ms | 50, 83; 60, 73 | 48,500-50,900 | Within the noise. |
+| and a wait of 30 ms instead of 100 | 69, 89; 60, 77 | 48,200-58,700 | One run refused 2% before the burst. |
+| **6 ms, with a cut that ends with the delay** | 52, 85; 42, 73 | 49,800-54,600 | A closed loop reached 69,200-72,900/s, against 76,200. |
+
+The limit still cost a quarter of the capacity at 768 dimensions on 8 cores (40,000/s against 55,200),
+where disk flushes stall apply beside idle processors. A node now reports no more than its scheduler's p99 wait.
+
+The limit on an unsaturated shard is a guess at its capacity. With a lower guess, a 10x burst of 4 KB records had a p99 of 111-157 ms instead of 245, but by
+calculation a 3x burst from a quarter of the capacity would be refused in part for 2 s. The higher guess stays, so the first second of a large burst is slow.
+
+Not built: a window on the slowest follower's applied index, which would react within a round trip but needs a new Raft message, and a barrier that waits only for
+entries with the keys that it reads.
+
+## One pacer
+
+The window's pace, the minority's floor and the catch-up rate were two token buckets that refused. They and the read delay are now four limits on one
+rate, and a write waits up to 100 ms for its turn. Closed-loop writers then slow down instead of repeating their requests. On an idle 32-core machine,
+with three 8-core nodes, 500,000 x 64, 32 writers of 250 and three alternating runs of 15 s:
+
+| | 2f54f7d | be5dd11 |
+|---|---|---|
+| `marketplace`: changes/s, refused | 162,400-176,400, 11-25% | 181,000-193,900, 0 |
+| CPU per change, search p99 | 103-111 µs, 60-87 ms | 88-90 µs, 31-40 ms |
+| `churn`: changes/s, refused | 90,700-108,900, 43-45% | 111,800-117,200, 0.3-0.7% |
+| CPU per change, search p99 | 178-197 µs, 33-40 ms | 165-173 µs, 25-26 ms |
+| creates a second, and their p99 with retries | 62,500-72,400, 0.3-0.4 s | 59,100-64,300, 1.1-1.4 s |
+
+The Go client sheds writes as a node does. Without that, a 3x burst had twice the median write latency, and no higher search p99. Its purpose is
+a burst that the network cannot carry, which was not measured without it.
+
+## Purges and sorted queries
+
+A sorted query merged unindexed changes only while a scan slot was free, and within a CPU share. On a busy node it therefore waited for the index,
+and the waiting queries filled the coordinators. Both rules are deleted. To make the merge cheaper, small chunks are joined, and a signature has 48 bits
+instead of 32. Those two changes were not measured by themselves.
+
+A purge was guaranteed a batch every 100 ms, which on full nodes was its whole rate, so it never yielded. The guarantee is now 500 ms. Its share
+starts at half of the drain rate instead of a quarter, and falls to 0 as reads wait for apply or for a scan slot on any replica.
+
+## Read overload
+
+Each node lost a hedge against another, became its own suspect, and sent its reads to the others. A node that answers other calls is
+no longer a suspect: goodput at 18,000 offered searches a second rose from 6,980 to 9,850, in one pair of runs.
+
+Queued scans that yield in the network poller (22e2a76) took write p99 from 91 to 61 ms, but goodput to 7,420. That was removed.
+
+## Catch-up
+
+A node that resumed from a pause found itself slow, with the cause `network`, because its catch-up filled its queues. Admission ignored it for 13 s, and
+it served after 40 s. That verdict is now disregarded until the replica's deadline.
+
+A replica that had built its index got only 5 s for its backlog, and held writes at the floor. Its build now counts like a silence.
+
+The threshold of 15% is deleted: every replica above the floor of 5% gains. Below it, "a lagging replica always gains" contradicts
+"a slow minority never blocks writes", and the second wins.
