@@ -49,9 +49,15 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 		c.policy.RecordLimit = previousRecordLimit
 	}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
+	if leader.exceedsApplyBacklog(maxApplyBacklog/2) || c.isWindowHalfUsed(c.policy.Limit, leader.getAdmittedWeight()) {
+		c.RecordOverload(now)
+	}
 	c.readDelay.update(now, &c.policy)
 	c.disk.update(leader.getAdmittedWeight(), c.policy.IndexedWeight)
 }
+
+// RecordOverload notes that more writes arrive than the shard can take, so that they yield to reads.
+func (c *Controller) RecordOverload(now time.Time) { c.readDelay.overloadedAt = now }
 
 // GetPolicy returns the limits that follow from the latest reports. It is valid until Update.
 func (c *Controller) GetPolicy() *Policy { return &c.policy }
@@ -65,7 +71,7 @@ func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) 
 	switch {
 	case request.Weight == 0:
 		return admitted
-	case float64(leader.PendingWeight) > leader.ApplyRate*maxApplyBacklog.Seconds():
+	case leader.exceedsApplyBacklog(maxApplyBacklog):
 		return newRefusal(ApplyBacklog, BacklogRetryDelay)
 	case policy.IndexFull && request.IsDeleteOnly:
 		return admitted

@@ -30,6 +30,10 @@ type LeaderState struct {
 
 func (s LeaderState) getAdmittedWeight() uint64 { return s.AppliedWeight + s.PendingWeight }
 
+func (s LeaderState) exceedsApplyBacklog(limit time.Duration) bool {
+	return float64(s.PendingWeight) > s.ApplyRate*limit.Seconds()
+}
+
 // Action is what the leader must do with a request.
 type Action uint8
 

@@ -18,6 +18,8 @@ const (
 	minBulkDeleteCount = 8
 	// Beside other requests, bulk deletes get up to bulkDeleteShare of the drain rate.
 	bulkDeleteShare = 0.5
+	// That share falls to 0 as the wait of reads on any replica approaches maxBulkDeleteReadDelay.
+	maxBulkDeleteReadDelay = 4 * targetReadDelay
 )
 
 // pacer spreads writes evenly at a limited rate, because read barriers would wait behind a burst.
@@ -47,12 +49,15 @@ func (c *Controller) getRateLimit(admittedWeight uint64) (rate float64, reason R
 	return rate, reason
 }
 
+func (c *Controller) isWindowHalfUsed(limit, admittedWeight uint64) bool {
+	return limit-min(limit, admittedWeight) < c.policy.Window/2
+}
+
 func (c *Controller) getWindowRate(limit, admittedWeight uint64) float64 {
-	room := limit - min(limit, admittedWeight)
-	if room >= c.policy.Window/2 {
+	if !c.isWindowHalfUsed(limit, admittedWeight) {
 		return math.Inf(1)
 	}
-	return float64(room) / paceHorizon.Seconds()
+	return float64(limit-min(limit, admittedWeight)) / paceHorizon.Seconds()
 }
 
 // chargeRate admits request with the delay that the rate limit requires. Elastic work
@@ -61,6 +66,7 @@ func (c *Controller) chargeRate(now time.Time, admittedWeight uint64, request Re
 	rate, reason := c.getRateLimit(admittedWeight)
 	delay := c.pacer.getDelay(now, rate)
 	if delay > maxPaceDelay {
+		c.RecordOverload(now)
 		return newRefusal(reason, delay-maxPaceDelay)
 	}
 	if delay > 0 && c.mustYield(now, request) && now.Sub(c.lastForeground) < IdleInterval {
@@ -78,13 +84,12 @@ func (r Request) isBulkDelete() bool {
 // getBulkDeleteDelay is positive if request must wait. A delete is so small that a few
 // clients can log them much faster than any other change, and every other request would
 // wait until they are applied. A refusal would make the node shed other writes too.
-// Their share falls to 0 as reads approach the delay at which other writes are limited.
 func (c *Controller) getBulkDeleteDelay(now, lastRead time.Time, request Request) time.Duration {
 	readDelay := c.policy.ApplyDelay + c.policy.ScanDelay
 	isAlone := readDelay == 0 && min(now.Sub(lastRead), now.Sub(c.lastInteractive)) >= IdleInterval
 	if !request.isBulkDelete() || isAlone {
 		return 0
 	}
-	share := bulkDeleteShare * (1 - float64(readDelay)/float64(targetReadDelay))
+	share := bulkDeleteShare * (1 - float64(readDelay)/float64(maxBulkDeleteReadDelay))
 	return min(c.bulkDeletes.getDelay(now, share*c.policy.DrainRate), maxWait-request.Waited)
 }

@@ -57,12 +57,15 @@ func computeDecay(elapsed, horizon time.Duration) float64 {
 }
 
 // readDelayLimit finds the write rate at which reads wait targetReadDelay for apply.
+// It applies only in an overload: a burst that the shard can take whole is worth slower reads.
 type readDelayLimit struct {
 	// Rates are in weight per second. rate is the limit, and is below baseRate only while the delay
 	// exceeds its target, so a short stall leaves little trace.
 	rate, baseRate              float64
 	admittedRate, sustainedRate float64
 	updatedAt                   time.Time
+	// overloadedAt is when the shard was last near one of its bounds, or refused a write for its rate.
+	overloadedAt time.Time
 	// admittedWeight is the sum since updatedAt.
 	admittedWeight uint64
 }
@@ -75,15 +78,16 @@ func (l *readDelayLimit) update(now time.Time, policy *Policy) {
 		l.sustainedRate += (l.admittedRate - l.sustainedRate) * (1 - computeDecay(elapsed, sustainedHorizon))
 		l.updatedAt, l.admittedWeight = now, 0
 	}
+	if now.Sub(l.overloadedAt) >= IdleInterval {
+		l.rate, l.baseRate = math.Inf(1), math.Inf(1)
+		return
+	}
 	headroom, exponent := max(float64(targetReadDelay)/float64(policy.ApplyDelay+1), minHeadroom), increaseExponent
 	if headroom < 1 {
 		exponent = decreaseExponent
 	}
 	factor := math.Pow(headroom, proportionalExponent)
-	// An unused limit stays near the admitted rate, so it is in force before a burst shows in any report.
 	l.baseRate = min(l.baseRate, max(factor, 1)*max(l.admittedRate, l.sustainedRate))
-	l.baseRate *= math.Pow(headroom, exponent*elapsed.Seconds())
-	// A lightly loaded shard must take a burst at once.
-	l.baseRate = max(l.baseRate, max(factor, 1)*policy.getFloorRate())
+	l.baseRate = max(l.baseRate*math.Pow(headroom, exponent*elapsed.Seconds()), policy.getFloorRate())
 	l.rate = max(l.baseRate*min(factor, 1), policy.getFloorRate())
 }

@@ -29,27 +29,30 @@ func newContendedSimulation(rate float64) *simulation {
 func TestBurstIsLimitedByTheReadDelayOfAFollower(t *testing.T) {
 	s := newContendedSimulation(80_000)
 	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
-	require.Less(t, s.offer(600_000, time.Second, false), 120_000.0)
+	s.offer(600_000, 10*time.Second, false)
 	require.InEpsilon(t, 80_000, s.offer(600_000, 20*time.Second, false), 0.03)
 	s.offer(60_000, time.Second, false)
 	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
 }
 
-func TestBurstWithinTheReadDelayIsAdmittedWhole(t *testing.T) {
-	s := newContendedSimulation(100_000)
-	s.offer(20_000, 5*time.Second, false)
-	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
+func TestBurstWithinTheDrainRateIsAdmittedWholeDespiteReadDelay(t *testing.T) {
+	s := newContendedSimulation(40_000)
+	s.offer(30_000, 5*time.Second, false)
+	require.InDelta(t, 90_000, s.offer(90_000, time.Minute, false), 1)
 }
 
 func TestReadDelayDoesNotBlockWrites(t *testing.T) {
-	require.InDelta(t, 40_000, newContendedSimulation(1_000).offer(40_000, time.Minute, false), 1)
+	require.Greater(t, newContendedSimulation(1_000).offer(300_000, time.Minute, false), 50_000.0)
 }
 
-func TestElasticWorkYieldsToReadsBeforeOtherWrites(t *testing.T) {
+func TestElasticWorkGetsOnlyTheRateThatOtherWritesLeave(t *testing.T) {
 	s := newContendedSimulation(70_000)
-	s.foregroundRate = 50_000
-	require.InEpsilon(t, 70_000, s.offer(1_000_000, 20*time.Second, true), 0.05)
-	require.Zero(t, s.foregroundRefusalCount)
+	s.offer(300_000, 20*time.Second, false)
+	s.now = s.now.Add(maxPaceDelay / 2)
+	decide := func(isElastic bool) Reason {
+		return s.controller.Decide(s.now, s.getLeaderState(), Request{Weight: testWeight, Elastic: isElastic}).Reason
+	}
+	require.Equal(t, []Reason{"", ElasticYield, ""}, []Reason{decide(true), decide(true), decide(false)})
 }
 
 func TestBulkDeletesYieldToWaitingReadsOnAnyReplica(t *testing.T) {
@@ -57,10 +60,10 @@ func TestBulkDeletesYieldToWaitingReadsOnAnyReplica(t *testing.T) {
 		follower Report
 		expected time.Duration
 	}{
-		"half of the target": {Report{ApplyDelay: targetReadDelay / 2}, 100 * time.Millisecond},
-		"queued scans":       {Report{ScanDelay: 2 * targetReadDelay}, maxWait},
-		"slow machine":       {Report{ScanDelay: 2 * targetReadDelay, IsSlowMachine: true}, 0},
-		"outdated report":    {Report{ScanDelay: 2 * targetReadDelay, Age: minorityReportLifetime}, 0},
+		"half of the maximum": {Report{ApplyDelay: maxBulkDeleteReadDelay / 2}, 100 * time.Millisecond},
+		"queued scans":        {Report{ScanDelay: maxBulkDeleteReadDelay}, maxWait},
+		"slow machine":        {Report{ScanDelay: maxBulkDeleteReadDelay, IsSlowMachine: true}, 0},
+		"outdated report":     {Report{ScanDelay: maxBulkDeleteReadDelay, Age: minorityReportLifetime}, 0},
 	} {
 		healthy := Report{Serving: true, Window: 1 << 30, DrainRate: 100_000}
 		test.follower.Serving, test.follower.Window = true, healthy.Window-1

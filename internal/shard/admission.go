@@ -66,6 +66,7 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 	// The reservation also bounds the commands that wait for admission.
 	if err := r.set.config.Proposals.TryReserve(proposal.getMemoryBytes()); err != nil {
 		r.set.config.OnRefusal("proposal_memory")
+		r.recordOverload()
 		proposal.err = apierror.NewOverloaded(admission.BacklogRetryDelay, "shard %d: %v", r.id, err)
 		close(proposal.done)
 		return proposal
@@ -81,6 +82,12 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 		r.proposeQueued()
 	}
 	return proposal
+}
+
+func (r *Replica) recordOverload() {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	r.proposer.controller.RecordOverload(time.Now())
 }
 
 // decideWaiting repeats the decision about each waiting command, oldest first.
