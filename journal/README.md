@@ -10,6 +10,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Base store: an append-only log instead of Pebble](base-store.md)
 - [Baseline](baseline.md)
 - [Batching index queries in a large cluster](query-batching.md)
+- [Keeping a batch together](batch-steps.md)
 - [Blob streams and packed floats](blob-streams.md)
 - [Catch-up and repair](repair.md)
 - [Cells and the search planner](cells.md)

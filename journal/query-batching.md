@@ -79,3 +79,5 @@ lost each of three pairs by 1-9%, and equal runs differed by 30%. None of the va
 - A `verify` stops each replica's apply for about 1.3 s, while it copies the directory entries of 6,000,000 records. With machines down, its retries
   left 30 such copies of 98 MB on a node, which ran out of disk and gave up a replica. A copy now needs room above the reserve, and a node runs one
   verification at a time. That fix was tested only on small data.
+
+[batch-steps.md](batch-steps.md) continues with the packets that batches did not share, and with the entry interval.

@@ -20,7 +20,7 @@ const (
 
 // Batch delays the calls of concurrent reads, so that those to one peer share a packet, a wake-up and a round
 // of read barriers. The first step of each read waits for the batch's end, and its second step for that of all
-// other reads. journal/query-batching.md has the measurements.
+// other reads. journal/batch-steps.md has the measurements.
 type Batch struct {
 	end      time.Time
 	duration time.Duration
