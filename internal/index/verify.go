@@ -51,10 +51,11 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 	if yield == nil {
 		yield = func() {}
 	}
-	pool := x.GetWorkerPool()
-	duplicateCount, corruptCount = x.table.CheckStructure(pool, yield)
+	duplicateCount, corruptCount = x.table.CheckStructure(x.GetWorkerPool(), yield)
 	limit := max(x.table.GetRowLimit(), x.graph.GetStats().SlotCount)
 	for first := 0; first < limit; first += linksPerCheckSlice {
+		// SetWorkerCount may have replaced the pool, and the workers' scratch memory, during yield.
+		pool := x.GetWorkerPool()
 		corruptCount += pool.SumInParallel(min(linksPerCheckSlice, limit-first), linksPerCheckItem, func(workerIndex, start, end int) int {
 			return x.countInvalidLinks(workerIndex, first+start, first+end)
 		})
