@@ -93,6 +93,13 @@ func (n *testNode) waitUntilIndexed() {
 	}, waitTimeout, time.Millisecond)
 }
 
+func newVerifySource(feed *builder.Feed, snapshot *store.Snapshot) builder.VerifySource {
+	return builder.VerifySource{Feed: feed, ScanRecords: func(visit store.RecordVisitor) error {
+		_, err := snapshot.ComputeChecksum(store.LogOrder, visit)
+		return err
+	}}
+}
+
 func (n *testNode) verify() builder.Findings {
 	view := n.store.NewView()
 	states, err := view.ListStates()
@@ -106,10 +113,7 @@ func (n *testNode) verify() builder.Findings {
 		snapshot, err := n.store.OpenSnapshot(states[i].ID)
 		require.NoError(n.t, err)
 		defer snapshot.Close()
-		sources = append(sources, builder.VerifySource{Feed: feed, ScanRecords: func(visit store.RecordVisitor) error {
-			_, err := snapshot.ComputeChecksum(store.LogOrder, visit)
-			return err
-		}})
+		sources = append(sources, newVerifySource(feed, snapshot))
 	}
 	findings, err := n.builder.Verify(n.t.Context(), sources)
 	require.NoError(n.t, err)

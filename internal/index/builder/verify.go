@@ -105,6 +105,10 @@ func (v *verifier) verifyRecords(ctx context.Context, scanRecords func(store.Rec
 	}
 	err := scanRecords(func(key record.Key, stored *record.Record, embedding record.Embedding) error {
 		v.yielder.YieldIfDue()
+		// The records may precede a split. Only another feed's log could explain the differences of the moved ones.
+		if !v.first.state.Range.Contains(key.Hash()) {
+			return ctx.Err()
+		}
 		outcome, err := v.run.index.Compare(key, stored.Version, stored.Fields, embedding)
 		if err == nil && outcome != index.Equal {
 			err = v.verifyHash(ctx, key.Hash())

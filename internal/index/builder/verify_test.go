@@ -1,0 +1,50 @@
+package builder_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+)
+
+// A snapshot from before a split has the child's records, whose unindexed changes are not in the parent's log.
+func TestVerifyIgnoresRecordsThatASplitHasMoved(t *testing.T) {
+	node := startNode(t, vfs.NewMem())
+	defer node.close()
+	var puts []record.Operation
+	for i := range 100 {
+		if put := machinetest.NewOperation(record.Put, fmt.Sprint(i)); record.FullRange.Divide(2)[1].Contains(put.Key.Hash()) {
+			puts = append(puts, put)
+		}
+	}
+	write := machinetest.NewWrite(t, "", puts...)
+	newEntries := func(index uint64, command statemachine.Command) []statemachine.Entry {
+		data := statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{command})
+		return []statemachine.Entry{{Index: index, Data: data}}
+	}
+	node.apply(newEntries(1, write))
+	node.waitUntilIndexed()
+	snapshot, err := node.store.OpenSnapshot(1)
+	require.NoError(t, err)
+	defer snapshot.Close()
+	node.apply(newEntries(2, write))
+	node.apply(newEntries(3, &statemachine.Split{Range: record.FullRange, NewShardID: 2}))
+	node.waitUntilIndexed()
+
+	// The child's feed does not learn of this commit, so its changes stay unindexed.
+	child, err := node.store.OpenSnapshot(2)
+	require.NoError(t, err)
+	defer child.Close()
+	_, err = machinetest.NewMachine(node.store, child.State, nil).Apply(newEntries(4, write), nil)
+	require.NoError(t, err)
+
+	findings, err := node.builder.Verify(t.Context(), []builder.VerifySource{newVerifySource(node.feeds[0], snapshot)})
+	require.NoError(t, err)
+	require.Zero(t, findings)
+}
