@@ -66,7 +66,7 @@ func (c *Controller) chargeRate(now time.Time, admittedWeight uint64, request Re
 	rate, reason := c.getRateLimit(admittedWeight)
 	delay := c.pacer.getDelay(now, rate)
 	if delay > maxPaceDelay {
-		c.RecordOverload(now)
+		c.readDelay.refusedWeight += request.Weight
 		return newRefusal(reason, delay-maxPaceDelay)
 	}
 	if delay > 0 && c.mustYield(now, request) && now.Sub(c.lastForeground) < IdleInterval {

@@ -13,6 +13,8 @@ const (
 	delayHorizon = 200 * time.Millisecond
 	// sustainedHorizon is the time constant of the admitted rate that outlasts a stall.
 	sustainedHorizon = time.Second
+	// An overload ends below minRefusedShare, because the limit itself may be all that causes such refusals.
+	minRefusedShare = 0.3
 
 	// The headroom is targetReadDelay over the delay. The exponents are those of a proportional-integral
 	// controller on its logarithm. The rate rises slowly, because the delay stays low until shortly before saturation.
@@ -64,10 +66,10 @@ type readDelayLimit struct {
 	rate, baseRate              float64
 	admittedRate, sustainedRate float64
 	updatedAt                   time.Time
-	// overloadedAt is when the shard was last near one of its bounds, or refused a write for its rate.
+	// overloadedAt is when the shard was last near one of its bounds, or refused minRefusedShare of its writes.
 	overloadedAt time.Time
-	// admittedWeight is the sum since updatedAt.
-	admittedWeight uint64
+	// admittedWeight and refusedWeight are the sums since updatedAt.
+	admittedWeight, refusedWeight uint64
 }
 
 func (l *readDelayLimit) update(now time.Time, policy *Policy) {
@@ -76,7 +78,10 @@ func (l *readDelayLimit) update(now time.Time, policy *Policy) {
 		sample := float64(l.admittedWeight) / elapsed.Seconds()
 		l.admittedRate += (sample - l.admittedRate) * (1 - computeDecay(elapsed, delayHorizon))
 		l.sustainedRate += (l.admittedRate - l.sustainedRate) * (1 - computeDecay(elapsed, sustainedHorizon))
-		l.updatedAt, l.admittedWeight = now, 0
+		if float64(l.refusedWeight) > minRefusedShare*float64(l.admittedWeight+l.refusedWeight) {
+			l.overloadedAt = now
+		}
+		l.updatedAt, l.admittedWeight, l.refusedWeight = now, 0, 0
 	}
 	if now.Sub(l.overloadedAt) >= IdleInterval {
 		l.rate, l.baseRate = math.Inf(1), math.Inf(1)

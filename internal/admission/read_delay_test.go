@@ -41,6 +41,13 @@ func TestBurstWithinTheDrainRateIsAdmittedWholeDespiteReadDelay(t *testing.T) {
 	require.InDelta(t, 90_000, s.offer(90_000, time.Minute, false), 1)
 }
 
+func TestRefusalsEndAfterABurstAlthoughReadsStillWait(t *testing.T) {
+	s := newContendedSimulation(60_000)
+	s.offer(300_000, 20*time.Second, false)
+	s.offer(70_000, 2*time.Second, false)
+	require.InDelta(t, 70_000, s.offer(70_000, 10*time.Second, false), 1)
+}
+
 func TestReadDelayDoesNotBlockWrites(t *testing.T) {
 	require.Greater(t, newContendedSimulation(1_000).offer(300_000, time.Minute, false), 50_000.0)
 }
