@@ -38,7 +38,7 @@ func (s *Scope) estimateScratchBytes() int {
 	}
 	s.Filter.VisitConditions(func(condition *record.Condition) {
 		size += conditionBytes
-		if valueCount := len(condition.In) + len(condition.NotIn) + len(condition.All); valueCount > 1 {
+		if valueCount := condition.CountValues(); valueCount > 1 {
 			size += valueListBytes + valueCount*listedValueBytes
 		}
 	})

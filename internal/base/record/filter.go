@@ -39,6 +39,9 @@ type Condition struct {
 // HasBounds reports whether c has a Lower or an Upper bound.
 func (c *Condition) HasBounds() bool { return c.Lower.Value.Type != Null || c.Upper.Value.Type != Null }
 
+// CountValues returns the number of values in In, NotIn and All.
+func (c *Condition) CountValues() int { return len(c.In) + len(c.NotIn) + len(c.All) }
+
 // Matches reports whether value satisfies c, which is no disjunction. An absent
 // value satisfies only NotIn, an empty All, and a false Exists.
 func (c *Condition) Matches(value Value) bool {

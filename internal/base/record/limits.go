@@ -19,6 +19,13 @@ const (
 	MaxIdempotencyKeyBytes = 256
 )
 
+// MaxDecodedRequestBytes limits the heap size of a request, of which a short value takes tens of times its encoding.
+const MaxDecodedRequestBytes = 2 * MaxRequestBytes
+
+// MaxTotalFilterValues limits the values that a filter lists, each of which takes memory on every node that is asked.
+// It allows a full In and NotIn for each field.
+const MaxTotalFilterValues = 2 * MaxFieldCount * MaxFilterValues
+
 // MaxFieldsBytes limits the encoded Fields of a record, which the store keeps in an item of under 32 KiB.
 // Only lists can reach it.
 const MaxFieldsBytes = 30 << 10

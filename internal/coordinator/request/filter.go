@@ -16,6 +16,11 @@ func parseFilter(schema *record.Schema, messages map[string]*lagboundv1.Conditio
 	if err != nil {
 		return nil, addParameter(err, "filter")
 	}
+	valueCount := 0
+	filter.VisitConditions(func(condition *record.Condition) { valueCount += condition.CountValues() })
+	if valueCount > record.MaxTotalFilterValues {
+		return nil, newInvalidError("filter has %d values, above the limit of %d", valueCount, record.MaxTotalFilterValues)
+	}
 	return filter, nil
 }
 

@@ -150,9 +150,9 @@ func (m *messageMeter) measureField(field wireField) error {
 	default:
 		m.heapBytes += int64(fieldHeapBytes + len(field.content))
 	}
-	if m.heapBytes > maxDecodedBytes {
+	if m.heapBytes > record.MaxDecodedRequestBytes {
 		return apierror.New(apierror.InvalidArgument, "%s has too many elements: the decoded request exceeds the limit of %d bytes",
-			field.descriptor.Name(), maxDecodedBytes)
+			field.descriptor.Name(), record.MaxDecodedRequestBytes)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 )
 
@@ -22,8 +21,6 @@ const (
 	// maxFieldBytes bounds one top-level field, such as an operation, which is
 	// buffered whole. Only an "$or" with thousands of long values reaches it.
 	maxFieldBytes = 1 << 20
-	// maxDecodedBytes exceeds the heap size of every valid request.
-	maxDecodedBytes = 2 * record.MaxRequestBytes
 )
 
 // transportStream is the part of grpc-go's server stream that gives a message's

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const maxQuotedBytes = 64
@@ -22,7 +23,9 @@ type decoder struct {
 	tokens     jsontext.Decoder
 	source     source
 	chargeFunc func(int64) error
-	fatalError error
+	// chargedBytes is the sum that chargeFunc has received.
+	chargedBytes int
+	fatalError   error
 	// text and floats are scratch space.
 	text   []byte
 	floats []float32
@@ -36,7 +39,7 @@ var decoderPool = sync.Pool{New: func() any { return &decoder{names: map[string]
 func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	d := decoderPool.Get().(*decoder)
 	defer d.release()
-	d.chargeFunc, d.fatalError = input.Charge, nil
+	d.chargeFunc, d.chargedBytes, d.fatalError = input.Charge, 0, nil
 	d.source.reset(d, input.Reader)
 	// The tokenizer's own duplicate check would keep every key of a skipped object.
 	d.tokens.Reset(&d.source, jsontext.AllowDuplicateNames(true))
@@ -82,10 +85,16 @@ func (d *decoder) abort(err error) error {
 }
 
 func (d *decoder) charge(size int) error {
-	if d.chargeFunc != nil {
-		if err := d.chargeFunc(int64(size)); err != nil {
-			return d.abort(err)
-		}
+	if d.chargeFunc == nil {
+		return nil
+	}
+	d.chargedBytes += size
+	if d.chargedBytes > record.MaxDecodedRequestBytes {
+		return d.abort(apierror.NewTooLarge("the decoded request exceeds the limit of %d bytes at %s: send fewer values",
+			record.MaxDecodedRequestBytes, formatPath(d.tokens.StackPointer())))
+	}
+	if err := d.chargeFunc(int64(size)); err != nil {
+		return d.abort(err)
 	}
 	return nil
 }

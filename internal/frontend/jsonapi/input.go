@@ -32,7 +32,7 @@ const (
 type Input struct {
 	Reader io.Reader
 	// Charge, if not nil, receives the heap size of each part of the decoded
-	// message. An error from it ends the decoding.
+	// message. An error from it, or a total above record.MaxDecodedRequestBytes, ends the decoding.
 	Charge func(size int64) error
 	// isRequired makes an empty document an error.
 	isRequired bool

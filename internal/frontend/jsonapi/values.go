@@ -15,6 +15,7 @@ import (
 // Heap sizes of decoded parts, rounded up, without the bytes of their strings.
 const (
 	stringHeapBytes    = 48
+	elementHeapBytes   = 24
 	valueHeapBytes     = 96
 	mapHeapBytes       = 272
 	mapEntryHeapBytes  = 64
@@ -96,9 +97,12 @@ func (d *decoder) readKeywordList() (*lagboundv1.Value, error) {
 	}
 	keywords := make([]string, 0, record.MaxListLength)
 	err := d.readArray(record.MaxListLength, func() error {
-		keyword, err := d.readString()
-		keywords = append(keywords, keyword)
-		return err
+		text, err := d.readText()
+		if err != nil {
+			return err
+		}
+		keywords = append(keywords, string(text))
+		return d.charge(elementHeapBytes + len(text))
 	})
 	list := &lagboundv1.KeywordList{Keywords: append([]string(nil), keywords...)}
 	return &lagboundv1.Value{Kind: &lagboundv1.Value_KeywordList{KeywordList: list}}, err
