@@ -37,7 +37,7 @@ func (r *SearchRequest) estimateGroupingBytes() int {
 type groupSelector struct {
 	*Grouping
 	resultLimit int
-	// maxGroupCount bounds the groups of the matches. Once that many are full, no further row is a result.
+	// maxGroupCount is the filter's bound on the groups of the matches.
 	maxGroupCount int
 	reader        *fieldindex.GroupReader
 
@@ -66,14 +66,14 @@ func (s *search) startGrouping() error {
 	if err != nil {
 		return err
 	}
-	maxGroupCount := reader.GetMaxGroupCount()
+	maxGroupCount := math.MaxInt
 	for i := range s.request.Filter {
 		if condition := &s.request.Filter[i]; condition.Field == grouping.Field && condition.HasIn {
 			maxGroupCount = min(maxGroupCount, len(condition.In))
 		}
 	}
 	s.groups = &groupSelector{
-		Grouping: grouping, resultLimit: s.request.Limit, maxGroupCount: max(1, maxGroupCount), reader: reader,
+		Grouping: grouping, resultLimit: s.request.Limit, maxGroupCount: maxGroupCount, reader: reader,
 		counts: make(map[record.Group]int, s.request.Limit), maxDistances: map[record.Group]float32{},
 	}
 	s.results.selectItems = s.groups.selectCandidates
@@ -90,6 +90,8 @@ func (g *groupSelector) selectCandidates(candidates []Candidate) (_ []Candidate,
 	clear(g.counts)
 	clear(g.maxDistances)
 	kept := candidates[:0]
+	// Once every possible group is full, no further row is a result.
+	maxGroupCount := max(1, min(g.maxGroupCount, g.reader.GetMaxGroupCount()))
 	g.countedDistances = g.countedDistances[:0]
 	for _, candidate := range candidates {
 		count := 1
@@ -106,7 +108,7 @@ func (g *groupSelector) selectCandidates(candidates []Candidate) (_ []Candidate,
 		if count <= g.Limit+g.SpareLimit {
 			kept = append(kept, candidate)
 		}
-		if len(g.countedDistances) == g.resultLimit || len(kept) == g.MaxCandidateCount || len(g.maxDistances) == g.maxGroupCount {
+		if len(g.countedDistances) == g.resultLimit || len(kept) == g.MaxCandidateCount || len(g.maxDistances) == maxGroupCount {
 			return kept, true
 		}
 	}

@@ -91,3 +91,33 @@ func TestGroupsKeepRecallWhereFewSellersOwnTheNeighborhood(t *testing.T) {
 	t.Log(foundCounts)
 	require.GreaterOrEqual(t, float64(min(foundCounts["planned"], foundCounts["cells"]))/(queryCount*resultCount), 0.95)
 }
+
+func TestAGroupThatAppearsDuringASearchHidesNoOther(t *testing.T) {
+	t.Parallel()
+	const rowCount = 10000
+	x := newIndex(t, newConfig(t, 2, 64<<20))
+	newChange := func(number int, category string, offset float32) Change {
+		return Change{
+			Key: getKey(number), Version: 1, Fields: record.Fields{}.Append(categoryField, record.NewKeyword(category)),
+			EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues([]float32{1, offset}),
+		}
+	}
+	changes := []Change{newChange(0, "far", 9)}
+	for i := 1; i <= rowCount; i++ {
+		changes = append(changes, newChange(i, "near", 0))
+	}
+	require.NoError(t, x.Apply(changes))
+	sliceCount := 0
+	ctx := editingContext{t.Context(), func() {
+		sliceCount++
+		if sliceCount == 3 {
+			require.NoError(t, x.Apply([]Change{newChange(rowCount, "new", 0)}))
+		}
+	}}
+	found, err := x.Search(ctx, SearchRequest{
+		Scope: fullScope, Embedding: []float32{1, 0}, Limit: 10, Exact: true, Grouping: newGrouping(categoryField, 1, 0),
+	})
+	require.NoError(t, err)
+	require.Len(t, found, 3)
+	require.Equal(t, getKey(0), found[2].Key)
+}

@@ -49,6 +49,9 @@ func (s *search) scanInParallel() error {
 			errs[i] = part.scanRowRange(end-scanRowsPerTask, min(end, rowLimit), part.offerRows)
 		}
 	})
+	if s.groups != nil {
+		s.groups.reader.ClearMaxGroupCount()
+	}
 	for _, part := range parts[1:] {
 		for _, candidate := range part.results.compact() {
 			if s.results.accepts(candidate) {

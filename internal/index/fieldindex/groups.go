@@ -17,6 +17,7 @@ type GroupReader struct {
 		group record.Group
 	}
 	dictionaryEpoch uint64
+	maxGroupCount   int
 	codes           [filterBatchSize]uint64
 	buffer          keywordBuffer
 }
@@ -27,14 +28,18 @@ func (m *Matcher) NewGroupReader(field record.FieldID) (*GroupReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &GroupReader{column: c}, nil
+	r := &GroupReader{column: c, maxGroupCount: math.MaxInt}
+	if d := c.dictionary; d != nil && c.index.entryCount == c.index.table.GetRowCount() {
+		r.maxGroupCount, r.dictionaryEpoch = d.keywordCount, d.epoch
+	}
+	return r, nil
 }
 
 // AppendGroups appends the group of each of rows.
 func (r *GroupReader) AppendGroups(groups []record.Group, rows []uint32) []record.Group {
 	if d := r.column.dictionary; d != nil && d.epoch != r.dictionaryEpoch {
 		clear(r.cache[:])
-		r.dictionaryEpoch = d.epoch
+		r.dictionaryEpoch, r.maxGroupCount = d.epoch, math.MaxInt
 	}
 	for start := 0; start < len(rows); start += filterBatchSize {
 		batch := rows[start:min(len(rows), start+filterBatchSize)]
@@ -50,10 +55,9 @@ func (r *GroupReader) AppendGroups(groups []record.Group, rows []uint32) []recor
 	return groups
 }
 
-// GetMaxGroupCount returns a bound on the number of groups. There is none if a row has no value.
-func (r *GroupReader) GetMaxGroupCount() int {
-	if c := r.column; c.dictionary != nil && c.index.entryCount == c.index.table.GetRowCount() {
-		return c.dictionary.keywordCount
-	}
-	return math.MaxInt
-}
+// GetMaxGroupCount returns a bound on the groups that the rows had at the start, together with those that AppendGroups
+// has returned. There is none if a row had no value, or once the keywords have changed.
+func (r *GroupReader) GetMaxGroupCount() int { return r.maxGroupCount }
+
+// ClearMaxGroupCount removes that bound, which does not cover the groups of another reader.
+func (r *GroupReader) ClearMaxGroupCount() { r.maxGroupCount = math.MaxInt }
