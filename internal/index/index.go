@@ -195,6 +195,9 @@ func (x *Index) SetWorkerCount(count int) error {
 // GetWorkerPool returns the writer's workers until the next SetWorkerCount. Other goroutines may run urgent loops on them.
 func (x *Index) GetWorkerPool() *concurrent.WorkerPool { return x.graph.GetWorkerPool() }
 
+// CountListChanges returns a count that rises with each list element that is added or removed. Only the writer may call it.
+func (x *Index) CountListChanges() int { return x.table.CountListChanges() }
+
 // SetFields sets the indexed fields. A new field is absent in every row until
 // Apply supplies its values, and a dropped field frees its memory. On an error
 // nothing changes.

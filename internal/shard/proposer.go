@@ -219,6 +219,10 @@ func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bo
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for i, proposal := range proposals {
+		if err == nil && results[i].IsDeferred() && r.checkPreconditionsLocked(proposal.command) == nil {
+			p.requeueProposal(proposal)
+			continue
+		}
 		if proposal.request.Weight > p.pendingWeight {
 			invariant.Failf("shard %d completes weight %d, but only %d is pending", r.id, proposal.request.Weight, p.pendingWeight)
 		}
@@ -232,6 +236,15 @@ func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bo
 	}
 	p.inFlightCount--
 	return len(p.queue) > 0
+}
+
+// requeueProposal puts a deferred command before all later ones. From the end of the queue it could starve.
+func (p *proposer) requeueProposal(proposal *Proposal) {
+	index := slices.IndexFunc(p.queue, func(queued *Proposal) bool { return queued.submittedAt.After(proposal.submittedAt) })
+	if index < 0 {
+		index = len(p.queue)
+	}
+	p.queue = slices.Insert(p.queue, index, proposal)
 }
 
 func (r *Replica) finishProposal(proposal *Proposal, failure *apierror.Error) {

@@ -103,7 +103,9 @@ func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool
 		return 0, false, err
 	}
 	failpoint.Reach("builder/before-apply")
+	listChangeCount := r.index.CountListChanges()
 	err = r.applyBatch(steps)
+	weight += admission.ComputeListWeight(r.index.CountListChanges() - listChangeCount)
 	if errors.Is(err, memory.ErrExhausted) {
 		// The deletes that would make room may be later in the log.
 		r.builder.config.Logger.Warn("the index is out of memory, so it is reconciled with the base store", "error", err)

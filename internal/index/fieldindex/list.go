@@ -40,6 +40,8 @@ type listStore struct {
 	bitmaps     keywordBitmaps
 	// elementCount includes the elements whose index entries are deferred.
 	elementCount int
+	// changeCount is the number of elements ever added or removed.
+	changeCount int
 }
 
 func getMaxBlocks(budget *memory.Budget) int {
@@ -220,7 +222,18 @@ func (s *listStore) markRow(row uint32, isMember bool) {
 	for _, id := range s.iterateElements(s.firstBlocks.Items[row]) {
 		s.bitmaps.setKeyword(id, row, isMember)
 		s.elementCount += 2*convertToInt(isMember) - 1
+		s.changeCount++
 	}
+}
+
+// CountListChanges returns the number of elements ever added to or removed from the current columns.
+func (t *Table) CountListChanges() (count int) {
+	for _, c := range t.columns {
+		if c.lists != nil {
+			count += c.lists.changeCount
+		}
+	}
+	return count
 }
 
 // replaceList sets the list of row to an acquired list, or to noBlock.

@@ -19,6 +19,11 @@ const (
 // errDeferred is the only Overloaded result. All later operations of the entry get it too, and are to be proposed again.
 var errDeferred = apierror.NewOverloaded(time.Millisecond, "the log entry is full of changes to large records")
 
+// IsDeferred reports whether the command had no effect, because its entry ended before it.
+func (r *Result) IsDeferred() bool {
+	return len(r.Errors) > 0 && r.Errors[0] == OperationError{Index: 0, Error: errDeferred}
+}
+
 func (t *transaction) isEntryFull() bool {
 	return t.entryFieldBytes >= maxEntryFieldBytes && t.header.Version >= deferralVersion
 }

@@ -49,3 +49,22 @@ func TestListsAndNewFiltersRaiseTheEntryVersionAndTheWeight(t *testing.T) {
 	require.EqualValues(t, 3, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: record.Filter{{HasExists: true}}}))
 	require.EqualValues(t, 1, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: record.Filter{{HasIn: true}}}))
 }
+
+func TestRemovedListElementsAddToTheWeight(t *testing.T) {
+	shard, put := newTestShard(t), newListOperation(record.Put, "a", slices.Repeat([]string{"41"}, record.MaxListLength)...)
+	measureExtraWeight := func(command statemachine.Command) int {
+		shard.write("", put)
+		expected := shard.state.Weight + command.GetWeight()
+		require.Empty(t, shard.apply(command).Errors)
+		return int(shard.state.Weight - expected)
+	}
+	require.Zero(t, measureExtraWeight(machinetest.NewWrite(t, "", put, newPriceOperation(record.Patch, "a", 1))))
+	for _, command := range []statemachine.Command{
+		machinetest.NewWrite(t, "", newDelete("a")),
+		machinetest.NewWrite(t, "", newPriceOperation(record.Put, "a", 1)),
+		machinetest.NewWrite(t, "", newListOperation(record.Patch, "a", "42")),
+		&statemachine.Purge{ID: 1, Keys: []record.Key{put.Key}},
+	} {
+		require.Equal(t, record.MaxListLength/2, measureExtraWeight(command))
+	}
+}

@@ -110,9 +110,11 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 	t.prefetchRows(commands...)
 	results := make([]Result, len(commands))
 	for i, command := range commands {
-		t.state.Weight += command.GetWeight()
 		if results[i], err = command.applyTo(t); err != nil {
 			return nil, err
+		}
+		if !results[i].IsDeferred() {
+			t.state.Weight += command.GetWeight()
 		}
 	}
 	if isExclusive || divergence.IsSampleIndex(entry.Index) {

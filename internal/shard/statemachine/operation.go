@@ -1,6 +1,9 @@
 package statemachine
 
 import (
+	"bytes"
+
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -100,6 +103,7 @@ func (t *transaction) updateRow(target *row, operation *record.Operation, fields
 	if !target.exists {
 		t.state.RecordCount++
 	}
+	t.addRemovalWeight(target.record.Fields, fields)
 	stored := &target.record
 	stored.Fields, stored.ID, stored.Version = fields, operation.ID, t.state.Version
 	target.exists, target.recordChanged = true, true
@@ -116,10 +120,20 @@ func (t *transaction) updateRow(target *row, operation *record.Operation, fields
 
 func (t *transaction) deleteRow(target *row) {
 	t.state.RecordCount--
+	t.addRemovalWeight(target.record.Fields, nil)
 	t.logChange(&store.Change{Key: target.key, ID: target.record.ID, Version: t.state.Version, Deleted: true})
 	target.setEmbedding(nil)
 	target.setPayload(nil)
 	target.record, target.exists, target.recordChanged = record.Record{}, false, true
+}
+
+// addRemovalWeight counts the lists that the index must remove, which the leader cannot know when it admits a command.
+func (t *transaction) addRemovalWeight(previous, current record.Fields) {
+	for id, value := range previous.All() {
+		if value.Type == record.KeywordList && !bytes.Equal(value.Keyword, current.Get(id).Keyword) {
+			t.state.Weight += admission.ComputeListWeight(value.CountElements())
+		}
+	}
 }
 
 func (t *transaction) logChange(change *store.Change) {

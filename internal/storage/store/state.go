@@ -24,7 +24,7 @@ type ShardState struct {
 	// out. Both halves of a split continue them.
 	Sequence uint64
 	Version  uint64
-	// Weight sums the admission weight of all applied commands.
+	// Weight sums the admission weight of all applied commands, and of the list elements that they removed.
 	Weight      uint64
 	RecordCount uint64
 	// ClockMillis sums the elapsed times that leaders have logged, and ClockTerm
