@@ -212,3 +212,27 @@ func TestCopiedClusterNeverContactsTheOriginal(t *testing.T) {
 	staging.requireNoRetiredData()
 	c.requireNoRetiredData()
 }
+
+func TestRestartedNodeIgnoresACopyOfItsClusterInJoin(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("before", 10)
+	staging := c.copyCluster()
+	for _, cluster := range []*testCluster{staging, c} {
+		require.NoError(t, cluster.StartNodes())
+		cluster.requireHealthy(10)
+	}
+	c.putRecords("original", 10)
+	staging.putRecords("staging", 5)
+
+	require.NoError(t, c.Stop(newContext(t)))
+	c.nodes[0].Arguments = []string{"--join", staging.nodes[1].PeerAddress + "," + staging.nodes[2].PeerAddress}
+	require.NoError(t, c.nodes[0].Start())
+	waitForLog(t, c.nodes[0], "is in a copy of the cluster|is set aside")
+	c.requireNoRetiredData()
+	require.NoError(t, c.StartNodes())
+	c.requireHealthy(20)
+	staging.requireHealthy(15)
+	c.requireNoRetiredData()
+	staging.requireNoRetiredData()
+}

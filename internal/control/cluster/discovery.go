@@ -86,7 +86,7 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 	switch current := m.localCopy.current.Load(); {
 	case current != nil:
 		response.ClusterId = current.ClusterID
-		if request.StateVersion != 0 && request.StateVersion < current.Version {
+		if request.Node == nil || request.StateVersion != 0 && request.StateVersion < current.Version {
 			response.State = current.data
 		}
 		if request.StateVersion != 0 {
@@ -114,7 +114,8 @@ func (m *Manager) listMemberAddresses() (addresses []string) {
 
 // discoverNodes contacts addresses in parallel, and learns from the responses.
 func (m *Manager) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
-	responses, err := callInParallel(ctx, callTimeout, addresses, m.discoverNode)
+	// Each of the two steps of discoverNode takes up to callTimeout.
+	responses, err := callInParallel(ctx, 2*callTimeout, addresses, m.discoverNode)
 	if err != nil {
 		m.config.Logger.Log(ctx, m.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
 	}
@@ -137,6 +138,14 @@ func (m *Manager) getDiscoveryLogLevel() slog.Level {
 
 func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
 	state := m.GetState()
+	if state != nil && !slices.Contains(m.listMemberAddresses(), address) {
+		if err := m.checkNotInCopy(ctx, state, address); err != nil {
+			m.addresses.removeAddress(address)
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	request := &peerpb.DiscoverRequest{Node: newDescriptor(m.config.Self)}
 	if state != nil {
 		request.StateVersion = state.Version
@@ -237,7 +246,9 @@ func (m *Manager) selectJoinAddress(candidate string) (string, error) {
 	addresses := slices.Compact(slices.Sorted(slices.Values(append([]string{candidate}, seeds...))))
 	responses := m.discoverNodes(m.lifetime, addresses)
 	seed, seedClusterID := "", uint64(0)
+	var seedNodes []Node
 	for _, address := range seeds {
+		seedNodes = append(seedNodes, newNode(responses[address].GetNode()))
 		switch clusterID := responses[address].GetClusterId(); {
 		case clusterID == 0:
 		case seedClusterID == 0:
@@ -248,9 +259,9 @@ func (m *Manager) selectJoinAddress(candidate string) (string, error) {
 		}
 	}
 	if seedClusterID != 0 && responses[candidate].GetClusterId() != seedClusterID {
-		return seed, nil
+		candidate = seed
 	}
-	return candidate, nil
+	return candidate, m.checkSeedsNotInCopy(candidate, seedNodes)
 }
 
 // sampleAddresses reorders addresses, and returns a few at random.

@@ -110,3 +110,52 @@ func TestJoinThatNamesTwoClustersIsRefused(t *testing.T) {
 	require.Len(t, c.waitUntilSettled().Nodes, 3)
 	require.Len(t, other.waitUntilSettled().Nodes, 3)
 }
+
+// startClusterAndCopy returns two settled clusters with equal IDs that can dial each other. The copy's ports are 2.
+func startClusterAndCopy(t *testing.T) (original, staging *testCluster) {
+	original, staging = newTestCluster(t, 3).initialize(), newTestCluster(t, 3)
+	for _, node := range original.nodes {
+		node.crash()
+	}
+	for i, node := range staging.nodes {
+		node.fs, node.self.ID = original.nodes[i].fs.CrashClone(vfs.CrashCloneCfg{}), original.nodes[i].self.ID
+		node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
+	}
+	staging.start().waitUntilSettled()
+	original.start().waitUntilSettled()
+	original.connectTo(staging, "")
+	staging.connectTo(original, "")
+	return original, staging
+}
+
+func TestMemberIgnoresASeedInACopyOfItsCluster(t *testing.T) {
+	t.Parallel()
+	// Either of the two nodes that run twice reveals the copy.
+	for name, stopNode := range map[string]func(original, staging *testCluster){
+		"the caller runs twice": func(original, _ *testCluster) { original.nodes[1].crash() },
+		"the seed runs twice":   func(_, staging *testCluster) { staging.nodes[0].crash() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, staging := startClusterAndCopy(t)
+			stopNode(c, staging)
+			caller, seed := c.nodes[0], staging.nodes[1]
+			_, err := caller.discoverNode(c.newContext(), "n2:2")
+			assert.ErrorContains(t, err, "is in a copy of the cluster")
+			assert.Equal(t, "n2:1", caller.config.Transport.GetAddress(seed.self.ID))
+			assert.Equal(t, "n1:2", seed.config.Transport.GetAddress(caller.self.ID))
+		})
+	}
+}
+
+func TestJoinThatNamesAClusterAndItsCopyIsRefused(t *testing.T) {
+	t.Parallel()
+	c, staging := startClusterAndCopy(t)
+	node := c.addNode()
+	node.join = []string{"n1:1", "n2:2"}
+	err := node.start().waitForFailure()
+	require.ErrorIs(t, err, ErrJoinRefused)
+	require.ErrorContains(t, err, "--join names both a cluster and a copy of it")
+	require.Len(t, c.waitUntilSettled().Nodes, 3)
+	require.Len(t, staging.waitUntilSettled().Nodes, 3)
+}

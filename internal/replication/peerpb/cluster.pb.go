@@ -124,7 +124,8 @@ func (x *NodeDescriptor) GetEntryVersion() uint32 {
 
 type DiscoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  *NodeDescriptor        `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Without it, the call only inspects its recipient.
+	Node *NodeDescriptor `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// 0 if the caller is in no cluster.
 	StateVersion uint64 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// If set, a node in no cluster remembers the caller only if it has this name.
@@ -190,7 +191,7 @@ type DiscoverResponse struct {
 	// 0 if the node is in no cluster.
 	ClusterId     uint64   `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	PeerAddresses []string `protobuf:"bytes,3,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
-	// Set if the caller has an older state of the same cluster.
+	// Set if the caller has an older state of the same cluster, or names no node.
 	State         []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

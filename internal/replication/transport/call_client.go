@@ -114,7 +114,7 @@ func (c *client) startCall(ctx context.Context, calls *callClient, method string
 	}
 	header := binary.LittleEndian.AppendUint64(make([]byte, 0, 160), call.id)
 	header = wire.AppendUvarints(header, uint64(timeout.Microseconds()), uint64(c.relayTo))
-	header = wire.AppendBytes(wire.AppendBytes(header, method), c.transport.encodeIdentity(c.recipient))
+	header = wire.AppendBytes(wire.AppendBytes(header, method), c.encodeIdentity())
 	if err := withEncoding(request, func(body []byte) error { return member.sendFrame(calls.stream, header, body) }); err != nil {
 		if calls.removeCall(call.id) {
 			call = Call{}
@@ -245,7 +245,8 @@ func (t *Transport) getCallClient(address string) (*callClient, error) {
 func (c *callClient) run(ctx context.Context, t *Transport, address string) {
 	defer c.cancel()
 	var err error
-	if c.stream, err = t.dialStream(ctx, address, t.encodeIdentity(0), callStreamName); err != nil {
+	// Each call has its own identity.
+	if c.stream, err = t.dialStream(ctx, address, t.encodeAnonymousIdentity(), callStreamName); err != nil {
 		c.failCalls(err)
 		close(c.dialed)
 		return

@@ -44,6 +44,11 @@ func (t *Transport) GetConnectionByAddress(address string) grpc.ClientConnInterf
 	return &client{transport: t, address: address}
 }
 
+// GetAnonymousConnection is GetConnectionByAddress for unary calls from which their recipient learns no address.
+func (t *Transport) GetAnonymousConnection(address string) grpc.ClientConnInterface {
+	return &client{transport: t, address: address, isAnonymous: true}
+}
+
 // GetRelayedConnection returns a handle for unary calls to node that pass
 // through relay, for when only the direct path to node has failed.
 func (t *Transport) GetRelayedConnection(relay, node NodeID) grpc.ClientConnInterface {
@@ -55,6 +60,14 @@ type client struct {
 	transport          *Transport
 	recipient, relayTo NodeID
 	address            string
+	isAnonymous        bool
+}
+
+func (c *client) encodeIdentity() string {
+	if c.isAnonymous {
+		return c.transport.encodeAnonymousIdentity()
+	}
+	return c.transport.encodeIdentity(c.recipient)
 }
 
 func (c *client) findAddress() (string, error) {

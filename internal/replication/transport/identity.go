@@ -58,6 +58,10 @@ func (t *Transport) encodeIdentity(recipient NodeID) string {
 	return identity{t.clusterID.Load(), t.config.NodeID, recipient, t.config.AdvertiseAddress}.encode()
 }
 
+func (t *Transport) encodeAnonymousIdentity() string {
+	return identity{clusterID: t.clusterID.Load(), sender: t.config.NodeID}.encode()
+}
+
 func readIdentityHeader(ctx context.Context) string {
 	if values := metadata.ValueFromIncomingContext(ctx, identityHeader); len(values) == 1 {
 		return values[0]
