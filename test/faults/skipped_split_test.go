@@ -38,9 +38,9 @@ func (n *testNode) waitForNewLogMessage(message string, action func()) {
 // noRetention keeps no Raft log for an absent member, like a disk without room for it.
 var noRetention = patch{"internal/replication/replica/retention.go", "unneededIndex := r.unneededIndex", "unneededIndex := r.lastIndex"}
 
-// startSkippedSplit uses only process crashes to make leader the only node that applies a split.
-// One follower skips it through a snapshot of the parent, and crashed, the other, is still down.
-func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode) {
+// prepareSkippedSplit uses only process crashes to make leader the only node that has applied a split.
+// Both followers are down. crashed has the split entry, and lagging needs a snapshot of the parent.
+func prepareSkippedSplit(t *testing.T) (c *testCluster, leader, lagging, crashed *testNode) {
 	binary := buildPatched(t, "no-retention", []patch{noRetention})
 	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1, binary: binary})
 	c.Write(nodes, generatePuts(100, 200)...)
@@ -53,7 +53,7 @@ func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode)
 	})
 	leader = c.findLeader()
 	followers := c.getNodes(leader)
-	lagging, crashed := followers[0], followers[1]
+	lagging, crashed = followers[0], followers[1]
 
 	// lagging misses the split entry. crashed acknowledges it, and crashes before it applies it.
 	lagging.kill()
@@ -73,7 +73,12 @@ func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode)
 		leader.waitForNewLogMessage("opened the storage", leader.start)
 	}
 	time.Sleep(3 * time.Second) // The leader completes its startup check and truncates its log.
+	return c, leader, lagging, crashed
+}
 
+// startSkippedSplit lets the lagging follower skip the split. crashed is still down.
+func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode) {
+	c, leader, lagging, crashed := prepareSkippedSplit(t)
 	lagging.waitForNewLogMessage("installed a snapshot", lagging.start)
 	require.Zero(t, lagging.countLogMessages(firstSplitMessage), "times that %s applied the split", lagging)
 	return c, leader, crashed
@@ -95,5 +100,40 @@ func TestSplitChildRecoversAfterBothFollowersSkipTheSplit(t *testing.T) {
 		require.Less(t, time.Since(start), replacementTimeout, "time until the parent replaces %s", crashed)
 	}
 	crashed.start()
+	c.Converge()
+}
+
+// The child's records are then only in the parent replica of a node that has yet to apply the split.
+func TestSplitChildRecoversAfterItsOnlyReplicaIsLost(t *testing.T) {
+	requireLong(t)
+	c, leader, lagging, crashed := prepareSkippedSplit(t)
+	hasFired := lagging.arm(faultinject.Trigger{Failpoint: "snapshot/after-ingest"})
+	lagging.start()
+	c.waitUntilFired(hasFired)
+	leader.kill()
+	lagging.restartAfterCrash(hasFired)
+	crashed.start()
+	c.decommission(leader.Name, func() *testNode { return crashed })
+	leader.isDecommissioned.Store(true)
+	c.Converge()
+	require.Zero(t, lagging.countLogMessages(firstSplitMessage), "times that %s applied the split", lagging)
+}
+
+func TestSplitChildRecoversAfterCrashesDuringItsFirstTransfer(t *testing.T) {
+	requireLong(t)
+	c, leader, lagging, crashed := prepareSkippedSplit(t)
+	// The first crash follows the install of the parent, and the others interrupt that of the child.
+	for _, name := range []string{"snapshot/after-ingest", "snapshot/before-sort", "snapshot/before-ingest", "snapshot/before-results"} {
+		hasFired := lagging.arm(faultinject.Trigger{Failpoint: name})
+		lagging.start()
+		c.waitUntilFired(hasFired)
+		lagging.Kill()
+		leader.kill()
+		leader.start()
+	}
+	lagging.heal()
+	lagging.start()
+	c.decommission(crashed.Name, func() *testNode { return leader })
+	crashed.isDecommissioned.Store(true)
 	c.Converge()
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -148,4 +150,20 @@ func TestExpiryFieldIsRefusedIfItsRecordsCannotBeCounted(t *testing.T) {
 	cancel()
 	_, err = manager.SetExpiry(ctx, expiry)
 	require.ErrorContains(t, err, "still being built")
+}
+
+func TestNoMinorityOfClocksAndOutagesAdvancesTheTime(t *testing.T) {
+	const trueTime = 1_800_000_000
+	for nodeCount := 1; nodeCount <= 8; nodeCount++ {
+		// Half of an even count is no majority.
+		times := slices.Repeat([]int64{trueTime}, nodeCount)
+		copy(times, slices.Repeat([]int64{math.MaxInt32}, nodeCount/2))
+		for downMask := range 1 << nodeCount {
+			manager, c := newClockCluster(times...)
+			maps.DeleteFunc(c.reports, func(id transport.NodeID, _ *peerpb.NodeReport) bool { return downMask>>(id-1)&1 != 0 })
+			now, err := manager.readMajorityTime(t.Context())
+			require.Equal(t, len(c.reports) > nodeCount/2, err == nil, "%d nodes, down mask %b", nodeCount, downMask)
+			require.True(t, err != nil || now.Unix() == trueTime, "%d nodes, down mask %b", nodeCount, downMask)
+		}
+	}
 }

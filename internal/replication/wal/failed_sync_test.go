@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/replication/wal"
+	"github.com/lagbound/lagbound/test/simulation/disk"
 )
 
 // failedSyncFS models Linux after a writeback error: one fdatasync returns EIO, the pages
@@ -93,4 +95,47 @@ func TestEntriesSyncedAfterAFailedSyncSurviveAReboot(t *testing.T) {
 	log, err = wal.Open(config)
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
+}
+
+// appendUntilFailure is one process, which fills and recycles segments. It returns its last acknowledged index, or 0.
+func appendUntilFailure(config wal.Config) (acknowledgedIndex uint64) {
+	results := make(chan error, 2)
+	config.OnFailure = func(err error) { results <- err }
+	log, err := wal.Open(config)
+	if err != nil {
+		return 0
+	}
+	defer log.Close()
+	group := log.GetGroup(1)
+	for range 7 {
+		_, last := group.GetBounds()
+		group.Truncate(last.Index - 1)
+		entry := wal.NewEntry(wal.EntryID{Index: last.Index + 1, Term: 1}, raftpb.EntryNormal, bytes.Repeat([]byte{1}, 2500))
+		log.Append(wal.Write{Group: group, Entries: []*raftpb.Entry{entry}, Done: func() { results <- nil }})
+		if <-results != nil {
+			break
+		}
+		acknowledgedIndex = last.Index + 1
+	}
+	return acknowledgedIndex
+}
+
+// The failures also hit rotations, recycled segments, directories, and the rewrite of the last frame.
+func TestAcknowledgedEntriesSurviveAnyTwoFailedSyncs(t *testing.T) {
+	for processCount := 1; processCount <= 3; processCount++ {
+		disk.VisitSyncFailures(func(filesystem *disk.Disk, failSyncs func(), name string) {
+			config, acknowledgedIndex := wal.Config{FS: filesystem, Directory: "/raft", RetainedBytes: 16 * 4096}, uint64(0)
+			failSyncs()
+			for range processCount {
+				acknowledgedIndex = max(acknowledgedIndex, appendUntilFailure(config))
+			}
+			filesystem.Reboot()
+			log, err := wal.Open(config)
+			require.NoError(t, err, name)
+			base, last := log.GetGroup(1).GetBounds()
+			require.GreaterOrEqual(t, last.Index, acknowledgedIndex, name)
+			_, err = log.GetGroup(1).Entries(base.Index+1, last.Index+1, 1<<20)
+			require.NoError(t, errors.Join(err, log.Close()), name)
+		})
+	}
 }

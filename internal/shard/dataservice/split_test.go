@@ -93,7 +93,7 @@ func startSplitFixture(t *testing.T) *splitFixture {
 		assert.NoError(t, base.Close())
 	})
 	require.Eventually(t, func() bool { return f.replica.GetRaftStatus().IsLeader }, waitTimeout, time.Millisecond)
-	f.putRecords()
+	f.putRecords(nil)
 	// Until the index holds the records, a bounded scan may omit them.
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		_, err := f.replica.WaitForIndex(t.Context(), true, 0)
@@ -119,12 +119,12 @@ func (f *splitFixture) executeCommand(command statemachine.Command) {
 	require.NoError(f.t, <-result)
 }
 
-func (f *splitFixture) putRecords() {
+func (f *splitFixture) putRecords(fields record.Fields) {
 	var operations []byte
 	for i := 0; len(f.keys) < upperRecordCount*record.KeySize; i++ {
 		id := fmt.Sprint(i)
 		if key := record.NewKey(id); upperHalf.Contains(key.Hash()) {
-			put := record.Operation{Kind: record.Put, Key: key, ID: []byte(id), Embedding: encodeEmbedding(1, float32(i))}
+			put := record.Operation{Kind: record.Put, Key: key, ID: []byte(id), Fields: fields, Embedding: encodeEmbedding(1, float32(i))}
 			operations, f.keys = put.Append(operations), append(f.keys, key[:]...)
 		}
 	}
@@ -169,6 +169,15 @@ func (f *splitFixture) listCounters() map[string]recordCounter {
 			request := &peerpb.SearchRequest{Scope: scope, Embedding: encodeEmbedding(1, 0), Limit: 100, Exact: true}
 			response, err := f.service.Search(ctx, request)
 			return len(response.GetDistances()), err == nil && len(response.GetRefusals()) == 0
+		},
+		"grouped search": func(ctx context.Context) (int, bool) {
+			request := &peerpb.SearchRequest{Scope: scope, Embedding: encodeEmbedding(1, 0), Limit: 100, Grouping: &peerpb.Grouping{Limit: 100}}
+			response, err := f.service.Search(ctx, request)
+			return len(response.GetDistances()), err == nil && len(response.GetRefusals()) == 0
+		},
+		"facets": func(ctx context.Context) (int, bool) {
+			response, err := f.service.Facets(ctx, &peerpb.FacetsRequest{Scope: scope, Facets: []*peerpb.Facet{{Limit: 1}}})
+			return int(response.GetCount()), err == nil && len(response.GetRefusals()) == 0
 		},
 		"query": func(ctx context.Context) (int, bool) {
 			return f.countPositions(ctx, &peerpb.QueryRequest{Scope: scope, Limit: 100})
@@ -223,7 +232,7 @@ func (f *splitFixture) countBackupRecords(ctx context.Context, leaseID uint64) (
 }
 
 // TestAnswersAreCompleteWhileARangeChangesOwner sends each kind of request continually,
-// and also directly before and after each commit.
+// and also directly before and after each commit, and before deleted records leave the directory.
 func TestAnswersAreCompleteWhileARangeChangesOwner(t *testing.T) {
 	for name, test := range map[string]struct {
 		changeOwner func(*splitFixture)
@@ -260,7 +269,7 @@ func TestAnswersAreCompleteWhileARangeChangesOwner(t *testing.T) {
 				})
 			}
 			defer failpoint.SetHook(func(name string) {
-				if name == "apply/before-commit" || name == "apply/after-commit" {
+				if name == "apply/before-commit" || name == "apply/after-commit" || name == "store/before-replace" {
 					for kind := range counters {
 						checkAnswer(kind)
 					}
@@ -283,4 +292,35 @@ func TestLeaderDoesNotLogASplitThatExcludesAMember(t *testing.T) {
 	require.NotNil(t, failure)
 	require.Contains(t, failure.Message, "the membership is changing")
 	require.Equal(t, record.FullRange, f.replica.GetState().Range)
+}
+
+func TestStrongQueryOfAChildOmitsNoUnindexedChangeOfItsParent(t *testing.T) {
+	f := startSplitFixture(t)
+	resume := make(chan struct{})
+	resumeBuilder := sync.OnceFunc(func() { close(resume) })
+	defer resumeBuilder()
+	defer failpoint.SetHook(func(name string) {
+		if name == "builder/before-apply" {
+			<-resume
+		}
+	})()
+	f.keys = nil
+	f.putRecords(record.Fields{}.Append(1, record.NewInt64(7)))
+	f.executeCommand(f.newSplit(localNode))
+
+	filter := record.Filter{{Field: 1, HasIn: true, In: []record.Value{record.NewInt64(7)}}}
+	scope := &peerpb.Scope{Ranges: []*peerpb.Range{peerpb.NewRange(upperHalf)}, Filter: filter.Encode(), Strong: true}
+	count, attemptCount := 0, 0
+	require.Eventually(t, func() (isAnswered bool) {
+		// The child may refuse until the builder resumes.
+		attemptCount++
+		if attemptCount == 10 {
+			resumeBuilder()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		count, isAnswered = f.countPositions(ctx, &peerpb.QueryRequest{Scope: scope, Limit: 100, OrderField: new(uint32(1))})
+		return isAnswered
+	}, waitTimeout, time.Millisecond)
+	require.Equal(t, upperRecordCount, count)
 }

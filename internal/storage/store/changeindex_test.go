@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -57,4 +58,71 @@ func TestRecoveryKeepsNoRunInADeletedSegment(t *testing.T) {
 	snapshot, err := opened.OpenSnapshot(state.ID)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(snapshot.Encode(io.Discard, LogOrder), snapshot.Close()))
+}
+
+// changeModel holds the version of each sequence of one shard, which also seeds its embedding.
+type changeModel struct {
+	state    *ShardState
+	versions map[uint64]uint64
+	// The changes above floor were neither truncated, nor dropped with the run of a repeated sequence.
+	floor uint64
+}
+
+func (m *changeModel) commitChanges(t *testing.T, opened *Store, count int) {
+	for range count {
+		m.state.Sequence++
+		m.state.Version++
+		m.versions[m.state.Sequence] = m.state.Version
+		var changes ChangeWriter
+		changes.Append(&Change{Sequence: m.state.Sequence, Version: m.state.Version, Embedding: newTestBlob(m.state.Version)})
+		batch := opened.NewBatch()
+		batch.AppendChanges(m.state.ID, &changes)
+		batch.SetState(m.state)
+		require.NoError(t, batch.Commit())
+	}
+}
+
+// checkStore requires that each change is right, or missing if it is at most floor.
+func (m *changeModel) checkStore(t *testing.T, opened *Store) {
+	require.NoError(t, opened.WithView(func(view *View) error {
+		for after := uint64(0); after < m.state.Sequence; {
+			last, err := view.ScanChanges(m.state, after, func(change *Change) bool {
+				require.Equal(t, newTestBlob(m.versions[change.Sequence]), []byte(change.Embedding), "change %d", change.Sequence)
+				return true
+			})
+			if !errors.Is(err, ErrChangesMissing) || after >= m.floor {
+				require.NoError(t, err, "changes after %d, with floor %d", after, m.floor)
+			}
+			after = max(last, after+1)
+		}
+		return nil
+	}))
+}
+
+func TestMergedRunsSurviveRepetitionsCleaningAndRestarts(t *testing.T) {
+	for seed := range uint64(3) {
+		config, random := newTestConfig(t, vfs.NewMem()), rand.New(rand.NewPCG(seed, 0))
+		config.SegmentBytes = 16 << 10 << (seed % 3 * 2)
+		opened, err := Open(config)
+		require.NoError(t, err)
+		m := &changeModel{state: NewShardState(1, record.FullRange), versions: map[uint64]uint64{}}
+		for range 40 {
+			m.commitChanges(t, opened, random.IntN(2*mergeIntervalCount))
+			earlier := m.state.Sequence - min(m.state.Sequence, random.Uint64N(4*mergeIntervalCount))
+			switch random.IntN(4) {
+			case 0:
+				m.state.Sequence, m.floor = earlier, earlier
+				m.commitChanges(t, opened, 1)
+			case 1:
+				m.floor = max(m.floor, earlier)
+				require.NoError(t, opened.DeleteGarbage(func(*ShardState) uint64 { return earlier }))
+			default:
+				require.NoError(t, errors.Join(opened.Flush(), opened.Close()))
+				opened, err = Open(config)
+				require.NoError(t, err)
+			}
+			m.checkStore(t, opened)
+		}
+		require.NoError(t, opened.Close())
+	}
 }
