@@ -13,7 +13,8 @@ const (
 	delayHorizon = 200 * time.Millisecond
 	// sustainedHorizon is the time constant of the admitted rate that outlasts a stall.
 	sustainedHorizon = time.Second
-	// An overload ends below minRefusedShare, because the limit itself may be all that causes such refusals.
+	// The limit itself may be all that causes refusals. So an overload lasts only while writes
+	// arrive faster than the drain rate, and over minRefusedShare of them are refused.
 	minRefusedShare = 0.3
 
 	// The headroom is targetReadDelay over the delay. The exponents are those of a proportional-integral
@@ -66,7 +67,7 @@ type readDelayLimit struct {
 	rate, baseRate              float64
 	admittedRate, sustainedRate float64
 	updatedAt                   time.Time
-	// overloadedAt is when the shard was last near one of its bounds, or refused minRefusedShare of its writes.
+	// overloadedAt is when the shard was last near one of its bounds, or still overloaded.
 	overloadedAt time.Time
 	// admittedWeight and refusedWeight are the sums since updatedAt.
 	admittedWeight, refusedWeight uint64
@@ -78,7 +79,8 @@ func (l *readDelayLimit) update(now time.Time, policy *Policy) {
 		sample := float64(l.admittedWeight) / elapsed.Seconds()
 		l.admittedRate += (sample - l.admittedRate) * (1 - computeDecay(elapsed, delayHorizon))
 		l.sustainedRate += (l.admittedRate - l.sustainedRate) * (1 - computeDecay(elapsed, sustainedHorizon))
-		if float64(l.refusedWeight) > minRefusedShare*float64(l.admittedWeight+l.refusedWeight) {
+		offered := float64(l.admittedWeight + l.refusedWeight)
+		if offered > policy.DrainRate*elapsed.Seconds() && float64(l.refusedWeight) > minRefusedShare*offered {
 			l.overloadedAt = now
 		}
 		l.updatedAt, l.admittedWeight, l.refusedWeight = now, 0, 0

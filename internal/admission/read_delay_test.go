@@ -42,10 +42,12 @@ func TestBurstWithinTheDrainRateIsAdmittedWholeDespiteReadDelay(t *testing.T) {
 }
 
 func TestRefusalsEndAfterABurstAlthoughReadsStillWait(t *testing.T) {
-	s := newContendedSimulation(60_000)
-	s.offer(300_000, 20*time.Second, false)
-	s.offer(70_000, 2*time.Second, false)
-	require.InDelta(t, 70_000, s.offer(70_000, 10*time.Second, false), 1)
+	for _, contendedRate := range []float64{60_000, 1_000} {
+		s := newContendedSimulation(contendedRate)
+		s.offer(300_000, 20*time.Second, false)
+		s.offer(80_000, 2*time.Second, false)
+		require.InDelta(t, 80_000, s.offer(80_000, 10*time.Second, false), 1, "contendedRate %v", contendedRate)
+	}
 }
 
 func TestReadDelayDoesNotBlockWrites(t *testing.T) {
