@@ -26,32 +26,52 @@ Each row ran seeds 1 to 2,400 twice, with different environments and outputs, an
 | All heap addresses have one hash, so that maps with pointer keys have a seeded order | about 16% |
 | Reports omit the real process's CPU time, memory and written bytes, which changed message sizes | 25 |
 | No build tag `invariants`, under which Pebble skips optimizations by an iterator's address | 8 |
+| `select` visits its channels in order of creation, not of address | 0 of 2,395, with another heap layout too |
+
+The last cause was found by recording the call stack of every random number in two runs. A `select` on two timers adds them to the timer heap in its
+lock order, and adding one can remove the other, which then draws a number again.
 
 The first change was a guess at the cause that the second row removed, and its own effect was not measured. It replaced a patch of `context`.
 
 ## Reverted fixes
 
-`TestRevertedFixes` has the patches. Numbered faults are those of [library-contracts.md](library-contracts.md). The first failed seed changes with the code, so the rate is
-the lasting figure. Counts above 1,200 sum several ranges of seeds, on several commits.
+`TestRevertedFixes` has the patches. Numbered faults are those of [library-contracts.md](library-contracts.md). Each revert ran alone from seed 1, on 47e4a84.
+The first failed seed is one sample, and changes with the code. The last column is the rate with the first version's faults.
 
-| reverted fix | first failed seed | failed seeds | found by |
+| reverted fix | seeds needed | found by | earlier rate |
 |---|---|---|---|
-| Files from different times | 139 | 4 of 1,200 | unequal shard states; `verify` |
-| A split's child without a leader | 43,964 | 1 of 37,600 | liveness |
-| A failed sync of the Raft log | 3 | 14 of 1,200 | damage without a cause |
-| Reads during a split that excludes the node | **not found** | 0 of 10,700 | |
-| 1, leading before the term is stored | 1 | 780 of 1,008 | the outbox's assertion |
-| 15, a stop during a membership entry | 703 | 9 of 4,600 | unequal memberships |
-| 16, reading ahead to the commit index | 154 | 7 of 1,200 | an error without a cause |
-| 17, applying before the term is stored | 4 | 318 of 942 | the outbox's assertion |
-| 18, a discarded snapshot | 349 | 1 of 1,200 | an assertion |
-| 23, the term of a snapshot's sender | 54,609 | 5 of 27,700 | a term below the committing one |
-| 24, a snapshot after a fence | **not found** | 0 of 9,900 | |
+| Files from different times | 501 | `verify` | 4 of 1,200 |
+| A split's child without a leader | 1,458 | liveness while one node is down | 1 of 37,600 |
+| A failed sync of the Raft log | 32 | damage without a cause | 14 of 1,200 |
+| Reads during a split that excludes the node | 771 | an assertion | 0 of 10,700 |
+| 1, leading before the term is stored | 1 | the outbox's assertion | 780 of 1,008 |
+| 15, a stop during a membership entry | 706 | unequal memberships | 9 of 4,600 |
+| 16, reading ahead to the commit index | 2 | an error without a cause | 7 of 1,200 |
+| 17, applying before the term is stored | 2 | the outbox's assertion | 318 of 942 |
+| 18, a discarded snapshot | 421 | an assertion | 1 of 1,200 |
+| 23, the term of a snapshot's sender | SENDER | a term below the committing one | 5 of 27,700 |
+| 24, a snapshot after a fence | 206 | an assertion | 0 of 9,900 |
 
-- No schedule names a fault. The generic faults and the assertions were written with these faults known, though. Mixed copies and crash loops were added
-  after the first two rows had passed 720 seeds each. Fault 17 passed 720 seeds when its revert also bypassed the outbox's assertion.
-- A leader no longer logs a split that excludes a member. The row reverts that too, but then needs a membership change inside one proposal, and placement splits only settled shards.
-- A fence needs a majority that has lost data, which no run causes.
+- No schedule names a fault. The generic faults, their bias and the assertions were written and tuned with these faults known, though, so an unknown fault will need more seeds.
+- Two rows also revert a later change that hides the fault. A leader no longer logs a split that excludes a member, and a read beyond the log's end is no longer an error.
+- For fault 24, the fenced replica acknowledges the snapshot. No seed showed it replacing its data, which also needs an applier that lags.
+- Fault 17 passed 720 seeds when its revert also bypassed the outbox's assertion.
+
+### What made the rare faults reachable
+
+Each count is from one build with several reverts, so the steps were not measured alone.
+
+| step | outcome |
+|---|---|
+| Slow steps, starved goroutines, one election after another, and splits of small shards | Neither fault of splits in 2,700 seeds. |
+| A stall holds every goroutine at its event, and an event starts the next operation | None in 4,000. Before, the retry of a stalled split overtook it. |
+| The operation after a join is mostly a change of members, some runs have few faults, and one node stays down while another returns | 2 and 1 in 4,800. Liveness had been checked only with all nodes up, when two had to skip the split. |
+| A majority is rolled back, and its witnesses return | A fence in a third of those runs, but no fault 24 in 6,700 seeds. |
+| The witnesses' return is repeated from volume snapshots | None in 700 such runs. When all nodes restart, the first probe fences the replica before any snapshot. |
+| The whole rollback is repeated four times, with short logs | 5 in 200 such runs. |
+
+The history check has no notion of a permitted loss. So that `recover` needs none, the clients get no response from before the last `verify` until the majority is lost,
+or the nodes are lost in two steps with progress in between.
 
 ## Faults found
 
@@ -64,10 +84,13 @@ the lasting figure. Counts above 1,200 sum several ranges of seeds, on several c
 | A snapshot started a split's child first, and the split then restarted the node. | 1 in 6,000 | The split accepts the running group. |
 | **A shutdown never ended** if a request waited for a failed store. | 1 in 9,900 | Each step is abandoned after its timeout. |
 | A copy without Pebble's format marker exited at each start. | 1 in 9,900 | It counts as damage. |
+| **`recover` overlooked a survivor's replica** while its Raft was stopped. | 2 in 3,500 | [The inspection fails.](review-of-fixes.md) |
+| After a new store's first commit failed, the cleaner copied one segment in an endless loop. | 1 in 4,800 | A segment can be retired at the log's start. |
 
 Wrong checks and models, which each failed a correct node:
 
 - The first report of a commit index is not always from the earliest term. A deposed leader can learn late that its term had committed it.
+- A crash can undo a forced commit, and the first leader after a recovery may not know the earlier commit index.
 - An unconfirmed copy may pair newer metadata with an older Raft log. It takes no part in Raft.
 - A write that found a reset left reads waiting, on which gRPC's transparent retry spins.
 - A process could start twice in a millisecond, and retired directories are named by the millisecond.
@@ -76,6 +99,6 @@ With these fixes, the seeds 200,001 to 220,000 passed on 5e523b2, in about 5 min
 
 ## Left
 
-- The last 8 seeds above. In three that were traced, one goroutine drew one more random number in one of the runs. The cause is unknown.
+- Goroutines do not switch inside a computation. A race between the workers of `verify` passed 48 seeds, and failed at once with node processes.
 - Each failed first start of a new node leaves a small `retired-*` directory.
 - One history needed more than 2 GiB to linearize. Hot ids now change every 2 s instead of 4.
