@@ -49,7 +49,7 @@ The first failed seed is one sample, and changes with the code. The last column 
 | 16, reading ahead to the commit index | 2 | an error without a cause | 7 of 1,200 |
 | 17, applying before the term is stored | 2 | the outbox's assertion | 318 of 942 |
 | 18, a discarded snapshot | 421 | an assertion | 1 of 1,200 |
-| 23, the term of a snapshot's sender | SENDER | a term below the committing one | 5 of 27,700 |
+| 23, the term of a snapshot's sender | 3,045 | a term below the committing one | 5 of 27,700 |
 | 24, a snapshot after a fence | 206 | an assertion | 0 of 9,900 |
 
 - No schedule names a fault. The generic faults, their bias and the assertions were written and tuned with these faults known, though, so an unknown fault will need more seeds.

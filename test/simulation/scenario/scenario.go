@@ -113,6 +113,9 @@ func (c *cluster) runScenario(seed uint64) {
 		return err
 	})
 	c.UsesLists.Store(isChosen(0.7))
+	if c.recordDivisor == 1 {
+		go collectGarbageOften()
+	}
 	feed := c.startClients()
 	c.startFaults(c.faultPhaseDuration)
 	c.runOperations()
@@ -127,6 +130,13 @@ func (c *cluster) runScenario(seed uint64) {
 		c.rollBackMajority()
 	}
 	c.result <- nil
+}
+
+// collectGarbageOften keeps a large run, which allocates up to 300 MB a simulated second, below the heap's limit.
+func collectGarbageOften() {
+	for range time.Tick(2 * time.Second) {
+		scheduler.RequestCollection()
+	}
 }
 
 func (c *cluster) startClients() *checker.Feed {
