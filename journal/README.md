@@ -36,6 +36,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Import, export and the Python client](import.md)
 - [Incremental index checkpoints](incremental-checkpoints.md)
 - [Independent check of the promises](independent-check.md)
+- [Lists and disjunctions in the index](keyword-lists.md)
 - [Lists and new filters at the interfaces](list-interfaces.md)
 - [Model review of faults and upgrades before 0.4.0](upgrade-and-fault-review.md)
 - [Index density](index-density.md)
