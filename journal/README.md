@@ -48,6 +48,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Latency of wide fan-outs](fan-out.md)
 - [Library contracts](library-contracts.md)
 - [Linking with code prefixes](prefix-links.md)
+- [Model review of lists, filters, facets, pages and groups](review-results-pages.md)
 - [Model review of replication, reads and search](review-replication-and-search.md)
 - [Model review of restore, import, expiry and extended codes](review-commands-and-codes.md)
 - [Neighbor hints](neighbor-hints.md)

@@ -35,4 +35,4 @@ Rows are now read as each operation needs one. Price edits of ordinary records, 
 pairs of runs, and from 3% less to 3% more in five later pairs with the order reversed.
 
 Entries of versions 1 and 2 are applied whole, as 0.3.0 does. Until a cluster is upgraded, records with dozens of long keywords are therefore not covered.
-A deferred operation's weight is counted at each proposal, and a patch's weight still ignores the size of its record.
+A [later review](review-results-pages.md) added the weight of removed list elements, and made the leader requeue the commands behind a full entry.
