@@ -23,6 +23,11 @@ func (a *Allocator) GetFreeCount() int { return a.freeCount }
 // GetUsedCount returns the number of allocated indexes.
 func (a *Allocator) GetUsedCount() int { return a.limit - a.freeCount }
 
+// IsFree reports whether index, which is below the limit, is free.
+func (a *Allocator) IsFree(index uint32) bool {
+	return int(index/wordBits) < len(a.free) && a.free[index/wordBits]>>(index%wordBits)&1 != 0
+}
+
 // Extend allocates the count indexes from the limit on.
 func (a *Allocator) Extend(count int) { a.limit += count }
 
@@ -84,7 +89,7 @@ func (a *Allocator) Compact(maxMoveCount int, move func(from, to uint32)) bool {
 	oldLimit := a.limit
 	for cost := 0; a.freeCount > 0 && cost < maxMoveCount*moveCost; a.limit-- {
 		last := a.limit - 1
-		if last/wordBits < len(a.free) && a.free[last/wordBits]>>(last%wordBits)&1 != 0 {
+		if a.IsFree(uint32(last)) {
 			a.removeFree(last)
 			cost++
 		} else {

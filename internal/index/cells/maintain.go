@@ -32,7 +32,7 @@ func (p *Partition) Maintain() error {
 			return err
 		}
 	}
-	return nil
+	return p.advanceLayout()
 }
 
 // replacement is a cell that is being replaced.

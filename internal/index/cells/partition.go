@@ -98,6 +98,7 @@ type Partition struct {
 	// owners holds the cell of each block.
 	owners *memory.Array[uint32]
 	blocks memory.Allocator
+	layout layoutSweep
 
 	// changedRows holds the rows whose cells or codes differ from those in saved.
 	changedRows itemlog.ChangeSet
@@ -310,6 +311,7 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 		block := p.blocks.Allocate()
 		p.owners.Items[block] = id
 		c.blocks = append(c.blocks, block)
+		p.layout.dueCount += sweptBlocksPerAllocation
 		p.enqueue(id)
 	}
 	position := c.getPosition(c.rowCount)
