@@ -96,6 +96,8 @@ A search of the mix scanned 35,000 codes, at the machine's memory bandwidth. Rat
 | A third of each code is stored apart, and read first | It passes 5% of the mix's rows, and 30% for shifted queries. With the next row, the mix went from 1.74 to 1.21 ms and the worst class from 5.9 to 4.1 (one run each). | yes |
 | Tags are prefetched 96 blocks ahead, not 24; masks are expanded with AVX-512 | not measured alone | yes |
 | A first beam of 44 instead of 64 | 109 to 96 µs for one of 20 nodes at 64 dimensions; 356 to 341 µs for the clustered mix; nothing on hard data | yes |
+| A sweep keeps each cell's blocks adjacent | On an 8-core VM, the mix had 4,030-4,410 searches/s with shuffled blocks, 4,750-4,980 with the sweep, and 4,840-5,000 fully sorted. A loaded checkpoint is sorted, which hid this at first. | yes |
+| A widening counts for more in a higher dimension | There, a factor of 2, 4 and 8 gave 4,690-5,350, 5,950-6,100 and 6,000-6,370. Clustered data is a fifth slower at 5 than at 2. | yes |
 | A first beam of 31 | 111 µs, 353 µs and 2% less | no |
 | Prefetching the edges of only the next 3, 6 or 9 candidates | within 2% | no |
 | Measuring centroids later, by the lowest penalty; twice as many cutoffs | 3%; nothing | no |

@@ -35,7 +35,8 @@ const toleratedShare, minCellWork = 0.072, 130_000
 // That test takes findingsPerResult rows per result, and at least minFindings.
 const findingsPerResult, minFindings = 4, 32
 
-// A widened beam is often widened again or given up, so its expected cost is this multiple of one step.
+// A widened beam is often widened again or given up, so in data of referenceDimension its expected cost is this
+// multiple of one step.
 const wideningFactor = 2
 
 // Method is a way to find candidates.
@@ -133,13 +134,14 @@ func (s *Search) getSelectivity() float64 {
 	return float64(max(1, s.MatchCount)) / float64(max(1, s.RowCount))
 }
 
-// chooseStep takes the beam width that a traversal would need, and the cost that it has paid already.
-func (s *Search) chooseStep(width, paidCost float64) Step {
+// chooseStep takes the beam width that a traversal would need, the cost that it has paid already, and the
+// intrinsic dimension.
+func (s *Search) chooseStep(width, paidCost, dimension float64) Step {
 	collection, traversal, cellScan := s.estimateCollection(), s.estimateTraversal(width)-paidCost, s.estimateCellScan()
 	switch {
 	case collection <= min(traversal, cellScan):
 		return Step{Method: Collect}
-	case wideningFactor*traversal <= cellScan:
+	case max(1, wideningFactor*computeDifficulty(dimension))*traversal <= cellScan:
 		return Step{Method: Traverse, BeamWidth: int(math.Ceil(width))}
 	default:
 		return Step{Method: ScanCells}
@@ -148,7 +150,11 @@ func (s *Search) chooseStep(width, paidCost float64) Step {
 
 // computeWidth returns the beam that finds the nearest count slots in data of the given intrinsic dimension.
 func (s *Search) computeWidth(count, dimension float64) float64 {
-	return count*(1+skippedMargin*s.SkippedShare) + s.getEffort()*beamMargin*dimension*dimension/(referenceDimension*referenceDimension)
+	return count*(1+skippedMargin*s.SkippedShare) + s.getEffort()*beamMargin*computeDifficulty(dimension)
+}
+
+func computeDifficulty(dimension float64) float64 {
+	return dimension * dimension / (referenceDimension * referenceDimension)
 }
 
 // PlanFirstStep starts with a traversal, unless the matches are few. A filter may correlate with the embeddings,
@@ -173,7 +179,7 @@ func (s *Search) PlanFirstStep() Step {
 }
 
 // PlanWithoutGraph follows a traversal that failed.
-func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1), 0) }
+func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1), 0, referenceDimension) }
 
 // PlanAfterTraversal accepts a beam that is as wide as the error model demands.
 func (s *Search) PlanAfterTraversal(beam Beam) Step {
@@ -199,7 +205,7 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 		return Step{Method: Done}
 	}
 	// The surplus bounds the number of steps.
-	return s.chooseStep(1.15*width, s.estimateTraversal(float64(beam.Width)))
+	return s.chooseStep(1.15*width, s.estimateTraversal(float64(beam.Width)), dimension)
 }
 
 // Finding is a row that a scan of cells has measured, with the work that had been done when it was found.
