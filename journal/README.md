@@ -69,6 +69,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Review of the earlier reviews' fixes](review-of-fixes.md)
 - [Review of the defaults](defaults.md)
 - [Review of the fixes for lost acknowledged data](review-acknowledged-data.md)
+- [Review of the parallel write path, and variants of earlier faults](review-parallel-write-path.md)
 - [Review of the storage code and of index compaction](review-storage.md)
 - [Search pages](search-pages.md)
 - [Separating a replica's decisions from its I/O](replica-and-host.md)

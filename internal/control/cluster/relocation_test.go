@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 
@@ -158,4 +159,27 @@ func TestJoinThatNamesAClusterAndItsCopyIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "--join names both a cluster and a copy of it")
 	require.Len(t, c.waitUntilSettled().Nodes, 3)
 	require.Len(t, staging.waitUntilSettled().Nodes, 3)
+}
+
+func TestMovedNodeIsNotTakenForACopy(t *testing.T) {
+	t.Parallel()
+	// The former address either leads to the node itself, or never answers.
+	for _, isSilent := range []bool{false, true} {
+		c := newTestCluster(t, 3).initialize()
+		node := c.nodes[2]
+		node.crash()
+		node.self.PeerAddress, node.join = "n3:2", nil
+		node.start()
+		target, _ := c.listeners.Load("n3:2")
+		if isSilent {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer listener.Close()
+			target = listener.Addr().String()
+		}
+		c.listeners.Store("n3:1", target)
+		_, err := node.discoverNode(c.newContext(), "n1:1")
+		require.NoError(t, err)
+		c.waitUntilSettled()
+	}
 }
