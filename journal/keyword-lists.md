@@ -53,3 +53,9 @@ distinct keywords, the first version took 1.5-1.9 s instead of 1.0-1.1 s. With a
 
 With 64 new keywords in every record, a node of 2 GiB refused creates at 544,000 records. Its peak RSS was 1,967 MiB, and 1,953 MiB after a restart
 (`go test ./test/conformance -run ListsOfNew -fill-memory 2048`). At 3 GiB, before the last two changes above, the restart exceeded that test's minute.
+
+## Schemas without lists
+
+`BenchmarkFields` ran alternately on the commit that added lists and on its parent, on an 8-core machine. Bytes per row are equal. The ranges of 14 of its 16 reads
+overlap, and those of the other two did when they were repeated. Over eight runs, a price edit took 1.7-2.4 µs before and 1.5-2.7 µs after, with medians of 2.0 and 2.4 µs.
+A create or delete took 4.1-6.0 and 4.5-6.3 µs. These runs neither show nor exclude a small cost.
