@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
@@ -32,9 +33,20 @@ func (l *Log) runWriter() {
 	l.config.OnFailure(l.err)
 }
 
+// estimateFrameBytes saves a large frame, whose buffer is not retained, from growing in many steps.
+func estimateFrameBytes(writes []Write) int {
+	size := pageBytes
+	for i := range writes {
+		for _, entry := range writes[i].Entries {
+			size += len(entry.GetData()) + EntryOverheadBytes
+		}
+	}
+	return size
+}
+
 // commitWrites stores writes as one frame with one sync.
 func (l *Log) commitWrites(writes []Write) error {
-	frame := l.writer.beginFrame()
+	frame := slices.Grow(l.writer.beginFrame(), estimateFrameBytes(writes))
 	for i := range writes {
 		frame = appendWrite(frame, &writes[i])
 		l.writer.entryCount += len(writes[i].Entries)

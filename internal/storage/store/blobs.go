@@ -133,7 +133,7 @@ func (s *Store) writeBlobs(b *Batch) error {
 		return err
 	}
 	for stream := range datalog.StreamCount {
-		if !slices.ContainsFunc(b.blobs, func(blob pendingBlob) bool { return blob.stream == stream }) {
+		if b.sumBlobBytes(stream) == 0 {
 			continue
 		}
 		if err := s.appendBlobFrame(b, stream); err != nil {
@@ -142,6 +142,15 @@ func (s *Store) writeBlobs(b *Batch) error {
 		failpoint.Reach("store/after-blobs")
 	}
 	return nil
+}
+
+func (b *Batch) sumBlobBytes(stream datalog.Stream) (size int) {
+	for i := range b.blobs {
+		if b.blobs[i].stream == stream {
+			size += len(b.blobs[i].value)
+		}
+	}
+	return size
 }
 
 func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
@@ -159,6 +168,7 @@ func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
 	slot := datalog.GetSlot(frame.Position.Segment)
 	s.blobWriter.addUncommitted(slot)
 	b.blobSlots = append(b.blobSlots, slot)
+	frame.Data = slices.Grow(frame.Data, b.sumBlobBytes(stream))
 	var metadata edit
 	for i := range b.blobs {
 		blob := &b.blobs[i]
