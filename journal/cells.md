@@ -22,6 +22,10 @@ shared 32-core AMD EPYC VM at a load average of 30 to 65. Equal runs differed by
 | Tags are ranges of 16-bit values, rechecked only for rows that pass the distance bound | exact tags | Any condition may be approximated or left out, which leaves room for lists and disjunctions. |
 | The record capacity includes the cells, and an overfull node drops them | cells only in spare memory | Searches would become 100 times slower in the last tenth of the capacity. It costs 10% of the capacity at 64 dimensions. |
 
+That cost 512 MiB a tenth of its records, 1,360,000 instead of 1,520,000, and no layout change saves 30 bytes a record. So an index with room for at most
+128 MiB of codes keeps cells only in spare memory. At 1,500,000 x 64 without cells, `bench` found a recall of at least 0.989 and 854 µs per search of the mix.
+The slowest class had a median of 13 ms, and another category of 9% took 2.8 ms, where a category of 10% took 7.2 ms in 0.3.0 beside it.
+
 Lowering a row's estimate by 2.6, 2.0 or 1.5 standard errors changed time within the noise, and recall by up to 0.006. It is 2.3.
 
 Ranking by the centroid's distance alone favors diffuse cells. Adding 0, 0.5 or 1 times the squared radius gave 0.850, 0.953 and 0.956 in

@@ -90,7 +90,24 @@ The search p99 rose in the fastest `marketplace` runs of both builds. The cause 
 
 With one node on each of three machines, two lost power under `churn`. Both loaded their checkpoints, and the benchmark's checks and `verify` passed.
 
+## At 20,000,000 x 64
+
+One node on an 8-core machine, killed after a load and 20 s of `churn`. The disk was not the limit: the processors were busy for two thirds of the start.
+
+| | warm cache | cold cache | CPU seconds |
+|---|---|---|---|
+| with sorts on all workers | 20.4, 24.5, 26.0 s | 25.1 s | 131-163 |
+| with the first two changes below | 17.1 s | 19.2 s | 97-110 |
+
+| change | CPU seconds |
+|---|---|
+| Edges are validated against one bitset instead of two, and those of 64 slots are prefetched together. | 45 to 13, and 28 to 15 for the reverse edges |
+| The directory appends an entry above its last without a search. | 4.9 to about 1.2 |
+| The store reads the next segment during a replay. | not measured alone |
+
+After a rebuild, whose checkpoint has no garbage, the same node started in 10.9 s from a cold cache.
+
 ## Not built
 
-- Saving the ordered indexes. A load sorts them again, the keys on one core and then two fields at a time: 1.5 s at 5,000,000 rows.
+- Saving the ordered indexes. A load sorts them again, on all workers: about 10 CPU seconds at 20,000,000 rows.
 - Shipping an index to a new replica. A node has one graph for all its shards, so it only suits a node that takes the same ranges.
