@@ -95,7 +95,8 @@ Wrong checks and models, which each failed a correct node:
 - A write that found a reset left reads waiting, on which gRPC's transparent retry spins.
 - A process could start twice in a millisecond, and retired directories are named by the millisecond.
 
-With these fixes, the seeds 200,001 to 220,000 passed on 5e523b2, in about 5 minutes on twelve 8-core AMD EPYC virtual machines.
+The seeds 200,001 to 220,000 passed on 5e523b2, with the first version's faults. Of 300,001 to 320,000, 19,995 passed on 7568b39, in 15 minutes on about 53 AMD EPYC cores.
+The other five were large runs whose garbage reached the simulation's limit of 2 GiB. They passed with a limit of 6 GiB, and at 2 GiB once such runs collected every 2 s.
 
 ## Left
 
