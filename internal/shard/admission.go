@@ -16,7 +16,7 @@ import (
 type Reports struct {
 	Replicas   []admission.Report
 	VoterCount int
-	// EntryVersion is the newest version of log entries that every member applies. 0 stands for the oldest.
+	// EntryVersion is the newest version of log entries that every member applies. It is 0 if that is unknown.
 	EntryVersion uint8
 }
 

@@ -10,8 +10,7 @@ import (
 
 // GetEntryVersion returns the newest version of log entries that the node applies.
 func (n *Node) GetEntryVersion() uint32 {
-	const unrecordedVersion = 2 // Release 0.3.0 records none.
-	return max(n.EntryVersion, unrecordedVersion)
+	return max(n.EntryVersion, statemachine.BaselineVersion) // Release 0.3.0 records none.
 }
 
 // GetEntryVersionLimit returns the newest version of log entries that any shard may write. It covers

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -14,6 +15,9 @@ import (
 // keyword lists and version 2 of filters.
 const EntryVersion = 3
 
+// BaselineVersion is the entry version that every peer applies: that of release 0.3.0. Version 1 is only read.
+const BaselineVersion = 2
+
 const (
 	writeKind = iota + 1
 	purgeKind
@@ -25,7 +29,7 @@ const (
 
 // Header carries the leader's observations, so that all replicas decide alike.
 type Header struct {
-	// Version is the entry's version, which every replica must support. 0 is encoded as 1.
+	// Version is the entry's version, which every replica must support. 0 stands for BaselineVersion.
 	Version uint8
 	// ElapsedMillis is the monotonic time since the previous entry that the
 	// leader of Term proposed.
@@ -99,7 +103,7 @@ func SumKeywordCosts(command Command, getCost func(record.Value) int) (total uin
 // EncodeEntry returns the log entry that Machine.Apply reads. Its version is at least
 // the one that commands require, so a replica that is too old stops at the entry.
 func EncodeEntry(header Header, commands []Command) []byte {
-	size, version := 64, max(header.Version, 1)
+	size, version := 64, cmp.Or(header.Version, BaselineVersion)
 	for _, command := range commands {
 		size += command.GetSize()
 		version = max(version, GetRequiredVersion(command))

@@ -21,5 +21,6 @@ func TestEarlierReleasesCannotDecodePatchOptions(t *testing.T) {
 		require.Equal(t, test.expectedKind, operation.Append(nil)[0]&3)
 		commands := []statemachine.Command{machinetest.NewWrite(t, "", operation)}
 		require.Equal(t, test.expectedVersion, statemachine.EncodeEntry(statemachine.Header{Version: 2}, commands)[0])
+		require.Equal(t, test.expectedVersion, statemachine.EncodeEntry(statemachine.Header{}, commands)[0], "without reports")
 	}
 }

@@ -60,8 +60,7 @@ class Administration:
             field=field,
             interval_seconds=interval_seconds,
             daily_at=daily_at,
-            # Nodes before 0.3.0 reject the key.
-            allow_expired_majority=allow_expired_majority or None,
+            allow_expired_majority=allow_expired_majority,
         )
         response = self._transport.send("PUT", "/v1/expiry", body, Policy.IDEMPOTENT)
         return cast(Expiry, response["expiry"])
