@@ -33,6 +33,8 @@ type expectations struct {
 	// Changes has the versions of each id that follow ChangeCursor.
 	ChangeCursor string              `json:"change_cursor"`
 	Changes      map[string][]uint64 `json:"changes"`
+	// ExpiryTime is the daily_at of the expiry schedule, which fixtures have since 0.4.0.
+	ExpiryTime string `json:"expiry_time"`
 }
 
 func encodeMessage(t *testing.T, message proto.Message) []byte {

@@ -17,8 +17,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// testNode is a cluster of one node, which can neither repair unreadable data
-// from a peer nor dial a peer address that a fixture has recorded.
+// testNode is a cluster of one node, which cannot repair unreadable data from a peer.
 type testNode struct {
 	*localcluster.Node
 	t      *testing.T

@@ -80,12 +80,17 @@ func (n *testNode) checkSavedResults(expected expectations) {
 func (n *testNode) checkContents(expected expectations) {
 	t, ctx := n.t, n.t.Context()
 	var brandCount uint64
+	sizeCounts := map[string]uint64{}
 	for id, encoded := range expected.Records {
 		response, err := n.client.Get(ctx, &lagboundv1.GetRequest{Id: id})
 		require.NoError(t, err)
 		requireEqualMessage(t, encoded, response.Record)
 		if response.Record.Fields["brand"].GetKeyword() == "é1" {
 			brandCount++
+		}
+		sizes := slices.Sorted(slices.Values(response.Record.Fields["sizes"].GetKeywordList().GetKeywords()))
+		for _, size := range slices.Compact(sizes) {
+			sizeCounts[size]++
 		}
 		if embedding := response.Record.Embedding; embedding != nil {
 			nearest, err := n.client.Search(ctx, &lagboundv1.SearchRequest{Embedding: embedding, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
@@ -103,7 +108,13 @@ func (n *testNode) checkContents(expected expectations) {
 	}
 	require.EqualValues(t, len(expected.Records), n.countRecords(nil))
 	require.Equal(t, brandCount, n.countRecords(map[string]*lagboundv1.Condition{"brand": client.Equal("é1")}))
-	_, err := n.client.Count(ctx, &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"seller": client.Equal("s1")}})
+	for size, count := range sizeCounts {
+		require.Equal(t, count, n.countRecords(client.Filter{"sizes": client.Equal(size)}), size)
+	}
+	status, err := n.client.Status(ctx, &lagboundv1.StatusRequest{})
+	require.NoError(t, err)
+	require.Equal(t, expected.ExpiryTime, status.Expiry.GetDailyAt())
+	_, err = n.client.Count(ctx, &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"seller": client.Equal("s1")}})
 	require.ErrorContains(t, err, "was dropped")
 	n.runCommand("verify")
 	n.checkVersionsRise(expected)

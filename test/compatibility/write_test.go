@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,10 +23,13 @@ import (
 var shouldSave = flag.Bool("save", false, "save this version's fixture as testdata/VERSION.zip")
 
 const (
-	dimensions = 8
-	shardCount = 4
+	// An embedding repeats randomDimensions values, so that the archive is small although the store packs it in a blob.
+	dimensions, randomDimensions = 136, 8
+	shardCount                   = 4
 	// roundSize is the number of listings that each round of writes creates.
 	roundSize = 200
+	// cellRecordCount further listings make the index create cells.
+	cellRecordCount = 2800
 )
 
 func TestWriteFixture(t *testing.T) {
@@ -44,10 +48,15 @@ func TestWriteFixture(t *testing.T) {
 func writeFixture(t *testing.T, path string) {
 	directory := t.TempDir()
 	w := &fixtureWriter{testNode: startNode(t, directory), random: rand.New(rand.NewPCG(1, 2)), records: map[string]*lagboundv1.Record{}}
-	w.runCommand("init", "--replicas=1", "--shards", strconv.Itoa(shardCount), "--dimensions", strconv.Itoa(dimensions))
+	w.runCommand("init", "--replicas=1", "--metric=l2",
+		"--shards", strconv.Itoa(shardCount), "--dimensions", strconv.Itoa(dimensions))
 	w.runCommand("index", "add", "brand", "keyword")
 	w.runCommand("index", "drop", "seller")
+	w.runCommand("index", "add", "sizes", "keyword_list")
+	w.expected.ExpiryTime = "03:30"
+	w.runCommand("expiry", "set", "expires_at", "--daily-at", w.expected.ExpiryTime)
 	w.writeRound(0)
+	w.createListings(1000, cellRecordCount)
 	w.writeIdempotently()
 	w.forceStoreCheckpoint()
 	w.purgeCategory("c0")
@@ -64,6 +73,10 @@ func writeFixture(t *testing.T, path string) {
 
 	w.restartNode()
 	w.writeRound(2)
+	// This matches no record, and leaves every operator of a filter's version 2 in the Raft log.
+	w.runPurge(client.Filter{"$or": client.AnyOf(
+		client.Filter{"sizes": client.All("z0", "absent")}, client.Filter{"$id": client.In("absent"), "brand": client.Exists(false)},
+	)})
 	w.runCommand("backup", filepath.Join(directory, backupName))
 	// The store ignores the part of its log that it has not synced.
 	w.Kill()
@@ -101,9 +114,18 @@ func (w *fixtureWriter) restartNode() {
 }
 
 func (w *fixtureWriter) generateEmbedding() []float32 {
-	embedding := make([]float32, dimensions)
+	embedding := make([]float32, randomDimensions)
 	for i := range embedding {
 		embedding[i] = float32(w.random.NormFloat64())
+	}
+	embedding = slices.Repeat(embedding, dimensions/randomDimensions)
+	switch w.random.IntN(5) {
+	case 0: // An outlier needs an extended code.
+		embedding[0] += 2000
+	case 1: // An offset in every dimension needs a center.
+		for i := range embedding {
+			embedding[i] += 100
+		}
 	}
 	return embedding
 }
@@ -114,6 +136,9 @@ func (w *fixtureWriter) generatePut(number int) *lagboundv1.Operation {
 		"seller": client.Keyword(fmt.Sprint("s", number%13)), "category": client.Keyword(fmt.Sprint("c", number%10)),
 		"brand": client.Keyword(fmt.Sprint("é", number%3)),
 	}}
+	if number%4 != 0 {
+		put.Fields["sizes"] = w.generateList()
+	}
 	if number%7 != 0 {
 		put.Embedding = w.generateEmbedding()
 	}
@@ -125,14 +150,31 @@ func (w *fixtureWriter) generatePut(number int) *lagboundv1.Operation {
 	return put
 }
 
+// generateList returns up to two blocks of the index, from more keywords than have a bitmap.
+func (w *fixtureWriter) generateList() *lagboundv1.Value {
+	keywords := make([]string, 1+w.random.IntN(9))
+	for i := range keywords {
+		keywords[i] = fmt.Sprint("z", w.random.IntN(80))
+	}
+	return client.KeywordList(keywords...)
+}
+
+func (w *fixtureWriter) createListings(firstNumber, count int) {
+	var operations []*lagboundv1.Operation
+	for i := range count {
+		operations = append(operations, w.generatePut(firstNumber+i))
+	}
+	for batch := range slices.Chunk(operations, roundSize) {
+		w.writeBatch(&lagboundv1.WriteRequest{Operations: batch})
+	}
+}
+
 // writeRound creates listings, then patches and deletes some of every round so far.
 func (w *fixtureWriter) writeRound(round int) {
-	var operations []*lagboundv1.Operation
-	for i := range roundSize {
-		operations = append(operations, w.generatePut(round*roundSize+i))
-	}
-	w.writeBatch(&lagboundv1.WriteRequest{Operations: operations})
-	operations = nil
+	w.createListings(round*roundSize, roundSize)
+	upsert := w.generatePut(8000 + round)
+	upsert.Op, upsert.Upsert = lagboundv1.OperationKind_OPERATION_KIND_PATCH, true
+	operations := []*lagboundv1.Operation{upsert}
 	for number := range (round + 1) * roundSize {
 		operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: fmt.Sprint("m", number)}
 		switch w.random.IntN(20) {
@@ -144,6 +186,8 @@ func (w *fixtureWriter) writeRound(round int) {
 			operation.Embedding, operation.ClearPayload = w.generateEmbedding(), true
 		case 3:
 			operation.Payload, operation.ClearEmbedding = "[1.50]", true
+		case 4:
+			operation.Fields, operation.ReplaceFields = client.Fields{"sizes": w.generateList()}, true
 		default:
 			continue
 		}
@@ -186,11 +230,15 @@ func (w *fixtureWriter) forceStoreCheckpoint() {
 	}, time.Minute, 50*time.Millisecond, "the store saved no checkpoint")
 }
 
-func (w *fixtureWriter) purgeCategory(category string) {
-	response, err := w.client.CreatePurge(w.t.Context(), &lagboundv1.CreatePurgeRequest{Filter: map[string]*lagboundv1.Condition{"category": client.Equal(category)}})
+func (w *fixtureWriter) runPurge(filter client.Filter) (purgeID string) {
+	response, err := w.client.CreatePurge(w.t.Context(), &lagboundv1.CreatePurgeRequest{Filter: filter})
 	require.NoError(w.t, err)
 	w.runCommand("purge", "status", response.PurgeId, "--wait")
-	w.expected.PurgeID = response.PurgeId
+	return response.PurgeId
+}
+
+func (w *fixtureWriter) purgeCategory(category string) {
+	w.expected.PurgeID = w.runPurge(client.Filter{"category": client.Equal(category)})
 	for id, record := range w.records {
 		if record.Fields["category"].GetKeyword() == category {
 			w.removeRecord(id)
@@ -223,11 +271,14 @@ func (w *fixtureWriter) applyOperation(operation *lagboundv1.Operation, version 
 		w.removeRecord(operation.Id)
 		return
 	}
-	if operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
+	if operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT || w.records[operation.Id] == nil {
 		w.records[operation.Id] = &lagboundv1.Record{Id: operation.Id, Fields: map[string]*lagboundv1.Value{}}
 	}
 	record := w.records[operation.Id]
 	record.Version = version
+	if operation.ReplaceFields {
+		clear(record.Fields)
+	}
 	maps.Copy(record.Fields, operation.Fields)
 	maps.DeleteFunc(record.Fields, func(_ string, value *lagboundv1.Value) bool { return value.Kind == nil })
 	if operation.Embedding != nil || operation.ClearEmbedding {
