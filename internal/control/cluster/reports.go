@@ -70,6 +70,10 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 	}
 	for _, node := range state.Nodes {
 		warnings = append(warnings, listNodeWarnings(node.Name, reports[node.ID])...)
+		if cause := state.getSlowCause(node.ID, reports); cause.IsMachine() {
+			warnings = append(warnings, fmt.Sprintf(
+				"node %s has a much slower %s than its peers, which lead and read in its place", node.Name, cause))
+		}
 		if awaited := convertIDs[transport.NodeID](reports[node.ID].GetAwaitedVoters()); len(awaited) > 0 {
 			warnings = append(warnings, fmt.Sprintf(
 				"node %s runs on a copied data directory, and waits for %s to confirm it before it votes or answers",
@@ -77,6 +81,31 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 		}
 	}
 	return warnings
+}
+
+// getSlowCause returns the cause that node reports. A node cannot tell silent peers
+// from its own slow network, so that cause needs at least half of its peers to be running.
+func (s *State) getSlowCause(node transport.NodeID, reports map[transport.NodeID]*peerpb.NodeReport) slowness.Cause {
+	cause := slowness.Cause(reports[node].GetSlowCause())
+	if cause != slowness.Network {
+		return cause
+	}
+	groups := slices.DeleteFunc(s.listGroups(), func(group *Shard) bool { return !group.hasReplica(node) })
+	peerCount, silentCount := 0, 0
+	for _, peer := range s.Nodes {
+		if peer.ID == node || !slices.ContainsFunc(groups, func(group *Shard) bool { return group.hasReplica(peer.ID) }) {
+			continue
+		}
+		peerCount++
+		// An unconfirmed copy answers no probe.
+		if report := reports[peer.ID]; report == nil || len(report.GetAwaitedVoters()) > 0 {
+			silentCount++
+		}
+	}
+	if 2*silentCount > peerCount {
+		return slowness.NotSlow
+	}
+	return cause
 }
 
 func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string) {
@@ -104,10 +133,6 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
 		warnings = append(warnings, fmt.Sprintf(
 			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.GetRecordCapacity()))
-	}
-	if cause := slowness.Cause(report.GetSlowCause()); cause.IsMachine() {
-		warnings = append(warnings, fmt.Sprintf(
-			"node %s has a much slower %s than its peers, which lead and read in its place", name, cause))
 	}
 	if report.GetDiskFull() {
 		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))
