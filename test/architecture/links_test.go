@@ -1,0 +1,69 @@
+package architecture
+
+import (
+	"io/fs"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	codeBlock         = regexp.MustCompile("(?s)```.*?```")
+	relativeLink      = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`)
+	headingLine       = regexp.MustCompile(`(?m)^#+ (.+)`)
+	anchorPunctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
+)
+
+// readProse returns a Markdown file without its code blocks.
+func readProse(t *testing.T, file string) string {
+	content, err := fs.ReadFile(repository, file)
+	require.NoError(t, err)
+	return codeBlock.ReplaceAllString(string(content), "")
+}
+
+func listPages(t *testing.T, directories ...string) (pages []string) {
+	for _, directory := range directories {
+		matches, err := fs.Glob(repository, path.Join(directory, "*.md"))
+		require.NoError(t, err)
+		require.NotEmpty(t, matches, directory)
+		pages = append(pages, matches...)
+	}
+	return pages
+}
+
+func listAnchors(t *testing.T, page string) (anchors []string) {
+	for _, heading := range headingLine.FindAllStringSubmatch(readProse(t, page), -1) {
+		words := anchorPunctuation.ReplaceAllString(strings.ToLower(heading[1]), "")
+		anchors = append(anchors, strings.ReplaceAll(words, " ", "-"))
+	}
+	return anchors
+}
+
+func TestLinksHaveTargets(t *testing.T) {
+	for _, page := range listPages(t, ".", "docs", "journal", "clients/python") {
+		for _, link := range relativeLink.FindAllStringSubmatch(readProse(t, page), -1) {
+			target, anchor := page, link[2]
+			if link[1] != "" {
+				target = path.Join(path.Dir(page), link[1])
+			}
+			_, err := fs.Stat(repository, target)
+			if assert.NoError(t, err, page) && anchor != "" {
+				assert.Contains(t, listAnchors(t, target), anchor, "%s links to %s", page, target)
+			}
+		}
+	}
+}
+
+func TestEveryPageIsListed(t *testing.T) {
+	for _, page := range listPages(t, "docs", "journal") {
+		index, link := "README.md", page
+		if path.Dir(page) == "journal" {
+			index, link = "journal/README.md", path.Base(page)
+		}
+		assert.True(t, page == index || strings.Contains(readProse(t, index), "]("+link+")"), "%s omits %s", index, page)
+	}
+}
