@@ -36,13 +36,28 @@ appliers were blocked in the collector for 2.3 s of 6. The node that suffered mo
 | A target of 6 ms (be5dd11) | 47, 73; 50, 93 | 49,300-54,900 | A closed loop lost 15-22%, since each stall cut the rate for seconds. |
 | and entries of at most 2 ms | 50, 83; 60, 73 | 48,500-50,900 | Within the noise. |
 | and a wait of 30 ms instead of 100 | 69, 89; 60, 77 | 48,200-58,700 | One run refused 2% before the burst. |
-| **6 ms, with a cut that ends with the delay** | 52, 85; 42, 73 | 49,800-54,600 | A closed loop reached 69,200-72,900/s, against 76,200. |
+| 6 ms, with a cut that ends with the delay (c8929d6) | 52, 85; 42, 73 | 49,800-54,600 | A closed loop reached 69,200-72,900/s, against 76,200. |
 
 The limit still cost a quarter of the capacity at 768 dimensions on 8 cores (40,000/s against 55,200),
 where disk flushes stall apply beside idle processors. A node now reports no more than its scheduler's p99 wait.
 
-The limit on an unsaturated shard is a guess at its capacity. With a lower guess, a 10x burst of 4 KB records had a p99 of 111-157 ms instead of 245, but by
-calculation a 3x burst from a quarter of the capacity would be refused in part for 2 s. The higher guess stays, so the first second of a large burst is slow.
+## Only in an overload
+
+Those versions were always in force, slightly above the admitted rate. That is how they met 2x with small records: a burst never got in.
+A 10x burst of 4 KB records still had a p99 of 111-245 ms.
+
+But they also refused bursts that fit. On six 8-core nodes of 20,000,000 records, 8-41% of a 3x burst was refused, which without the limit
+passed whole at a search p99 of 69 ms. The bound by the scheduler's wait left 2%. Beforehand, neither the delay nor the drain rate tells such a burst from an overload.
+
+| the limit applies | result |
+|---|---|
+| from when half of the window or of the apply backlog is used, while it refuses writes | Its own refusals could keep it in force after a burst. |
+| the same, while it refuses over 30% | One shard stayed at its floor for 90 s, since the node's other shards were not limited, and kept the delay high. |
+| **and while writes arrive faster than the drain rate** | No such period in three runs. |
+
+That gives up the target of 2x: search p99 rises 2.0 to 9.7 times ([performance.md](../docs/performance.md) has each run), and is 121-331 ms, which is no
+clear gain over the 97-346 ms of earlier builds on other machines. A burst's first seconds are unprotected, and later peaks may be the limit lapsing.
+This last form was not compared with pacing alone. What is certain is the gain in a closed loop, below.
 
 Not built: a window on the slowest follower's applied index, which would react within a round trip but needs a new Raft message, and a barrier that waits only for
 entries with the keys that it reads.
@@ -60,6 +75,8 @@ with three 8-core nodes, 500,000 x 64, 32 writers of 250 and three alternating r
 | `churn`: changes/s, refused | 90,700-108,900, 43-45% | 111,800-117,200, 0.3-0.7% |
 | CPU per change, search p99 | 178-197 µs, 33-40 ms | 165-173 µs, 25-26 ms |
 | creates a second, and their p99 with retries | 62,500-72,400, 0.3-0.4 s | 59,100-64,300, 1.1-1.4 s |
+
+The cost is the wait: write p99 under `churn` rose from 43-55 to 106-108 ms.
 
 The Go client sheds writes as a node does. Without that, a 3x burst had twice the median write latency, and no higher search p99. Its purpose is
 a burst that the network cannot carry, which was not measured without it.
@@ -83,7 +100,8 @@ Queued scans that yield in the network poller (22e2a76) took write p99 from 91 t
 ## Catch-up
 
 A node that resumed from a pause found itself slow, with the cause `network`, because its catch-up filled its queues. Admission ignored it for 13 s, and
-it served after 40 s. That verdict is now disregarded until the replica's deadline.
+it served after 40 s. That verdict is now disregarded until the replica's deadline. After a pause of 20 s, that node
+then served in 24.9 s, and the others in 21.9 and 22.9.
 
 A replica that had built its index got only 5 s for its backlog, and held writes at the floor. Its build now counts like a silence.
 
