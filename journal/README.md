@@ -44,6 +44,7 @@ Each entry has a problem, the options that were tried with their figures, and th
 - [Keeping expiry from deleting the wrong records](expiry-safety.md)
 - [Large requests on a full node](memory-overshoot.md)
 - [Large responses](large-responses.md)
+- [Runs on 60 and 200 machines](large-runs.md)
 - [Latency matrix](latency-matrix.md)
 - [Latency of wide fan-outs](fan-out.md)
 - [Library contracts](library-contracts.md)
