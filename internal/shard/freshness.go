@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -50,6 +51,15 @@ func (f *freshness) add(completed barrier, spacing time.Duration) {
 	}
 }
 
+// inherit lets the child of a split serve at once. The parent passed its barriers before it applied
+// the split, so they precede every write to the child, whose sequences continue the parent's.
+func (f *freshness) inherit(parent *freshness) {
+	parent.mutex.Lock()
+	defer parent.mutex.Unlock()
+	f.isConnected.Store(parent.isConnected.Load())
+	f.coveredAt, f.pending, f.latestAt = parent.coveredAt, slices.Clone(parent.pending), parent.latestAt
+}
+
 // getTimes returns the send times of the latest barrier at or below watermark,
 // and of the latest of all.
 func (f *freshness) getTimes(watermark uint64) (coveredAt, latestAt time.Time) {
@@ -73,7 +83,9 @@ func (r *Replica) runBarriers() {
 		now, delay := time.Now(), concurrent.GetTickDelay(r.getBarrierInterval())
 		r.checksums.expire(now)
 		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
-		r.freshness.isConnected.Store(err == nil)
+		if !errors.Is(err, errNoGroup) {
+			r.freshness.isConnected.Store(err == nil)
+		}
 		if err == nil && r.digest.needsComparison.Load() {
 			r.waitForVerdict()
 			r.digest.needsComparison.Store(false)

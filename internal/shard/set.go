@@ -158,7 +158,10 @@ func (s *Set) Find(keyRange record.Range) []*Replica {
 
 // addReplica requires the mutex, except during Open.
 func (s *Set) addReplica(state *store.ShardState, feed *builder.Feed) *Replica {
-	replica := newReplica(s, state, feed)
+	return s.insertReplica(newReplica(s, state, feed))
+}
+
+func (s *Set) insertReplica(replica *Replica) *Replica {
 	replicas := append(slices.Clone(s.List()), replica)
 	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.GetState().Range.First, b.GetState().Range.First) })
 	s.replicas.Store(&replicas)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -58,12 +59,15 @@ func (s *outgoingSnapshot) writeInOrder(destination io.Writer, order store.Recor
 	return counter.byteCount, s.replica.checkSnapshotSource()
 }
 
+// countingWriter also lets requests precede the encoding of a snapshot.
 type countingWriter struct {
 	destination io.Writer
 	byteCount   int64
+	yielder     concurrent.Yielder
 }
 
 func (w *countingWriter) Write(data []byte) (int, error) {
+	w.yielder.YieldIfDue()
 	size, err := w.destination.Write(data)
 	w.byteCount += int64(size)
 	return size, err

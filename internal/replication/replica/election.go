@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -64,7 +63,7 @@ func (r *Replica) scheduleFirstCampaign() {
 	if rank := r.getVoterRank(raft.None); rank == 0 {
 		r.scheduleCampaign(0)
 		r.campaignEarly()
-	} else if r.hardState.Term > membership.InitialTerm {
+	} else {
 		r.scheduleCampaign(rank * campaignStaggerTicks)
 	}
 }

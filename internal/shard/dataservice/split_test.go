@@ -324,3 +324,9 @@ func TestStrongQueryOfAChildOmitsNoUnindexedChangeOfItsParent(t *testing.T) {
 	}, waitTimeout, time.Millisecond)
 	require.Equal(t, upperRecordCount, count)
 }
+
+func TestChildOfASplitServesAtOnce(t *testing.T) {
+	f := startSplitFixture(t)
+	f.executeCommand(f.newSplit(localNode))
+	require.True(t, f.service.data.Load().Replicas.Get(childID).GetIndexStatus().Serving)
+}
