@@ -59,13 +59,19 @@ func TestCorrectClusterHasNoViolation(t *testing.T) {
 		require.Len(t, report.Recall, 32)
 		require.Len(t, report.RecallUnderLoad, len(workload.MixClasses))
 		for _, result := range slices.Concat(report.Recall, report.RecallAfterLoad, report.RecallUnderLoad) {
-			require.Equal(t, 1.0, result.Recall, result.Class)
+			if result.Recall != nil {
+				require.Positive(t, result.SearchCount, result.Class)
+				require.Equal(t, 1.0, *result.Recall, result.Class)
+			}
 		}
+		isUnmeasured := func(result RecallResult) bool { return result.Recall == nil }
+		require.GreaterOrEqual(t, len(slices.DeleteFunc(slices.Clone(report.RecallAfterLoad), isUnmeasured)), 20, "measured classes")
+		require.NotNil(t, report.Recall[0].Recall)
 		_, err = json.Marshal(report)
 		require.NoError(t, err)
 		var table strings.Builder
 		require.NoError(t, report.WriteTable(&table))
-		require.Contains(t, table.String(), "category 0.01%")
+		require.Regexp(t, `category 0.01% +3 +not measured`, table.String())
 	}
 }
 
@@ -104,7 +110,7 @@ func TestPartitionsShareTotalsAndMeasureRecall(t *testing.T) {
 		require.Empty(t, report.Violations)
 		require.EqualValues(t, 300, report.Load.ChangeCount)
 		require.Equal(t, report.Run.ChangeCount, report.Run.Total.Requests[writeRequest].Succeeded)
-		require.InDelta(t, 0.8, report.Recall[0].Recall, 0.07)
+		require.InDelta(t, 0.8, *report.Recall[0].Recall, 0.07)
 		require.False(t, report.IsValid)
 	}
 	_, err := Run(t.Context(), config)
@@ -165,7 +171,7 @@ func TestRecallUnderLoadDetectsSkippedNeighbors(t *testing.T) {
 	config.RecallQueryCount, config.Traffic.Rates = 20, workload.Rates{Changes: 100, Searches: 400}
 	report, err := Run(t.Context(), config)
 	require.NoError(t, err)
-	require.InDelta(t, 0.8, report.RecallUnderLoad[0].Recall, 0.07)
+	require.InDelta(t, 0.8, *report.RecallUnderLoad[0].Recall, 0.07)
 }
 
 func TestModelFileReusesTheListings(t *testing.T) {
@@ -256,7 +262,8 @@ func TestRunCountsOnlyWithinEveryLimit(t *testing.T) {
 	for expectedName, exceedLimit := range map[string]func(*Report){
 		"":             func(*Report) {},
 		"no violation": func(r *Report) { r.ViolationCount++ },
-		"recall@10":    func(r *Report) { r.Recall[0].Recall = 0.949 },
+		"recall@10":    func(r *Report) { r.Recall[0].Recall = new(0.949) },
+		"recall@10 >=": func(r *Report) { r.RecallUnderLoad = []RecallResult{{Class: "without samples"}} },
 		"refused": func(r *Report) {
 			r.Run.Total.Requests[readRequest] = RequestStats{Counts: Counts{Succeeded: 998, Unsent: 2}}
 		},
@@ -265,7 +272,7 @@ func TestRunCountsOnlyWithinEveryLimit(t *testing.T) {
 		"tombstones":       func(r *Report) { r.Run.RemainingTombstoneCount++ },
 	} {
 		report := &Report{
-			Environment: Environment{LagBoundMs: 5000}, Recall: []RecallResult{{Recall: 0.95}},
+			Environment: Environment{LagBoundMs: 5000}, Recall: []RecallResult{{Recall: new(0.95)}},
 			Run: &WritePhase{RequestSummary: RequestSummary{Total: Period{MaxServerLagMs: 5000, Requests: map[string]RequestStats{
 				searchRequest: {Counts: Counts{Succeeded: 999, Refused: 1}, P99Ms: 150},
 			}}}},

@@ -20,11 +20,12 @@ const (
 
 // RecallResult is the recall of one class of searches, over all drivers. The latencies are this driver's.
 type RecallResult struct {
-	Class       string  `json:"class"`
-	SearchCount int     `json:"search_count"`
-	Recall      float64 `json:"recall"`
-	P50Ms       float64 `json:"p50_ms"`
-	P99Ms       float64 `json:"p99_ms"`
+	Class       string `json:"class"`
+	SearchCount int    `json:"search_count"`
+	// Recall is nil if it was not measured, because no search of the class had a neighbor to find.
+	Recall *float64 `json:"recall"`
+	P50Ms  float64  `json:"p50_ms"`
+	P99Ms  float64  `json:"p99_ms"`
 }
 
 type recallCounts struct{ SearchCount, HitCount, ExpectedCount int }
@@ -70,10 +71,11 @@ func (r *runner) summarizeRecall(ctx context.Context, tallies []*recallTally) ([
 			total.addCounts(counts[i])
 		}
 		stats := tally.latencies.computeStats()
-		results = append(results, RecallResult{
-			Class: tally.class, SearchCount: total.SearchCount, Recall: computeRecall(total.HitCount, total.ExpectedCount),
-			P50Ms: stats.P50Ms, P99Ms: stats.P99Ms,
-		})
+		result := RecallResult{Class: tally.class, SearchCount: total.SearchCount, P50Ms: stats.P50Ms, P99Ms: stats.P99Ms}
+		if total.ExpectedCount > 0 {
+			result.Recall = new(computeRecall(total.HitCount, total.ExpectedCount))
+		}
+		results = append(results, result)
 	}
 	return results, nil
 }

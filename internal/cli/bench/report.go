@@ -135,10 +135,12 @@ func areAllMet(conditions []Condition) bool {
 	return !slices.ContainsFunc(conditions, func(c Condition) bool { return !c.IsMet })
 }
 
+const notMeasured = "not measured"
+
 // newCondition treats a condition that was not measured as not met.
 func newCondition(name string, isMeasured, isMet bool, actual string) Condition {
 	if !isMeasured {
-		actual = "not measured"
+		actual = notMeasured
 	}
 	return Condition{name, isMeasured && isMet, actual}
 }
@@ -152,19 +154,28 @@ func (r *Report) evaluateConditions() []Condition {
 		return conditions
 	}
 
-	worst := RecallResult{Class: "every class", Recall: 1}
-	for _, result := range slices.Concat(r.RecallAfterLoad, r.RecallUnderLoad, r.Recall) {
-		if result.Recall < worst.Recall {
-			worst = result
-		}
-	}
-	conditions = append(conditions, newCondition(fmt.Sprintf("recall@10 >= %g in each class", minRecall),
-		len(r.Recall) > 0, worst.Recall >= minRecall, fmt.Sprintf("%.4f (%s)", worst.Recall, worst.Class)))
-
+	conditions = append(conditions, r.evaluateRecall())
 	run := cmp.Or(r.Run, &WritePhase{})
 	conditions = append(conditions, r.evaluateTraffic(run.Total)...)
 	return append(conditions, newCondition("tombstones return to 0", run.Total.Requests != nil,
 		run.RemainingTombstoneCount == 0, fmt.Sprintf("%d after %.1f s", run.RemainingTombstoneCount, run.SettleSeconds)))
+}
+
+// evaluateRecall names the worst class if it fails, and otherwise one that was not measured.
+func (r *Report) evaluateRecall() Condition {
+	name := fmt.Sprintf("recall@10 >= %g in each class", minRecall)
+	results := slices.Concat(r.RecallAfterLoad, r.RecallUnderLoad, r.Recall)
+	worstRecall, worstClass := 1.0, "every class"
+	for _, result := range results {
+		if result.Recall != nil && *result.Recall < worstRecall {
+			worstRecall, worstClass = *result.Recall, result.Class
+		}
+	}
+	index := slices.IndexFunc(results, func(result RecallResult) bool { return result.Recall == nil })
+	if index >= 0 && worstRecall >= minRecall {
+		return Condition{name, false, fmt.Sprintf("%s (%s)", notMeasured, results[index].Class)}
+	}
+	return newCondition(name, len(r.Recall) > 0, worstRecall >= minRecall, fmt.Sprintf("%.4f (%s)", worstRecall, worstClass))
 }
 
 // evaluateTraffic returns the conditions on the requests of a phase.

@@ -109,7 +109,11 @@ func writeRecall(w io.Writer, title string, results []RecallResult) {
 		fmt.Fprintf(w, "\n%s\tsearches\trecall\tp50 ms\tp99 ms\n", title)
 	}
 	for _, result := range results {
-		fmt.Fprintf(w, "%s\t%d\t%.4f\t%.1f\t%.1f\n", result.Class, result.SearchCount, result.Recall, result.P50Ms, result.P99Ms)
+		recall := notMeasured
+		if result.Recall != nil {
+			recall = fmt.Sprintf("%.4f", *result.Recall)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\t%.1f\t%.1f\n", result.Class, result.SearchCount, recall, result.P50Ms, result.P99Ms)
 	}
 }
 
