@@ -135,3 +135,16 @@ func (n *node) stageSnapshot(group membership.GroupID, applied membership.Applie
 	}
 	return data.Replicas.StageSnapshot(group, stream)
 }
+
+// isMembershipFrozen keeps a shard from removing a member whose log may hold a split that the child still needs.
+func (n *node) isMembershipFrozen(group membership.GroupID) bool {
+	if group == cluster.MetadataGroup {
+		return false
+	}
+	data, state := n.data.Load(), n.cluster.GetState()
+	if data == nil || state == nil {
+		return true
+	}
+	local := data.Replicas.Get(uint64(group))
+	return local == nil || state.HasIncompleteSplit(uint64(group), local.GetState().Range)
+}

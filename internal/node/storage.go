@@ -69,7 +69,7 @@ func (n *node) openRaftHost() (err error) {
 		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
 		MaxAbsence: n.config.ReplaceAfter, IsLogTooLarge: n.isLogTooLarge,
 		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace,
-		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond,
+		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond, IsMembershipFrozen: n.isMembershipFrozen,
 	})
 	return err
 }

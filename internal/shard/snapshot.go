@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -145,6 +146,16 @@ func (s *stagedSnapshot) Discard() {
 	s.tables.Discard()
 	s.releaseRange()
 }
+
+// ListSplitEntries implements host.SplitLister.
+func (s *stagedSnapshot) ListSplitEntries() (entries []wal.EntryID) {
+	for _, split := range s.tables.State.Splits {
+		entries = append(entries, wal.EntryID{Index: split.Index, Term: split.Term})
+	}
+	return entries
+}
+
+var _ host.SplitLister = (*stagedSnapshot)(nil)
 
 func (s *stagedSnapshot) Install() (host.StateMachine, error) {
 	defer s.Discard()

@@ -38,10 +38,29 @@ func (n *testNode) waitForNewLogMessage(message string, action func()) {
 // noRetention keeps no Raft log for an absent member, like a disk without room for it.
 var noRetention = patch{"internal/replication/replica/retention.go", "unneededIndex := r.unneededIndex", "unneededIndex := r.lastIndex"}
 
+const childTransferFailpoint = "test/before-child-transfer"
+
+// childTransferPatches add childTransferFailpoint to the sender of a snapshot of shard 2.
+var childTransferPatches = []patch{
+	{"internal/replication/host/snapshot_send.go", `"sync"`, `"sync"; "github.com/lagbound/lagbound/internal/base/failpoint"`},
+	{"internal/replication/host/snapshot_send.go", "source, err := machine.OpenSnapshot()",
+		`if g.id == 2 { failpoint.Reach("` + childTransferFailpoint + `") }; source, err := machine.OpenSnapshot()`},
+}
+
+// restartUntilTruncated begins a segment of the Raft log, which retains 16, with each start.
+func (n *testNode) restartUntilTruncated() {
+	time.Sleep(time.Second) // The node stores its commit index.
+	for range 17 {
+		n.kill()
+		n.waitForNewLogMessage("opened the storage", n.start)
+	}
+	time.Sleep(3 * time.Second) // The node completes its startup check and truncates its log.
+}
+
 // prepareSkippedSplit uses only process crashes to make leader the only node that has applied a split.
 // Both followers are down. crashed has the split entry, and lagging needs a snapshot of the parent.
 func prepareSkippedSplit(t *testing.T) (c *testCluster, leader, lagging, crashed *testNode) {
-	binary := buildPatched(t, "no-retention", []patch{noRetention})
+	binary := buildPatched(t, "no-retention", append([]patch{noRetention}, childTransferPatches...))
 	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1, binary: binary})
 	c.Write(nodes, generatePuts(100, 200)...)
 	for _, node := range nodes {
@@ -65,14 +84,7 @@ func prepareSkippedSplit(t *testing.T) (c *testCluster, leader, lagging, crashed
 	})
 	crashed.heal()
 	crashed.Kill()
-	time.Sleep(time.Second) // The leader stores its commit index.
-
-	// Each start begins a segment of the Raft log, which retains 16.
-	for range 17 {
-		leader.kill()
-		leader.waitForNewLogMessage("opened the storage", leader.start)
-	}
-	time.Sleep(3 * time.Second) // The leader completes its startup check and truncates its log.
+	leader.restartUntilTruncated()
 	return c, leader, lagging, crashed
 }
 
@@ -136,4 +148,43 @@ func TestSplitChildRecoversAfterCrashesDuringItsFirstTransfer(t *testing.T) {
 	c.decommission(crashed.Name, func() *testNode { return leader })
 	crashed.isDecommissioned.Store(true)
 	c.Converge()
+}
+
+// startParentWithoutChild lets leader and lagging commit entries of the parent, while only leader has the child.
+func startParentWithoutChild(t *testing.T) (c *testCluster, leader, lagging, crashed *testNode) {
+	c, leader, lagging, crashed = prepareSkippedSplit(t)
+	leader.inject(faultinject.Faults{PausedFailpoint: childTransferFailpoint})
+	lagging.waitForNewLogMessage(`"installed a snapshot" shard=1 `, lagging.start)
+	c.waitUntilFired(func() bool { return faultinject.HasPaused(leader.controlDirectory) })
+	return c, leader, lagging, crashed
+}
+
+// loseOnlyChildReplica requires that crashed creates the child from its unapplied split entry.
+func (c *testCluster) loseOnlyChildReplica(leader, lagging, crashed *testNode) {
+	leader.kill()
+	require.Zero(c.t, lagging.countLogMessages(`"installed a snapshot" shard=2 `), "snapshots of the child at %s", lagging)
+	crashed.waitForNewLogMessage(firstSplitMessage, crashed.start)
+	c.decommission(leader.Name, func() *testNode { return lagging })
+	leader.isDecommissioned.Store(true)
+	c.Converge()
+}
+
+func TestUnappliedSplitSurvivesASnapshotOfTheParent(t *testing.T) {
+	c, leader, lagging, crashed := startParentWithoutChild(t)
+	time.Sleep(2 * time.Second) // lagging applies the first entry of the new term.
+	leader.kill()
+	lagging.restartUntilTruncated()
+	c.loseOnlyChildReplica(leader, lagging, crashed)
+	require.Positive(t, crashed.countLogMessages(`"installed a snapshot" shard=1 `), "snapshots of the parent at %s", crashed)
+}
+
+func TestUnappliedSplitSurvivesTheRepairOfTheParent(t *testing.T) {
+	requireLong(t)
+	c, leader, lagging, crashed := startParentWithoutChild(t)
+	const newTargetMessage = `"a group has a new target" group=1 `
+	require.Eventually(t, func() bool {
+		return leader.countLogMessages(newTargetMessage)+lagging.countLogMessages(newTargetMessage) > 0
+	}, time.Minute+recoveryTimeout, time.Second, "the parent's target replaces %s", crashed)
+	time.Sleep(10 * time.Second) // The parent would remove crashed by now.
+	c.loseOnlyChildReplica(leader, lagging, crashed)
 }

@@ -6,6 +6,10 @@ type ClusterChecker interface {
 	CheckAgreement(key, value string)
 	// CheckCommit requires that a replica's term is at least the one that committed its commitIndex.
 	CheckCommit(group, commitIndex, term uint64, isLeader bool)
+	// RecordSplit says that the entry of group at index and term has created childGroup.
+	RecordSplit(group, index, term, childGroup uint64)
+	// CheckLogDiscard requires that a log of group has no unapplied split whose child has yet to commit an entry.
+	CheckLogDiscard(group uint64, hasUnappliedEntry func(index, term uint64) bool)
 }
 
 // Cluster is nil except in a simulation, where one process has all nodes.

@@ -77,7 +77,8 @@ func (m *Manager) runControlLoop() {
 
 func (s *State) hasPendingChanges() bool {
 	return slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
-		return shard.SplitID != 0 || !slices.Equal(shard.Members, slices.Sorted(slices.Values(shard.Target)))
+		return shard.SplitID != 0 || shard.ParentID != 0 ||
+			!slices.Equal(shard.Members, slices.Sorted(slices.Values(shard.Target)))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/control/placement"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -99,13 +100,16 @@ func (s *State) observeReplicas(replicasByShard map[uint64][]reportedReplica) {
 		shard := &s.Shards[i]
 		replicas := replicasByShard[shard.ID]
 		shard.observeConfiguration(replicas)
+		if len(replicas) > 0 && replicas[0].Shard.AppliedIndex > membership.InitialIndex {
+			shard.ParentID = 0
+		}
 		if len(replicas) == 0 || shard.SplitID == 0 || replicas[0].Shard.Range == nil {
 			continue
 		}
 		// A shard has one split pending at most, so the lost range is SplitID's.
 		if last := replicas[0].Shard.Range.GetLast(); last >= shard.Range.First && last < shard.Range.Last {
 			upper := Shard{
-				ID: shard.SplitID, Range: shard.Range, Copyset: shard.Copyset,
+				ID: shard.SplitID, ParentID: shard.ID, Range: shard.Range, Copyset: shard.Copyset,
 				Target: slices.Clone(shard.Target), Members: slices.Clone(shard.Members), Learners: slices.Clone(shard.Learners),
 			}
 			shard.Range.Last, upper.Range.First = last, last+1

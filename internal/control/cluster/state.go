@@ -103,6 +103,17 @@ type Shard struct {
 	InitialNodes []transport.NodeID `json:"initial_nodes,omitempty"`
 	// SplitID is the shard ID reserved for the upper half of a pending split.
 	SplitID uint64 `json:"split_id,omitempty"`
+	// ParentID is the shard that this one was split from. It is cleared once a
+	// majority of the voters have this shard's replica.
+	ParentID uint64 `json:"parent_id,omitempty"`
+}
+
+// HasIncompleteSplit reports whether a child of shard id may still lack a majority.
+// appliedRange is the range of the caller's replica, which reveals a split that s has not recorded.
+func (s *State) HasIncompleteSplit(id uint64, appliedRange record.Range) bool {
+	return slices.ContainsFunc(s.Shards, func(shard Shard) bool {
+		return shard.ParentID == id || (shard.ID == id && shard.Range != appliedRange)
+	})
 }
 
 // PurgeState is the phase of a purge job.

@@ -78,7 +78,7 @@ func (a *applier) performWork(work applierWork) error {
 		// The resumed replica delivers work.entries again.
 		err := a.installSnapshot(work.install)
 		work.install.result <- err
-		if errors.Is(err, replica.ErrFenced) {
+		if errors.Is(err, replica.ErrFenced) || errors.Is(err, errUnappliedSplit) {
 			return nil // The node's other groups keep running.
 		}
 		return err
@@ -140,7 +140,7 @@ func (a *applier) applyBatch(entries []*raftpb.Entry) (applied replica.Applied, 
 	a.commands = a.commands[:0]
 	for _, entry := range entries {
 		if replica.IsCommand(entry) {
-			a.commands = append(a.commands, Entry{entry.GetIndex(), entry.GetData()})
+			a.commands = append(a.commands, Entry{entry.GetIndex(), entry.GetTerm(), entry.GetData()})
 		}
 	}
 	defer clear(a.commands)
@@ -168,6 +168,7 @@ func (a *applier) destroyReplica() error {
 	g := a.group
 	g.transfers.running.Wait()
 	g.checkNotFenced("deletes its data")
+	a.checkLogDiscard()
 	failpoint.Reach("host/before-tombstone")
 	tombstone := wal.State{ReplicaID: max(g.replicaID, g.log.GetState().ReplicaID), IsRemoved: true}
 	if err := g.log.Reset(tombstone, wal.EntryID{}); err != nil {

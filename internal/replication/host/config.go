@@ -51,6 +51,9 @@ type Config struct {
 	// While LacksDiskSpace, which may be nil, returns true for a group, its replica
 	// accepts no entries and avoids leadership. It must not block.
 	LacksDiskSpace func(membership.GroupID) bool
+	// While IsMembershipFrozen, which may be nil, returns true for a group, its leader
+	// takes no step toward its target. It must not block.
+	IsMembershipFrozen func(membership.GroupID) bool
 	// SnapshotBytesPerSecond limits all outgoing snapshots together. Zero means 256 MiB.
 	SnapshotBytesPerSecond int64
 }
@@ -67,6 +70,9 @@ func (c *Config) setDefaults() {
 	c.RetainedLogBytes = min(cmp.Or(c.RetainedLogBytes, math.MaxInt64), failpoint.Vary[int64](defaultRetainedLogBytes, 8<<10))
 	if c.LacksDiskSpace == nil {
 		c.LacksDiskSpace = func(membership.GroupID) bool { return false }
+	}
+	if c.IsMembershipFrozen == nil {
+		c.IsMembershipFrozen = func(membership.GroupID) bool { return false }
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

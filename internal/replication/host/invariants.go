@@ -27,6 +27,13 @@ func (g *Group) checkAppliedState(state membership.AppliedState) {
 	}
 }
 
+// checkLogDiscard precedes the loss of the replica's unapplied entries, in a simulation.
+func (a *applier) checkLogDiscard() {
+	if invariant.Expensive && invariant.Cluster != nil {
+		invariant.Cluster.CheckLogDiscard(uint64(a.group.id), a.hasUnappliedEntry)
+	}
+}
+
 func (g *Group) checkNotFenced(action string) {
 	if g.log.GetState().IsFenced {
 		invariant.Failf("the fenced replica of group %d %s", g.id, action)

@@ -2,14 +2,18 @@ package host
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/invariant"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
+
+var errUnappliedSplit = errors.New("the replica must first apply a split that its log contains")
 
 // installRequest asks a group's apply goroutine to install a snapshot.
 type installRequest struct {
@@ -42,7 +46,8 @@ func (g *Group) requestInstall(header snapshot.Header, staged StagedSnapshot) <-
 
 // installSnapshot suspends the replica, moves the state machine ahead, and then
 // resumes in the same way as after a crash. It returns replica.ErrFenced, and keeps
-// the data, if the replica was fenced while request was queued.
+// the data, if the replica was fenced while request was queued. It returns errUnappliedSplit
+// if the snapshot would discard a split, because the child's majority may need this node's records.
 func (a *applier) installSnapshot(request *installRequest) error {
 	g := a.group
 	failpoint.Reach("host/before-suspend-for-install")
@@ -55,9 +60,14 @@ func (a *applier) installSnapshot(request *installRequest) error {
 	if err == nil {
 		err = storeSenderTerm(g.log, request.SenderTerm)
 	}
-	if err == nil && a.needsSnapshot(request) {
+	splitIndex := a.findUnappliedSplit(request.staged)
+	switch needsSnapshot := err == nil && a.needsSnapshot(request); {
+	case needsSnapshot && splitIndex != 0:
+		request.staged.Discard()
+		return a.resumeThroughSplit(splitIndex)
+	case needsSnapshot:
 		err = a.replaceMachine(request)
-	} else {
+	default:
 		request.staged.Discard()
 		err = cmp.Or(err, g.storeCommit(request.State.Index))
 	}
@@ -77,8 +87,34 @@ func (a *applier) needsSnapshot(request *installRequest) bool {
 	return isInstalled || (request.State.Index > a.state.Index && !replica.ContainsEntry(a.group.log, request.State))
 }
 
+// findUnappliedSplit returns the index of the last split of staged for which hasUnappliedEntry holds, or 0.
+func (a *applier) findUnappliedSplit(staged StagedSnapshot) (index uint64) {
+	if lister, canSplit := staged.(SplitLister); canSplit {
+		for _, split := range lister.ListSplitEntries() {
+			if a.hasUnappliedEntry(split.Index, split.Term) {
+				index = split.Index
+			}
+		}
+	}
+	return index
+}
+
+func (a *applier) hasUnappliedEntry(index, term uint64) bool {
+	return index > a.state.Index && replica.ContainsEntry(a.group.log, membership.AppliedState{Index: index, Term: term})
+}
+
+// resumeThroughSplit makes the suspended replica apply its log through splitIndex, and returns errUnappliedSplit.
+func (a *applier) resumeThroughSplit(splitIndex uint64) error {
+	if err := a.group.storeCommit(splitIndex); err != nil {
+		return err
+	}
+	a.group.stepAndFlush(replica.Resume{State: a.state})
+	return fmt.Errorf("%w, at index %d", errUnappliedSplit, splitIndex)
+}
+
 func (a *applier) replaceMachine(request *installRequest) error {
 	a.group.checkNotFenced("replaces its data")
+	a.checkLogDiscard()
 	failpoint.Reach("host/before-install")
 	machine, err := request.staged.Install()
 	if err != nil {

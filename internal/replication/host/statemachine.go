@@ -3,12 +3,13 @@ package host
 import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 // Entry is a committed command. Data is immutable and may be retained.
 type Entry struct {
-	Index uint64
-	Data  []byte
+	Index, Term uint64
+	Data        []byte
 }
 
 // StateMachine is the replicated data of one group on one node.
@@ -39,4 +40,11 @@ type StagedSnapshot interface {
 	// had the replica, and otherwise refuses the snapshot.
 	Install() (StateMachine, error)
 	Discard()
+}
+
+// SplitLister is implemented by the StagedSnapshot of a group that can split.
+type SplitLister interface {
+	// ListSplitEntries returns the committed entries that moved data to another group, oldest first.
+	// The snapshot lacks that data, so a replica whose log has such an entry applies it before any install.
+	ListSplitEntries() []wal.EntryID
 }

@@ -51,7 +51,7 @@ func (h *Host) advanceTick() {
 func (g *Group) handleTick(tick int64) (isIdle bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.stepLocked(replica.Tick{})
+	g.stepLocked(replica.Tick{IsMembershipFrozen: g.status.IsLeader && g.host.config.IsMembershipFrozen(g.id)})
 	g.tickBarriers(tick)
 	g.transfers.cancelExcept(g.status.Members)
 	if g.stopErr == nil && tick%truncationTicks == 0 && g.log.GetExpiredIndex() > 0 {

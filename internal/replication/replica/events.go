@@ -46,7 +46,11 @@ func (event) isEvent() {}
 // Events from the clock and from peers.
 type (
 	// Tick says that Environment.Tick has risen by one.
-	Tick struct{ event }
+	Tick struct {
+		event
+		// IsMembershipFrozen keeps a leader from taking a step toward its target.
+		IsMembershipFrozen bool
+	}
 	// Received delivers a valid Message.
 	Received struct {
 		event

@@ -40,7 +40,7 @@ func (r *Replica) beginLeadership() {
 
 // tickLeader works on every second tick and then ticks Raft twice, so that the
 // heartbeats of all groups share a frame.
-func (r *Replica) tickLeader() {
+func (r *Replica) tickLeader(e Tick) {
 	state := &r.leadership
 	state.lastTick = r.environment.Tick
 	if r.environment.Tick%HeartbeatTicks != 0 {
@@ -53,7 +53,7 @@ func (r *Replica) tickLeader() {
 	r.refreshProgress()
 	r.updateRetention()
 	r.requestTransfers()
-	switch next := r.chooseStep(); {
+	switch next := r.chooseStep(e.IsMembershipFrozen); {
 	case r.avoidsLeadership():
 		r.handOverLeadership()
 	case r.handOverIfUnreachable():
@@ -94,8 +94,8 @@ func (r *Replica) resignLeadership() {
 	}
 }
 
-func (r *Replica) chooseStep() membership.Step {
-	if r.applied.Index < r.leadership.membershipIndex {
+func (r *Replica) chooseStep(isMembershipFrozen bool) membership.Step {
+	if isMembershipFrozen || r.applied.Index < r.leadership.membershipIndex {
 		return membership.Step{}
 	}
 	return r.newPlanner().PlanStep()

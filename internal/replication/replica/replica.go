@@ -152,7 +152,7 @@ func (r *Replica) handleWhileRunning(input Event) {
 	case RequestReadIndex:
 		r.requestReadIndex(e.ID)
 	case Tick:
-		r.handleTick()
+		r.handleTick(e)
 	case AppendDropped:
 		r.node.ReportUnreachable(e.ReplicaID)
 	case StreamClosed:
@@ -170,10 +170,10 @@ func (r *Replica) handleWhileRunning(input Event) {
 	}
 }
 
-func (r *Replica) handleTick() {
+func (r *Replica) handleTick(e Tick) {
 	r.tickApply()
 	if r.isLeader() {
-		r.tickLeader()
+		r.tickLeader(e)
 	} else {
 		r.tickFollower()
 	}

@@ -19,8 +19,8 @@ const maxTransactionBytes = 1 << 20
 
 // Entry is a committed log entry made by EncodeEntry.
 type Entry struct {
-	Index uint64
-	Data  []byte
+	Index, Term uint64
+	Data        []byte
 }
 
 // Result is the outcome of one Command.
@@ -105,7 +105,7 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 			return nil, err
 		}
 	}
-	t.header, t.state.AppliedIndex, t.entryFieldBytes = header, entry.Index, 0
+	t.header, t.state.AppliedIndex, t.entryTerm, t.entryFieldBytes = header, entry.Index, entry.Term, 0
 	t.advanceClock()
 	t.prefetchRows(commands...)
 	results := make([]Result, len(commands))

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"encoding/binary"
 
+	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -58,12 +59,17 @@ func (s *Split) applyTo(t *transaction) (Result, error) {
 	// The new group has its own log indexes and terms.
 	child.ID, child.Range, child.Raft, child.AppliedIndex, child.ClockTerm = s.NewShardID, halves[1], s.Raft, 0, 0
 	child.Ancestors = append(child.Ancestors, store.Ancestor{ShardID: parent.ID, LastSequence: parent.Sequence})
+	child.Splits = nil
+	parent.Splits = append(parent.Splits, store.SplitEntry{Index: parent.AppliedIndex, Term: t.entryTerm})
 	for i := range child.Purges {
 		child.Purges[i].DeletedCount = 0
 	}
 	openGeneration(child)
 	openGeneration(parent)
 	parent.Range, parent.RecordCount = halves[0], parent.RecordCount-child.RecordCount
+	if invariant.Expensive && invariant.Cluster != nil {
+		invariant.Cluster.RecordSplit(parent.ID, parent.AppliedIndex, t.entryTerm, child.ID)
+	}
 	if t.config.IsMember(s.Raft) {
 		t.commit.Child = child
 		return Result{}, nil

@@ -30,6 +30,8 @@ type transaction struct {
 	previous, state *store.ShardState
 
 	header Header
+	// entryTerm is the Raft term of the entry. header.Term may be older.
+	entryTerm uint64
 	// entryFieldBytes is the sum of countFieldBytes in the current entry.
 	entryFieldBytes int
 	view            *store.View

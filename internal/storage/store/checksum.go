@@ -35,7 +35,7 @@ func (s *Snapshot) ComputeChecksum(order RecordOrder, visit RecordVisitor) ([]by
 
 func (s *Snapshot) writeChecksumMessages(stream *messageWriter, order RecordOrder, visit RecordVisitor) error {
 	state := s.State.Clone()
-	state.Raft = nil
+	state.Raft, state.Splits = nil, nil
 	if err := stream.write(stateMessage, state.encode()); err != nil {
 		return err
 	}

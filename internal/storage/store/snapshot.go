@@ -113,8 +113,12 @@ const (
 
 // Encode writes the stream that StageSnapshot reads.
 func (s *Snapshot) Encode(destination io.Writer, order RecordOrder) error {
+	state := s.State.Clone()
+	if order == KeyOrder {
+		state.Splits = nil
+	}
 	return encodeStream(destination, order, func(stream *messageWriter) error {
-		if err := stream.write(stateMessage, s.State.encode()); err != nil {
+		if err := stream.write(stateMessage, state.encode()); err != nil {
 			return err
 		}
 		if order == LogOrder {

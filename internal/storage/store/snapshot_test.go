@@ -34,3 +34,37 @@ func TestSnapshotWithARepeatedKeyIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "is repeated")
 	}
 }
+
+// Release 0.3.0 records no split entries, so they must not reach it or change a checksum.
+func TestSplitEntriesAreOnlyInLogOrderSnapshots(t *testing.T) {
+	openSnapshot := func(splits []SplitEntry) *Snapshot {
+		opened := openTestStore(t, vfs.NewMem())
+		state, batch := NewShardState(1, record.FullRange), opened.NewBatch()
+		state.Splits = splits
+		batch.SetState(state)
+		require.NoError(t, batch.Commit())
+		require.NoError(t, opened.SetDiverged(1, true))
+		_, digest := opened.GetDigest(1)
+		require.True(t, digest.IsDiverged, "the digest follows the split entries")
+		snapshot, err := opened.OpenSnapshot(1)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, errors.Join(snapshot.Close(), opened.Close())) })
+		return snapshot
+	}
+	splits := []SplitEntry{{Index: 20, Term: 2}, {Index: 300, Term: 1 << 33}}
+	withSplits, withoutSplits := openSnapshot(splits), openSnapshot(nil)
+	for order, expected := range map[RecordOrder][]SplitEntry{KeyOrder: nil, LogOrder: splits} {
+		var stream bytes.Buffer
+		require.NoError(t, withSplits.Encode(&stream, order))
+		staged, err := withoutSplits.store.StageSnapshot(&stream, func(*ShardState, uint64) error { return nil })
+		require.NoError(t, err)
+		require.Equal(t, expected, staged.State.Splits)
+		staged.Discard()
+
+		checksum, err := withSplits.ComputeChecksum(order, nil)
+		require.NoError(t, err)
+		expectedChecksum, err := withoutSplits.ComputeChecksum(order, nil)
+		require.NoError(t, err)
+		require.Equal(t, expectedChecksum, checksum)
+	}
+}

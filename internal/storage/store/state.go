@@ -11,7 +11,7 @@ import (
 )
 
 // ShardState is everything that a replica stores besides records, changes and
-// saved results. Apart from Raft, it is the same on all replicas at one
+// saved results. Apart from Raft and Splits, it is the same on all replicas at one
 // AppliedIndex. It is immutable once shared.
 type ShardState struct {
 	ID    uint64
@@ -39,7 +39,15 @@ type ShardState struct {
 	// PurgeFloor is finished.
 	Purges     []Purge
 	PurgeFloor uint64
+	// Splits are the entries of this shard's log that have split it, oldest first. Release 0.3.0 records none.
+	Splits []SplitEntry
 }
+
+// SplitEntry identifies a Raft log entry that split a shard.
+type SplitEntry struct{ Index, Term uint64 }
+
+// splitsTag starts version 1 of an encoded SplitEntry. It differs from every digestVersion.
+const splitsTag = 0x81
 
 // Generation is a group of saved results that expire together. The halves of a
 // split share the generations that were closed by it.
@@ -89,6 +97,7 @@ func (s *ShardState) Clone() *ShardState {
 	clone.Generations = slices.Clone(s.Generations)
 	clone.Ancestors = slices.Clone(s.Ancestors)
 	clone.Purges = slices.Clone(s.Purges)
+	clone.Splits = slices.Clone(s.Splits)
 	return &clone
 }
 
@@ -132,6 +141,9 @@ func (s *ShardState) encode() []byte {
 		buffer = wire.AppendUvarints(buffer, purge.ID, purge.DeletedCount)
 		buffer = wire.AppendBool(append(buffer, purge.Cursor[:]...), purge.Done)
 	}
+	for _, split := range s.Splits {
+		buffer = wire.AppendUvarints(append(buffer, splitsTag), split.Index, split.Term)
+	}
 	return buffer
 }
 
@@ -155,6 +167,10 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 		state.Purges = append(state.Purges, Purge{
 			ID: decoder.ReadUvarint(), DeletedCount: decoder.ReadUvarint(), Cursor: record.ReadKey(decoder), Done: decoder.ReadBool(),
 		})
+	}
+	for decoder.Err() == nil && decoder.HasMore() && decoder.Remaining()[0] == splitsTag {
+		decoder.ReadUint8()
+		state.Splits = append(state.Splits, SplitEntry{decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
 	if decoder.Err() != nil || len(state.Generations) == 0 || state.Range.First > state.Range.Last {
 		return nil, fmt.Errorf("%w: the state of shard %d is malformed", ErrCorrupt, state.ID)

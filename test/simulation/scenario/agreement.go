@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // clusterChecker implements invariant.ClusterChecker.
@@ -14,12 +15,17 @@ type clusterChecker struct {
 	values      map[string]string
 	// commits holds, by group, the lowest term that committed each index, in order.
 	commits map[uint64][]commit
+	splits  []split
+	// hasCommitted holds the groups that have committed an entry of their own.
+	hasCommitted map[uint64]bool
 }
+
+type split struct{ group, index, term, childGroup uint64 }
 
 type commit struct{ index, term uint64 }
 
 func newClusterChecker() *clusterChecker {
-	return &clusterChecker{values: map[string]string{}, commits: map[uint64][]commit{}}
+	return &clusterChecker{values: map[string]string{}, commits: map[uint64][]commit{}, hasCommitted: map[uint64]bool{}}
 }
 
 // reset ends a suspension, and forgets the values and the terms of all earlier calls.
@@ -42,6 +48,9 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 }
 
 func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
+	if commitIndex > membership.InitialIndex {
+		c.hasCommitted[group] = true
+	}
 	commits := c.commits[group]
 	position := sort.Search(len(commits), func(i int) bool { return commits[i].index >= commitIndex })
 	switch {
@@ -61,5 +70,18 @@ func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader b
 	default:
 		invariant.Failf("a replica of group %d is in term %d, and has the commit index %d of term %d",
 			group, term, commitIndex, commits[position].term)
+	}
+}
+
+func (c *clusterChecker) RecordSplit(group, index, term, childGroup uint64) {
+	c.splits = append(c.splits, split{group, index, term, childGroup})
+}
+
+func (c *clusterChecker) CheckLogDiscard(group uint64, hasUnappliedEntry func(index, term uint64) bool) {
+	for _, s := range c.splits {
+		if !c.isSuspended && s.group == group && !c.hasCommitted[s.childGroup] && hasUnappliedEntry(s.index, s.term) {
+			invariant.Failf("a replica of group %d discards the split at index %d before group %d has a majority",
+				group, s.index, s.childGroup)
+		}
 	}
 }
