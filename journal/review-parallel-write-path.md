@@ -56,7 +56,6 @@ and 10 instead of 14 candidates read. The checker accepts a purge's refusal only
 
 ## Left
 
-- A node that skips a split deletes its copy of the upper half before it has the child, as [skipped-splits.md](skipped-splits.md) describes. The fault model now says so.
 - `verify` does not compare the rows of a child that splits off during it. Their checksum is still compared.
 - Discovery cannot recognize a copy while the counterparts of both nodes are down.
 - An entry that ends early is proposed again with all its remaining operations, so a batch of large records logs a quadratic number of bytes.

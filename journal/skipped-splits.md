@@ -23,9 +23,24 @@ may hold the only replica. A new message kind would make 0.3.0 close the stream.
 The first version also probed from a copied directory that no peer had confirmed. The probe carried the copy's stamp, which made the
 original directory look stale. `TestUnconfirmedCopyLeavesItsOriginalUsable` found that.
 
-One exposure remains. Until the child's first transfer ends, its records may be on one disk only: a follower that returns
-with the split entry unapplied can be removed from the parent, and deletes its copy. Losing that one disk then is a failure of a
-majority, because the followers are not repaired yet.
+## A child on one disk
+
+A majority acknowledges the split entry, and so holds all of the child's records. A node that lacks the entry is an ordinary lagging
+follower, and may delete its upper half. The fault was that a node of that majority could discard the entry unapplied, for a snapshot of the parent or at its
+removal. A parent of the leader and the lagging node can cause both. Losing the leader's disk then **lost 94 of 200 acknowledged records**, with two of three disks intact.
+
+| option | result |
+|---|---|
+| Accept a narrower snapshot only after every child | Not built. The replicas of a node must not overlap, so it needs an atomic install of several shards, from several senders. |
+| Log a split only when no member can skip it | Not built. A member can fail after the check, and a repair splits shards while one is down. |
+| Keep the log until every member has the split | Not built, for the reasons above. |
+| Refuse a snapshot while the log has any unapplied split | Not built. The entry may have been overwritten, and the group may need that replica. |
+| A snapshot names the index and term of its splits | Chosen. A recipient whose log has one knows that it is committed. It refuses the snapshot, applies the split and accepts the next, which costs one transfer. |
+| A removed replica keeps its data until the child has a majority | Not built. Nobody would tell it that its entry is committed. |
+| The parent changes no member until the child has committed an entry | Chosen. The metadata records that. A leader whose range differs from its copy of the metadata waits too. |
+
+`TestUnappliedSplitSurvivesASnapshotOfTheParent` and `TestUnappliedSplitSurvivesTheRepairOfTheParent` each failed before the fix.
+Release 0.3.0 records no split entries, so only the splits after an upgrade are protected.
 
 ## A split that excludes a node
 
