@@ -42,7 +42,8 @@ The load was about 5,000 puts, patches and deletes a second, and 130 searches an
 | 60,000 x 768, and its backup | One node at a time; a restore | No request failed. |
 | 60,000 x 768 | SIGKILL of all nodes under load, and a start of the new release | No request failed. |
 
-No record differed in any run, and `verify` was consistent. `TestSeededUpgradeSchedules` passed seeds 71001 to 71009.
+No record differed in any run, and `verify` was consistent. `TestSeededUpgradeSchedules` passed seeds 71001 to 71009, and on 953e13d 71011 to 71016
+at 160 dimensions. At 768, two of those six and one other test failed before any upgrade, because the small nodes of 0.3.0 [refused all writes](upgrade-and-fault-review.md#what-failed).
 Beside two nodes of 0.3.0, that release refused an upgraded directory and left it usable, and joined again on an empty one.
 
 The changelog had put the loss of capacity at about a tenth, and advised an eighth more memory above 90%. That missed the nodes between 86% and 90%.
