@@ -53,11 +53,17 @@ func TestPagesListEveryTie(t *testing.T) {
 func TestLaterPageReadsNoRecordOfAnEarlierOne(t *testing.T) {
 	f := newFixture(t, 1)
 	f.loadListings(104)
-	f.searchAllPages(&lagboundv1.SearchRequest{}, func([]string) {
+	var earlierIDs []string
+	f.searchAllPages(&lagboundv1.SearchRequest{}, func(ids []string) {
 		require.Len(t, takeCalls[*peerpb.SearchRequest](f)[1], 1)
 		reads := takeCalls[*peerpb.ReadRequest](f)[1]
 		require.Len(t, reads, 1)
 		require.LessOrEqual(t, len(reads[0].Keys), 14*record.KeySize)
+		for _, id := range earlierIDs {
+			key := record.NewKey(id)
+			require.NotContains(t, string(reads[0].Keys), string(key[:]), "record %s of an earlier page", id)
+		}
+		earlierIDs = append(earlierIDs, ids...)
 	})
 }
 
