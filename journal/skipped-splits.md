@@ -42,6 +42,16 @@ removal. A parent of the leader and the lagging node can cause both. Losing the 
 `TestUnappliedSplitSurvivesASnapshotOfTheParent` and `TestUnappliedSplitSurvivesTheRepairOfTheParent` each failed before the fix.
 Release 0.3.0 records no split entries, so only the splits after an upgrade are protected.
 
+## Transfers to a failed node
+
+The simulation found a shard without a working majority for over a minute, with two of its three nodes running. Two transfers of children
+to the third node held both of the leader's slots while they tried to resume, and the second node needed a snapshot.
+
+| option | result |
+|---|---|
+| Do not count interrupted transfers | Not built. Each holds buffers and an open snapshot, whose number would have no limit. |
+| An interrupted transfer ends after 3 s while another waits for a slot | Chosen. In that run the next snapshot began 14 s after the failure, most of which were connection timeouts. |
+
 ## A split that excludes a node
 
 The child's members were read before the proposal, so a learner that was added in between applied a split without being in the child.

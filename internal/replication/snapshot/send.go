@@ -36,9 +36,9 @@ type outgoingTransfer struct {
 	// each at its number modulo the length.
 	recentChunks [][]byte
 	chunkCount   uint64
-	// The recipient has at least receivedCount chunks. Each increase clears resumeDeadline.
-	receivedCount  uint64
-	resumeDeadline time.Time
+	// The recipient has at least receivedCount chunks. Each increase clears interruptedAt.
+	receivedCount uint64
+	interruptedAt time.Time
 
 	// The current stream's next chunk is nextChunk. timeout ends the stream with cancelStream.
 	stream       grpc.ClientStream
@@ -135,7 +135,7 @@ func (t *outgoingTransfer) finishStream() error {
 	return t.stream.RecvMsg(consumer(discardData))
 }
 
-// callWithResume repeats send on new streams, until resumeTimeout passes without progress.
+// callWithResume repeats send on new streams, until getResumeTimeout passes without progress.
 func (t *outgoingTransfer) callWithResume(send func() error) error {
 	err := send()
 	for t.canResume(err) && concurrent.Sleep(t.ctx, resumeInterval) {
@@ -153,10 +153,10 @@ func (t *outgoingTransfer) canResume(err error) bool {
 	}
 	// Flow control proves that the recipient has all but the recent chunks.
 	t.recordProgress(t.chunkCount - min(t.chunkCount, uint64(len(t.recentChunks))))
-	if t.resumeDeadline.IsZero() {
-		t.resumeDeadline = time.Now().Add(resumeTimeout)
+	if t.interruptedAt.IsZero() {
+		t.interruptedAt = time.Now()
 	}
-	return time.Now().Before(t.resumeDeadline)
+	return time.Since(t.interruptedAt) < t.service.getResumeTimeout()
 }
 
 func (t *outgoingTransfer) openStream() (err error) {
@@ -190,7 +190,7 @@ func (t *outgoingTransfer) readReceivedCount(data []byte) error {
 
 func (t *outgoingTransfer) recordProgress(receivedCount uint64) {
 	if receivedCount > t.receivedCount {
-		t.receivedCount, t.resumeDeadline = receivedCount, time.Time{}
+		t.receivedCount, t.interruptedAt = receivedCount, time.Time{}
 	}
 }
 

@@ -38,6 +38,9 @@ const (
 	stallTimeout   = 20 * time.Second
 	resumeTimeout  = time.Minute
 	installTimeout = 5 * time.Minute
+	// contendedResumeTimeout replaces resumeTimeout while another transfer waits for a slot,
+	// because a group may have no majority without that transfer's recipient.
+	contendedResumeTimeout = 3 * time.Second
 )
 
 // Source is a consistent copy of a state machine.
@@ -78,7 +81,9 @@ type Service struct {
 
 	mutex     sync.Mutex
 	sendCount int
-	receiving map[membership.GroupID]*incomingTransfer
+	// sendRefusedAt is when TryReserveSend last failed.
+	sendRefusedAt time.Time
+	receiving     map[membership.GroupID]*incomingTransfer
 }
 
 // NewService registers the service with peers. It receives on goroutines of tasks, and
@@ -114,6 +119,7 @@ func (s *Service) TryReserveSend() (release func(), isReserved bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.sendCount >= maxConcurrentTransfers {
+		s.sendRefusedAt = time.Now()
 		return nil, false
 	}
 	s.sendCount++
@@ -122,4 +128,14 @@ func (s *Service) TryReserveSend() (release func(), isReserved bool) {
 		defer s.mutex.Unlock()
 		s.sendCount--
 	}, true
+}
+
+// getResumeTimeout returns how long an outgoing transfer may keep its slot without progress.
+func (s *Service) getResumeTimeout() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.sendRefusedAt) < contendedResumeTimeout {
+		return contendedResumeTimeout
+	}
+	return resumeTimeout
 }

@@ -136,13 +136,29 @@ func TestResumeTimeoutRestartsAfterProgress(t *testing.T) {
 	// A stream broke before the first chunk, more than resumeTimeout ago.
 	transfer := &outgoingTransfer{
 		service: p.sender, ctx: t.Context(), node: 2, request: request{transferID: 7, header: testHeader},
-		recentChunks: make([][]byte, resendBytes/maxChunkBytes), resumeDeadline: time.Now(),
+		recentChunks: make([][]byte, resendBytes/maxChunkBytes), interruptedAt: time.Now().Add(-resumeTimeout),
 	}
 	defer transfer.closeStream()
 	require.NoError(t, transfer.openStream())
 	transfer.request.isResumed = true
 	require.NoError(t, transfer.writeSource(source))
 	require.True(t, bytes.Equal(source.content, <-p.delivered))
+}
+
+func TestInterruptedTransferYieldsItsSlotToAWaitingOne(t *testing.T) {
+	sender := startPair(t, methodName).sender
+	canResumeAfter := func(interruption time.Duration) bool {
+		return (&outgoingTransfer{service: sender, interruptedAt: time.Now().Add(-interruption)}).canResume(errStreamEnded)
+	}
+	for range maxConcurrentTransfers {
+		_, isReserved := sender.TryReserveSend()
+		require.True(t, isReserved)
+	}
+	require.True(t, canResumeAfter(contendedResumeTimeout), "while no transfer waits")
+	_, isReserved := sender.TryReserveSend()
+	require.False(t, isReserved)
+	require.False(t, canResumeAfter(contendedResumeTimeout))
+	require.True(t, canResumeAfter(0))
 }
 
 func TestContentOfAnySizeArrives(t *testing.T) {
