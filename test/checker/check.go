@@ -40,6 +40,7 @@ type analysis struct {
 	history    *History
 	keys       map[string]*keyHistory
 	sortedKeys []*keyHistory
+	cohorts    []cohort
 	distances  Distances
 	violations []Violation
 	counts     map[Promise]int
@@ -58,31 +59,49 @@ func Check(history *History) []Violation {
 	for i := range history.Snapshots {
 		a.checkSnapshot(&history.Snapshots[i])
 	}
-	for _, key := range a.sortedKeys {
-		a.checkBatchOrder(key)
-		a.checkKey(key)
-	}
+	a.checkInParallel(len(a.sortedKeys), func(worker *analysis, index int) {
+		worker.checkBatchOrder(a.sortedKeys[index])
+		worker.checkKey(a.sortedKeys[index])
+	})
 	for _, feed := range history.Feeds {
 		a.checkFeed(feed)
 	}
-	a.checkQueries()
+	a.buildCohorts()
+	a.cacheVectors()
+	a.checkInParallel(len(history.Queries), func(worker *analysis, index int) { worker.checkQuery(&history.Queries[index]) })
 	a.checkCodes()
 	a.checkSamples()
 	a.checkConvergence()
 	return a.violations
 }
 
-// checkQueries divides the queries among the processors. Their checks only read the keys.
-func (a *analysis) checkQueries() {
-	const maxWorkerCount = 4 // Each caches the vectors.
+// cacheVectors adds every embedding to distances, which the workers then only read.
+func (a *analysis) cacheVectors() {
+	for _, write := range a.history.Writes {
+		a.distances.getVector(write.Content.Embedding)
+	}
+	for _, query := range a.history.Queries {
+		a.distances.getVector(query.Embedding)
+		for _, page := range query.Pages {
+			for _, record := range page.Records {
+				a.distances.getVector(record.Content.Embedding)
+			}
+		}
+	}
+}
+
+// checkInParallel calls check for each index below count. Each worker collects its own violations.
+func (a *analysis) checkInParallel(count int, check func(worker *analysis, index int)) {
+	const maxWorkerCount = 8
 	workers := make([]analysis, min(runtime.GOMAXPROCS(0), maxWorkerCount))
 	var running sync.WaitGroup
 	for workerIndex := range workers {
 		worker := &workers[workerIndex]
-		*worker = analysis{history: a.history, keys: a.keys, sortedKeys: a.sortedKeys, distances: Distances{}, counts: map[Promise]int{}}
+		*worker = *a
+		worker.violations, worker.counts = nil, map[Promise]int{}
 		running.Go(func() {
-			for i := workerIndex; i < len(a.history.Queries); i += len(workers) {
-				worker.checkQuery(&a.history.Queries[i])
+			for i := workerIndex; i < count; i += len(workers) {
+				check(worker, i)
 			}
 		})
 	}

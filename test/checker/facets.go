@@ -89,11 +89,11 @@ func (c *Client) countFacets(ctx context.Context, request *QueryRequest) Page {
 func (c *queryCheck) computeBucketBounds(facet *Facet) (minimums, maximums map[string]int) {
 	minimums, maximums = map[string]int{}, map[string]int{}
 	rangeNames, stateCounts := facet.listRangeNames(), map[string]int{}
-	for _, key := range c.sortedKeys {
+	for _, cohort := range c.cohorts {
 		totalCount := 0
 		countState := func(state *possibleState) bool {
 			totalCount++
-			if state.exists && c.matches(key.id, &state.content) {
+			if state.exists && c.matches(cohort.id, &state.content) {
 				for _, name := range facet.listBucketNames(&state.content, rangeNames) {
 					stateCounts[name]++
 				}
@@ -101,16 +101,16 @@ func (c *queryCheck) computeBucketBounds(facet *Facet) (minimums, maximums map[s
 			return true
 		}
 		clear(stateCounts)
-		key.visitStates(c.coveredUntil, c.end, countState)
+		cohort.visitStates(c.coveredUntil, c.end, countState)
 		for name, count := range stateCounts {
 			if count == totalCount && c.missingCount == 0 {
-				minimums[name]++
+				minimums[name] += len(cohort.members)
 			}
 		}
 		clear(stateCounts)
-		key.visitStates(c.start, c.end, countState)
+		cohort.visitStates(c.start, c.end, countState)
 		for name := range stateCounts {
-			maximums[name]++
+			maximums[name] += len(cohort.members)
 		}
 	}
 	return minimums, maximums

@@ -67,10 +67,7 @@ func (a *analysis) checkFeed(feed *Feed) {
 	if first < 0 {
 		return
 	}
-	checks := map[string]*feedCheck{}
-	for id, key := range a.keys {
-		checks[id] = &feedCheck{key: key, opening: feed.Pages[first].Call, pageIndexes: map[uint64]int{}, feed: feed}
-	}
+	changes, pageIndexes := map[*keyHistory][]Change{}, map[*keyHistory]map[uint64]int{}
 	var emptyPages []int
 	for i, page := range feed.Pages {
 		if page.Code != CursorExpired || !feed.MayExpire {
@@ -80,23 +77,27 @@ func (a *analysis) checkFeed(feed *Feed) {
 			emptyPages = append(emptyPages, i)
 		}
 		for _, change := range page.Changes {
-			if check := checks[change.ID]; check == nil {
+			key := a.keys[change.ID]
+			if key == nil {
 				a.report(ChangeFeed, "no client wrote the id of %s", formatJSON(change))
-			} else {
-				check.changes, check.pageIndexes[change.Version] = append(check.changes, change), i
+				continue
 			}
+			if pageIndexes[key] == nil {
+				pageIndexes[key] = map[uint64]int{}
+			}
+			changes[key], pageIndexes[key][change.Version] = append(changes[key], change), i
 		}
 	}
-	for _, key := range a.sortedKeys {
-		check := checks[key.id]
-		check.emptyPages = emptyPages
+	a.checkInParallel(len(a.sortedKeys), func(worker *analysis, index int) {
+		key := a.sortedKeys[index]
+		check := feedCheck{key, feed.Pages[first].Call, changes[key], pageIndexes[key], feed, emptyPages}
 		for _, find := range []func() error{check.findGap, check.replayChanges, check.compareFeeds} {
 			if err := find(); err != nil {
-				a.report(ChangeFeed, "id %q in the feed opened at %s: %v", key.id, check.opening.Start, err)
+				worker.report(ChangeFeed, "id %q in the feed opened at %s: %v", key.id, check.opening.Start, err)
 				break
 			}
 		}
-	}
+	})
 }
 
 // isFromStart reports whether the feed was opened before every write of the id.

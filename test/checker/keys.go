@@ -20,6 +20,7 @@ const (
 // keyHistory is the part of a history that concerns one id.
 type keyHistory struct {
 	id     string
+	hash   uint64
 	writes []*Write
 	// purges are those that may have deleted the record.
 	purges []*Purge
@@ -34,7 +35,7 @@ func (a *analysis) groupByKey() {
 	a.keys = map[string]*keyHistory{}
 	getKey := func(id string) *keyHistory {
 		if a.keys[id] == nil {
-			a.keys[id] = &keyHistory{id: id}
+			a.keys[id] = &keyHistory{id: id, hash: HashID(id)}
 		}
 		return a.keys[id]
 	}

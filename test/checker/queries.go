@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -95,25 +96,34 @@ func (c *queryCheck) computeRank(content *Content) float64 {
 	}
 }
 
-// getRangeIndex returns the initial shard of id. The API does not give a shard's
+// getRangeIndex returns the initial shard of key. The API does not give a shard's
 // range, but a missing shard lies within one initial shard.
-func (c *queryCheck) getRangeIndex(id string) int {
+func (c *queryCheck) getRangeIndex(key *keyHistory) int {
 	if c.missingCount == 0 {
 		return 0
 	}
-	hash := HashID(id)
-	return sort.Search(len(c.history.InitialHashes), func(i int) bool { return c.history.InitialHashes[i] > hash })
+	return sort.Search(len(c.history.InitialHashes), func(i int) bool { return c.history.InitialHashes[i] > key.hash })
+}
+
+func (c *queryCheck) countByRange(counts []int, keys []*keyHistory) {
+	if c.missingCount == 0 {
+		counts[0] += len(keys)
+		return
+	}
+	for _, key := range keys {
+		counts[c.getRangeIndex(key)]++
+	}
 }
 
 func (c *queryCheck) checkCount() {
 	var minimum, maximum int
 	rangeMinimums := make([]int, len(c.history.InitialHashes)+1)
-	for _, key := range c.sortedKeys {
-		matches := func(content *Content) bool { return c.matches(key.id, content) }
-		if key.mayHold(c.start, c.end, matches) {
-			maximum++
-			if key.alwaysHolds(c.coveredUntil, c.end, matches) {
-				rangeMinimums[c.getRangeIndex(key.id)]++
+	for _, cohort := range c.cohorts {
+		matches := func(content *Content) bool { return c.matches(cohort.id, content) }
+		if cohort.mayHold(c.start, c.end, matches) {
+			maximum += len(cohort.members)
+			if cohort.alwaysHolds(c.coveredUntil, c.end, matches) {
+				c.countByRange(rangeMinimums, cohort.members)
 			}
 		}
 	}
@@ -158,6 +168,29 @@ func (c *queryCheck) checkRecords() (pageIndexes map[string]int, lastRank float6
 	return pageIndexes, lastRank
 }
 
+// selectCandidates returns at least the ids that checkCoverage requires.
+func (c *queryCheck) selectCandidates(isTruncated bool, lastRank float64) iter.Seq[*keyHistory] {
+	unitVector, isSearch := c.query.Embedding.generateUnitVector(), c.query.Kind == Search
+	return func(yield func(*keyHistory) bool) {
+		for _, cohort := range c.cohorts {
+			members := cohort.members
+			if len(members) > 1 && !cohort.alwaysHolds(c.coveredUntil, c.end, func(content *Content) bool {
+				return c.matches(cohort.id, content) && (isSearch || !isTruncated || c.computeRank(content) < lastRank)
+			}) {
+				continue
+			}
+			if isSearch && isTruncated {
+				members = cohort.selectNearMembers(unitVector, lastRank)
+			}
+			for _, member := range members {
+				if !yield(member) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // checkCoverage requires each record that matched in all its possible states, and
 // ranked before the end of the result in all of them.
 func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
@@ -167,7 +200,7 @@ func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 		return
 	}
 	incompleteRanges := map[int]bool{}
-	for _, key := range c.sortedKeys {
+	for key := range c.selectCandidates(isTruncated, lastRank) {
 		isRequired := func(content *Content) bool {
 			return c.matches(key.id, content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance) &&
 				c.hasRoomFor(key.id, content)
@@ -177,7 +210,7 @@ func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 		}
 		// A record that changes between pages may move behind the cursor.
 		if _, isReturned := returned[key.id]; !isReturned && (len(c.pages) == 1 || key.isUnchanged(c.start, c.end)) {
-			if incompleteRanges[c.getRangeIndex(key.id)] = true; len(incompleteRanges) <= c.missingCount {
+			if incompleteRanges[c.getRangeIndex(key)] = true; len(incompleteRanges) <= c.missingCount {
 				continue
 			}
 			var states []Content

@@ -24,10 +24,9 @@ func HashID(id string) uint64 {
 }
 
 // Contains reports whether id is in the snapshot's range.
-func (s *Snapshot) Contains(id string) bool {
-	hash := HashID(id)
-	return s.FirstHash <= hash && hash <= s.LastHash
-}
+func (s *Snapshot) Contains(id string) bool { return s.containsHash(HashID(id)) }
+
+func (s *Snapshot) containsHash(hash uint64) bool { return s.FirstHash <= hash && hash <= s.LastHash }
 
 // ReadSnapshot reads from firstHash to the end of its shard, and records the snapshot
 // if it is complete. It asks getClient for the client of each later page, and
@@ -65,7 +64,7 @@ func (a *analysis) checkSnapshot(snapshot *Snapshot) {
 	}
 	earliest, latest, earliestID, latestID := snapshot.Start, snapshot.End, "", ""
 	for _, key := range a.sortedKeys {
-		if !snapshot.Contains(key.id) {
+		if !snapshot.containsHash(key.hash) {
 			continue
 		}
 		record := records[key.id]

@@ -49,6 +49,8 @@ type Driver[N ComparableNode] struct {
 	OmitsPurges   bool
 	// RateDivisor lowers the rate of requests and polls, and RecordDivisor the number of ids. Zero means 1.
 	RateDivisor, RecordDivisor int
+	// SnapshotDivisor confines snapshots to the last part of that many of the hash range. Zero means 1.
+	SnapshotDivisor int
 	// OmitsUpserts restricts the workload to the requests that release 0.3.0 supports.
 	OmitsUpserts atomic.Bool
 	// UsesLists adds the field sizes, and filters with it, exists, $id and $or.

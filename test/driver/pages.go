@@ -27,17 +27,41 @@ func (w *Workload[N]) sendBrowseQuery(ctx context.Context, random Generator, nod
 		return
 	}
 	if mayBlock && random.IsChosen(65) {
-		request, facets := random.GenerateQuery(checker.Count, random.IsChosen(50)), random.generateFacets()
-		request.Facets = facets[random.IntN(len(facets)):]
-		node.GetClient().Query(ctx, request)
+		node.GetClient().Query(ctx, random.generateFacetQuery())
 		return
 	}
-	request := random.GenerateQuery(checker.Search, mayBlock)
-	request.MaxPages = 1 + random.IntN(4)
-	if random.IsChosen(65) {
-		request.GroupField, request.GroupLimit = []string{"seller", "seller", "category", "price"}[random.IntN(4)], max(1, random.IntN(4))
+	getNextClient := func() *checker.Client { return w.ChooseNode(random).GetClient() }
+	node.GetClient().SearchAcrossNodes(ctx, random.generatePagedSearch(mayBlock), getNextClient)
+}
+
+func (g Generator) generateFacetQuery() checker.QueryRequest {
+	request, facets := g.GenerateQuery(checker.Count, g.IsChosen(50)), g.generateFacets()
+	request.Facets = facets[g.IntN(len(facets)):]
+	return request
+}
+
+func (g Generator) generatePagedSearch(isStrong bool) checker.QueryRequest {
+	request := g.GenerateQuery(checker.Search, isStrong)
+	request.MaxPages = 1 + g.IntN(4)
+	if g.IsChosen(65) {
+		request.GroupField, request.GroupLimit = []string{"seller", "seller", "category", "price"}[g.IntN(4)], max(1, g.IntN(4))
 	}
-	node.GetClient().SearchAcrossNodes(ctx, request, func() *checker.Client { return w.ChooseNode(random).GetClient() })
+	return request
+}
+
+// GeneratePartialQuery returns a request with allow_partial, of any kind that the cluster supports.
+func (g Generator) GeneratePartialQuery() (request checker.QueryRequest) {
+	kinds := []checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search}
+	switch choice := g.IntN(5); {
+	case choice < len(kinds) || g.omitsUpserts:
+		request = g.GenerateQuery(kinds[g.IntN(len(kinds))], g.IsChosen(50))
+	case choice == len(kinds):
+		request = g.generateFacetQuery()
+	default:
+		request = g.generatePagedSearch(g.IsChosen(50))
+	}
+	request.AllowsPartial = true
+	return request
 }
 
 // sendFinalBrowseQueries asks node for facets and grouped pages, whose answers no write leaves in doubt.

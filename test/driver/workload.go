@@ -232,7 +232,8 @@ func (w *Workload[N]) SendRepeatedIDs(ctx context.Context, random Generator, nod
 // ReadSnapshot pauses before each page, so that writes and faults fall inside the snapshot.
 func (w *Workload[N]) ReadSnapshot(_ context.Context, random Generator, node N) {
 	RunWithTimeout(snapshotTimeout, func(ctx context.Context) {
-		node.GetClient().ReadSnapshot(ctx, random.Uint64(), func() *checker.Client {
+		firstHash := ^(^random.Uint64() / uint64(max(w.driver.SnapshotDivisor, 1)))
+		node.GetClient().ReadSnapshot(ctx, firstHash, func() *checker.Client {
 			time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
 			return w.ChooseNode(random).GetClient()
 		})

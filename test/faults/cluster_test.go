@@ -85,7 +85,8 @@ func newTestCluster(t *testing.T, config clusterConfig) *testCluster {
 
 func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	config.nodeCount, config.replicaCount = cmp.Or(config.nodeCount, 3), cmp.Or(config.replicaCount, 3)
-	config.lagBound, config.memoryLimit = cmp.Or(config.lagBound, 5*time.Second), cmp.Or(config.memoryLimit, 192<<20)
+	config.lagBound = cmp.Or(config.lagBound, 5*time.Second)
+	config.memoryLimit = cmp.Or(config.memoryLimit, 192<<20+int64(*bulkCount)*bulkRecordBytes)
 	var err error
 	if config.binary == "" {
 		config.binary, err = buildDefault()

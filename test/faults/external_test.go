@@ -68,7 +68,7 @@ func initializeExternalCluster(t *testing.T, endpoints []string, initialNodeCoun
 	require.NoError(t, err)
 	defer connection.Close()
 	fields := maps.Clone(checker.FieldTypes)
-	for i := range unusedFieldCount {
+	for i := 0; i < unusedFieldCount && *bulkCount == 0; i++ {
 		fields[fmt.Sprint("unused_", i)] = "int64"
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
@@ -173,8 +173,8 @@ func (e *externalWorkload) splitShards() {
 	if shardCount*splitPercent > maxFillPercent {
 		return
 	}
-	// Only the cold and filler records are certain to exist.
-	targetCount := shardCount*computeMinCapacity(status)*splitPercent/100 - coldCount
+	// Only the cold, filler and unpurged bulk records are expected to exist.
+	targetCount := (shardCount*computeMinCapacity(status)*splitPercent-*bulkCount*(100-driver.BulkPurgePercent))/100 - coldCount
 	var puts []*checker.Write
 	for ; e.fillerCount < targetCount; e.fillerCount++ {
 		puts = append(puts, newPut(fmt.Sprint("filler-", e.fillerCount), checker.Content{Seller: "filler"}))

@@ -110,15 +110,23 @@ func (f *featureWorkload) startFeeds() {
 func (f *featureWorkload) startFeatures() {
 	history := f.Recorder.GetHistory()
 	history.InitialHashes, history.RebuiltIndexes = f.listFirstHashes(), slices.Sorted(maps.Keys(rebuiltIndexes))
+	if *bulkCount > 0 {
+		f.writeBulkRecords()
+	}
 	f.startFeeds()
 	w := f.Workload
-	w.StartClient(nil, 150*time.Millisecond, f.changeIndex)
+	// Backfills and backups take longer with more records, and must leave time for queries.
+	intervalScale := time.Duration(1 + *bulkCount/100_000)
+	w.StartClient(nil, intervalScale*150*time.Millisecond, f.changeIndex)
 	w.StartClient(nil, 400*time.Millisecond, f.Workload.ReadSnapshot)
-	w.StartClient(nil, 300*time.Millisecond, f.runBackup)
+	w.StartClient(nil, intervalScale*300*time.Millisecond, f.runBackup)
 	w.StartClient(nil, 500*time.Millisecond, f.Workload.SendLargeRecords)
 	for range 3 {
 		w.StartClient(nil, 40*time.Millisecond, f.Workload.SendRepeatedIDs)
 		w.StartClient(nil, 100*time.Millisecond, f.sendPartialQuery)
+	}
+	if *bulkCount > 0 {
+		w.StartClient(nil, 10*time.Millisecond, w.EditResults)
 	}
 }
 
@@ -187,8 +195,7 @@ func (f *featureWorkload) changeIndex(ctx context.Context, random driver.Generat
 }
 
 func (f *featureWorkload) sendPartialQuery(_ context.Context, random driver.Generator, node *testNode) {
-	request := random.GenerateQuery([]checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search}[random.IntN(3)], random.IsChosen(50))
-	request.AllowsPartial = true
+	request := random.GeneratePartialQuery()
 	driver.RunWithTimeout(partialTimeout, func(ctx context.Context) { node.client.Query(ctx, request) })
 }
 

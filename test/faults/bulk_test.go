@@ -1,0 +1,47 @@
+package faults
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lagbound/lagbound/test/driver"
+)
+
+const (
+	// bulkRecordBytes is the memory that a local node gets for each bulk record, at 64 dimensions.
+	bulkRecordBytes = 480
+	bulkWriterCount = 6
+	// snapshotRecordCount bulk records can be read within the timeout of a snapshot.
+	snapshotRecordCount = 10_000
+)
+
+var bulkCount = flag.Int("bulk-records", 0, "further records that the feature workload loads first, and partly purges")
+
+func (f *featureWorkload) writeBulkRecords() {
+	writes := f.NewGenerator(rand.New(rand.NewPCG(f.seed, 4<<32))).GenerateBulkRecords(*bulkCount)
+	nodes := f.getNodes()
+	writers, ctx := errgroup.WithContext(f.t.Context())
+	writers.SetLimit(bulkWriterCount)
+	for chunk := range slices.Chunk(writes, driver.MaxBatchSize) {
+		batch := driver.Batch{Key: driver.GenerateToken(), Writes: chunk}
+		writers.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+			defer cancel()
+			return f.PollUntil(func() error { return batch.SendUnsettled(ctx, nodes[rand.IntN(len(nodes))]) })
+		})
+	}
+	require.NoError(f.t, writers.Wait(), "load of the bulk records")
+	f.logEvent("loaded %d bulk records", len(writes))
+	f.SnapshotDivisor = len(writes) / snapshotRecordCount
+	// The checker evaluates equal records together only if every query must cover them.
+	time.Sleep(f.lagBound)
+}
