@@ -1,14 +1,20 @@
 package faults
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 func TestLeadershipLeavesASlowNodeAndReturns(t *testing.T) {
@@ -29,6 +35,46 @@ func TestLeadershipLeavesASlowNodeAndReturns(t *testing.T) {
 	waitUntilLeads(false)
 	slow.heal()
 	waitUntilLeads(true)
+	c.Converge()
+}
+
+// The leaders of release 0.3.0 promote no learner that reports a backlog, which a slow node imitates.
+func TestShardMovesToASlowNodeDuringAnUpgrade(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{nodeCount: 4, binary: *previousBinary})
+	c.OmitsUpserts.Store(true)
+	c.StartWorkload()
+	slow, leaving, other := c.nodes[0], c.nodes[1], c.nodes[2]
+	slow.upgrade(currentBinary)
+	c.WaitUntilRepaired()
+	slow.inject(faultinject.Faults{SyncDelay: 500 * time.Millisecond})
+	c.WaitUntil("the node is slow", func(context.Context) error {
+		content, err := os.ReadFile(slow.LogPath)
+		if err == nil && !bytes.Contains(content, []byte("much slower than its peers")) {
+			return errors.New("its log has no such warning")
+		}
+		return err
+	})
+	// A learner on that disk catches up only between writes. Occasional ones keep the node slow.
+	c.StopWorkload()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for concurrent.Sleep(ctx, time.Second) {
+			for range 3 {
+				other.client.Write(ctx, "", driver.GenerateProbes())
+				time.Sleep(400 * time.Millisecond)
+			}
+		}
+	})
+	c.decommission(leaving.Name, func() *testNode { return other })
+	cancel()
+	writer.Wait()
+	leaving.isDecommissioned.Store(true)
+	slow.heal()
 	c.Converge()
 }
 

@@ -37,6 +37,12 @@ func TestLeadershipAvoidsSlowNodes(t *testing.T) {
 	}
 }
 
+func TestSlowLearnerReportsNoBacklog(t *testing.T) {
+	learner := &Replica{id: 1, environment: Environment{IsSlow: true}}
+	learner.applied.Members = []membership.Member{{ReplicaID: 1, Node: 1, Learner: true}}
+	require.Equal(t, FlagSlow, learner.getFlags())
+}
+
 func TestCandidateWaitsForVotesOnSlowDisks(t *testing.T) {
 	for syncTicks, isElected := range map[int64]bool{0: false, 12: true} {
 		d := newDriver(t, 1, 3)

@@ -62,7 +62,11 @@ func (r *Replica) getFlags() (flags Flags) {
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind
 	} else if r.environment.IsSlow {
-		flags |= FlagApplyBehind | FlagSlow
+		flags |= FlagSlow
+		// A leader of release 0.3.0 would never promote a learner with FlagApplyBehind.
+		if !r.applied.FindReplica(r.id).Learner {
+			flags |= FlagApplyBehind
+		}
 	}
 	return flags
 }
