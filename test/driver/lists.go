@@ -49,6 +49,9 @@ func (g Generator) generateList() checker.List {
 
 // generateBrowseFilter returns a filter with a list, exists, $id or $or.
 func (g Generator) generateBrowseFilter() checker.Filter {
+	if g.IsChosen(15) {
+		return g.generateNarrowAlternatives()
+	}
 	minPrice := 1 + g.Int64N(maxPrice)
 	conjunctions := []checker.Filter{
 		{AnySizes: g.GenerateSizes(1)},
@@ -79,6 +82,17 @@ func (g Generator) generateBrowseFilter() checker.Filter {
 	return filter
 }
 
+// generateNarrowAlternatives returns an $or whose alternatives overlap, and have so few matches that a node
+// walks their indexes even in a small cluster. It scans its rows for most other filters.
+func (g Generator) generateNarrowAlternatives() checker.Filter {
+	price := 1 + g.Int64N(maxPrice)
+	return checker.Filter{Alternatives: []checker.Filter{
+		{MinPrice: price, PriceBelow: price + 3},
+		{MinPrice: price + 1, PriceBelow: price + 4, HasCategory: new(true)},
+		{AnySizes: []string{fmt.Sprint("z", g.IntN(g.scaleCount(rareSizeCount)))}},
+	}}
+}
+
 // generatePurgeFilter matches the expiring ids of one group. With lists, every other purge spares some of them.
 func (g Generator) generatePurgeFilter(group int) checker.Filter {
 	filter := checker.Filter{ExpiresAt: int64(group + 1)}
@@ -95,7 +109,8 @@ func (g Generator) generatePurgeFilter(group int) checker.Filter {
 func (d *Driver[N]) countBrowseMatches(node N) {
 	random := d.NewGenerator(rand.New(rand.NewPCG(d.Seed, 0)))
 	for size := range commonSizeCount {
-		for _, filter := range []checker.Filter{{AnySizes: []string{fmt.Sprint("z", size)}}, random.generateBrowseFilter()} {
+		bySize := checker.Filter{AnySizes: []string{fmt.Sprint("z", size)}}
+		for _, filter := range []checker.Filter{bySize, random.generateBrowseFilter(), random.generateNarrowAlternatives()} {
 			d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: filter})
 		}
 	}

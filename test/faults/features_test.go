@@ -56,10 +56,12 @@ func drawFeatureFaults(random *rand.Rand) []fault {
 	faults := []fault{
 		faultCatalog[random.IntN(len(faultCatalog))], faultCatalog[random.IntN(len(faultCatalog))],
 		[]fault{joinFault, {"decommission-node", (*testCluster).decommissionNode}}[random.IntN(2)],
-		{"kill-two-nodes", (*testCluster).killTwoNodes},
+		killTwoFault,
 	}
 	return shuffleFaults(random, faults)
 }
+
+var killTwoFault = fault{"kill-two-nodes", (*testCluster).killTwoNodes}
 
 // killTwoNodes leaves the shards that both nodes hold without a majority, with their disks intact.
 func (c *testCluster) killTwoNodes() {
@@ -138,6 +140,12 @@ func (c *testCluster) addIndex(field string) {
 }
 
 func (f *featureWorkload) finishFeatures() {
+	f.convergeFeatures()
+	f.restoreSlowestBackups()
+	f.summarizeFeatures()
+}
+
+func (f *featureWorkload) convergeFeatures() {
 	f.StopWorkload()
 	for field := range rebuiltIndexes {
 		f.addIndex(field)
@@ -148,8 +156,6 @@ func (f *featureWorkload) finishFeatures() {
 	}
 	f.Converge()
 	f.drainFeeds()
-	f.restoreSlowestBackups()
-	f.summarizeFeatures()
 }
 
 func (f *featureWorkload) drainFeeds() {

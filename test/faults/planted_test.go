@@ -34,6 +34,12 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
 			{"internal/shard/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
 		}},
+		{checker.P1, "patch-creates-a-record", findFault(t, "kill-minority"), []patch{
+			{"internal/shard/statemachine/operation.go", "!operation.Upsert && !target.exists:", "false:"},
+		}},
+		{checker.P1, "purge-keeps-a-match", findFault(t, "kill-minority"), []patch{
+			{"internal/shard/statemachine/purge.go", "target.exists && p.Filter", "target.exists && key[1]%8 != 0 && p.Filter"},
+		}},
 		{checker.P2, "bounded-query-ignores-lag", pauseAllBuilders, []patch{
 			{"internal/shard/freshness.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
 		}},
@@ -49,6 +55,9 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 		}},
 		{checker.P3, "cursor-forgets-a-record", findFault(t, "kill-minority"), []patch{
 			{"internal/coordinator/request/search_cursor.go", "return isReturned ||", "return isReturned && key[0] > 4 ||"},
+		}},
+		{checker.P3, "cursor-forgets-its-groups", findFault(t, "kill-minority"), []patch{
+			{"internal/coordinator/request/search_cursor.go", "cursor.groupCounts[record.Group(decoder.ReadUint64())]++", "decoder.ReadUint64()"},
 		}},
 		// A node that hears from no peer soon refuses searches, which would hide this bug.
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
@@ -72,9 +81,30 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 	}
 }
 
+// listPlantedFeatureBugs returns the bugs that need the feature workload, or shards on different nodes.
+func listPlantedFeatureBugs(t *testing.T) []plantedBug {
+	return []plantedBug{
+		{checker.P2, "partial-result-lists-no-shard", killTwoFault, []patch{
+			{"internal/coordinator/session.go", "return slices.Compact(missingShards), nil", "return nil, nil"},
+		}},
+		{checker.P2, "facet-lacks-the-count-of-a-node", findFault(t, "kill-minority"), []patch{
+			{"internal/coordinator/facets.go", "min(3*tally.Limit+32, extraCount/len(tallies))", "0"},
+			{"internal/coordinator/facet_tally.go", "return uint64(reply.Counts[limit-1])", "return 0"},
+		}},
+		{checker.ChangeFeed, "skips-a-change", findFault(t, "kill-minority"), []patch{
+			{"internal/shard/dataservice/changelog.go", "logged := &peerpb", "if change.Deleted && change.Version%16 == 0 { return true }\nlogged := &peerpb"},
+		}},
+		{checker.Backup, "reads-later-writes", findFault(t, "kill-minority"), []patch{
+			{"internal/shard/dataservice/backup.go", "var errLeaseEnded", "var liveStore *store.Store\nvar errLeaseEnded"},
+			{"internal/shard/dataservice/backup.go", "id := rand.Uint64()", "id := rand.Uint64()\nliveStore = b.service.config.Store"},
+			{"internal/shard/dataservice/backup.go", "l.snapshot.WithView(", "liveStore.WithView("},
+		}},
+	}
+}
+
 // TestPlantedBugsApply runs without -long, so that an edit of patched source fails at once.
 func TestPlantedBugsApply(t *testing.T) {
-	for _, bug := range listPlantedBugs(t) {
+	for _, bug := range slices.Concat(listPlantedBugs(t), listPlantedFeatureBugs(t)) {
 		_, err := newBuild(bug.patches).ApplyPatches()
 		require.NoError(t, err, bug.name)
 	}
@@ -86,11 +116,25 @@ func TestPlantedBugs(t *testing.T) {
 	requireLong(t)
 	t.Parallel()
 	for _, bug := range listPlantedBugs(t) {
-		name := string(bug.promise) + "-" + bug.name
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			config := clusterConfig{seed: 3000, lagBound: 2 * time.Second, binary: buildPatched(t, name, bug.patches), expectedViolation: bug.promise}
-			startCluster(t, config).runSchedule([]fault{bug.fault, bug.fault})
+		bug.runSubtest(t, 3, (*testCluster).runSchedule)
+	}
+	for _, bug := range listPlantedFeatureBugs(t) {
+		bug.runSubtest(t, 4, func(c *testCluster, faults []fault) {
+			f := &featureWorkload{testCluster: c}
+			f.startFeatures()
+			f.injectFaults(faults)
+			f.convergeFeatures()
 		})
 	}
+}
+
+func (b plantedBug) runSubtest(t *testing.T, nodeCount int, runSchedule func(*testCluster, []fault)) {
+	name := string(b.promise) + "-" + b.name
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		runSchedule(startCluster(t, clusterConfig{
+			seed: 3000, nodeCount: nodeCount, lagBound: 2 * time.Second,
+			binary: buildPatched(t, name, b.patches), expectedViolation: b.promise,
+		}), []fault{b.fault, b.fault})
+	})
 }
