@@ -51,7 +51,8 @@ func (c *facetsCommand) buildRequest(streams *streams) (*lagboundv1.FacetsReques
 		if facets[name] != nil {
 			return nil, newInvalidArgument("--values and --ranges name the field %.64q twice, expected it once", name)
 		}
-		if facets[name], err = parseFacet(argument); err != nil {
+		facets[name], err = parseFacet(argument)
+		if err != nil {
 			return nil, err
 		}
 	}

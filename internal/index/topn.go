@@ -49,7 +49,8 @@ func (t *topN[T]) add(item T) {
 	if t.items == nil {
 		t.items = make([]T, 0, min(t.limit, maxInitialCapacity))
 	}
-	if t.items = append(t.items, item); len(t.items)/2 >= max(t.limit, t.keptCount, 8) {
+	t.items = append(t.items, item)
+	if len(t.items)/2 >= max(t.limit, t.keptCount, 8) {
 		t.compact()
 	}
 }

@@ -68,7 +68,9 @@ func (r *recorder) restartClock() {
 func (r *recorder) setEvent(event string, isActive bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.activeEvents[event] = true; !isActive {
+	if isActive {
+		r.activeEvents[event] = true
+	} else {
 		delete(r.activeEvents, event)
 	}
 	if len(r.activeEvents) == 0 {

@@ -87,13 +87,16 @@ func parseCondition(field record.Field, message *lagboundv1.Condition) (record.C
 	condition := record.Condition{
 		Field: field.ID, HasIn: message.In != nil, HasExists: message.Exists != nil, Exists: message.GetExists(),
 	}
-	if condition.In, err = parseValueList(field, inOperator, message.In); err != nil {
+	condition.In, err = parseValueList(field, inOperator, message.In)
+	if err != nil {
 		return condition, err
 	}
-	if condition.NotIn, err = parseValueList(field, notInOperator, message.NotIn); err != nil {
+	condition.NotIn, err = parseValueList(field, notInOperator, message.NotIn)
+	if err != nil {
 		return condition, err
 	}
-	if condition.All, err = parseValueList(field, allOperator, message.All); err != nil {
+	condition.All, err = parseValueList(field, allOperator, message.All)
+	if err != nil {
 		return condition, err
 	}
 	operators := [...]operatorSet{eqOperator, gtOperator, gteOperator, ltOperator, lteOperator}

@@ -68,15 +68,18 @@ type Query struct {
 func ParseQuery(schema *record.Schema, clusterID uint64, message *lagboundv1.QueryRequest) (*Query, error) {
 	query := &Query{clusterID: clusterID}
 	var err error
-	if query.Selection, err = ParseSelection(schema, message); err != nil {
+	query.Selection, err = ParseSelection(schema, message)
+	if err != nil {
 		return nil, err
 	}
-	if query.Limit, err = parseCount("limit", message.Limit, defaultLimit, record.MaxResultCount); err != nil {
+	query.Limit, err = parseCount("limit", message.Limit, defaultLimit, record.MaxResultCount)
+	if err != nil {
 		return nil, err
 	}
 	var orderField record.Field
 	if message.OrderBy != nil {
-		if orderField, err = findIndexedField(schema, "order_by.field", message.OrderBy.Field); err != nil {
+		orderField, err = findIndexedField(schema, "order_by.field", message.OrderBy.Field)
+		if err != nil {
 			return nil, err
 		}
 		if orderField.Type == record.KeywordList {
@@ -85,7 +88,8 @@ func ParseQuery(schema *record.Schema, clusterID uint64, message *lagboundv1.Que
 		query.Order = record.Order{HasField: true, Field: orderField.ID, Descending: message.OrderBy.Descending}
 	}
 	if message.Cursor != "" {
-		if query.Cursor, err = query.decodeCursor(message.Cursor, orderField.Type); err != nil {
+		query.Cursor, err = query.decodeCursor(message.Cursor, orderField.Type)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -127,21 +131,26 @@ func ParseSearch(schema *record.Schema, clusterID uint64, message *lagboundv1.Se
 		return nil, err
 	}
 	search.Embedding = search.Embedding.AppendValues(message.Embedding)
-	if search.K, err = parseCount("k", message.K, defaultK, record.MaxResultCount); err != nil {
+	search.K, err = parseCount("k", message.K, defaultK, record.MaxResultCount)
+	if err != nil {
 		return nil, err
 	}
-	if search.Ef, err = parseCount("ef", message.Ef, 0, maxEf); err != nil {
+	search.Ef, err = parseCount("ef", message.Ef, 0, maxEf)
+	if err != nil {
 		return nil, err
 	}
-	if search.Selection, err = ParseSelection(schema, message); err != nil {
+	search.Selection, err = ParseSelection(schema, message)
+	if err != nil {
 		return nil, err
 	}
-	if search.Grouping, err = parseGroupBy(schema, message.GroupBy); err != nil {
+	search.Grouping, err = parseGroupBy(schema, message.GroupBy)
+	if err != nil {
 		return nil, err
 	}
 	search.fingerprint = search.computeFingerprint()
 	if message.Cursor != "" {
-		if search.Cursor, err = search.decodeCursor(message.Cursor); err != nil {
+		search.Cursor, err = search.decodeCursor(message.Cursor)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -196,7 +196,8 @@ func (r *run) applyChanges(changes []index.Change) error {
 	}
 	if errors.Is(err, memory.ErrExhausted) && len(changes) > 1 && r.index.GetStats().SpareSlotCount > 0 {
 		// An edited embedding needs its new slot before it frees the old one.
-		if err = r.applyChanges(changes[:len(changes)/2]); err == nil {
+		err = r.applyChanges(changes[:len(changes)/2])
+		if err == nil {
 			err = r.applyChanges(changes[len(changes)/2:])
 		}
 	}

@@ -168,7 +168,7 @@ func (v *verifier) verifyHash(ctx context.Context, hash uint64) error {
 		from := feed.getPosition()
 		differences.reset()
 		result, err := r.compareSlice(ctx, record.Range{First: hash, Last: hash}, cursor, hashLimits, differences)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 		unexplained, err := r.removePendingKeys(from, differences)
@@ -188,7 +188,8 @@ func (v *verifier) verifyHash(ctx context.Context, hash uint64) error {
 				v.findings.StaleCount++
 			}
 		}
-		if cursor = result.last; result.isFinal {
+		cursor = result.last
+		if result.isFinal {
 			return nil
 		}
 	}

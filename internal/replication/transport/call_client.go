@@ -246,7 +246,8 @@ func (c *callClient) run(ctx context.Context, t *Transport, address string) {
 	defer c.cancel()
 	var err error
 	// Each call has its own identity.
-	if c.stream, err = t.dialStream(ctx, address, t.encodeAnonymousIdentity(), callStreamName); err != nil {
+	c.stream, err = t.dialStream(ctx, address, t.encodeAnonymousIdentity(), callStreamName)
+	if err != nil {
 		c.failCalls(err)
 		close(c.dialed)
 		return

@@ -57,7 +57,8 @@ func (f *failedSyncFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (f *failedSyncFile) SyncData() error {
 	start := f.syncedSize
-	if f.syncedSize = f.size; f.filesystem.failsNextSync.Swap(false) {
+	f.syncedSize = f.size
+	if f.filesystem.failsNextSync.Swap(false) {
 		f.filesystem.lostStart, f.filesystem.lostEnd = start, f.size
 		return syscall.EIO
 	}

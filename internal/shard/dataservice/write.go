@@ -17,17 +17,17 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 			return nil, err
 		}
 		var err error
-		if writes[i], err = statemachine.NewWrite(write.GetOperations(), write.GetIdempotencyKey(), write.GetOrdinals()); err != nil {
+		writes[i], err = statemachine.NewWrite(write.GetOperations(), write.GetIdempotencyKey(), write.GetOrdinals())
+		if err != nil {
 			return nil, newMalformedError("operations", err)
 		}
 	}
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))
 	for i, write := range writes {
-		result := &peerpb.ShardWriteResult{}
-		response.Results[i] = result
-		var replica *shard.Replica
-		if replica, result.Refusal = s.findReplica(write.GetRange()); replica != nil {
+		replica, refusal := s.findReplica(write.GetRange())
+		response.Results[i] = &peerpb.ShardWriteResult{Refusal: refusal}
+		if replica != nil {
 			proposals[i] = s.propose(replica, write, request.GetWrites()[i].GetElastic())
 		}
 	}

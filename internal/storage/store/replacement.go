@@ -68,7 +68,8 @@ func (s *Store) finishReplacement(replaced *replacement, number uint64) {
 	err := s.waitForOlderViews(number)
 	if err == nil {
 		failpoint.Reach("store/before-replace")
-		if err = s.applyReplacement(replaced, s.editDirectoryAndPause); err != nil {
+		err = s.applyReplacement(replaced, s.editDirectoryAndPause)
+		if err != nil {
 			_ = s.fail(err)
 		}
 	}
@@ -127,7 +128,8 @@ func (s *Store) applyReplacement(replaced *replacement, edit func(change func())
 	}
 	edit(func() { s.writer.usage.estimateRemovedBlobs(replaced, removedBytes) })
 	for first, covered := uint64(0), uint64(0); replaced.table != nil && covered != math.MaxUint64; first = covered + 1 {
-		if entries, covered, err = replaced.table.AppendRange(entries[:0], first, math.MaxUint64, scanEntryCount); err != nil {
+		entries, covered, err = replaced.table.AppendRange(entries[:0], first, math.MaxUint64, scanEntryCount)
+		if err != nil {
 			return err
 		}
 		edit(func() {
