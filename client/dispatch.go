@@ -160,7 +160,10 @@ func (w *writeCall) sendRequest(ctx context.Context, target *endpoint, request *
 		attempt.failure.RetryAfter = admission.ShedRetryDelay
 		return attempt
 	}
-	remote := writeRPC{method: lagboundv1.LagboundClient.Write, request: request, kind: mutationCall, findRetryable: findRetryableResult}
+	remote := writeRPC{
+		method: lagboundv1.LagboundClient.Write, request: request,
+		kind: mutationCall, findRetryable: findRetryableResult,
+	}
 	if w.client.config.DisableRetries {
 		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)
 	} else {

@@ -130,7 +130,8 @@ func (e *endpoint) startProbe() {
 		defer cancel()
 		start := readClock()
 		var trailer metadata.MD
-		_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Trailer(&trailer))
+		_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx,
+			&grpc_health_v1.HealthCheckRequest{}, grpc.Trailer(&trailer))
 		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
 			e.markDown()
 			return

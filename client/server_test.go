@@ -83,7 +83,8 @@ type fakeNode struct {
 
 func (n *fakeNode) start(t testing.TB) *fakeNode {
 	listener := porttest.Listen(t)
-	n.address, n.server = listener.Addr().String(), grpc.NewServer(grpc.MaxRecvMsgSize(record.MaxRequestBytes), grpc.MaxConcurrentStreams(record.MaxCallsPerConnection))
+	n.address, n.server = listener.Addr().String(), grpc.NewServer(grpc.MaxRecvMsgSize(record.MaxRequestBytes),
+		grpc.MaxConcurrentStreams(record.MaxCallsPerConnection))
 	lagboundv1.RegisterLagboundServer(n.server, n)
 	go func() { _ = n.server.Serve(listener) }()
 	t.Cleanup(n.server.Stop)

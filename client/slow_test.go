@@ -25,7 +25,8 @@ func TestSlowEndpointIsAvoidedUntilAProbeFindsItRecovered(t *testing.T) {
 	}
 	start := time.Now()
 	require.Eventually(t, func() bool { return countSlowCalls() > 0 }, time.Minute, time.Millisecond)
-	require.Same(t, client.pool.configured[0], client.pool.selectEndpoint(readCall, client.pool.configured[1]), "a retry may use it")
+	require.Same(t, client.pool.configured[0], client.pool.selectEndpoint(readCall, client.pool.configured[1]),
+		"a retry may use it")
 	// The response to a probe has no trailer.
 	require.Eventually(t, func() bool { return countSlowCalls() > 1 }, time.Minute, 10*time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(start), quarantineDuration)

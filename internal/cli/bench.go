@@ -126,7 +126,8 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 		Progress: streams.stderr, Seed: c.Data.Seed, RecallQueryCount: c.RecallQueries, RecallAfterLoad: c.RecallAfterLoad,
 		SearchOnlyDuration: c.SearchOnlyDuration, WriteTimeout: c.WriteTimeout, SettleTimeout: c.SettleTimeout,
 		Dataset: c.Data.Dataset, ModelFile: c.Data.ModelFile, ReadBackFraction: c.ReadBackFraction, SkipVerify: c.SkipVerify,
-		Events: c.Events.Period, StartTime: c.Events.StartTime, SearchSteps: bench.SearchSteps{Rates: c.SearchSteps, Duration: c.StepDuration},
+		Events: c.Events.Period, StartTime: c.Events.StartTime,
+		SearchSteps: bench.SearchSteps{Rates: c.SearchSteps, Duration: c.StepDuration},
 	}
 	recordCount, duration, purgeFraction := 1_000_000, time.Minute, 0.0
 	if c.Data.Dataset == fashionDataset {
@@ -181,7 +182,8 @@ func (f *benchTrafficFlags) buildTraffic(defaultDuration time.Duration) (bench.T
 			Changes: getOrDefault(f.Rate, mix.DefaultRates.Changes), Searches: getOrDefault(f.SearchRate, mix.DefaultRates.Searches),
 			Queries: getOrDefault(f.QueryRate, mix.DefaultRates.Queries), Reads: getOrDefault(f.ReadRate, mix.DefaultRates.Reads),
 		},
-		ClosedLoop: f.ClosedLoop, Concurrency: f.Concurrency, MaxInFlight: f.MaxInFlight, BatchSize: f.BatchSize, PayloadBytes: f.PayloadBytes,
+		ClosedLoop: f.ClosedLoop, Concurrency: f.Concurrency, MaxInFlight: f.MaxInFlight,
+		BatchSize: f.BatchSize, PayloadBytes: f.PayloadBytes,
 		SearchK: f.K, SearchEF: f.EF, SearchClass: f.SearchClass, ProbeRate: f.ProbeRate,
 	}, err
 }

@@ -41,7 +41,10 @@ func TestImportModes(t *testing.T) {
 		expectedError      string
 	}{
 		{"upsert is the default", "--format csv", prices, []string{repriced, `"fields":{"price":4}`}, ""},
-		{"patch never creates", "--format csv --mode patch", prices, []string{repriced}, `(?s)line 3: record "b" does not exist.*2 of 3 rows`},
+		{
+			"patch never creates", "--format csv --mode patch",
+			prices, []string{repriced}, `(?s)line 3: record "b" does not exist.*2 of 3 rows`,
+		},
 		{"replace", "--format csv --mode replace", prices, []string{`"fields":{"price":2}`, `"fields":{"price":4}`}, ""},
 		{"empty cells keep values", "--format csv", "id,seller,price,embedding,payload\na,,2,,\n", []string{repriced}, ""},
 		{
@@ -57,7 +60,10 @@ func TestImportModes(t *testing.T) {
 		},
 		{
 			"payload columns merge", "--format csv --payload-columns title,color", "id,title,color\na,y,\na,,red\nb,z,\n",
-			[]string{storedFields + storedEmbedding + `,"payload":{"title":"y","size":1.50,"color":"red"}`, `"fields":{},"payload":{"title":"z"}`}, "",
+			[]string{
+				storedFields + storedEmbedding + `,"payload":{"title":"y","size":1.50,"color":"red"}`,
+				`"fields":{},"payload":{"title":"z"}`,
+			}, "",
 		},
 		{
 			"null removes a payload member", "--payload-columns title", `{"id":"a","title":null}`,

@@ -66,7 +66,8 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 		Name: c.Name, Zone: c.Zone, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
 		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
 		SnapshotBytesPerSecond: int64(c.SnapshotRate),
-		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr, PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
+		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr,
+		PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
 		Join: c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: version, Logger: logger,
 		TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey}, TokensPath: c.TokensFile,
 	})

@@ -19,7 +19,8 @@ func TestFacetsArePrintedAsEscapedText(t *testing.T) {
 		}},
 	}}, nil)
 	result := runCommand("", "facets", "--values", "seller", "--ranges", "price=0,9")
-	require.Equal(t, `Matches: 6 FIELD VALUE COUNT price < 0 1 price >= 0, < 9 2 price >= 9 3 seller a\nb 4`, strings.Join(strings.Fields(result.stdout), " "))
+	require.Equal(t, `Matches: 6 FIELD VALUE COUNT price < 0 1 price >= 0, < 9 2 price >= 9 3 seller a\nb 4`,
+		strings.Join(strings.Fields(result.stdout), " "))
 	require.Contains(t, result.stderr, `"seller" is incomplete`)
 }
 

@@ -31,7 +31,9 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 	}
 	columns = append(columns, recordColumn{"VERSION", func(r *lagboundv1.Record) any { return r.GetVersion() }})
 	for _, name := range slices.Sorted(maps.Keys(fieldNames)) {
-		columns = append(columns, recordColumn{name, func(r *lagboundv1.Record) any { return formatFieldCell(r.GetFields()[name]) }})
+		columns = append(columns, recordColumn{
+			name, func(r *lagboundv1.Record) any { return formatFieldCell(r.GetFields()[name]) },
+		})
 	}
 	if hasEmbedding {
 		columns = append(columns, recordColumn{"EMBEDDING", func(r *lagboundv1.Record) any { return truncateCell(formatEmbedding(r.GetEmbedding())) }})

@@ -43,13 +43,15 @@ func formatRecovery(response *lagboundv1.RecoverResponse, lostNames string) stri
 		fmt.Fprintln(&text, "Change feed cursors from before the recovery expire.")
 	}
 	if source := response.GetMetadataSourceNode(); source != "" {
-		fmt.Fprintf(&text, "The metadata continues from %s. Changes to indexes, expiry, purges and members that reached only %s may be lost.\n",
+		fmt.Fprintf(&text, "The metadata continues from %s. Changes to indexes, "+
+			"expiry, purges and members that reached only %s may be lost.\n",
 			escapeText(source), lostNames)
 	}
 	if response.GetRecovered() {
 		fmt.Fprintf(&text, "Recovered. To restore redundancy, start %s on empty directories.\n", lostNames)
 	} else {
-		fmt.Fprintf(&text, "Dry run: nothing changed. Make sure that %s cannot run, and repeat with --accept-data-loss.\n", lostNames)
+		fmt.Fprintf(&text,
+			"Dry run: nothing changed. Make sure that %s cannot run, and repeat with --accept-data-loss.\n", lostNames)
 	}
 	return text.String()
 }

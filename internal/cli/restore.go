@@ -58,7 +58,8 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 		fmt.Fprintln(streams.stderr, describeRestoredExpiry(ctx, config.Client))
 		return c.printResult(streams, manifest, "Restored the backup.")
 	default:
-		return c.printResult(streams, manifest, "The cluster has restored this backup and has had no write since, so nothing was changed.")
+		return c.printResult(streams, manifest,
+			"The cluster has restored this backup and has had no write since, so nothing was changed.")
 	}
 }
 

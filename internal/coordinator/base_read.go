@@ -129,7 +129,9 @@ func (s *session) readRound(ctx context.Context, read baseRead, pending []int, r
 
 // newCall returns the call for the pending keys in ranges, or nil if there are none.
 func (r *baseRead) newCall(ranges []record.Range, pending []int, recordBytes int) routing.Call[readReply] {
-	indexes := slices.DeleteFunc(slices.Clone(pending), func(index int) bool { return !routing.ContainsKey(ranges, r.keys[index]) })
+	indexes := slices.DeleteFunc(slices.Clone(pending), func(index int) bool {
+		return !routing.ContainsKey(ranges, r.keys[index])
+	})
 	if len(indexes) == 0 {
 		return nil
 	}

@@ -158,13 +158,15 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 	var page *peerpb.ScanChangesResponse
 	router := r.coordinator.router
 	shard, expiredVoterCount := table.FindShard(position.Range.First), 0
-	failures := router.CallAnyReplica(ctx, shard, changeScanTimeout, func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
-		page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
-		if refusal := page.GetRefusal(); refusal != nil && isExpired(routing.GetRefusalError(refusal)) && slices.Contains(shard.Voters, node) {
-			expiredVoterCount++
-		}
-		return page.GetRefusal(), err
-	})
+	failures := router.CallAnyReplica(ctx, shard, changeScanTimeout,
+		func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
+			page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
+			if refusal := page.GetRefusal(); refusal != nil &&
+				isExpired(routing.GetRefusalError(refusal)) && slices.Contains(shard.Voters, node) {
+				expiredVoterCount++
+			}
+			return page.GetRefusal(), err
+		})
 	if failures == nil {
 		return page, nil
 	}
@@ -182,8 +184,9 @@ func selectChangeFailure(failures []*apierror.Error) *apierror.Error {
 	others := slices.DeleteFunc(slices.Clone(failures), isExpired)
 	switch len(others) {
 	case 0:
-		return apierror.New(apierror.CursorExpired, "the changes after the cursor are past retention (--change-retention, --change-retention-size) on every replica, "+
-			"or precede a recovery: get a new cursor, then read all records again")
+		return apierror.New(apierror.CursorExpired,
+			"the changes after the cursor are past retention (--change-retention, --change-retention-size) "+
+				"on every replica, or precede a recovery: get a new cursor, then read all records again")
 	case len(failures):
 		return others[0]
 	default:

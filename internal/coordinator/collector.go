@@ -183,7 +183,9 @@ func (c *collector) insertHit(ctx context.Context, inserted hit, base record.Rec
 	c.matchCount++
 	index := len(c.hits)
 	if index > 0 && c.ranking.compareRanks(inserted.rank, c.hits[index-1].rank) < 0 {
-		index, _ = slices.BinarySearchFunc(c.hits, inserted.rank, func(a hit, b rank) int { return c.ranking.compareRanks(a.rank, b) })
+		index, _ = slices.BinarySearchFunc(c.hits, inserted.rank, func(a hit, b rank) int {
+			return c.ranking.compareRanks(a.rank, b)
+		})
 	}
 	if index == c.resultLimit {
 		return nil

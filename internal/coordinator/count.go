@@ -38,21 +38,22 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	// has caught up counts no deleted record.
 	selection.Strong = true
 	var count uint64
-	missingShards, err := s.runOnAvailableShards(ctx, selection, func(ctx context.Context, assignments []routing.Assignment) error {
-		gather := routing.Gather[uint64]{
-			Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
-			NewCall: func(ranges []record.Range) routing.Call[uint64] {
-				return routing.NewCall(routing.CountMethod, &peerpb.CountRequest{Scope: newScope(selection, ranges)},
-					func(response *peerpb.CountResponse) (uint64, error) { return response.Count, nil })
-			},
-		}
-		parts, failures := gather.Run(ctx, assignments)
-		count = 0
-		for _, part := range parts {
-			count += part.Response
-		}
-		return s.checkFailures(failures)
-	})
+	missingShards, err := s.runOnAvailableShards(ctx, selection,
+		func(ctx context.Context, assignments []routing.Assignment) error {
+			gather := routing.Gather[uint64]{
+				Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
+				NewCall: func(ranges []record.Range) routing.Call[uint64] {
+					return routing.NewCall(routing.CountMethod, &peerpb.CountRequest{Scope: newScope(selection, ranges)},
+						func(response *peerpb.CountResponse) (uint64, error) { return response.Count, nil })
+				},
+			}
+			parts, failures := gather.Run(ctx, assignments)
+			count = 0
+			for _, part := range parts {
+				count += part.Response
+			}
+			return s.checkFailures(failures)
+		})
 	if err != nil {
 		return nil, err
 	}

@@ -169,7 +169,8 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 	})
 	// The operations are valid, so only a leader of an earlier release fails to decode them.
 	if cause != nil && cause.Code == apierror.InvalidArgument {
-		cause = apierror.New(apierror.Unavailable, "upsert and replace_fields require every replica to be upgraded: %s", cause.Message)
+		cause = apierror.New(apierror.Unavailable,
+			"upsert and replace_fields require every replica to be upgraded: %s", cause.Message)
 	}
 	if cause == nil && len(response.Results) != len(batches) {
 		cause = apierror.New(apierror.OutcomeUnknown, "the leader returned %d results, expected %d", len(response.Results), len(batches))

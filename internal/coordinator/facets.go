@@ -44,11 +44,12 @@ func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequ
 	// As in a count, no base record is read.
 	selection.Strong = true
 	var response *lagboundv1.FacetsResponse
-	missingShards, err := session.runOnAvailableShards(ctx, &selection, func(ctx context.Context, assignments []routing.Assignment) (err error) {
-		counter := facetCounter{session: session, selection: &selection, assignments: assignments}
-		response, err = counter.countFacets(ctx, facets)
-		return err
-	})
+	missingShards, err := session.runOnAvailableShards(ctx, &selection,
+		func(ctx context.Context, assignments []routing.Assignment) (err error) {
+			counter := facetCounter{session: session, selection: &selection, assignments: assignments}
+			response, err = counter.countFacets(ctx, facets)
+			return err
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -78,14 +79,20 @@ func (c *facetCounter) countFacets(ctx context.Context, facets []request.Facet) 
 		return nil, err
 	}
 	unproven := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool { return !tally.needsMoreValues() })
-	_, err = c.runRound(ctx, unproven, func(tally *facetTally) *peerpb.Facet { return tally.newRequest(extraCount / len(unproven)) })
+	_, err = c.runRound(ctx, unproven, func(tally *facetTally) *peerpb.Facet {
+		return tally.newRequest(extraCount / len(unproven))
+	})
 	if err != nil {
 		return nil, err
 	}
-	inexact := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool { return len(tally.listInexactValues()) == 0 })
+	inexact := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool {
+		return len(tally.listInexactValues()) == 0
+	})
 	_, err = c.runRound(ctx, inexact, func(tally *facetTally) *peerpb.Facet {
 		values := tally.listInexactValues()
-		return &peerpb.Facet{Field: uint32(tally.Field.ID), Values: values[:min(len(values), tally.Limit+extraCount/len(inexact))]}
+		return &peerpb.Facet{
+			Field: uint32(tally.Field.ID), Values: values[:min(len(values), tally.Limit+extraCount/len(inexact))],
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -101,7 +108,9 @@ func (c *facetCounter) countFacets(ctx context.Context, facets []request.Facet) 
 }
 
 // runRound sends one facet for each of tallies to all nodes, and adds their counts. It returns the number of matches.
-func (c *facetCounter) runRound(ctx context.Context, tallies []*facetTally, newFacet func(*facetTally) *peerpb.Facet) (matchCount uint64, _ error) {
+func (c *facetCounter) runRound(
+	ctx context.Context, tallies []*facetTally, newFacet func(*facetTally) *peerpb.Facet,
+) (matchCount uint64, _ error) {
 	if len(tallies) == 0 {
 		return 0, nil
 	}

@@ -18,7 +18,9 @@ import (
 )
 
 func newSellerFacet(limit uint32) *lagboundv1.FacetsRequest {
-	return &lagboundv1.FacetsRequest{Facets: map[string]*lagboundv1.Facet{"seller": {Limit: &limit}, "price": {Boundaries: []int64{10}}}}
+	return &lagboundv1.FacetsRequest{
+		Facets: map[string]*lagboundv1.Facet{"seller": {Limit: &limit}, "price": {Boundaries: []int64{10}}},
+	}
 }
 
 func TestFacetsAreExactAcrossNodes(t *testing.T) {
@@ -63,7 +65,9 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 			if test.isIncomplete {
 				expected = slices.Clone(sellers)
 			}
-			slices.SortFunc(expected, func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), strings.Compare(a, b)) })
+			slices.SortFunc(expected, func(a, b string) int {
+				return cmp.Or(cmp.Compare(counts[b], counts[a]), strings.Compare(a, b))
+			})
 			require.Equal(t, expected[:10], sellers)
 			limits := map[uint32]bool{}
 			for _, call := range slices.Concat(slices.Collect(maps.Values(takeCalls[*peerpb.FacetsRequest](f)))...) {

@@ -89,7 +89,9 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 			} else {
 				candidate.distance += s.data.distanceNoise * (float32(key[15])/128 - 1)
 			}
-			if len(message.AfterKey) == 0 || compareRanks(candidate, rank{Position: record.Position{Key: record.Key(message.AfterKey)}, distance: message.AfterDistance}) > 0 {
+			if len(message.AfterKey) == 0 || compareRanks(candidate, rank{
+				Position: record.Position{Key: record.Key(message.AfterKey)}, distance: message.AfterDistance,
+			}) > 0 {
 				candidates = append(candidates, candidate)
 			}
 		})

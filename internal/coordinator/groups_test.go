@@ -87,7 +87,8 @@ func TestSearchCursorBelongsToItsRequest(t *testing.T) {
 		_, err := f.Search(t.Context(), continued)
 		require.Contains(t, requireCode(t, apierror.InvalidArgument, err).Message, expected)
 	}
-	require.Equal(t, listIDs(10, 13), f.searchOrigin(&lagboundv1.SearchRequest{Cursor: first.NextCursor, K: new(uint32(3)), Exact: true}))
+	require.Equal(t, listIDs(10, 13),
+		f.searchOrigin(&lagboundv1.SearchRequest{Cursor: first.NextCursor, K: new(uint32(3)), Exact: true}))
 }
 
 // The index misses deletes that empty whole groups of candidates. Nodes of release 0.3.0 limit no group.
@@ -130,7 +131,9 @@ func TestGroupsCostFewReadsWhereOneSellerOwnsTheNeighborhood(t *testing.T) {
 	f.loadSellers(600, func(i int) string { return fmt.Sprint("s", max(i, 500)) })
 	f.upgradeNodes()
 	f.mustWrite(newListing(502, "s501"))
-	response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{LikeId: "m0", K: new(uint32(3)), GroupBy: &lagboundv1.GroupBy{Field: "seller"}})
+	response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{
+		LikeId: "m0", K: new(uint32(3)), GroupBy: &lagboundv1.GroupBy{Field: "seller"},
+	})
 	require.NoError(t, err)
 	require.Equal(t, []string{"m1", "m501", "m503"}, extractIDs(response.Records))
 	require.Len(t, takeCalls[*peerpb.SearchRequest](f)[1], 1)

@@ -48,7 +48,9 @@ func (f *fixture) upgradeNodes() {
 	f.change(func(data *fakeData) {
 		var changes []index.Change
 		for key, row := range data.rows {
-			changes = append(changes, index.Change{Key: key, Fields: row.base.Fields, Embedding: row.embedding, EmbeddingChanged: true})
+			changes = append(changes, index.Change{
+				Key: key, Fields: row.base.Fields, Embedding: row.embedding, EmbeddingChanged: true,
+			})
 		}
 		slices.SortFunc(changes, func(a, b index.Change) int { return a.Key.Compare(b.Key) })
 		require.NoError(f.t, built.Apply(changes))
@@ -92,7 +94,8 @@ func (s *fakeServer) searchGroups(message *peerpb.SearchRequest, response *peerp
 	request.Scope, response.Refusals = s.resolveScope(message.Scope)
 	candidates, _ := s.data.realIndex.Search(context.Background(), request) // Only a hedge can outlive the index.
 	for _, candidate := range candidates {
-		response.Keys, response.Distances = append(response.Keys, candidate.Key[:]...), append(response.Distances, candidate.Distance)
+		response.Keys, response.Distances = append(response.Keys,
+			candidate.Key[:]...), append(response.Distances, candidate.Distance)
 		response.Groups = append(response.Groups, uint64(candidate.Group))
 	}
 }

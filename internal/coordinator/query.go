@@ -90,9 +90,10 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 		resultLimit: query.Limit, firstBatchSize: query.Limit, firstScanLimit: query.Limit + max(4, query.Limit/8),
 	}
 	response := &lagboundv1.QueryResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, &query.Selection, func(ctx context.Context, assignments []routing.Assignment) error {
-		return collector.collect(ctx, assignments)
-	})
+	response.MissingShards, err = session.runOnAvailableShards(ctx, &query.Selection,
+		func(ctx context.Context, assignments []routing.Assignment) error {
+			return collector.collect(ctx, assignments)
+		})
 	if err != nil {
 		return nil, err
 	}

@@ -84,7 +84,8 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, 
 		return nil
 	case id != "":
 		return apierror.New(apierror.InvalidArgument,
-			"backup_id is %s, but the cluster holds part of backup %s: finish that restore, or use a new cluster", message.BackupId, id)
+			"backup_id is %s, but the cluster holds part of backup %s: finish that restore, or use a new cluster",
+			message.BackupId, id)
 	}
 	if err := checkRestoredSchema(state.Schema, message.Schema); err != nil {
 		return err
@@ -101,10 +102,12 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, 
 			"the cluster has changed since it restored backup %s, and holds %d records, expected an empty cluster to restore into",
 			message.BackupId, totals.RecordCount)
 	case totals.RecordCount > 0:
-		return apierror.New(apierror.InvalidArgument, "the cluster holds %d records, expected an empty cluster to restore into", totals.RecordCount)
+		return apierror.New(apierror.InvalidArgument,
+			"the cluster holds %d records, expected an empty cluster to restore into", totals.RecordCount)
 	}
 	if job := purge.FindActiveJob(state); job != nil {
-		return apierror.New(apierror.Unavailable, "purge %d is running, and would delete restored records: wait for it or cancel it", job.ID)
+		return apierror.New(apierror.Unavailable,
+			"purge %d is running, and would delete restored records: wait for it or cancel it", job.ID)
 	}
 	state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
 	state.Expiry.MarkRestored()
@@ -135,7 +138,8 @@ func raiseRestoredVersions(state *cluster.State, usedVersion uint64) error {
 	for _, node := range state.Nodes {
 		if node.EntryVersion < minVersionEntryVersion {
 			return apierror.New(apierror.Unavailable,
-				"node %s has not reported release 0.4.0 or later, and could lower the versions of restored ids: upgrade it, or use a new cluster", node.Name)
+				"node %s has not reported release 0.4.0 or later, and could lower the versions of restored ids: "+
+					"upgrade it, or use a new cluster", node.Name)
 		}
 	}
 	state.Restore.MinVersion = usedVersion + 1
@@ -192,7 +196,8 @@ func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.Re
 		return nil, err
 	}
 	floor := state.Restore.VersionFloor
-	records, err := request.ParseRestoredRecords(state.Schema, message.Records, state.Restore.MinVersion, floor, peerpb.MaxShardWriteBytes)
+	records, err := request.ParseRestoredRecords(state.Schema, message.Records,
+		state.Restore.MinVersion, floor, peerpb.MaxShardWriteBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -157,9 +157,10 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 		collector.readsOnlyNearTies = ranking.Ef <= planner.DefaultEf && ranking.LikeID == "" && ranking.Grouping == nil
 	}
 	response := &lagboundv1.SearchResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection, func(ctx context.Context, assignments []routing.Assignment) error {
-		return collector.collect(ctx, assignments)
-	})
+	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection,
+		func(ctx context.Context, assignments []routing.Assignment) error {
+			return collector.collect(ctx, assignments)
+		})
 	if err != nil {
 		return nil, err
 	}

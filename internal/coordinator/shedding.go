@@ -7,7 +7,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
-var errShed = apierror.NewOverloaded(admission.ShedRetryDelay, "shard leaders are refusing most of this node's writes to hold the lag bound")
+var errShed = apierror.NewOverloaded(admission.ShedRetryDelay,
+	"shard leaders are refusing most of this node's writes to hold the lag bound")
 
 // AdmitWrite returns an Overloaded error for a write that a leader would probably refuse.
 // The HTTP and gRPC servers call it before they read the request's body.

@@ -114,7 +114,8 @@ func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.No
 		MemoryLimitBytes: cmp.Or(report.GetMemoryLimitBytes(), uint64(member.MemoryLimit)),
 		MemoryBytes:      report.GetMemoryBytes(), PeakMemoryBytes: report.GetPeakMemoryBytes(), CpuSeconds: report.GetCpuSeconds(),
 		RecordCapacity: report.GetRecordCapacity(), TombstoneCount: report.GetTombstoneCount(), DiskBytes: report.GetDiskBytes(),
-		RefusalCounts: report.GetRefusalCounts(), WrittenBytes: report.GetWrittenBytes(), DiskCapacityBytes: report.GetDiskCapacityBytes(),
+		RefusalCounts: report.GetRefusalCounts(), WrittenBytes: report.GetWrittenBytes(),
+		DiskCapacityBytes: report.GetDiskCapacityBytes(),
 	}
 	if report == nil {
 		node.State = lagboundv1.NodeState_NODE_STATE_DOWN

@@ -23,7 +23,8 @@ func TestLastingMatchesAreFoundWhileCellsGrowAndShrink(t *testing.T) {
 		for _, number := range c.Perm(matchCount)[:count] {
 			change := c.generateListing(c.IntN(baseCount), true)
 			change.Key = getKey(-1 - number)
-			change.Fields = record.Fields{}.Append(priceField, record.NewInt64(c.Int64N(priceLimit/2))).Append(sellerField, seller)
+			change.Fields = record.Fields{}.Append(priceField,
+				record.NewInt64(c.Int64N(priceLimit/2))).Append(sellerField, seller)
 			changes = append(changes, change)
 		}
 		return changes

@@ -79,13 +79,16 @@ func TestCellsKeepRecallForEachMetricAndScale(t *testing.T) {
 		metric    vector.Metric
 		transform func(random *rand.Rand, values []float32)
 	}{
-		"cosine":        {vector.Cosine, func(*rand.Rand, []float32) {}},
-		"year":          {vector.L2, func(_ *rand.Rand, values []float32) { values[0] += 2020 }},
-		"coordinates":   {vector.L2, func(_ *rand.Rand, values []float32) { scaleVector(values[:2], 40) }},
-		"huge values":   {vector.L2, func(_ *rand.Rand, values []float32) { scaleVector(values, 1e25) }},
-		"tiny values":   {vector.L2, func(_ *rand.Rand, values []float32) { scaleVector(values, 1e-25) }},
-		"dot":           {vector.Dot, func(_ *rand.Rand, values []float32) { values[0] += 5 }},
-		"unequal norms": {vector.Dot, func(random *rand.Rand, values []float32) { scaleVector(values, math.Pow(1000, random.Float64())) }},
+		"cosine":      {vector.Cosine, func(*rand.Rand, []float32) {}},
+		"year":        {vector.L2, func(_ *rand.Rand, values []float32) { values[0] += 2020 }},
+		"coordinates": {vector.L2, func(_ *rand.Rand, values []float32) { scaleVector(values[:2], 40) }},
+		"huge values": {vector.L2, func(_ *rand.Rand, values []float32) { scaleVector(values, 1e25) }},
+		"tiny values": {vector.L2, func(_ *rand.Rand, values []float32) { scaleVector(values, 1e-25) }},
+		"dot":         {vector.Dot, func(_ *rand.Rand, values []float32) { values[0] += 5 }},
+		"unequal norms": {
+			vector.Dot,
+			func(random *rand.Rand, values []float32) { scaleVector(values, math.Pow(1000, random.Float64())) },
+		},
 	} {
 		// The longer codes have heads and tails.
 		for _, dimensions := range []int{150, 400} {

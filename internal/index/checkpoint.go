@@ -178,7 +178,9 @@ func (c *Checkpoint) appendRow(buffer []byte, row uint32) []byte {
 
 func (c *Checkpoint) appendFields(buffer []byte) []byte {
 	sequences := c.index.fieldSequences
-	fields := slices.DeleteFunc(c.index.table.GetFields(), func(field record.Field) bool { return sequences[field.ID] > c.sequence })
+	fields := slices.DeleteFunc(c.index.table.GetFields(), func(field record.Field) bool {
+		return sequences[field.ID] > c.sequence
+	})
 	buffer = appendFieldList(buffer, fields)
 	for _, field := range fields {
 		buffer = wire.AppendUvarints(buffer, uint64(sequences[field.ID]))

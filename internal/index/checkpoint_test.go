@@ -114,7 +114,9 @@ func TestCheckpointWritesFollowTheChanges(t *testing.T) {
 	fillCells(t, x)
 	saved := writeCheckpoint(t, x, func() {})
 	measureCheckpoint := func() int {
-		return int(itemlogtest.MeasureWrites(t, saved.directory, func() { saved = saveCheckpoint(t, x, saved.directory, func() {}) }))
+		return int(itemlogtest.MeasureWrites(t, saved.directory, func() {
+			saved = saveCheckpoint(t, x, saved.directory, func() {})
+		}))
 	}
 	require.Zero(t, measureCheckpoint())
 	require.NoError(t, x.Apply([]Change{c.generateListing(5, false)}))

@@ -55,7 +55,9 @@ func (f *workloadFixture) drawSearches(class workload.SearchClass, isShifted boo
 		if isShifted {
 			f.generator.ShiftQuery(random, drawn.Embedding)
 		}
-		searches[i].SearchRequest = SearchRequest{Scope: convertFilter(drawn.Filter), Embedding: drawn.Embedding, Limit: scanLimit}
+		searches[i].SearchRequest = SearchRequest{
+			Scope: convertFilter(drawn.Filter), Embedding: drawn.Embedding, Limit: scanLimit,
+		}
 	}
 	return searches
 }

@@ -98,7 +98,8 @@ func TestCompactedIndexIsAsSmallAsANewOne(t *testing.T) {
 	var creates, kept, deletes []Change
 	for i := range rowCount {
 		create := c.generateListing(i, true)
-		create.Fields = record.Fields{}.AppendPatched(create.Fields, record.Fields{}.Append(sellerField, record.NewKeyword(fmt.Sprintf("%100d", i))))
+		create.Fields = record.Fields{}.AppendPatched(create.Fields,
+			record.Fields{}.Append(sellerField, record.NewKeyword(fmt.Sprintf("%100d", i))))
 		creates = append(creates, create)
 		if i%10 == 9 {
 			kept = append(kept, create)
@@ -174,7 +175,9 @@ func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *
 func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
 	t.Parallel()
 	f := newFragmentedFixture(t)
-	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() { compactAndReclaim(t, f.index) })
+	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() {
+		compactAndReclaim(t, f.index)
+	})
 	count, complete, err := r.countDistinctRows(collectionPlan{walk: r.matcher.NewCandidateWalk(nil)})
 	require.NoError(t, err)
 	require.True(t, !complete || count == stableCount/2, "count is %d", count)

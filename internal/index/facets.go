@@ -47,7 +47,8 @@ func (x *Index) CountFacets(ctx context.Context, scope Scope, facets []Facet) (F
 		return FacetResult{Count: first.Count, Facets: append(first.Facets, second.Facets...)}, err
 	}
 	if counterBytes > limit {
-		return FacetResult{}, fmt.Errorf("%w: they need %d bytes, and --memory-limit allows %d", ErrFacetTooLarge, counterBytes, limit)
+		return FacetResult{}, fmt.Errorf("%w: they need %d bytes, and --memory-limit allows %d",
+			ErrFacetTooLarge, counterBytes, limit)
 	}
 	r, err := x.openReader(ctx, size+counterBytes)
 	if err != nil {

@@ -91,7 +91,9 @@ func newSellerRow(number int, category, seller string) Change {
 func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
 	t.Parallel()
 	const transientCount, stableCount = 70000, 15000
-	for name, scope := range map[string]Scope{"scan": fullScope, "walk": newScope(newRangeCondition(priceField, transientCount-200, transientCount+200))} {
+	for name, scope := range map[string]Scope{
+		"scan": fullScope, "walk": newScope(newRangeCondition(priceField, transientCount-200, transientCount+200)),
+	} {
 		config := newConfig(t, 4, 64<<20)
 		config.ScanBudget = memory.NewBudget("scan memory", 1<<30)
 		x := newIndex(t, config)
@@ -127,7 +129,9 @@ func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
 				require.EqualValues(t, 1, count, "%s: %s", name, value)
 			}
 		}
-		matches := slices.DeleteFunc(rows[transientCount:], func(row Change) bool { return !scope.Filter.Matches(row.Key, row.Fields) })
+		matches := slices.DeleteFunc(rows[transientCount:], func(row Change) bool {
+			return !scope.Filter.Matches(row.Key, row.Fields)
+		})
 		require.Equal(t, computeFacetCounts(facet, matches), stable, name)
 	}
 }
@@ -150,7 +154,9 @@ func TestListFacetsAreEqualWithAndWithoutBitmaps(t *testing.T) {
 			scope := newScope(newRangeCondition(priceField, 0, priceEnd))
 			result, err := x.CountFacets(t.Context(), scope, []Facet{facet})
 			require.NoError(t, err)
-			matches := slices.DeleteFunc(slices.Clone(rows), func(row Change) bool { return !scope.Filter.Matches(row.Key, row.Fields) })
+			matches := slices.DeleteFunc(slices.Clone(rows), func(row Change) bool {
+				return !scope.Filter.Matches(row.Key, row.Fields)
+			})
 			require.Equal(t, computeFacetCounts(facet, matches), result.Facets[0])
 		}
 	}
@@ -170,7 +176,8 @@ func TestFacetsRespectTheScanBudgetAndTheLongQueue(t *testing.T) {
 	require.Greater(t, 2*x.table.EstimateFacetBytes(&facets[0]), 1<<20)
 	result, err := x.CountFacets(t.Context(), fullScope, facets)
 	require.NoError(t, err)
-	require.Equal(t, []fieldindex.FacetCounts{computeFacetCounts(facets[0], rows), computeFacetCounts(facets[1], rows)}, result.Facets)
+	require.Equal(t, []fieldindex.FacetCounts{computeFacetCounts(facets[0], rows), computeFacetCounts(facets[1], rows)},
+		result.Facets)
 
 	_, err = x.CountFacets(t.Context(), fullScope, []Facet{{Field: sellerField, Limit: 5000}})
 	require.ErrorIs(t, err, ErrFacetTooLarge)
@@ -223,9 +230,13 @@ func BenchmarkFacets(b *testing.B) {
 			}
 			b.Run("100%", func(b *testing.B) { measureFacets(b, x, fullScope, facets) })
 			for i, share := range []string{"10%", "1%", "0.1%", "0.01%"} {
-				scope := newScope(record.Condition{Field: categoryField, HasIn: true, In: []record.Value{record.NewKeyword(fmt.Sprint(i + 1))}})
+				scope := newScope(record.Condition{
+					Field: categoryField, HasIn: true, In: []record.Value{record.NewKeyword(fmt.Sprint(i + 1))},
+				})
 				b.Run(share, func(b *testing.B) { measureFacets(b, x, scope, facets) })
-				b.Run(share+", one list", func(b *testing.B) { measureFacets(b, x, scope, []Facet{{Field: listField, Limit: 72}}) })
+				b.Run(share+", one list", func(b *testing.B) {
+					measureFacets(b, x, scope, []Facet{{Field: listField, Limit: 72}})
+				})
 				scope.Ranges = record.FullRange.Divide(2)[:1]
 				b.Run(share+" of half the shards", func(b *testing.B) { measureFacets(b, x, scope, facets) })
 			}

@@ -67,7 +67,8 @@ func (f *fileFixture) computeNearestDistances(percent int) [][]float32 {
 			var distances []float32
 			for number := f.firstLive; number < len(f.vectors); number++ {
 				if number%100 < percent {
-					distances = append(distances, vector.ComputeDistance(f.index.config.Schema.Metric, f.queries[i], f.vectors[number]))
+					distances = append(distances,
+						vector.ComputeDistance(f.index.config.Schema.Metric, f.queries[i], f.vectors[number]))
 				}
 			}
 			slices.Sort(distances)
@@ -86,7 +87,9 @@ func (f *fileFixture) measureSearches(b *testing.B) {
 				for b.Loop() {
 					for i, query := range f.queries {
 						var err error
-						results[i], err = f.index.Search(b.Context(), SearchRequest{Scope: scope, Embedding: query, Limit: shape.limit})
+						results[i], err = f.index.Search(b.Context(), SearchRequest{
+							Scope: scope, Embedding: query, Limit: shape.limit,
+						})
 						require.NoError(b, err)
 					}
 				}

@@ -30,7 +30,9 @@ func BenchmarkGroups(b *testing.B) {
 				ownedCounts = ownedCounts[:1]
 			}
 			for _, ownedCount := range ownedCounts {
-				b.Run(fmt.Sprint("owned=", ownedCount), func(b *testing.B) { f.measureGroups(b, slices.Clone(requests), ownedCount) })
+				b.Run(fmt.Sprint("owned=", ownedCount), func(b *testing.B) {
+					f.measureGroups(b, slices.Clone(requests), ownedCount)
+				})
 			}
 		})
 	}
@@ -63,7 +65,8 @@ func (f *workloadFixture) measureGroups(b *testing.B, requests []SearchRequest, 
 			change := f.buildChange(parseListingKey(candidates[j].Key), false)
 			if j < ownedCount {
 				originals = append(originals, change)
-				change.Fields = record.Fields{}.AppendPatched(change.Fields, record.Fields{}.Append(sellerField, record.NewKeyword(fmt.Sprint("owner", j%3))))
+				change.Fields = record.Fields{}.AppendPatched(change.Fields,
+					record.Fields{}.Append(sellerField, record.NewKeyword(fmt.Sprint("owner", j%3))))
 				edits = append(edits, change)
 			}
 			candidates[j].Group = request.Grouping.FindGroup(change.Fields)

@@ -129,7 +129,8 @@ func (s *search) offerGroupedRow(row uint32, distance float32) {
 	if distance > g.getMaxDistance(g.groups[0]) {
 		return
 	}
-	if candidate := (Candidate{Key: s.index.table.GetKey(row), Distance: distance, Group: g.groups[0]}); s.results.accepts(candidate) {
+	candidate := Candidate{Key: s.index.table.GetKey(row), Distance: distance, Group: g.groups[0]}
+	if s.results.accepts(candidate) {
 		s.results.add(candidate)
 	}
 }

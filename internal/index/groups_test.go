@@ -38,7 +38,8 @@ func (m *model) requireSameGroups(t *testing.T, x *Index, scope Scope, matches [
 	request := SearchRequest{Scope: scope, Embedding: m.generateVector(), Limit: 1 + len(matches), Exact: true}
 	all, err := x.Search(t.Context(), request)
 	require.NoError(t, err)
-	request.Limit, request.Grouping = 1+m.IntN(40), newGrouping(record.FieldID(m.IntN(int(sellerField)+1)), 1+m.IntN(3), m.IntN(3))
+	request.Limit, request.Grouping = 1+m.IntN(40), newGrouping(record.FieldID(m.IntN(int(sellerField)+1)),
+		1+m.IntN(3), m.IntN(3))
 	for i := range all {
 		all[i].Group = request.Grouping.FindGroup(m.rows[all[i].Key].Fields)
 	}
@@ -75,7 +76,10 @@ func TestGroupsKeepRecallWhereFewSellersOwnTheNeighborhood(t *testing.T) {
 	const queryCount = 60
 	foundCounts := map[string]int{}
 	for i := range queryCount {
-		request := SearchRequest{Scope: fullScope, Embedding: c.generateVector(i % 20), Limit: 14, Grouping: newGrouping(sellerField, 1+i%3/2, 2)}
+		request := SearchRequest{
+			Scope: fullScope, Embedding: c.generateVector(i % 20),
+			Limit: 14, Grouping: newGrouping(sellerField, 1+i%3/2, 2),
+		}
 		_, expected := selectByGroup(scanAllMatches(t, x, request), request)
 		planned, err := x.Search(t.Context(), request)
 		require.NoError(t, err)

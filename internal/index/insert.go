@@ -33,7 +33,8 @@ func (x *Index) getSpareSlotCount() int {
 // batch's changes that need no slot. It returns the rest.
 func (x *Index) insertEmbeddings(changes []netChange, mayReclaim bool) ([]netChange, error) {
 	b := &x.batch
-	isOverlapped := x.config.Workers > 1 && (len(b.deletes)+len(b.writes) >= minOverlappedChanges || len(changes) > minChunkLength)
+	isOverlapped := x.config.Workers > 1 &&
+		(len(b.deletes)+len(b.writes) >= minOverlappedChanges || len(changes) > minChunkLength)
 	if !isOverlapped {
 		if err := x.writeOtherRows(); err != nil {
 			return nil, err

@@ -94,7 +94,10 @@ func TestSelectiveFiltersReadFewRows(t *testing.T) {
 		filter  record.Filter
 		isMatch func(i int) bool
 	}{
-		"any": {record.Filter{newInCondition(tagsField, "a500", "b500")}, func(i int) bool { return i%997 == 500 || i%991 == 500 }},
+		"any": {
+			record.Filter{newInCondition(tagsField, "a500", "b500")},
+			func(i int) bool { return i%997 == 500 || i%991 == 500 },
+		},
 		"all": {record.Filter{{Field: tagsField, All: newKeywords("a500", "b500")}}, func(i int) bool { return i == 500 }},
 		"not in": {
 			record.Filter{{Field: tagsField, NotIn: newKeywords("a500", "b500")}},
@@ -104,7 +107,10 @@ func TestSelectiveFiltersReadFewRows(t *testing.T) {
 		"not frequent": {record.Filter{{Field: sizesField, NotIn: newKeywords("a3")}}, func(i int) bool { return i%7 != 3 }},
 		"exists":       {record.Filter{{Field: expiresField, HasExists: true, Exists: true}}, func(int) bool { return false }},
 		"not category": {record.Filter{{Field: categoryField, NotIn: newKeywords("9")}}, func(i int) bool { return i < 180_000 }},
-		"id":           {record.Filter{{Field: record.KeyField, HasIn: true, In: keys}}, func(i int) bool { return i == 160 || i == rowCount-1 }},
+		"id": {
+			record.Filter{{Field: record.KeyField, HasIn: true, In: keys}},
+			func(i int) bool { return i == 160 || i == rowCount-1 },
+		},
 		"not id": {
 			record.Filter{newInCondition(categoryField, "0"), {Field: record.KeyField, NotIn: keys}},
 			func(i int) bool { return i != 160 && i < 20_000 },
@@ -159,7 +165,9 @@ func TestListsOfNewKeywordsStayWithinTheirCost(t *testing.T) {
 				elements[i] = strconv.FormatInt(int64(rowCount*length+i), 36)
 			}
 			list := record.NewKeywordList(elements...)
-			require.NoError(t, x.Apply([]Change{{Key: getKey(rowCount), Version: 1, Fields: record.Fields{}.Append(tagsField, list)}}))
+			require.NoError(t, x.Apply([]Change{
+				{Key: getKey(rowCount), Version: 1, Fields: record.Fields{}.Append(tagsField, list)},
+			}))
 			totalCost, totalWeight = totalCost+int64(GetValueCost(list)), totalWeight+int64(admission.ComputeListWeight(length))
 		}
 		keywordBytes, _ := x.table.GetKeywordBytes()

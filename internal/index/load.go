@@ -109,7 +109,9 @@ func readFields(decoder *wire.Decoder) (fields []record.Field) {
 		if id > math.MaxUint16 || fieldType > uint64(record.KeywordList) {
 			decoder.Fail()
 		}
-		fields = append(fields, record.Field{ID: record.FieldID(id), Type: record.FieldType(fieldType), Name: string(decoder.ReadBytes())})
+		fields = append(fields, record.Field{
+			ID: record.FieldID(id), Type: record.FieldType(fieldType), Name: string(decoder.ReadBytes()),
+		})
 	}
 	return fields
 }

@@ -42,7 +42,9 @@ func (p *rowParser) growRows(rowLimit int) error {
 
 // parseRow adds a row to the batch, and returns it.
 func (b *rowBatch) parseRow(decoder *wire.Decoder, row uint32) *fieldindex.LoadedRow {
-	loaded := fieldindex.LoadedRow{Row: row, Key: record.ReadKey(decoder), VersionByte: decoder.ReadUint8(), Fields: decoder.ReadBytes()}
+	loaded := fieldindex.LoadedRow{
+		Row: row, Key: record.ReadKey(decoder), VersionByte: decoder.ReadUint8(), Fields: decoder.ReadBytes(),
+	}
 	slot := savedSlot{link: decoder.ReadUvarint()}
 	if slot.link != 0 {
 		slot.generation = decoder.ReadUint8()

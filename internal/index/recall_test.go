@@ -35,13 +35,17 @@ func newRecallFixture(t *testing.T, metric vector.Metric, embeddings [][]float32
 }
 
 func (f *recallFixture) planSearch(query []float32) *search {
-	s := newSearch(f.index.newUnlockedReader(f.t.Context()), &SearchRequest{Scope: fullScope, Embedding: query, Limit: rerankCount})
+	s := newSearch(f.index.newUnlockedReader(f.t.Context()), &SearchRequest{
+		Scope: fullScope, Embedding: query, Limit: rerankCount,
+	})
 	require.NoError(f.t, s.makePlans())
 	return s
 }
 
 func (f *recallFixture) findCandidates(query []float32, ef int) []Candidate {
-	candidates, err := f.index.Search(f.t.Context(), SearchRequest{Scope: fullScope, Embedding: query, Limit: rerankCount, Ef: ef})
+	candidates, err := f.index.Search(f.t.Context(), SearchRequest{
+		Scope: fullScope, Embedding: query, Limit: rerankCount, Ef: ef,
+	})
 	require.NoError(f.t, err)
 	return candidates
 }

@@ -56,9 +56,10 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 	for first := 0; first < limit; first += linksPerCheckSlice {
 		// SetWorkerCount may have replaced the pool, and the workers' scratch memory, during yield.
 		pool := x.GetWorkerPool()
-		corruptCount += pool.SumInParallel(min(linksPerCheckSlice, limit-first), linksPerCheckItem, func(workerIndex, start, end int) int {
-			return x.countInvalidLinks(workerIndex, first+start, first+end)
-		})
+		corruptCount += pool.SumInParallel(min(linksPerCheckSlice, limit-first),
+			linksPerCheckItem, func(workerIndex, start, end int) int {
+				return x.countInvalidLinks(workerIndex, first+start, first+end)
+			})
 		yield()
 	}
 	return duplicateCount, x.graph.CountUnreachable(yield), corruptCount

@@ -72,7 +72,8 @@ func newNode(config Config, plan memory.Plan, directory *dataDirectory, disk *di
 		registry.ObserveCertificate(loaded.identity.GetExpiry)
 	}
 	return &node{
-		config: config, plan: plan, descriptors: process.NewDescriptorPlan(), directory: directory, disk: disk, credentials: loaded,
+		config: config, plan: plan, descriptors: process.NewDescriptorPlan(),
+		directory: directory, disk: disk, credentials: loaded,
 		requests: registry.NewBudget("request", plan.Requests).CreateReserves(), metrics: registry, failures: make(chan error, 1),
 		indexBudget: registry.NewBudget("index", plan.Records), scanBudget: registry.NewBudget("scan", plan.Scans), createdAt: time.Now(),
 	}
@@ -160,7 +161,8 @@ func (n *node) startAPIServers(sockets listeners) {
 		Tokens:       n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
 		Connections: connections,
 		Spill: &spill.Area{
-			FS: n.disk.NewFailingFS(), Path: n.directory.getPath(spillName), Budget: memory.NewBudget("spill", spill.DefaultLimitBytes), IsDiskFull: n.isDiskFull,
+			FS: n.disk.NewFailingFS(), Path: n.directory.getPath(spillName),
+			Budget: memory.NewBudget("spill", spill.DefaultLimitBytes), IsDiskFull: n.isDiskFull,
 		},
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)

@@ -125,7 +125,9 @@ func (n *node) bootstrapShard(id uint64, keyRange record.Range, initial membersh
 	return n.data.Load().Replicas.Bootstrap(id, keyRange, initial)
 }
 
-func (n *node) stageSnapshot(group membership.GroupID, applied membership.AppliedState, stream io.Reader) (host.StagedSnapshot, error) {
+func (n *node) stageSnapshot(
+	group membership.GroupID, applied membership.AppliedState, stream io.Reader,
+) (host.StagedSnapshot, error) {
 	if group == cluster.MetadataGroup {
 		return n.cluster.StageSnapshot(applied, stream)
 	}

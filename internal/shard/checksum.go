@@ -86,7 +86,8 @@ func (r *Replica) TakeChecksumSnapshot(id uint64) (*store.Snapshot, error) {
 	snapshot := r.checksums.held[i].snapshot
 	r.checksums.held = slices.Delete(r.checksums.held, i, i+1)
 	if snapshot == nil {
-		return nil, fmt.Errorf("the disk has no room for a snapshot of shard %d, which takes %d bytes per record", r.id, keydir.EntryBytes)
+		return nil, fmt.Errorf("the disk has no room for a snapshot of shard %d, which takes %d bytes per record",
+			r.id, keydir.EntryBytes)
 	}
 	return snapshot, nil
 }

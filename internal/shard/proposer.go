@@ -70,7 +70,8 @@ func (p *Proposal) Wait(ctx context.Context) (statemachine.Result, *apierror.Err
 	case <-p.done:
 		return p.result, p.err
 	default:
-		return statemachine.Result{}, apierror.New(apierror.OutcomeUnknown, "the write was submitted, but the request ended before it committed: %v", ctx.Err())
+		return statemachine.Result{}, apierror.New(apierror.OutcomeUnknown,
+			"the write was submitted, but the request ended before it committed: %v", ctx.Err())
 	}
 }
 
@@ -186,7 +187,8 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	for ; count < len(p.queue) && !statemachine.IsExclusive(p.queue[0].command); count++ {
 		next := p.queue[count]
 		size += next.command.GetSize()
-		if size > maxEntryBytes || next.dueAt.After(now) || statemachine.IsExclusive(next.command) || next.shortage != p.queue[0].shortage {
+		if size > maxEntryBytes || next.dueAt.After(now) ||
+			statemachine.IsExclusive(next.command) || next.shortage != p.queue[0].shortage {
 			break
 		}
 	}
@@ -224,7 +226,8 @@ func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bo
 			continue
 		}
 		if proposal.request.Weight > p.pendingWeight {
-			invariant.Failf("shard %d completes weight %d, but only %d is pending", r.id, proposal.request.Weight, p.pendingWeight)
+			invariant.Failf("shard %d completes weight %d, but only %d is pending",
+				r.id, proposal.request.Weight, p.pendingWeight)
 		}
 		p.pendingWeight -= proposal.request.Weight
 		if err != nil {

@@ -188,7 +188,11 @@ var invalidHistories = map[Promise]map[string]func(*script){
 			s.addUpsert("", 2, true)
 			s.addRead(Record{ID: "a", Version: 2, Content: Content{Price: 20}})
 		},
-		"upsert restores deleted parts": func(s *script) { s.addDelete(); s.addUpsert("", 6, false); s.addRead(newRepriced(20, 6)) },
+		"upsert restores deleted parts": func(s *script) {
+			s.addDelete()
+			s.addUpsert("", 6, false)
+			s.addRead(newRepriced(20, 6))
+		},
 		"if_version of an absent record is accepted": func(s *script) {
 			s.addWrite(Write{Kind: Delete, ID: "b", IfVersion: new(uint64(7))}, "", 8, false)
 		},

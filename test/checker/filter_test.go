@@ -76,7 +76,8 @@ func TestOnlyTheRightEffectOfAPurgePasses(t *testing.T) {
 				s.finishPurge(purge)
 				s.addRead(read)
 			})
-			require.Equal(t, isDeleted == test.isMatch, promises == nil, "deleted is %t for %s", isDeleted, formatJSON(test.filter))
+			require.Equal(t, isDeleted == test.isMatch, promises == nil,
+				"deleted is %t for %s", isDeleted, formatJSON(test.filter))
 		}
 	}
 }

@@ -27,7 +27,8 @@ func (c *Content) getValue(field string) string {
 func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNextClient func() *Client) (pages []Page) {
 	message := &lagboundv1.SearchRequest{
 		Embedding: request.Embedding.GenerateVector(), K: new(uint32(request.Limit)), Exact: request.IsExact,
-		Filter: request.Filter.encode(), Consistency: request.encodeConsistency(), WithEmbedding: true, AllowPartial: request.AllowsPartial,
+		Filter: request.Filter.encode(), Consistency: request.encodeConsistency(),
+		WithEmbedding: true, AllowPartial: request.AllowsPartial,
 	}
 	if request.GroupField != "" {
 		message.GroupBy = &lagboundv1.GroupBy{Field: request.GroupField, Limit: new(uint32(request.GroupLimit))}
@@ -36,7 +37,8 @@ func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNext
 		response, call := invoke(ctx, c, c.Service.Search, message)
 		message.Cursor = response.GetNextCursor()
 		pages = append(pages, Page{
-			Call: call, Records: decodeRecords(response.GetRecords()), HasCursor: message.Cursor != "", MissingShards: response.GetMissingShards(),
+			Call: call, Records: decodeRecords(response.GetRecords()),
+			HasCursor: message.Cursor != "", MissingShards: response.GetMissingShards(),
 		})
 		if message.Cursor == "" || len(pages) >= request.MaxPages {
 			return pages

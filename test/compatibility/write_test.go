@@ -75,7 +75,9 @@ func writeFixture(t *testing.T, path string) {
 	w.writeRound(2)
 	// This matches no record, and leaves every operator of a filter's version 2 in the Raft log.
 	w.runPurge(client.Filter{"$or": client.AnyOf(
-		client.Filter{"sizes": client.All("z0", "absent")}, client.Filter{"$id": client.In("absent"), "brand": client.Exists(false)},
+		client.Filter{"sizes": client.All("z0", "absent")}, client.Filter{
+			"$id": client.In("absent"), "brand": client.Exists(false),
+		},
 	)})
 	w.runCommand("backup", filepath.Join(directory, backupName))
 	// The store ignores the part of its log that it has not synced.
@@ -219,7 +221,8 @@ func (w *fixtureWriter) forceStoreCheckpoint() {
 		for i := range 50 {
 			request.Operations = append(request.Operations, &lagboundv1.Operation{
 				Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("filler", 50*batchIndex+i),
-				Fields: map[string]*lagboundv1.Value{"category": client.Keyword("c0")}, Payload: strconv.Quote(strings.Repeat("x", 64<<10-2)),
+				Fields:  map[string]*lagboundv1.Value{"category": client.Keyword("c0")},
+				Payload: strconv.Quote(strings.Repeat("x", 64<<10-2)),
 			})
 		}
 		w.writeBatch(request)

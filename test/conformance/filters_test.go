@@ -83,7 +83,8 @@ func TestInvalidListsAndFiltersNameTheirCause(t *testing.T) {
 	} {
 		c.requireError("PATCH /v1/records/a", `{"fields": `+test.fields+`}`, 400, test.expected)
 	}
-	c.requireError("PUT /v1/records/a", object{"fields": object{"sizes": []string{"", strings.Repeat("x", 257)}}}, 413, "sizes[1] has 257")
+	c.requireError("PUT /v1/records/a",
+		object{"fields": object{"sizes": []string{"", strings.Repeat("x", 257)}}}, 413, "sizes[1] has 257")
 	c.requireError("POST /v1/query", `{"order_by": {"field": "sizes"}}`, 400, `names the keyword_list "sizes"`)
 	for _, test := range []struct{ filter, expected string }{
 		{`{"sizes": ["41"]}`, `filter.sizes is an array`},

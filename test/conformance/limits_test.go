@@ -258,7 +258,9 @@ func (f *fillState) createUntil(recordCount int) {
 // With 256-byte keywords, the keywords take most of the memory. With 8-byte ones, the rows and the graph do.
 func TestPurgedMemoryServesOtherKindsOfRecords(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: *fillMemory << 20}, &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}})
+	c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: *fillMemory << 20}, &v1.InitRequest{
+		Schema: &v1.Schema{Dimensions: dimensions},
+	})
 	f := &fillState{testClient: c, keywordLength: 256, random: rand.New(rand.NewPCG(15, 16))}
 	f.fillCluster()
 	fullCount := len(f.storedIDs)

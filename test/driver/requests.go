@@ -108,14 +108,17 @@ func GenerateProbes() []*checker.Write {
 	writes := make([]*checker.Write, ProbeCount)
 	for i := range writes {
 		writes[i] = &checker.Write{
-			Kind: checker.Put, ID: fmt.Sprintf("probe-%d", i), Content: checker.Content{Seller: "probe", Payload: GenerateToken()},
+			Kind: checker.Put, ID: fmt.Sprintf("probe-%d", i),
+			Content: checker.Content{Seller: "probe", Payload: GenerateToken()},
 		}
 	}
 	return writes
 }
 
 // ProbeQuery matches the records of GenerateProbes.
-var ProbeQuery = checker.QueryRequest{Kind: checker.FieldQuery, Filter: checker.Filter{Seller: "probe"}, Limit: 100, IsStrong: true}
+var ProbeQuery = checker.QueryRequest{
+	Kind: checker.FieldQuery, Filter: checker.Filter{Seller: "probe"}, Limit: 100, IsStrong: true,
+}
 
 // RequireProgress requires that every shard accepts and indexes writes through
 // healthy, while the other nodes are still failed.

@@ -91,7 +91,9 @@ func (w *clientWorkload) finishClients() {
 	require.NotEmpty(w.t, w.acknowledged)
 	w.logEvent("repeat %d acknowledged batches", len(w.acknowledged))
 	for _, writes := range w.acknowledged {
-		driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) { w.getNextNode().client.Write(ctx, writes.Key, writes.Writes) })
+		driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) {
+			w.getNextNode().client.Write(ctx, writes.Key, writes.Writes)
+		})
 		w.Settle(w.getNodes(), writes)
 	}
 	w.Converge()

@@ -62,7 +62,9 @@ func (c *testCluster) writeInput(path string) []*lagboundv1.Record {
 	var content []byte
 	for i := range rows {
 		rows[i] = &lagboundv1.Record{
-			Id: fmt.Sprint("row-", i), Fields: client.Fields{"price": client.Int64(int64(i)), "seller": client.Keyword(random.GenerateSeller())},
+			Id: fmt.Sprint("row-", i), Fields: client.Fields{
+				"price": client.Int64(int64(i)), "seller": client.Keyword(random.GenerateSeller()),
+			},
 			Embedding: random.GenerateEmbedding().GenerateVector(), Payload: `"` + strings.Repeat("p", random.IntN(700)) + `"`,
 		}
 		rows[i].Fields["sizes"] = client.KeywordList(random.GenerateSizes(i % 4)...)

@@ -218,7 +218,8 @@ func (c *testCluster) createResultTables(node *testNode) {
 	const maxRoundCount, batchesPerRound = 20, 500
 	for range maxRoundCount {
 		for range batchesPerRound {
-			c.Write(c.getNodes(), generateDeletes(driver.GenerateToken(), driver.GenerateToken(), driver.GenerateToken(), driver.GenerateToken(), driver.GenerateToken())...)
+			c.Write(c.getNodes(), generateDeletes(driver.GenerateToken(), driver.GenerateToken(),
+				driver.GenerateToken(), driver.GenerateToken(), driver.GenerateToken())...)
 		}
 		// Pebble turns its log into tables when it opens.
 		require.NoError(c.t, node.stop())

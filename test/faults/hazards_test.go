@@ -95,7 +95,9 @@ func (c *testCluster) crashInTruncation() {
 	victim.restartAfterCrash(hasFired)
 }
 
-var shortRaftLog = patch{"internal/replication/host/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10"}
+var shortRaftLog = patch{
+	"internal/replication/host/config.go", "defaultRetainedLogBytes = 320 << 20", "defaultRetainedLogBytes = 128 << 10",
+}
 
 var shortAbsence = patch{"internal/node/storage.go", "MaxAbsence: n.config.ReplaceAfter", "MaxAbsence: 0"}
 
@@ -132,7 +134,9 @@ func TestPagingAndPurgeWaitForALaggingIndex(t *testing.T) {
 		&checker.Write{Kind: checker.Patch, ID: "expired", Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: expiry}})
 
 	var purge *checker.Purge
-	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
+		purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry})
+	})
 	require.NoError(t, driver.ConvertCall(purge.Call))
 	request, queries := checker.QueryRequest{Kind: checker.FieldQuery, Filter: checker.Filter{PriceBelow: 50}, OrderByPrice: true, Limit: 1}, make(chan checker.Query, 1)
 	request.Filter.ExcludedSeller = driver.ProbeQuery.Filter.Seller
@@ -162,7 +166,9 @@ func TestPurgeFinishesWhileALeadersIndexIsRecovering(t *testing.T) {
 	}
 	c.Write(nodes, records...)
 	var purge *checker.Purge
-	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[1].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
+		purge = nodes[1].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry})
+	})
 	require.NoError(t, driver.ConvertCall(purge.Call))
 	c.WaitForPurge(purge)
 	require.EqualValues(t, recordCount, purge.DeletedCount)

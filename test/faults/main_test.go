@@ -40,7 +40,8 @@ func TestMain(m *testing.M) {
 	clustertest.RunSubcommand()
 	flag.DurationVar(&recoveryTimeout, "recovery-timeout", recoveryTimeout, "limit on each wait for the cluster")
 	flag.IntVar(&checker.Dimensions, "dimensions", checker.Dimensions, "length of the embeddings")
-	flag.Var(&seeds, "seeds", "seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -long)")
+	flag.Var(&seeds, "seeds",
+		"seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -long)")
 	flag.Parse()
 	clusterSlots = make(chan struct{}, max(1, *clusterLimit))
 	var err error
@@ -87,7 +88,9 @@ func buildBinary(name string, patches []patch) (string, error) {
 func newBuild(patches []patch) overlay.Build {
 	build := overlay.Build{Root: repositoryRoot, Package: "./cmd/lagbound", Tags: "faults"}
 	for _, change := range patches {
-		build.Patches = append(build.Patches, overlay.Patch{Path: change.path, Original: change.original, Replacement: change.replacement})
+		build.Patches = append(build.Patches, overlay.Patch{
+			Path: change.path, Original: change.original, Replacement: change.replacement,
+		})
 	}
 	return build
 }

@@ -28,7 +28,9 @@ func TestPreviousReleaseRefusesWhatItWouldDrop(t *testing.T) {
 		require.Equal(t, client.InvalidArgument, client.GetCode(err), "%v: %v", filter, err)
 		require.Len(t, filter, conditionCount, "the caller's filter")
 	}
-	_, err := connection.Patch(t.Context(), &lagboundv1.PatchRequest{Id: "a", Fields: client.Fields{"seller": client.KeywordList("s1")}})
+	_, err := connection.Patch(t.Context(), &lagboundv1.PatchRequest{
+		Id: "a", Fields: client.Fields{"seller": client.KeywordList("s1")},
+	})
 	require.ErrorContains(t, err, lagboundv1.ReleaseKey)
 	c.ReadAllKeys()
 }

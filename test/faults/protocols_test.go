@@ -79,7 +79,9 @@ func (s *rotatingService) Count(ctx context.Context, request *lagboundv1.CountRe
 	return callNextClient(ctx, s, dataClient.Count, request, options)
 }
 
-func (s *rotatingService) Facets(ctx context.Context, request *lagboundv1.FacetsRequest, options ...grpc.CallOption) (*lagboundv1.FacetsResponse, error) {
+func (s *rotatingService) Facets(
+	ctx context.Context, request *lagboundv1.FacetsRequest, options ...grpc.CallOption,
+) (*lagboundv1.FacetsResponse, error) {
 	return callNextClient(ctx, s, dataClient.Facets, request, options)
 }
 

@@ -48,7 +48,9 @@ func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 		}
 		return err
 	})
-	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { stale.client.Write(ctx, driver.GenerateToken(), driver.GenerateProbes()) })
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
+		stale.client.Write(ctx, driver.GenerateToken(), driver.GenerateProbes())
+	})
 	stale.heal()
 
 	requireCommand("restore")

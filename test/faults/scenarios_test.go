@@ -108,7 +108,9 @@ func (c *testCluster) startQueries(nodes []*testNode, generate func(driver.Gener
 		random := driver.Generator{Rand: rand.New(rand.NewPCG(c.seed, uint64(i)))}
 		clients.Go(func() {
 			for running.Err() == nil {
-				driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) { node.client.Query(ctx, generate(random)) })
+				driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) {
+					node.client.Query(ctx, generate(random))
+				})
 				time.Sleep(2 * time.Millisecond)
 			}
 		})
@@ -175,14 +177,20 @@ func TestSearchAfterNearestAreDeleted(t *testing.T) {
 func TestRepricedRecordIsOmittedWhileBuildersArePaused(t *testing.T) {
 	// The long bound keeps the stale indexes in service.
 	c, nodes := startScenario(t, clusterConfig{lagBound: time.Minute})
-	c.Write(nodes, newPut("repriced", checker.Content{Price: 10, Embedding: 1}), newPut("cheap", checker.Content{Price: 20, Embedding: 2}))
+	c.Write(nodes, newPut("repriced", checker.Content{Price: 10, Embedding: 1}),
+		newPut("cheap", checker.Content{Price: 20, Embedding: 2}))
 	c.waitUntilIndexed()
 	c.pauseBuildersOf(nodes)
-	c.Write(nodes, &checker.Write{Kind: checker.Patch, ID: "repriced", Parts: checker.PricePart, Content: checker.Content{Price: 900}})
+	c.Write(nodes, &checker.Write{
+		Kind: checker.Patch, ID: "repriced", Parts: checker.PricePart, Content: checker.Content{Price: 900},
+	})
 	filter := checker.Filter{PriceBelow: 50}
 	for _, node := range nodes {
-		require.Equal(t, []string{"cheap"}, driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.FieldQuery, Filter: filter, Limit: 10})))
-		require.Equal(t, []string{"cheap"}, driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.Search, Filter: filter, Limit: 10, Embedding: 1})))
+		require.Equal(t, []string{"cheap"},
+			driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.FieldQuery, Filter: filter, Limit: 10})))
+		require.Equal(t, []string{"cheap"}, driver.ListIDs(c.Query(node, checker.QueryRequest{
+			Kind: checker.Search, Filter: filter, Limit: 10, Embedding: 1,
+		})))
 		// A count may wait for the builders, but must not be 2.
 		driver.RunWithTimeout(200*time.Millisecond, func(ctx context.Context) {
 			node.client.Query(ctx, checker.QueryRequest{Kind: checker.Count, Filter: filter})
@@ -240,7 +248,9 @@ func TestRecreatedIDHasOneEntryAfterBuilderCrash(t *testing.T) {
 		}
 		c.WaitUntilRepaired()
 
-		require.Equal(t, 1, c.Query(victim, checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{Seller: id}}).Pages[0].Count)
+		require.Equal(t, 1, c.Query(victim, checker.QueryRequest{
+			Kind: checker.Count, Filter: checker.Filter{Seller: id},
+		}).Pages[0].Count)
 		require.Contains(t, driver.ListIDs(c.Query(victim, newSearch(newEmbedding, 10, true))), id)
 		require.NotContains(t, driver.ListIDs(c.Query(victim, newSearch(oldEmbedding, 10, true))), id)
 		c.waitUntilIndexed()
@@ -256,7 +266,8 @@ func TestLastWriteIsIndexedAcrossLeaderChange(t *testing.T) {
 	time.Sleep(c.lagBound)
 	for _, node := range c.getNodes(leader) {
 		require.Equal(t, []string{"last"}, driver.ListIDs(c.Query(node, newSearch(1, 10, false))))
-		require.Equal(t, []string{"last"}, driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.FieldQuery, Limit: 10})))
+		require.Equal(t, []string{"last"},
+			driver.ListIDs(c.Query(node, checker.QueryRequest{Kind: checker.FieldQuery, Limit: 10})))
 	}
 	leader.start()
 	c.Converge()
@@ -310,20 +321,27 @@ func TestPurgeResumesAndKeepsRenewedRecords(t *testing.T) {
 	}
 	c.Write(nodes, records...)
 	var purge *checker.Purge
-	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry}) })
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
+		purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry})
+	})
 	require.NoError(t, driver.ConvertCall(purge.Call))
 	renewals := driver.Batch{Key: driver.GenerateToken()}
 	for _, record := range records[:driver.MaxBatchSize] {
 		renewals.Writes = append(renewals.Writes, &checker.Write{
-			Kind: checker.Patch, ID: record.ID, Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: driver.RenewedExpiry},
+			Kind: checker.Patch, ID: record.ID, Parts: checker.ExpiresAtPart,
+			Content: checker.Content{ExpiresAt: driver.RenewedExpiry},
 		})
 	}
 	c.Settle(nodes, renewals)
 	c.killAll()
 	c.WaitForPurge(purge)
 
-	renewedCount := len(slices.DeleteFunc(renewals.Writes, func(write *checker.Write) bool { return write.GetAcknowledgment() == nil }))
-	countRecords := checker.QueryRequest{Kind: checker.Count, Filter: checker.Filter{ExcludedSeller: driver.ProbeQuery.Filter.Seller}}
+	renewedCount := len(slices.DeleteFunc(renewals.Writes, func(write *checker.Write) bool {
+		return write.GetAcknowledgment() == nil
+	}))
+	countRecords := checker.QueryRequest{
+		Kind: checker.Count, Filter: checker.Filter{ExcludedSeller: driver.ProbeQuery.Filter.Seller},
+	}
 	require.Equal(t, renewedCount, c.Query(nodes[1], countRecords).Pages[0].Count)
 	require.EqualValues(t, recordCount-renewedCount, purge.DeletedCount)
 	c.Converge()

@@ -36,7 +36,9 @@ func (n *testNode) waitForNewLogMessage(message string, action func()) {
 }
 
 // noRetention keeps no Raft log for an absent member, like a disk without room for it.
-var noRetention = patch{"internal/replication/replica/retention.go", "unneededIndex := r.unneededIndex", "unneededIndex := r.lastIndex"}
+var noRetention = patch{
+	"internal/replication/replica/retention.go", "unneededIndex := r.unneededIndex", "unneededIndex := r.lastIndex",
+}
 
 const childTransferFailpoint = "test/before-child-transfer"
 
@@ -135,7 +137,9 @@ func TestSplitChildRecoversAfterCrashesDuringItsFirstTransfer(t *testing.T) {
 	requireLong(t)
 	c, leader, lagging, crashed := prepareSkippedSplit(t)
 	// The first crash follows the install of the parent, and the others interrupt that of the child.
-	for _, name := range []string{"snapshot/after-ingest", "snapshot/before-sort", "snapshot/before-ingest", "snapshot/before-results"} {
+	for _, name := range []string{
+		"snapshot/after-ingest", "snapshot/before-sort", "snapshot/before-ingest", "snapshot/before-results",
+	} {
 		hasFired := lagging.arm(faultinject.Trigger{Failpoint: name})
 		lagging.start()
 		c.waitUntilFired(hasFired)

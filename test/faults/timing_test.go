@@ -49,7 +49,8 @@ func (c *testCluster) measureWriteOutage(healthy []*testNode) time.Duration {
 				for _, write := range writes {
 					write.ID, write.Content.Seller = write.ID+"-"+write.Content.Payload, "timing"
 				}
-				if (driver.Batch{Key: driver.GenerateToken(), Writes: writes}).SendUnsettled(ctx, healthy[i%len(healthy)]) == nil {
+				if (driver.Batch{Key: driver.GenerateToken(), Writes: writes}).SendUnsettled(ctx,
+					healthy[i%len(healthy)]) == nil {
 					select {
 					case outages <- time.Since(start):
 					default:

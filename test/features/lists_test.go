@@ -85,7 +85,8 @@ func TestFieldsAboveTheSizeLimitAreRefused(t *testing.T) {
 func (c *testCluster) putExtremeLists(count int) {
 	puts := make([]*lagboundv1.Operation, count)
 	for i := range puts {
-		puts[i] = &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: client.Fields{
+		puts[i] = &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m",
+			i), Fields: client.Fields{
 			"a": client.KeywordList(), "b": client.KeywordList("", "b", " a,'\"|\\\n", "b", ";=1", "007", "null"),
 		}}
 		if i%2 == 0 {

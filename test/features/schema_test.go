@@ -184,7 +184,8 @@ func TestPurgeUpToATimeKeepsRecordsThatNeverExpire(t *testing.T) {
 		`{"expires_at":{"gte":0,"lt":100}}`: 3, `{"expires_at":{"lt":1}}`: 2, `{"expires_at":0}`: 1,
 		`{"expires_at":{"in":[0,1],"lt":100}}`: 2,
 	} {
-		require.Contains(t, c.requireSuccess("purge --dry-run --filter "+filter), fmt.Sprintf("records: %d.", expectedCount), filter)
+		require.Contains(t, c.requireSuccess("purge --dry-run --filter "+filter),
+			fmt.Sprintf("records: %d.", expectedCount), filter)
 	}
 	require.Contains(t, c.requireSuccess(`purge --wait --filter {"expires_at":{"lt":100}}`), "Deleted records: 2.")
 	require.Equal(t, "2\n", c.requireSuccess(`count --filter {"expires_at":{"lt":1}}`))

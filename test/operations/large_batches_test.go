@@ -24,7 +24,9 @@ func TestSmallNodeAcceptsConsecutiveLargeBatches(t *testing.T) {
 	}
 	_, err := processes.Init(newContext(t), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: dimensions}})
 	require.NoError(t, err)
-	writer := clustertest.NewClient(t, client.Config{Endpoints: processes.GetEndpoints(), Timeout: 30 * time.Second, DisableRouting: true})
+	writer := clustertest.NewClient(t, client.Config{
+		Endpoints: processes.GetEndpoints(), Timeout: 30 * time.Second, DisableRouting: true,
+	})
 	for batchIndex := range 4 {
 		request := &lagboundv1.WriteRequest{}
 		for i := range 1000 {

@@ -66,7 +66,8 @@ func TestRecoverRefusesUnlessAMajorityIsLost(t *testing.T) {
 
 	output := requireSuccess(t, buildRecoverArguments(c.nodes[0], c.nodes[1:])...)
 	require.Regexp(t, `(?s)1 +n1 +\d+ .*May be lost.*metadata continues from n1.*Dry run`, output)
-	status, body := c.sendRequest(http.MethodPost, "http://"+c.nodes[0].HTTPAddress+"/v1/recover", "", `{"lost_nodes": ["n2", "n3"]}`)
+	status, body := c.sendRequest(http.MethodPost, "http://"+c.nodes[0].HTTPAddress+"/v1/recover",
+		"", `{"lost_nodes": ["n2", "n3"]}`)
 	require.Equal(t, http.StatusOK, status, body)
 	require.Contains(t, body, `"recovered":false`)
 
@@ -200,7 +201,9 @@ func TestRecoverFromAnOldCopyIgnoresLostWitnesses(t *testing.T) {
 func startClusterWithLaggingNode(t *testing.T, replicaCount int) *testCluster {
 	c := newCluster(t, localcluster.Config{NodeCount: replicaCount})
 	require.NoError(t, c.StartNodes())
-	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Replicas: uint32(replicaCount), Schema: &lagboundv1.Schema{Dimensions: 2}})
+	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{
+		Replicas: uint32(replicaCount), Schema: &lagboundv1.Schema{Dimensions: 2},
+	})
 	require.NoError(t, err)
 	c.putRecords("a", 100)
 	c.waitUntilConsistent(100)

@@ -64,7 +64,8 @@ func (b Build) Run(binary string) error {
 	if err := os.WriteFile(binary+".json", description, 0o600); err != nil {
 		return err
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", b.Tags, "-overlay", binary+".json", "-o", binary, b.Package)
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags", b.Tags,
+		"-overlay", binary+".json", "-o", binary, b.Package)
 	command.Dir, command.Env = b.Root, append(os.Environ(), b.Environment...)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w\n%s", b.Package, err, output)

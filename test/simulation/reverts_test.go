@@ -37,12 +37,16 @@ func listReverts() []revert {
 		{"leaderless-child", returnEarly("replication/replica/transfer.go", "createMissingVoters()", "")},
 		{"split-lost-to-snapshot", returnEarly(install, "findUnappliedSplit(staged StagedSnapshot) (index uint64)", "0")},
 		{"split-lost-to-removal", returnEarly("node/replicas.go", "isMembershipFrozen(group membership.GroupID) bool", "false")},
-		{"failed-sync", replaceText("replication/wal/replay.go", "path, frame, reader.frameOffset", "path, frame[:0], reader.frameOffset")},
+		{"failed-sync", replaceText("replication/wal/replay.go", "path, frame, reader.frameOffset",
+			"path, frame[:0], reader.frameOffset")},
 		{"abandoned-split", replaceText("shard/replica.go", "OnAbandon: replica.narrowRange,", "")},
 		{"abandoned-split-with-stale-members", slices.Concat(
 			replaceText("shard/replica.go", "OnAbandon: replica.narrowRange,", ""),
 			returnEarly("shard/replica.go", "listChildMembers(command statemachine.Command) []membership.Member", "nil"))},
-		{"leader-before-term", replaceText("replication/replica/inbound.go", "r.outbox.releaseAfterTerm(m)", "r.outbox.release(m)")},
+		{
+			"leader-before-term",
+			replaceText("replication/replica/inbound.go", "r.outbox.releaseAfterTerm(m)", "r.outbox.release(m)"),
+		},
 		{"stop-in-membership-entry", slices.Concat(
 			replaceText(applier, " && g.host.ctx.Err() == nil {", " {"),
 			replaceText(applier, "a.state, entries = applied.State, entries[count:]",

@@ -30,7 +30,9 @@ func TestPoolNeverDelaysATask(t *testing.T) {
 				finishedCount.Add(1)
 			})
 		}
-		require.Eventually(t, func() bool { return finishedCount.Load() == int64(round+1)*taskCount }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool {
+			return finishedCount.Load() == int64(round+1)*taskCount
+		}, time.Minute, time.Millisecond)
 	}
 	pool.Wait()
 	require.EqualValues(t, 3*taskCount, finishedCount.Load())

@@ -20,7 +20,9 @@ func TestSchedulerDelayCoversOnlyTheLastInterval(t *testing.T) {
 		{[]uint64{0, 1895, 105}, 0},
 		{[]uint64{10, 1895, 105}, 0},
 	} {
-		delay.addReading(&metrics.Float64Histogram{Counts: reading.counts, Buckets: []float64{math.Inf(-1), 0.001, 1, math.Inf(1)}})
+		delay.addReading(&metrics.Float64Histogram{
+			Counts: reading.counts, Buckets: []float64{math.Inf(-1), 0.001, 1, math.Inf(1)},
+		})
 		require.Equal(t, reading.expected, delay.p99, "counts %v", reading.counts)
 	}
 }

@@ -36,7 +36,10 @@ func TestStoppedLoopCoversAPrefix(t *testing.T) {
 	for limit := range int64(200) {
 		var itemCount atomic.Int64
 		isVisited := make([]bool, 1000)
-		loop := Loop{Length: len(isVisited), ItemLength: 3, MaxWorkers: 4, ShouldStop: func() bool { return itemCount.Add(1) > limit }}
+		loop := Loop{
+			Length: len(isVisited), ItemLength: 3,
+			MaxWorkers: 4, ShouldStop: func() bool { return itemCount.Add(1) > limit },
+		}
 		count := pool.Run(loop, func(_, start, end int) {
 			for i := start; i < end; i++ {
 				isVisited[i] = true
@@ -61,7 +64,9 @@ func TestUrgentLoopNeedsNoFreeWorker(t *testing.T) {
 		})
 	})
 	started.Wait()
-	count := pool.Run(Loop{Length: 10, MaxWorkers: 3, IsUrgent: true}, func(workerIndex, _, _ int) { assert.Zero(t, workerIndex) })
+	count := pool.Run(Loop{Length: 10, MaxWorkers: 3, IsUrgent: true}, func(workerIndex, _, _ int) {
+		assert.Zero(t, workerIndex)
+	})
 	assert.Equal(t, 10, count)
 	close(release)
 	done.Wait()

@@ -84,7 +84,9 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	}
 	if expiry := status.GetExpiry(); expiry != nil {
 		manifest.FormatVersion = formatVersion
-		manifest.Expiry = &Expiry{Field: expiry.GetField(), IntervalSeconds: expiry.GetIntervalSeconds(), DailyAt: expiry.GetDailyAt()}
+		manifest.Expiry = &Expiry{
+			Field: expiry.GetField(), IntervalSeconds: expiry.GetIntervalSeconds(), DailyAt: expiry.GetDailyAt(),
+		}
 	}
 	for _, index := range status.GetIndexes() {
 		if index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED {

@@ -136,7 +136,8 @@ func ReadManifest(ctx context.Context, storage Storage) (*Manifest, error) {
 		return nil, fmt.Errorf("%w: %s: %w", safefile.ErrCorrupt, manifestName, err)
 	}
 	if manifest.FormatVersion < 1 || manifest.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("%w: the backup has version %d, and this build reads versions 1 to %d", safefile.ErrUnsupportedVersion, manifest.FormatVersion, formatVersion)
+		return nil, fmt.Errorf("%w: the backup has version %d, and this build reads versions 1 to %d",
+			safefile.ErrUnsupportedVersion, manifest.FormatVersion, formatVersion)
 	}
 	digest, err := manifest.computeDigest()
 	if err == nil && digest != manifest.SHA256 {

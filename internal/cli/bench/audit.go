@@ -61,7 +61,9 @@ func (r *runner) readBack(ctx context.Context) error {
 	if difference := int64(actualCount) - liveCount; max(difference, -difference) > unresolvedCount {
 		r.reportViolation(fmt.Errorf("count is %d; expected %d, with %d unresolved writes", actualCount, liveCount, unresolvedCount))
 	}
-	results, err := exchangeValues(ctx, r, "read-back", ReadBackResult{LiveCount: liveIDCount.Load(), DeletedCount: idCount.Load() - liveIDCount.Load()})
+	results, err := exchangeValues(ctx, r, "read-back", ReadBackResult{
+		LiveCount: liveIDCount.Load(), DeletedCount: idCount.Load() - liveIDCount.Load(),
+	})
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,8 @@ func TestCorrectClusterHasNoViolation(t *testing.T) {
 			}
 		}
 		isUnmeasured := func(result RecallResult) bool { return result.Recall == nil }
-		require.GreaterOrEqual(t, len(slices.DeleteFunc(slices.Clone(report.RecallAfterLoad), isUnmeasured)), 20, "measured classes")
+		require.GreaterOrEqual(t, len(slices.DeleteFunc(slices.Clone(report.RecallAfterLoad), isUnmeasured)), 20,
+			"measured classes")
 		require.NotNil(t, report.Recall[0].Recall)
 		_, err = json.Marshal(report)
 		require.NoError(t, err)

@@ -128,7 +128,8 @@ func (c *Config) Validate() error {
 	require(t.Duration >= 0, "duration", t.Duration, "at least 0")
 	require(t.Concurrency > 0, "concurrency", t.Concurrency, "at least 1")
 	require(t.MaxInFlight > 0, "max-in-flight", t.MaxInFlight, "at least 1")
-	require(t.PayloadBytes >= 0 && t.PayloadBytes <= record.MaxPayloadBytes, "payload-bytes", t.PayloadBytes, fmt.Sprintf("0 to %d", record.MaxPayloadBytes))
+	require(t.PayloadBytes >= 0 && t.PayloadBytes <= record.MaxPayloadBytes,
+		"payload-bytes", t.PayloadBytes, fmt.Sprintf("0 to %d", record.MaxPayloadBytes))
 	require(t.BatchSize > 0 && t.BatchSize <= record.MaxBatchSize, "batch-size", t.BatchSize, fmt.Sprintf("1 to %d", record.MaxBatchSize))
 	require(t.SearchK > 0 && t.SearchK <= record.MaxResultCount, "k", t.SearchK, fmt.Sprintf("1 to %d", record.MaxResultCount))
 	require(c.RecallQueryCount >= 0, "recall-queries", c.RecallQueryCount, "at least 0")
@@ -136,7 +137,8 @@ func (c *Config) Validate() error {
 	require(c.SearchOnlyDuration >= 0, "search-only-duration", c.SearchOnlyDuration, "at least 0")
 	require(c.WriteTimeout > 0 && c.WriteTimeout <= client.MaxWriteTimeout, "write-timeout", c.WriteTimeout, "above 0 and at most "+client.MaxWriteTimeout.String())
 	require(!c.PagesByClass || c.PagesDuration > 0, "pages-duration", c.PagesDuration, "above 0 with --pages-by-class")
-	require(c.PagesDuration == 0 || c.PagesDuration > 0 && c.PartitionCount == 1 && c.RecallQueryCount > 0 && c.MatrixCellDuration == 0,
+	require(c.PagesDuration == 0 ||
+		c.PagesDuration > 0 && c.PartitionCount == 1 && c.RecallQueryCount > 0 && c.MatrixCellDuration == 0,
 		"pages-duration", c.PagesDuration, "at least 0, with at least 1 of --recall-queries, and no --partition or --matrix")
 	require(c.SettleTimeout > 0, "settle-timeout", c.SettleTimeout, "above 0")
 	require(c.MatrixCellDuration == 0 || !c.hasRunPhase() && !c.RecallAfterLoad && c.PartitionCount == 1 && c.RecallQueryCount > 0, "matrix", true,

@@ -131,9 +131,10 @@ func (r *runner) reconcileCluster(ctx context.Context, unresolved []workload.Ide
 	if excess := int64(listingCount) - r.model.GetLiveCount(); excess < 0 || excess > int64(len(unresolved)) {
 		return fmt.Errorf("the cluster holds %d listings of this partition; expected %d", listingCount, r.model.GetLiveCount())
 	}
-	return processRanges(ctx, r.config.Traffic.Concurrency, len(unresolved), r.computePacedBatchSize(), func(first, end int) error {
-		return r.deleteListings(ctx, unresolved[first:end])
-	})
+	return processRanges(ctx, r.config.Traffic.Concurrency, len(unresolved),
+		r.computePacedBatchSize(), func(first, end int) error {
+			return r.deleteListings(ctx, unresolved[first:end])
+		})
 }
 
 func (r *runner) deleteListings(ctx context.Context, identities []workload.Identity) error {

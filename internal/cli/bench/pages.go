@@ -95,7 +95,10 @@ func (r *runner) runPages(ctx context.Context) error {
 	phase.ChangesPerSecond = float64(r.recorder.Load().computeStats(writeRequest).Succeeded) / time.Since(start).Seconds()
 	for i := 0; i < len(cases) && err == nil; i++ {
 		slices.Sort(cases[i].costs)
-		row := PagesRow{Name: cases[i].name, CPUMicroseconds: cases[i].costs[pagesRoundCount/2], Requests: r.recorder.Load().computeStats(cases[i].name)}
+		row := PagesRow{
+			Name:            cases[i].name,
+			CPUMicroseconds: cases[i].costs[pagesRoundCount/2], Requests: r.recorder.Load().computeStats(cases[i].name),
+		}
 		row.PageRecall, err = cases[i].check(ctx)
 		phase.Rows = append(phase.Rows, row)
 	}
@@ -143,7 +146,9 @@ func (r *runner) measurePagesCases(ctx context.Context, cases []*pagesCase, phas
 		}
 		runBesideSearches(searchAlone, pause)
 		runBesideSearches(searchBesideFacets, func() {
-			runClosedLoop(ctx, r.config.Traffic.Concurrency, time.Now().Add(interval), func() { _ = cases[0].send(ctx, facetsBesideSearch) })
+			runClosedLoop(ctx, r.config.Traffic.Concurrency, time.Now().Add(interval), func() {
+				_ = cases[0].send(ctx, facetsBesideSearch)
+			})
 		})
 	}
 	phase.SearchesAlone, phase.SearchesBesideFacets = recorder.computeStats(searchAlone), recorder.computeStats(searchBesideFacets)
@@ -170,7 +175,8 @@ func (r *runner) measureCores(ctx context.Context, run func()) (cores, seconds f
 // newFacetsCase counts the sellers, the categories and six ranges of prices.
 func (r *runner) newFacetsCase(filterName string, filter workload.Filter) *pagesCase {
 	request := &lagboundv1.FacetsRequest{Filter: filter.ToProto(), Facets: map[string]*lagboundv1.Facet{
-		workload.SellerField: {}, workload.CategoryField: {}, workload.PriceField: {Boundaries: []int64{1000, 2500, 5000, 10_000, 50_000}},
+		workload.SellerField: {}, workload.CategoryField: {},
+		workload.PriceField: {Boundaries: []int64{1000, 2500, 5000, 10_000, 50_000}},
 	}}
 	return &pagesCase{
 		name: filterName + ": three facets",
@@ -186,7 +192,9 @@ func (r *runner) newFacetsCase(filterName string, filter workload.Filter) *pages
 			if len(listings.Categories) == 0 {
 				listings.Categories = slices.Sorted(slices.Values(workload.ListCategories()))
 			}
-			response, err := r.clients.retrying.Facets(ctx, &lagboundv1.FacetsRequest{Filter: listings.ToProto(), Facets: request.Facets})
+			response, err := r.clients.retrying.Facets(ctx, &lagboundv1.FacetsRequest{
+				Filter: listings.ToProto(), Facets: request.Facets,
+			})
 			if err == nil && r.model.GetUnresolvedCount() == 0 {
 				r.reportViolation(r.model.CheckFacets(listings, response))
 			}
@@ -199,15 +207,18 @@ func (p *PagesPhase) writeTable(w io.Writer) {
 	if p == nil {
 		return
 	}
-	fmt.Fprintf(w, "\nresults pages, at %.0f changes/s\tCPU us\tp50 ms\tp99 ms\tunserved\trecall\tof the page alone\n", p.ChangesPerSecond)
+	fmt.Fprintf(w, "\nresults pages, at %.0f changes/s\tCPU us\tp50 ms\tp99 ms\tunserved\trecall\tof the page alone\n",
+		p.ChangesPerSecond)
 	for _, row := range p.Rows {
 		recall := "-\t-"
 		if row.Recall > 0 {
 			recall = fmt.Sprintf("%.4f\t%.4f", row.Recall, row.RecallAlone)
 		}
 		fmt.Fprintf(w, "%s\t%.0f\t%.1f\t%.1f\t%.1f%%\t%s\n",
-			row.Name, row.CPUMicroseconds, row.Requests.P50Ms, row.Requests.P99Ms, 100*row.Requests.computeUnservedShare(), recall)
+			row.Name, row.CPUMicroseconds, row.Requests.P50Ms, row.Requests.P99Ms,
+			100*row.Requests.computeUnservedShare(), recall)
 	}
 	fmt.Fprintf(w, "search p50 and p99: %.1f and %.1f ms alone, %.1f and %.1f ms beside %.0f facets/s\n",
-		p.SearchesAlone.P50Ms, p.SearchesAlone.P99Ms, p.SearchesBesideFacets.P50Ms, p.SearchesBesideFacets.P99Ms, p.FacetsPerSecond)
+		p.SearchesAlone.P50Ms, p.SearchesAlone.P99Ms, p.SearchesBesideFacets.P50Ms,
+		p.SearchesBesideFacets.P99Ms, p.FacetsPerSecond)
 }

@@ -36,7 +36,9 @@ func (r *runner) newSearchCases(
 		searches[i].Search = class.Draw(random)
 	}
 	checked := searches[:r.config.RecallQueryCount]
-	findNeighbors := sync.OnceValues(func() ([][]model.Neighbor, error) { return r.model.FindNearest(ctx, checked, record.MaxResultCount) })
+	findNeighbors := sync.OnceValues(func() ([][]model.Neighbor, error) {
+		return r.model.FindNearest(ctx, checked, record.MaxResultCount)
+	})
 	for _, page := range pages {
 		messages := make([]*lagboundv1.SearchRequest, len(searches))
 		err := processRanges(ctx, recallConcurrency, len(searches), 1, func(i, _ int) (err error) {
@@ -78,7 +80,9 @@ func newPageRequest(search model.Search) *model.Request {
 }
 
 // preparePage reads the records before page, and returns them with the request for page.
-func (r *runner) preparePage(ctx context.Context, search model.Search, page searchPage) (*lagboundv1.SearchRequest, []*lagboundv1.Record, error) {
+func (r *runner) preparePage(
+	ctx context.Context, search model.Search, page searchPage,
+) (*lagboundv1.SearchRequest, []*lagboundv1.Record, error) {
 	message := r.buildSearch(newPageRequest(search))
 	if page.isGrouped {
 		message.GroupBy = &lagboundv1.GroupBy{Field: workload.SellerField}
@@ -90,7 +94,8 @@ func (r *runner) preparePage(ctx context.Context, search model.Search, page sear
 	earlier, err := r.clients.retrying.Search(ctx, message)
 	message.K, message.Cursor = new(uint32(recallK)), earlier.GetNextCursor()
 	if err == nil && message.Cursor == "" {
-		err = fmt.Errorf("a search has %d matches; %s requires %d, so raise --records", len(earlier.GetRecords()), page.name, page.depth)
+		err = fmt.Errorf("a search has %d matches; %s requires %d, so raise --records",
+			len(earlier.GetRecords()), page.name, page.depth)
 	}
 	return message, earlier.GetRecords(), err
 }
@@ -104,7 +109,9 @@ func (p searchPage) getName(id string, fields workload.Fields) string {
 }
 
 // listExpectedDistances returns those of the first count neighbors with distinct names that are not in excluded.
-func (r *runner) listExpectedDistances(page searchPage, neighbors []model.Neighbor, excluded map[string]bool, count int) (distances []float32) {
+func (r *runner) listExpectedDistances(
+	page searchPage, neighbors []model.Neighbor, excluded map[string]bool, count int,
+) (distances []float32) {
 	names := map[string]bool{}
 	for _, neighbor := range neighbors {
 		name := page.getName(neighbor.Listing.FormatID(), r.generator.ComputeFields(neighbor.Listing))
@@ -115,7 +122,9 @@ func (r *runner) listExpectedDistances(page searchPage, neighbors []model.Neighb
 	return distances
 }
 
-func (r *runner) measurePageRecall(ctx context.Context, searches []model.Search, neighbors [][]model.Neighbor, page searchPage) (PageRecall, error) {
+func (r *runner) measurePageRecall(
+	ctx context.Context, searches []model.Search, neighbors [][]model.Neighbor, page searchPage,
+) (PageRecall, error) {
 	if err := r.waitUntilSearchable(ctx); err != nil {
 		return PageRecall{}, err
 	}
@@ -135,7 +144,8 @@ func (r *runner) measurePageRecall(ctx context.Context, searches []model.Search,
 			isEarlier[page.getName(found.GetId(), workload.DecodeFields(found.GetFields()))] = index < len(earlier)
 		}
 		if len(isEarlier) < len(all) {
-			r.reportViolation(fmt.Errorf("repeated result: only %d of the %d records up to %s are distinct", len(isEarlier), len(all), page.name))
+			r.reportViolation(fmt.Errorf("repeated result: only %d of the %d records up to %s are distinct",
+				len(isEarlier), len(all), page.name))
 		}
 		expected := r.listExpectedDistances(page, neighbors[i], nil, page.depth+recallK)
 		r.checkResultCount(page.name, all, len(expected))

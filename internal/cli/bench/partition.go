@@ -30,7 +30,8 @@ func listOwnCategories() []string { return append(workload.ListCategories(), bar
 func (r *runner) checkForeignRecords(ctx context.Context) error {
 	foreignCount, err := r.countRecords(ctx, client.Filter{workload.CategoryField: client.NotIn(listOwnCategories()...)})
 	if foreignCount > 0 {
-		return fmt.Errorf("the cluster holds %d records that the benchmark did not write; expected 0, because the benchmark purges and overloads the cluster", foreignCount)
+		return fmt.Errorf("the cluster holds %d records that the benchmark did not write; "+
+			"expected 0, because the benchmark purges and overloads the cluster", foreignCount)
 	}
 	return err
 }
@@ -48,7 +49,8 @@ func (r *runner) claimCluster(ctx context.Context) error {
 		hasBarrier := err == nil
 		listingCount, err := r.countPartition(ctx)
 		if err == nil && (hasBarrier || listingCount > 0) {
-			err = fmt.Errorf("partition %d holds records of an earlier benchmark; delete them with: lagbound bench --records 0 --duration 0 --probe-rate 0", r.config.Partition)
+			err = fmt.Errorf("partition %d holds records of an earlier benchmark; delete them with: "+
+				"lagbound bench --records 0 --duration 0 --probe-rate 0", r.config.Partition)
 		}
 		return err
 	}
@@ -62,7 +64,9 @@ func (r *runner) claimCluster(ctx context.Context) error {
 }
 
 func (r *runner) countRecords(ctx context.Context, filter client.Filter) (uint64, error) {
-	response, err := r.clients.retrying.Count(ctx, &lagboundv1.CountRequest{Filter: filter, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
+	response, err := r.clients.retrying.Count(ctx, &lagboundv1.CountRequest{
+		Filter: filter, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
+	})
 	if err != nil {
 		return 0, fmt.Errorf("count records: %w", err)
 	}

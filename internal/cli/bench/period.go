@@ -71,7 +71,10 @@ func (d *distribution) addRequest(counts Counts, latency time.Duration) {
 
 func (d *distribution) computeStats() RequestStats {
 	getMs := func(percentile float64) float64 { return float64(d.microseconds.ValueAtPercentile(percentile)) / 1000 }
-	return RequestStats{Counts: d.counts, P50Ms: getMs(50), P99Ms: getMs(99), P999Ms: getMs(99.9), MaxMs: float64(d.microseconds.Max()) / 1000}
+	return RequestStats{
+		Counts: d.counts, P50Ms: getMs(50),
+		P99Ms: getMs(99), P999Ms: getMs(99.9), MaxMs: float64(d.microseconds.Max()) / 1000,
+	}
 }
 
 // encodedDistribution is the JSON form of a distribution.

@@ -228,7 +228,8 @@ func (r *runner) measureReads(ctx context.Context, requestType string, send send
 	total := summary.Total
 	readCount := total.Requests[requestType].Succeeded
 	return &SearchPhase{
-		SearchCount: readCount, SearchesPerSecond: divide(float64(readCount), total.Seconds), Requests: total.Requests[requestType],
+		SearchCount: readCount, SearchesPerSecond: divide(float64(readCount), total.Seconds),
+		Requests:                 total.Requests[requestType],
 		CPUMicrosecondsPerSearch: divide(1e6*(sample.CPUSeconds-m.sample.CPUSeconds), float64(readCount)),
 	}, nil
 }

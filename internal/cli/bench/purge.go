@@ -75,7 +75,9 @@ func (r *runner) mergePurges(ctx context.Context) error {
 	merged := make([]PurgeResult, len(r.report.Purges))
 	for _, purges := range purgesByPartition {
 		for i, purge := range purges[:min(len(purges), len(merged))] {
-			merged[i] = PurgeResult{purge.StartSecond, max(merged[i].Seconds, purge.Seconds), merged[i].DeletedCount + purge.DeletedCount}
+			merged[i] = PurgeResult{
+				purge.StartSecond, max(merged[i].Seconds, purge.Seconds), merged[i].DeletedCount + purge.DeletedCount,
+			}
 			r.report.Run.PurgedCount += int64(purge.DeletedCount)
 		}
 	}

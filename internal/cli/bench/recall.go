@@ -149,7 +149,8 @@ func (r *runner) computeRecallQuery(index int) []float32 {
 
 func (r *runner) checkResultCount(class string, records []*lagboundv1.Record, expectedCount int) {
 	if len(records) < expectedCount && r.model.GetUnresolvedCount() == 0 {
-		r.reportViolation(fmt.Errorf("incomplete result: a search of class %q returned %d records; expected %d", class, len(records), expectedCount))
+		r.reportViolation(fmt.Errorf("incomplete result: a search of class %q returned %d records; expected %d",
+			class, len(records), expectedCount))
 	}
 }
 
@@ -210,7 +211,9 @@ func (r *runner) checkExactSearch(ctx context.Context, request *model.Request, e
 }
 
 // searchStrongly sends and checks a search with strong consistency.
-func (r *runner) searchStrongly(ctx context.Context, request *model.Request, isExact bool) ([]*lagboundv1.Record, time.Duration, error) {
+func (r *runner) searchStrongly(
+	ctx context.Context, request *model.Request, isExact bool,
+) ([]*lagboundv1.Record, time.Duration, error) {
 	search, read, start := r.buildSearch(request), r.model.BeginRead(), time.Now()
 	defer read.End()
 	search.Consistency, search.Exact = lagboundv1.Consistency_CONSISTENCY_STRONG, isExact

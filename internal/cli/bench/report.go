@@ -110,7 +110,8 @@ func (r *runner) finishReport(ctx context.Context, err error) error {
 	}
 	for _, node := range report.Nodes {
 		if node.PeakMemoryBytes > node.MemoryLimitBytes {
-			r.reportViolation(fmt.Errorf("the peak RSS of node %s is %d bytes; the limit is %d", node.Name, node.PeakMemoryBytes, node.MemoryLimitBytes))
+			r.reportViolation(fmt.Errorf("the peak RSS of node %s is %d bytes; the limit is %d",
+				node.Name, node.PeakMemoryBytes, node.MemoryLimitBytes))
 		}
 	}
 	report.Conditions = report.evaluateConditions()

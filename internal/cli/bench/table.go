@@ -45,7 +45,8 @@ func (r *Report) WriteTable(output io.Writer) error {
 func writeReadPhase(w io.Writer, title string, s *SearchPhase) {
 	if s != nil {
 		fmt.Fprintf(w, "%s: %.0f/s, %.0f us of CPU each, p50 %.1f ms, p99 %.1f ms, %.1f%% unserved\n", title,
-			s.SearchesPerSecond, s.CPUMicrosecondsPerSearch, s.Requests.P50Ms, s.Requests.P99Ms, 100*s.Requests.computeUnservedShare())
+			s.SearchesPerSecond, s.CPUMicrosecondsPerSearch, s.Requests.P50Ms,
+			s.Requests.P99Ms, 100*s.Requests.computeUnservedShare())
 	}
 }
 
@@ -69,7 +70,8 @@ func writePhase(w io.Writer, title string, phase *WritePhase) {
 	}
 	fmt.Fprintf(w, "\n%s: %.0f searchable changes/s, %.1f us of CPU per change (%d changes in %.1f s, %d purged, %.1f CPU s)\n", title,
 		phase.ChangesPerSecond, phase.CPUMicrosecondsPerChange, phase.ChangeCount, phase.SecondsUntilSearchable, phase.PurgedCount, phase.CPUSeconds)
-	fmt.Fprintf(w, "disk writes of all nodes: %.0f bytes per change (%s)\n", phase.WrittenBytesPerChange, humanize.IBytes(phase.WrittenBytes))
+	fmt.Fprintf(w, "disk writes of all nodes: %.0f bytes per change (%s)\n",
+		phase.WrittenBytesPerChange, humanize.IBytes(phase.WrittenBytes))
 	fmt.Fprintln(w, "period\trequest\tsucceeded\tper s\trefused\tfailed\tunsent\tp50 ms\tp99 ms\tp99.9 ms\tmax ms")
 	for _, period := range slices.Concat([]Period{phase.Total}, phase.Periods) {
 		label := fmt.Sprintf("%s (%.1f s)", period.Name, period.Seconds)

@@ -155,7 +155,8 @@ func (i *importer) importBatches(ctx context.Context) error {
 	reader := &batchReader{input: i.Input, schema: i.Schema}
 	batches := reader.streamBatches(ctx)
 	skipped := i.resumed.Finished
-	changedError := fmt.Errorf("%w: the first %d rows differ from those that were imported, or the schema, --mode or other flags do", ErrNotResumable, skipped.RowCount)
+	changedError := fmt.Errorf("%w: the first %d rows differ from those that were imported, "+
+		"or the schema, --mode or other flags do", ErrNotResumable, skipped.RowCount)
 	for isSkipping := skipped.RowCount > 0; ; {
 		var next *batch
 		select {

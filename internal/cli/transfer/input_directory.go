@@ -155,7 +155,8 @@ func (r *directoryReader) readPartRow(part partFile) (rowformat.Row, error) {
 			return rowformat.Row{}, errors.New("the file changed during the import: " + err.Error())
 		}
 		if expected := part.lastPosition - part.rowOffset; rows.GetRowCount() != expected {
-			return rowformat.Row{}, fmt.Errorf("the file changed during the import from %d to %d rows", expected, rows.GetRowCount())
+			return rowformat.Row{}, fmt.Errorf("the file changed during the import from %d to %d rows",
+				expected, rows.GetRowCount())
 		}
 		r.rows = rows
 	}

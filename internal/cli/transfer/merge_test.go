@@ -61,7 +61,9 @@ func importTitle(t *testing.T, cluster Cluster) (rejections []Rejection) {
 }
 
 func TestImportMergesPayloadAgainAfterConcurrentEdit(t *testing.T) {
-	cluster := &scriptedCluster{payloads: []string{`{"n":1}`, `{"n":2}`}, failures: []*lagboundv1.Error{{Code: client.VersionConflict}, nil}}
+	cluster := &scriptedCluster{
+		payloads: []string{`{"n":1}`, `{"n":2}`}, failures: []*lagboundv1.Error{{Code: client.VersionConflict}, nil},
+	}
 	require.Empty(t, importTitle(t, cluster))
 	require.Equal(t, []string{`{"n":1,"title":"x"}`, `{"n":2,"title":"x"}`}, cluster.sentPayloads)
 	require.Equal(t, []uint64{1, 2}, cluster.sentVersions)
@@ -69,7 +71,9 @@ func TestImportMergesPayloadAgainAfterConcurrentEdit(t *testing.T) {
 
 func TestImportAcceptsMergeThatAnEarlierAttemptApplied(t *testing.T) {
 	reusedKey := &lagboundv1.Error{Code: client.InvalidArgument, Message: record.ReusedKeyMessage + ` on id "a"`}
-	require.Empty(t, importTitle(t, &scriptedCluster{payloads: []string{`{"title":"x"}`}, failures: []*lagboundv1.Error{reusedKey}}))
+	require.Empty(t, importTitle(t, &scriptedCluster{
+		payloads: []string{`{"title":"x"}`}, failures: []*lagboundv1.Error{reusedKey},
+	}))
 }
 
 func TestImportKeepsPayloadThatIsNoObject(t *testing.T) {

@@ -91,7 +91,8 @@ func TestDrawnFiltersMatchTheirListing(t *testing.T) {
 	generator, random := newTestGenerator(Config{Seed: 1}, 8), rand.New(rand.NewPCG(1, 1))
 	for slot := range 1000 {
 		fields := generator.ComputeFields(newListing(slot))
-		searchFilter, queryFilter := generator.DrawMatchingSearch(random, DrawMixClass(random), fields).Filter, DrawQueryFilter(random, fields)
+		searchFilter, queryFilter := generator.DrawMatchingSearch(random,
+			DrawMixClass(random), fields).Filter, DrawQueryFilter(random, fields)
 		require.True(t, searchFilter.Matches(fields) && queryFilter.Matches(fields))
 	}
 }

@@ -233,7 +233,8 @@ func (m *Manager) updateTransport(previous, state *State) {
 func (m *Manager) getDepartureError(state *State) error {
 	switch id := m.config.Self.ID; {
 	case slices.Contains(state.RetiredNodes, id):
-		return fmt.Errorf("%w: node ID %016x is retired, because another data directory joined under its name", replica.ErrStaleDisk, uint64(id))
+		return fmt.Errorf("%w: node ID %016x is retired, because another data directory joined under its name",
+			replica.ErrStaleDisk, uint64(id))
 	case slices.Contains(state.DecommissionedNodes, id):
 		return ErrDecommissioned
 	}

@@ -64,7 +64,8 @@ func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
 		return nil, newUninitializedError()
 	}
 	if len(lostNames) == 0 || len(lostNames) > maxNodeCount {
-		return nil, apierror.New(apierror.InvalidArgument, "lost_nodes has %d names, expected 1 to %d", len(lostNames), maxNodeCount)
+		return nil, apierror.New(apierror.InvalidArgument,
+			"lost_nodes has %d names, expected 1 to %d", len(lostNames), maxNodeCount)
 	}
 	for _, name := range lostNames {
 		if r.state.FindNodeByName(name) == nil {
@@ -86,7 +87,8 @@ func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
 
 func newNotLostError(names ...string) error {
 	slices.Sort(names)
-	return apierror.New(apierror.InvalidArgument, "lost_nodes names nodes that are running with their data: %s", strings.Join(names, ", "))
+	return apierror.New(apierror.InvalidArgument,
+		"lost_nodes names nodes that are running with their data: %s", strings.Join(names, ", "))
 }
 
 func (r *recovery) getClient(node transport.NodeID) peerpb.RecoveryClient {

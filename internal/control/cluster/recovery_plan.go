@@ -34,7 +34,9 @@ type recoveryPlan struct {
 	isResumed bool
 }
 
-func newRecoveryPlan(responses map[transport.NodeID]*peerpb.InspectSurvivorResponse, lost []transport.NodeID) (*recoveryPlan, error) {
+func newRecoveryPlan(
+	responses map[transport.NodeID]*peerpb.InspectSurvivorResponse, lost []transport.NodeID,
+) (*recoveryPlan, error) {
 	plan := &recoveryPlan{replicas: map[uint64][]survivingReplica{}, logSources: map[uint64]survivingReplica{}}
 	for node, response := range responses {
 		state, err := decodeState(response.State)
@@ -172,7 +174,8 @@ func (p *recoveryPlan) checkCoverage() error {
 		actual := p.logSources[shard.ID].Shard.GetRange().ToRange()
 		if actual != shard.Range && (shard.SplitID == 0 || actual != shard.Range.Divide(2)[0]) {
 			return apierror.New(apierror.InvalidArgument,
-				"a split of shard %d was lost: its surviving replica has range %s, expected %s; %s", shard.ID, actual, shard.Range, advice)
+				"a split of shard %d was lost: its surviving replica has range %s, expected %s; %s",
+				shard.ID, actual, shard.Range, advice)
 		}
 	}
 	return nil
@@ -186,7 +189,9 @@ func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]su
 		if hasLostMember && len(replicas[shard.ID]) > 0 {
 			// The last observation may be of entries that were lost.
 			shard.ObservedIndex, shard.InitialNodes = 0, nil
-			shard.observeConfiguration([]reportedReplica{{ReplicaReport: &peerpb.ReplicaReport{Shard: findNewestInfo(replicas[shard.ID])}}})
+			shard.observeConfiguration([]reportedReplica{
+				{ReplicaReport: &peerpb.ReplicaReport{Shard: findNewestInfo(replicas[shard.ID])}},
+			})
 		}
 	}
 	for _, id := range lost {

@@ -57,7 +57,8 @@ func TestRecoveryRequiresOneShardForEveryKey(t *testing.T) {
 	require.ErrorContains(t, checkPlan(whole, unsplit), "no replica of the metadata group")
 	require.ErrorContains(t, checkPlan(whole, metadata), "no replica of shard 1")
 	require.ErrorContains(t, checkPlan(whole, metadata, splitting), "a split of shard 1 was lost")
-	require.ErrorContains(t, checkPlan(split, metadata, unsplit, newSurvivingReplica(2, halves[1])), "a split of shard 1 was lost")
+	require.ErrorContains(t, checkPlan(split, metadata, unsplit, newSurvivingReplica(2, halves[1])),
+		"a split of shard 1 was lost")
 }
 
 func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {

@@ -37,7 +37,8 @@ func (p *planner) startSplit(shard *Shard) {
 func (p *planner) splitOversizedShards(blocked []*Shard) {
 	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int { return cmp.Compare(a.Capacity, b.Capacity) }).Capacity)
 	for _, shard := range blocked {
-		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity && p.sumRoom(shard, shard.hasReplica) >= float64(shard.RecordCount) {
+		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity &&
+			p.sumRoom(shard, shard.hasReplica) >= float64(shard.RecordCount) {
 			p.startSplit(shard)
 		}
 	}

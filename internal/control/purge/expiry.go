@@ -148,7 +148,8 @@ func (m *Manager) readMajorityTime(ctx context.Context) (time.Time, error) {
 	}
 	majorityCount := len(state.Nodes)/2 + 1
 	if len(times) < majorityCount {
-		return time.Time{}, apierror.New(apierror.Unavailable, "%d of the %d nodes reported their clocks, expected a majority", len(times), len(state.Nodes))
+		return time.Time{}, apierror.New(apierror.Unavailable,
+			"%d of the %d nodes reported their clocks, expected a majority", len(times), len(state.Nodes))
 	}
 	slices.Sort(times)
 	return time.Unix(times[len(times)-majorityCount], 0), nil
@@ -185,7 +186,8 @@ func startExpiry(state *cluster.State, check expiryCheck, now time.Time) (err er
 // newIntervalFilter matches the values of field in (lower, upper].
 func newIntervalFilter(field record.Field, lower, upper int64) record.Filter {
 	return record.Filter{{
-		Field: field.ID, Lower: record.Bound{Value: record.NewInt64(lower)}, Upper: record.Bound{Value: record.NewInt64(upper), Inclusive: true},
+		Field: field.ID, Lower: record.Bound{Value: record.NewInt64(lower)},
+		Upper: record.Bound{Value: record.NewInt64(upper), Inclusive: true},
 	}}
 }
 
@@ -203,7 +205,8 @@ func ExcludeNonExpiring(state *cluster.State, filter record.Filter) record.Filte
 	for _, name := range []string{defaultExpiryField, state.Expiry.Field} {
 		field, found := state.Schema.FindField(name)
 		for i, condition := range filter {
-			isOpenBelow := !condition.HasIn && condition.Lower.Value.Type == record.Null && condition.Upper.Value.Type == record.Int64
+			isOpenBelow := !condition.HasIn && condition.Lower.Value.Type == record.Null &&
+				condition.Upper.Value.Type == record.Int64
 			upperBound := record.Condition{Upper: condition.Upper}
 			if found && condition.Field == field.ID && isOpenBelow && upperBound.Matches(firstTime) {
 				filter[i].Lower = record.Bound{Value: firstTime, Inclusive: true}

@@ -56,8 +56,10 @@ func (m *Manager) checkValues(ctx context.Context, field record.Field, checkedAt
 		return expiryCheck{isConfirmed: true}, nil
 	}
 	return expiryCheck{refusal: fmt.Sprintf(
-		"a purge would delete %d of the %d records with a positive %q, expected at most half: their values are not above the Unix time %d; "+
-			"choose a field that holds expiry times, or set the schedule with allow_expired_majority (--allow-expired-majority) to delete those records",
+		"a purge would delete %d of the %d records with a positive %q, "+
+			"expected at most half: their values are not above the Unix time %d; "+
+			"choose a field that holds expiry times, "+
+			"or set the schedule with allow_expired_majority (--allow-expired-majority) to delete those records",
 		passedCount, passedCount+laterCount, field.Name, cutoff)}, nil
 }
 
@@ -98,7 +100,8 @@ func (m *Manager) waitForIndex(ctx context.Context, field record.Field) error {
 	defer cancel()
 	for m.cluster.GetState().Schema.Building.Contains(field.ID) {
 		if !concurrent.WaitForTick(ctx, expiryPollInterval) {
-			return apierror.New(apierror.Unavailable, "the index on %q is still being built, so its expired records cannot be counted; status shows its progress", field.Name)
+			return apierror.New(apierror.Unavailable, "the index on %q is still being built, "+
+				"so its expired records cannot be counted; status shows its progress", field.Name)
 		}
 	}
 	return nil

@@ -24,7 +24,9 @@ func TestEachDueTimeStartsAtMostOnePurge(t *testing.T) {
 	require.NoError(t, err)
 	due := time.Date(2027, 1, 8, 3, 30, 0, 0, time.UTC)
 	expiry.ScheduleAfter(due.Add(-day))
-	state := &cluster.State{Expiry: expiry, Schema: &record.Schema{Fields: []record.Field{{Name: "expires_at", Type: record.Int64}}}}
+	state := &cluster.State{
+		Expiry: expiry, Schema: &record.Schema{Fields: []record.Field{{Name: "expires_at", Type: record.Int64}}},
+	}
 	requirePurgeCount := func(now time.Time, expectedCount int) {
 		t.Helper()
 		require.NoError(t, startExpiry(state, expiryCheck{}, now))
@@ -51,7 +53,10 @@ type clockCluster struct {
 // newClockCluster has one node for each of unixTimes. The first five are the metadata voters.
 func newClockCluster(unixTimes ...int64) (*Manager, *clockCluster) {
 	fields := []record.Field{{ID: 0, Name: "expires_at", Type: record.Int64}, {ID: 1, Name: "price", Type: record.Int64}}
-	c := &clockCluster{state: &cluster.State{Schema: &record.Schema{Fields: fields}}, reports: map[transport.NodeID]*peerpb.NodeReport{}}
+	c := &clockCluster{
+		state:   &cluster.State{Schema: &record.Schema{Fields: fields}},
+		reports: map[transport.NodeID]*peerpb.NodeReport{},
+	}
 	for i, unixTime := range unixTimes {
 		id := transport.NodeID(i + 1)
 		c.state.Nodes, c.reports[id] = append(c.state.Nodes, cluster.Node{ID: id}), &peerpb.NodeReport{UnixSeconds: unixTime}

@@ -56,7 +56,9 @@ type Manager struct {
 
 // NewManager returns a manager that must be closed.
 func NewManager(metadata Cluster, router *routing.Router, countByFilter CountFunc, logger *slog.Logger) *Manager {
-	manager := &Manager{cluster: metadata, router: router, countByFilter: countByFilter, logger: logger, tasks: concurrent.NewGroup()}
+	manager := &Manager{
+		cluster: metadata, router: router, countByFilter: countByFilter, logger: logger, tasks: concurrent.NewGroup(),
+	}
 	manager.tasks.Start(manager.superviseJobs)
 	manager.tasks.Start(manager.superviseExpiry)
 	return manager

@@ -118,7 +118,9 @@ func (r *Router) computeCover(table *Table, ranges []record.Range, excluded []tr
 
 // chooseNode returns the first node that holds the most uncovered ranges, or 0, and their
 // count. No node holds more than maxCount.
-func chooseNode(uncovered []uncoveredRange, rangeCounts map[transport.NodeID]int, maxCount int) (best transport.NodeID, bestCount int) {
+func chooseNode(
+	uncovered []uncoveredRange, rangeCounts map[transport.NodeID]int, maxCount int,
+) (best transport.NodeID, bestCount int) {
 	for i := 0; i < len(uncovered) && bestCount < maxCount; i++ {
 		for _, node := range uncovered[i].nodes {
 			if count := rangeCounts[node]; count > bestCount {

@@ -36,7 +36,9 @@ type fanOut[T any] struct {
 }
 
 // runFanOut is callNodes for several assignments.
-func (g *Gather[T]) runFanOut(ctx context.Context, assignments []Assignment, excluded []transport.NodeID, cause *apierror.Error) outcome[T] {
+func (g *Gather[T]) runFanOut(
+	ctx context.Context, assignments []Assignment, excluded []transport.NodeID, cause *apierror.Error,
+) outcome[T] {
 	f := &fanOut[T]{
 		Gather: g, assignments: assignments, excluded: excluded, start: time.Now(),
 		pending: make([]pendingReply[T], len(assignments)), completed: make(chan int, len(assignments)),

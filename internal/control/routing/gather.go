@@ -165,7 +165,8 @@ func (g *Gather[T]) waitWithHedge(
 	}
 	if result := hedged.Load(); result != nil {
 		// A node that answers other calls is only busy. Avoiding it would add remote calls to an overload.
-		if health := g.Router.getHealth(assignment.Node); time.Since(start) >= hedgeDelay && health.lastBarrier.getAge() > silenceInterval {
+		if health := g.Router.getHealth(assignment.Node); time.Since(start) >= hedgeDelay &&
+			health.lastBarrier.getAge() > silenceInterval {
 			g.Router.markSuspect(assignment.Node)
 		} else {
 			health.recordLatency(hedgeDelay) // The true latency is unknown.
@@ -183,7 +184,9 @@ func (g *Gather[T]) recordReply(node transport.NodeID, start time.Time, received
 	}
 }
 
-func (g *Gather[T]) handleIncomplete(ctx context.Context, assignment Assignment, received reply[T], excluded []transport.NodeID) outcome[T] {
+func (g *Gather[T]) handleIncomplete(
+	ctx context.Context, assignment Assignment, received reply[T], excluded []transport.NodeID,
+) outcome[T] {
 	if received.err != nil {
 		return g.handleFailure(ctx, assignment, excluded, apierror.From(received.err, apierror.Unavailable))
 	}

@@ -17,7 +17,9 @@ import (
 // newFakeCalls returns a value for Gather.NewCall whose calls run serve, and fail only if they are canceled.
 func newFakeCalls(serve func(context.Context, peerpb.DataClient)) func([]record.Range) Call[bool] {
 	method := CountMethod
-	method.invoke = func(client peerpb.DataClient, ctx context.Context, _ *peerpb.CountRequest, _ ...grpc.CallOption) (*peerpb.CountResponse, error) {
+	method.invoke = func(
+		client peerpb.DataClient, ctx context.Context, _ *peerpb.CountRequest, _ ...grpc.CallOption,
+	) (*peerpb.CountResponse, error) {
 		serve(ctx, client)
 		return &peerpb.CountResponse{}, ctx.Err()
 	}

@@ -32,7 +32,9 @@ func (c localClient) Count(ctx context.Context, request *peerpb.CountRequest, _ 
 	return c.server.Count(ctx, request)
 }
 
-func (c localClient) Facets(ctx context.Context, request *peerpb.FacetsRequest, _ ...grpc.CallOption) (*peerpb.FacetsResponse, error) {
+func (c localClient) Facets(
+	ctx context.Context, request *peerpb.FacetsRequest, _ ...grpc.CallOption,
+) (*peerpb.FacetsResponse, error) {
 	return c.server.Facets(ctx, request)
 }
 

@@ -23,7 +23,9 @@ type Transport interface {
 	GetAddress(transport.NodeID) string
 	GetConnection(transport.NodeID) grpc.ClientConnInterface
 	GetRelayedConnection(relay, node transport.NodeID) grpc.ClientConnInterface
-	TryStartCall(ctx context.Context, node transport.NodeID, method string, request any, completion transport.Completion) (transport.Call, bool)
+	TryStartCall(
+		ctx context.Context, node transport.NodeID, method string, request any, completion transport.Completion,
+	) (transport.Call, bool)
 	GetSilence() time.Duration
 }
 

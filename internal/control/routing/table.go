@@ -100,7 +100,9 @@ func (t *Table) applyState(state *cluster.State) *Table {
 		shard := next.FindShard(placement.Range.First)
 		shard.ID, shard.placed = placement.ID, mergeNodes(placement.Members, placement.Target)
 		// A recovered log may be shorter than the one that votersIndex refers to.
-		hasLostVoter := slices.ContainsFunc(shard.Voters, func(node transport.NodeID) bool { return slices.Contains(state.LostNodes, node) })
+		hasLostVoter := slices.ContainsFunc(shard.Voters, func(node transport.NodeID) bool {
+			return slices.Contains(state.LostNodes, node)
+		})
 		if len(placement.Members) > 0 && (placement.ObservedIndex >= shard.votersIndex || hasLostVoter) {
 			shard.Voters, shard.votersIndex = placement.Members, placement.ObservedIndex
 		}

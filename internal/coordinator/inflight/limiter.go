@@ -100,7 +100,9 @@ func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) 
 			return nil, err
 		}
 	}
-	reservation := &Reservation{limiter: l, ctx: ctx, class: class, share: l.budget.GetShare(memory.Class(class)), chargedBytes: callBytes}
+	reservation := &Reservation{
+		limiter: l, ctx: ctx, class: class, share: l.budget.GetShare(memory.Class(class)), chargedBytes: callBytes,
+	}
 	if err := reservation.ReserveHeadroom(initialBytes); err != nil {
 		return nil, err
 	}
@@ -115,7 +117,8 @@ func (r *Reservation) ReserveHeadroom(size int64) error {
 		return nil
 	}
 	budget := r.limiter.budget
-	return apierror.NewOverloaded(retryDelay, "the request needs %d bytes of request memory, and %d of %d are in use, %d of them by its class",
+	return apierror.NewOverloaded(retryDelay,
+		"the request needs %d bytes of request memory, and %d of %d are in use, %d of them by its class",
 		total, budget.Used(), budget.Limit(), r.share.Used())
 }
 
@@ -153,7 +156,8 @@ func (r *Reservation) SwitchToResponse(size int64) error {
 // HasRoomForResponse reports whether the ceiling on large reservations would admit a
 // response of size bytes, after its request has released heldBytes of budget.
 func HasRoomForResponse(budget *memory.Budget, size, heldBytes int64) bool {
-	return size <= largeBytes || budget.GetShare(memory.Reads).HasRoom(size-heldBytes, budget.Limit()/shareCount*largeCeilingShare)
+	return size <= largeBytes ||
+		budget.GetShare(memory.Reads).HasRoom(size-heldBytes, budget.Limit()/shareCount*largeCeilingShare)
 }
 
 // Release returns all reserved bytes. Further calls do nothing.
@@ -178,7 +182,8 @@ func (r *Reservation) getCeiling(total int64) int64 {
 }
 
 func (r *Reservation) tryGrow(total int64) bool {
-	if r.class == Write && total > largeBytes && r.reservedBytes <= largeBytes && r.share.Used() > r.limiter.getShare(writeBacklogShare) {
+	if r.class == Write && total > largeBytes && r.reservedBytes <= largeBytes &&
+		r.share.Used() > r.limiter.getShare(writeBacklogShare) {
 		return false
 	}
 	if !r.share.TryReserveBelow(total-r.reservedBytes, r.getCeiling(total)) {

@@ -65,7 +65,8 @@ func parseFacet(field record.Field, message *lagboundv1.Facet) (facet Facet, err
 	}
 	for i, boundary := range facet.Boundaries[1:] {
 		if previous := facet.Boundaries[i]; boundary <= previous {
-			return facet, newInvalidError(".boundaries[%d] is %d, expected more than the previous element, %d", i+1, boundary, previous)
+			return facet, newInvalidError(".boundaries[%d] is %d, expected more than the previous element, %d",
+				i+1, boundary, previous)
 		}
 	}
 	return facet, nil

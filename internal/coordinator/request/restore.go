@@ -16,7 +16,9 @@ type RestoredRecord struct {
 
 // ParseRestoredRecords validates messages like puts, and returns them in order of hash.
 // It raises a version below minVersion to minVersion.
-func ParseRestoredRecords(schema *record.Schema, messages []*lagboundv1.Record, minVersion, maxVersion uint64, maxBytes int) ([]RestoredRecord, error) {
+func ParseRestoredRecords(
+	schema *record.Schema, messages []*lagboundv1.Record, minVersion, maxVersion uint64, maxBytes int,
+) ([]RestoredRecord, error) {
 	if err := ValidateBatchSize("records", len(messages)); err != nil {
 		return nil, err
 	}

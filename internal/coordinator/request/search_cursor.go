@@ -79,7 +79,8 @@ func parseGroupBy(schema *record.Schema, message *lagboundv1.GroupBy) (grouping 
 		return nil, err
 	}
 	if field.Type != record.Keyword && field.Type != record.Int64 {
-		return nil, newInvalidError("group_by.field names the %s field %q, expected a keyword or int64 field", field.Type, field.Name)
+		return nil, newInvalidError("group_by.field names the %s field %q, expected a keyword or int64 field",
+			field.Type, field.Name)
 	}
 	limit, err := parseCount("group_by.limit", message.Limit, 1, record.MaxResultCount)
 	return &record.Grouping{Field: field.ID, Limit: limit}, err
@@ -130,7 +131,8 @@ func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
 		return nil, err
 	}
 	if fingerprint != s.fingerprint {
-		return nil, newInvalidError("cursor %.32q belongs to another embedding, like_id, filter or group_by, expected those of the first page", text)
+		return nil, newInvalidError("cursor %.32q belongs to another embedding, "+
+			"like_id, filter or group_by, expected those of the first page", text)
 	}
 	if s.Grouping != nil {
 		cursor.groupCounts, cursor.groupLimit = map[record.Group]int{}, s.Grouping.Limit

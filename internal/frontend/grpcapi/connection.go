@@ -77,7 +77,10 @@ func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		slot.Remove()
 		return nil, nil, err
 	}
-	connection := &connection{Conn: securedSocket, AuthInfo: authInfo, socket: socket, slot: slot, limiter: c.limiter, endHandshake: endHandshake}
+	connection := &connection{
+		Conn: securedSocket, AuthInfo: authInfo, socket: socket,
+		slot: slot, limiter: c.limiter, endHandshake: endHandshake,
+	}
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
 	return connection, connection, nil
 }

@@ -12,7 +12,9 @@ import (
 )
 
 func TestEachMapOfARequestHasItsOwnLimit(t *testing.T) {
-	request := &lagboundv1.FacetsRequest{Filter: map[string]*lagboundv1.Condition{"0": {}}, Facets: map[string]*lagboundv1.Facet{}}
+	request := &lagboundv1.FacetsRequest{
+		Filter: map[string]*lagboundv1.Condition{"0": {}}, Facets: map[string]*lagboundv1.Facet{},
+	}
 	for i := range record.MaxFieldCount + 1 {
 		request.Facets[fmt.Sprint(i)] = &lagboundv1.Facet{}
 		data, err := proto.Marshal(request)

@@ -10,7 +10,10 @@ var (
 	orderKeys  = []string{"field", "descending"}
 	queryKeys  = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
 	countKeys  = []string{"filter", "consistency", "allow_partial", "with_embedding"}
-	searchKeys = []string{"embedding", "like_id", "k", "filter", "ef", "exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding"}
+	searchKeys = []string{
+		"embedding", "like_id", "k", "filter", "ef",
+		"exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding",
+	}
 
 	consistencies = map[string]lagboundv1.Consistency{
 		"bounded": lagboundv1.Consistency_CONSISTENCY_BOUNDED, "strong": lagboundv1.Consistency_CONSISTENCY_STRONG,

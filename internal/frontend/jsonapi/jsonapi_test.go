@@ -90,7 +90,8 @@ func TestInvalidPutNamesPathAndValue(t *testing.T) {
 		`{"` + strings.Repeat("k", 9999) + `":1}`:   "k... is an unknown key",
 		`{"payload":` + strings.Repeat("[", 20_000): "invalid JSON",
 
-		`{"embedding":[0` + strings.Repeat(",0", 4096) + `]}`:                   "has 4097 dimensions, above the limit of 4096 dimensions",
+		`{"embedding":[0` + strings.Repeat(",0",
+			4096) + `]}`: "has 4097 dimensions, above the limit of 4096 dimensions",
 		`{"embedding":[0` + strings.Repeat(", 0", 4999) + `]}`:                  "has 5000 dimensions",
 		`{"payload":` + strings.Repeat("[", 65) + strings.Repeat("]", 65) + `}`: "payload has nesting depth 65",
 		`{"payload":"` + strings.Repeat("x", 65535) + `"}`:                      "payload is 65537 bytes",

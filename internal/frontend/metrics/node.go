@@ -44,7 +44,8 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 		e.withLabel("shard", strconv.FormatUint(replica.GetShard().GetId(), 10)).emitReplica(replica, state.Report.GetNode())
 	}
 	for reason, count := range state.Report.GetRefusalCounts() {
-		e.withLabel("reason", reason).emit(prometheus.CounterValue, "write_refusals_total", "Writes that this node, as a shard leader, refused with OVERLOADED or CAPACITY_EXCEEDED.", float64(count))
+		e.withLabel("reason", reason).emit(prometheus.CounterValue, "write_refusals_total",
+			"Writes that this node, as a shard leader, refused with OVERLOADED or CAPACITY_EXCEEDED.", float64(count))
 	}
 	for id, deletedCount := range state.RunningPurges {
 		e.withLabel("purge_id", strconv.FormatUint(id, 10)).emitGauge("purge_deleted_records", "Records that a running purge has deleted in the whole cluster.", float64(deletedCount))
@@ -87,7 +88,8 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitGauge("memory_peak_bytes", "The highest resident memory since the process started.", float64(report.GetPeakMemoryBytes()))
 	e.emitGauge("memory_limit_bytes", "The value of --memory-limit.", float64(report.GetMemoryLimitBytes()))
 	e.emitGauge("disk_bytes", "Size of the base store, the Raft log and the index checkpoint.", float64(report.GetDiskBytes()))
-	e.emitGauge("disk_capacity_bytes", "The value of disk_bytes at which the disk has space only for deletes.", float64(report.GetDiskCapacityBytes()))
+	e.emitGauge("disk_capacity_bytes", "The value of disk_bytes at which the disk has space only for deletes.",
+		float64(report.GetDiskCapacityBytes()))
 	e.emitFlag("disk_full", "1 while too little disk is left for anything but deletes.", report.GetDiskFull())
 	e.emitFlag("slow", "1 while the node is much slower than its peers.", report.GetSlowCause() != "")
 	e.emitFlag("keywords_full", "1 while too little index memory is left for new keyword values.", report.GetKeywordsFull())
@@ -95,7 +97,8 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.GetRecordCapacity()))
 	e.emitGauge("tombstones", "Deleted graph slots that are not yet reclaimed.", float64(report.GetTombstoneCount()))
 	e.emitGauge("fenced_replicas", "Replicas that stopped because a leader contradicted their committed log.", float64(len(report.GetFencedGroups())))
-	e.emitGauge("last_divergence_timestamp_seconds", "When a replica on this node last differed from its majority, or 0.", float64(state.LastDivergenceTime))
+	e.emitGauge("last_divergence_timestamp_seconds",
+		"When a replica on this node last differed from its majority, or 0.", float64(state.LastDivergenceTime))
 	if state.LagBound > 0 {
 		e.emitGauge("index_lag_bound_seconds", "The cluster's lag bound.", state.LagBound.Seconds())
 		e.emitGauge("replication_factor", "Replicas that each shard should have.", float64(state.ReplicaCount))

@@ -31,10 +31,13 @@ type comparison struct {
 
 // compareSlice adds to differences the changes that would make the index equal
 // to the base store, for the keys above after. It compares up to limits.changeCount keys.
-func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after record.Key, limits batchLimits, differences *batch) (comparison, error) {
+func (r *run) compareSlice(
+	ctx context.Context, keyRange record.Range, after record.Key, limits batchLimits, differences *batch,
+) (comparison, error) {
 	keyCount := limits.changeCount
 	rows, err := r.index.Query(ctx, index.QueryRequest{
-		Scope: index.Scope{Ranges: []record.Range{keyRange}}, After: &record.Position{Key: after}, Limit: keyCount, IsMaintenance: true,
+		Scope: index.Scope{Ranges: []record.Range{keyRange}},
+		After: &record.Position{Key: after}, Limit: keyCount, IsMaintenance: true,
 	})
 	if err != nil {
 		return comparison{}, err
@@ -60,7 +63,9 @@ func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after rec
 			result.missing = append(result.missing, key)
 		}
 		if outcome != index.Equal {
-			differences.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding})
+			differences.add(index.Change{
+				Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding,
+			})
 		}
 		if recordCount++; recordCount == keyCount || !differences.hasRoom(limits, 1, 1) {
 			result.last, result.isFinal, rows = key, false, nil
@@ -72,13 +77,16 @@ func (r *run) compareSlice(ctx context.Context, keyRange record.Range, after rec
 	for _, row := range rows {
 		differences.add(index.Change{Key: row.Key, Deleted: true})
 	}
-	result.fill = max(float64(max(recordCount, rowCount))/float64(keyCount), float64(len(differences.arena))/float64(limits.byteCount))
+	result.fill = max(float64(max(recordCount, rowCount))/float64(keyCount),
+		float64(len(differences.arena))/float64(limits.byteCount))
 	return result, err
 }
 
 // compareInParallel is compareSlice for the keys of pass above after. It replaces differences.
 // Each worker compares one key range, whose width follows from the previous call.
-func (r *run) compareInParallel(pass *reconciliation, after record.Key, limits batchLimits, differences *batch) (comparison, error) {
+func (r *run) compareInParallel(
+	pass *reconciliation, after record.Key, limits batchLimits, differences *batch,
+) (comparison, error) {
 	pool := r.index.GetWorkerPool()
 	partCount := concurrent.CountParts(limits.byteCount, minPartBytes, pool.GetWorkerCount())
 	ranges := pass.listPartRanges(after, partCount)

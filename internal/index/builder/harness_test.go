@@ -107,7 +107,9 @@ func (n *testNode) verify() builder.Findings {
 	var sources []builder.VerifySource
 	for i, feed := range n.feeds {
 		if len(states) == 0 { // A crash preceded the first commit.
-			sources = append(sources, builder.VerifySource{Feed: feed, ScanRecords: func(store.RecordVisitor) error { return nil }})
+			sources = append(sources, builder.VerifySource{
+				Feed: feed, ScanRecords: func(store.RecordVisitor) error { return nil },
+			})
 			continue
 		}
 		snapshot, err := n.store.OpenSnapshot(states[i].ID)

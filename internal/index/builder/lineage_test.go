@@ -52,7 +52,9 @@ func TestCheckpointOfADivergedReplicaDoesNotOutliveItsRecords(t *testing.T) {
 		if savesAgain {
 			require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
 		}
-		staged, err := node.store.StageSnapshot(bytes.NewReader(stream.Bytes()), func(*store.ShardState, uint64) error { return nil })
+		staged, err := node.store.StageSnapshot(bytes.NewReader(stream.Bytes()), func(*store.ShardState, uint64) error {
+			return nil
+		})
 		require.NoError(t, err)
 		require.NoError(t, staged.Install())
 		node.close()

@@ -58,7 +58,8 @@ func loadCheckpoint(config Config) (loaded loadedCheckpoint, err error) {
 		}
 		return loadedCheckpoint{}, err
 	}
-	config.Logger.Info("loaded the index checkpoint", "row_count", loaded.index.GetStats().RowCount, "duration", time.Since(start))
+	config.Logger.Info("loaded the index checkpoint",
+		"row_count", loaded.index.GetStats().RowCount, "duration", time.Since(start))
 	return loaded, nil
 }
 

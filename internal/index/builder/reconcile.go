@@ -59,7 +59,9 @@ func (r *run) repairSlices(pass *reconciliation) (result comparison, err error) 
 			return result, r.applySlice(pass, last)
 		}
 		r.readAhead.steps = nil
-		err = runOverlapped(func() error { return r.applySlice(pass, last) }, func() error { return compareNext(&r.readAhead.batch) })
+		err = runOverlapped(
+			func() error { return r.applySlice(pass, last) },
+			func() error { return compareNext(&r.readAhead.batch) })
 		r.batch, r.readAhead.batch = r.readAhead.batch, r.batch
 	}
 	return result, err
@@ -85,7 +87,8 @@ func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err erro
 		return false, err
 	}
 	if result.isFinal && pass.exhaustion != nil {
-		r.builder.config.Logger.Error("the records of a replica do not fit in the index; delete records by id, or raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
+		r.builder.config.Logger.Error("the records of a replica do not fit in the index; "+
+			"delete records by id, or raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
 		*pass = reconciliation{keyRange: pass.keyRange, retryAt: time.Now().Add(exhaustedRetryDelay)}
 		result.isFinal = false
 	}

@@ -186,7 +186,8 @@ func (r *run) applyChanges(changes []index.Change) error {
 	}
 	err := apply(changes)
 	// A row that does not fit leaves its new slot as a tombstone, in every attempt.
-	for errors.Is(err, memory.ErrExhausted) && !errors.Is(err, index.ErrRowWrite) && r.index.GetStats().TombstoneCount > 0 && r.ctx.Err() == nil {
+	for errors.Is(err, memory.ErrExhausted) && !errors.Is(err, index.ErrRowWrite) &&
+		r.index.GetStats().TombstoneCount > 0 && r.ctx.Err() == nil {
 		if r.index.Reclaim(100 * time.Millisecond) {
 			err = r.index.Apply(changes)
 		}

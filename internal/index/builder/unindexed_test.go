@@ -42,7 +42,8 @@ func (n *testNode) requireMergedQueryIsComplete(cache *builder.UnindexedCache, f
 	require.NoError(n.t, err)
 	keyRange, order := record.Range{Last: 1 << 63}, record.Order{HasField: true}
 	positions, err := current.Query(n.t.Context(), index.QueryRequest{
-		Scope: index.Scope{Ranges: []record.Range{keyRange}, Filter: filter}, Order: order, Limit: 1000, Unindexed: changes.IterateCandidates(filter),
+		Scope: index.Scope{Ranges: []record.Range{keyRange}, Filter: filter},
+		Order: order, Limit: 1000, Unindexed: changes.IterateCandidates(filter),
 	})
 	require.NoError(n.t, err)
 	require.True(n.t, slices.IsSortedFunc(positions, order.Compare))

@@ -73,7 +73,10 @@ func (r *run) checkStructure(findings *Findings) error {
 			runtime.Gosched()
 			r.turn.Lock()
 		})
-		*findings = Findings{DuplicateCount: uint64(duplicateCount), UnreachableCount: uint64(unreachableCount), StaleCount: uint64(corruptCount)}
+		*findings = Findings{
+			DuplicateCount:   uint64(duplicateCount),
+			UnreachableCount: uint64(unreachableCount), StaleCount: uint64(corruptCount),
+		}
 		return r.ctx.Err()
 	})
 }

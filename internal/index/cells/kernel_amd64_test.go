@@ -78,7 +78,9 @@ func TestTagKernelsAgree(t *testing.T) {
 	generateTag := func() uint16 { return uint16(random.IntN(4)<<14 + random.IntN(6) - 3) }
 	tags := generateSlice(20*blockRows, generateTag)
 	for range 200 {
-		ranges := generateSlice(random.IntN(4), func() TagRange { return TagRange{generateTag(), generateTag(), generateTag() * uint16(random.IntN(2))} })
+		ranges := generateSlice(random.IntN(4), func() TagRange {
+			return TagRange{generateTag(), generateTag(), generateTag() * uint16(random.IntN(2))}
+		})
 		blocks := generateSlice(random.IntN(50), func() uint32 { return random.Uint32N(20) })
 		initial := generateSlice(len(blocks), random.Uint32)
 		expected := slices.Clone(initial)

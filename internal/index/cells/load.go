@@ -94,7 +94,9 @@ func (p *Partition) restoreCentroid(id uint32, data []byte) error {
 
 // restorePositions gives a position to each row whose saved code is valid, and closes the cells that stay empty.
 // The caller closes the result.
-func (p *Partition) restorePositions(directory itemlog.Directory, getEmbeddingID func(uint32) uint64) (*memory.Array[itemlog.Age], error) {
+func (p *Partition) restorePositions(
+	directory itemlog.Directory, getEmbeddingID func(uint32) uint64,
+) (*memory.Array[itemlog.Age], error) {
 	scratch, err := memory.NewScratchArray[uint32](p.rowLimit)
 	if err != nil {
 		return nil, err

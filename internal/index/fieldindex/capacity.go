@@ -10,7 +10,8 @@ import (
 // EstimateBytes returns an upper bound on the bytes that the table charges for
 // any workload that never exceeds rowLimit rows, apart from GetKeywordBytes.
 func (t *Table) EstimateBytes(rowLimit int) int64 {
-	size := estimateArrayBytes[rowHeader](rowLimit) + estimateArrayBytes[uint8](rowLimit) + estimateBitsetBytes(rowLimit) + estimateIndexBytes(rowLimit)
+	size := estimateArrayBytes[rowHeader](rowLimit) + estimateArrayBytes[uint8](rowLimit) +
+		estimateBitsetBytes(rowLimit) + estimateIndexBytes(rowLimit)
 	for _, c := range t.columns {
 		size += estimateColumnBytes(c.field.Type, rowLimit)
 	}

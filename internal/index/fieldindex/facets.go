@@ -55,7 +55,8 @@ func (m *Matcher) NewFacetCounter(facet *Facet) (FacetCounter, error) {
 		return nil, err
 	}
 	if (c.field.Type == record.Int64) != (len(facet.Boundaries) > 0) {
-		return nil, fmt.Errorf("the facet of the %s field %q has %d boundaries", c.field.Type, c.field.Name, len(facet.Boundaries))
+		return nil, fmt.Errorf("the facet of the %s field %q has %d boundaries",
+			c.field.Type, c.field.Name, len(facet.Boundaries))
 	}
 	if c.field.Type == record.Int64 {
 		return newRangeCounter(c, facet.Boundaries), nil

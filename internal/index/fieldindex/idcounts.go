@@ -68,7 +68,10 @@ type idCounts struct {
 var denseCounts = sync.Pool{New: func() any { return new([]uint8) }}
 
 func newIDCounts(idLimit int) idCounts {
-	return idCounts{table: countTable{slots: make([]countSlot, minCountSlots)}, lowBytes: make([]uint8, min(firstIDCount, idLimit+7)&^7)}
+	return idCounts{
+		table:    countTable{slots: make([]countSlot, minCountSlots)},
+		lowBytes: make([]uint8, min(firstIDCount, idLimit+7)&^7),
+	}
 }
 
 // estimateIDCountsBytes bounds the memory for valueCount occurrences of keywordCount IDs below idLimit.

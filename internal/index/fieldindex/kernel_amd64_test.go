@@ -66,6 +66,7 @@ func TestSetBitKernelAgreesWithPortableKernel(t *testing.T) {
 		}
 		var expected, actual [testWordCount * rowsPerWord]uint32
 		start := random.Uint32N(RowLimit)
-		require.Equal(t, expected[:listSetBitsPortable(expected[:], words[:], start)], actual[:listSetBits(actual[:], words[:], start)])
+		require.Equal(t, expected[:listSetBitsPortable(expected[:], words[:], start)],
+			actual[:listSetBits(actual[:], words[:], start)])
 	}
 }

@@ -39,7 +39,9 @@ type keywordCounter struct {
 
 func newKeywordCounter(c *column, facet *Facet) *keywordCounter {
 	d := c.dictionary
-	return &keywordCounter{column: c, dictionary: d, facet: facet, counts: newIDCounts(d.cells.GetLimit()), idChanges: d.newIDLogCursor()}
+	return &keywordCounter{
+		column: c, dictionary: d, facet: facet, counts: newIDCounts(d.cells.GetLimit()), idChanges: d.newIDLogCursor(),
+	}
 }
 
 func (k *keywordCounter) PrefetchRows(rows []uint32) {

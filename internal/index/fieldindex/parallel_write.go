@@ -72,7 +72,9 @@ func (w ParallelWrites) Perform(pool *concurrent.WorkerPool, besideRemovals, wri
 	t.isIndexingDeferred = false
 	pool.Run(newLoop(len(indexes)), func(_, i, _ int) {
 		// An insert may have reused the row of a delete.
-		rows := slices.DeleteFunc(slices.Concat(w.changedRows[i], t.insertedRows), func(row uint32) bool { return !t.IsLive(row) })
+		rows := slices.DeleteFunc(slices.Concat(w.changedRows[i], t.insertedRows), func(row uint32) bool {
+			return !t.IsLive(row)
+		})
 		slices.Sort(rows)
 		indexes[i].changeRows(slices.Compact(rows), indexes[i].insert)
 	})

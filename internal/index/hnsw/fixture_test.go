@@ -181,7 +181,8 @@ func (f *fixture) computeLimits(queries [][]float32) []float32 {
 // selectReranked returns the neighbors whose exact distances a coordinator computes first.
 func (f *fixture) selectReranked(neighbors []Neighbor) []Neighbor {
 	count := min(rerankCount, len(neighbors))
-	for f.clientEf > 0 && f.clientEf < planner.DefaultEf && count > resultCount && !vector.IsNearTie(neighbors[resultCount-1].Distance, neighbors[count-1].Distance) {
+	for f.clientEf > 0 && f.clientEf < planner.DefaultEf && count > resultCount &&
+		!vector.IsNearTie(neighbors[resultCount-1].Distance, neighbors[count-1].Distance) {
 		count--
 	}
 	return neighbors[:count]
@@ -232,7 +233,8 @@ func requireInvariants(t testing.TB, g *Graph) {
 			var targets []uint32
 			for _, edge := range g.edges.getRow(slot, layer).loadEdges(new(edgeBuffer)) {
 				target := edge &^ treeFlag
-				isStale := !g.slots.occupied.contains(target) || g.sweep.getPhase() == phaseDrain && g.slots.retired.contains(target)
+				isStale := !g.slots.occupied.contains(target) ||
+					g.sweep.getPhase() == phaseDrain && g.slots.retired.contains(target)
 				if target == slot || g.edges.getLevel(target) < layer || slices.Contains(targets, target) ||
 					edge != target && !g.edges.precedes(slot, target) || isStale && !g.sweep.hasStaleEdges.Load() {
 					t.Fatalf("slot %d has the invalid edge %#x on layer %d", slot, edge, layer)

@@ -126,7 +126,9 @@ func TestHintDoesNotChangeUpperNeighbors(t *testing.T) {
 
 // insertWithPartialHints gives two graphs a third of embeddings each, and a sixth in common. measure runs the
 // follower's inserts.
-func insertWithPartialHints(leader, follower *fixture, embeddings [][]float32, measure func(isHinted bool, count int, insert func())) {
+func insertWithPartialHints(
+	leader, follower *fixture, embeddings [][]float32, measure func(isHinted bool, count int, insert func()),
+) {
 	count := len(embeddings) / 6
 	leader.insertEmbeddings(embeddings[count : 3*count])
 	var hints []Hint
@@ -164,9 +166,10 @@ func BenchmarkPartialHints(b *testing.B) {
 	leader, follower := newBenchmarkFixture(b), newBenchmarkFixture(b)
 	watches := map[bool]*stopwatch{false: {}, true: {}}
 	for range 2 * *benchmarkSlots / roundSize {
-		insertWithPartialHints(leader, follower, leader.generateEmbeddings(roundSize), func(isHinted bool, count int, insert func()) {
-			watches[isHinted].measure(count, insert)
-		})
+		insertWithPartialHints(leader, follower, leader.generateEmbeddings(roundSize),
+			func(isHinted bool, count int, insert func()) {
+				watches[isHinted].measure(count, insert)
+			})
 	}
 	b.Logf("searched insert %v; hinted insert %v", watches[false], watches[true])
 	queries := leader.generateEmbeddings(*benchmarkQueryCount)

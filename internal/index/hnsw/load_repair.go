@@ -135,7 +135,8 @@ func (r *loadRepair) validateRow(slot uint32, layer int) {
 			continue
 		}
 		hasLowByte[uint8(target)] = true
-		if edge != target && layer == 0 && childCount < row.getMaxChildren() && r.edges.precedes(slot, target) && r.hasParent.add(target) {
+		if edge != target && layer == 0 && childCount < row.getMaxChildren() &&
+			r.edges.precedes(slot, target) && r.hasParent.add(target) {
 			childCount++
 		} else if edge != target {
 			edge, isChanged = target, true

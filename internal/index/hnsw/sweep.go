@@ -128,7 +128,9 @@ func (g *Graph) runScan(deadline time.Time, shouldStop func() bool) bool {
 
 // runPhase processes the nonzero words of slots from the cursor until the deadline, and reports
 // whether it reached the end.
-func (g *Graph) runPhase(deadline time.Time, shouldStop func() bool, slots *bitset, processWord func(w *worker, wordIndex int)) bool {
+func (g *Graph) runPhase(
+	deadline time.Time, shouldStop func() bool, slots *bitset, processWord func(w *worker, wordIndex int),
+) bool {
 	s := &g.sweep
 	itemLength := wordsPerItem
 	if slots == &g.slots.retired {

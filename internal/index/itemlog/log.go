@@ -115,7 +115,9 @@ func ReadLog(decoder *wire.Decoder) Log {
 		decoder.Fail()
 	}
 	for range decoder.ReadListLength(3) {
-		s.segments = append(s.segments, segment{id: decoder.ReadUvarint(), size: int64(readSize()), obsoleteAt: decoder.ReadUvarint()})
+		s.segments = append(s.segments, segment{
+			id: decoder.ReadUvarint(), size: int64(readSize()), obsoleteAt: decoder.ReadUvarint(),
+		})
 	}
 	return Log{committed: s}
 }

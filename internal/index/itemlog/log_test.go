@@ -37,7 +37,9 @@ func newArray(t *testing.T, fs vfs.FS) *testArray {
 	failpoint.VaryHook = func(_, minimum int64) int64 { return minimum }
 	t.Cleanup(func() { failpoint.VaryHook = nil })
 	a := &testArray{t: t, random: rand.New(rand.NewPCG(1, 2)), items: make([]string, 0, itemCount)}
-	a.writer = itemlog.Writer{Directory: itemlog.Directory{FS: fs, Path: "/segments"}, TakeTurn: itemlogtest.RunBeforeTurns(func() {})}
+	a.writer = itemlog.Writer{
+		Directory: itemlog.Directory{FS: fs, Path: "/segments"}, TakeTurn: itemlogtest.RunBeforeTurns(func() {}),
+	}
 	require.NoError(t, a.changes.Initialize(memory.NewBudget("changes", 1<<20), itemCount))
 	t.Cleanup(a.changes.Close)
 	require.NoError(t, a.changes.Grow(itemCount))

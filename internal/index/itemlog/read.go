@@ -85,7 +85,9 @@ func (a *Age) addVersion(item *Item) bool {
 // ReadNewest takes the result of Read, and passes only the newest version of each item to visit, in batches.
 func (d Directory) ReadNewest(log *Log, ages []Age, workerCount int, visit func(workerIndex int, items []Item) error) error {
 	return d.readFrames(log, workerCount, func(workerIndex int, items []Item) error {
-		return visit(workerIndex, slices.DeleteFunc(items, func(item Item) bool { return item.Sequence != ages[item.Number].Saved }))
+		return visit(workerIndex, slices.DeleteFunc(items, func(item Item) bool {
+			return item.Sequence != ages[item.Number].Saved
+		}))
 	})
 }
 
@@ -174,7 +176,9 @@ func (r *segmentReader) visitItems(sequence uint32, data []byte) (err error) {
 			}
 			// The array may have been longer.
 			if number < int64(r.itemCount) {
-				batch = append(batch, Item{Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content})
+				batch = append(batch, Item{
+					Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content,
+				})
 			}
 		}
 		err = r.visit(batch)

@@ -82,7 +82,8 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 
 func (w *Writer) writeItems(kind int, items *selection, appendItem func([]byte, uint32) []byte) (err error) {
 	output := segmentWriter{
-		directory: w.Directory, state: items.state, tailID: &items.state.tailIDs[kind], minBytes: failpoint.Vary[int64](minSegmentBytes, 1),
+		directory: w.Directory, state: items.state, tailID: &items.state.tailIDs[kind],
+		minBytes: failpoint.Vary[int64](minSegmentBytes, 1),
 	}
 	defer func() { err = errors.Join(err, output.closeFile()) }()
 	if w.Slice == nil && items.hasMore() {

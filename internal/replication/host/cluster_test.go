@@ -354,7 +354,9 @@ func (c *cluster) moveGroup(nodes, retired []nodeID) {
 				return true
 			}
 			members := g.GetStatus().Members
-			return len(members) != len(nodes) || slices.ContainsFunc(members, func(m membership.Member) bool { return m.Learner || !slices.Contains(nodes, m.Node) })
+			return len(members) != len(nodes) || slices.ContainsFunc(members, func(m membership.Member) bool {
+				return m.Learner || !slices.Contains(nodes, m.Node)
+			})
 		})
 	})
 }

@@ -65,7 +65,8 @@ func TestCrashWhileWriting(t *testing.T) {
 var snapshotFailpoints = []string{"host/after-stage", "host/before-install", "host/after-install"}
 
 func TestCrashWhileMovingReplica(t *testing.T) {
-	for _, name := range append([]string{"host/before-tombstone", "host/before-destroy", "host/after-destroy"}, snapshotFailpoints...) {
+	for _, name := range append([]string{"host/before-tombstone", "host/before-destroy", "host/after-destroy"},
+		snapshotFailpoints...) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, threeNodes...)
 			c.start(4)
@@ -73,7 +74,8 @@ func TestCrashWhileMovingReplica(t *testing.T) {
 			nodes := []nodeID{2, 3, 4}
 			c.crashAt(name, func() {
 				c.setTarget(nodes, nil, 0)
-				if g := c.getGroup(4); g != nil && !slices.ContainsFunc(g.GetStatus().Members, func(m membership.Member) bool { return m.Node == 1 }) {
+				if g := c.getGroup(4); g != nil && !slices.ContainsFunc(g.GetStatus().Members,
+					func(m membership.Member) bool { return m.Node == 1 }) {
 					_ = c.getProcess(1).host.RemoveGroup(testGroup, 2) // It fails once the failpoint is reached.
 				}
 			})

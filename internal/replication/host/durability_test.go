@@ -113,7 +113,9 @@ func TestFencedReplicaDiscardsAQueuedSnapshot(t *testing.T) {
 		defer g.mutex.Unlock()
 		return len(g.applier.entries) == 0
 	})
-	result := g.requestInstall(snapshot.Header{State: state}, stagedList{p, testGroup, machineData{state, []string{"conflicting"}}})
+	result := g.requestInstall(snapshot.Header{State: state}, stagedList{
+		p, testGroup, machineData{state, []string{"conflicting"}},
+	})
 	c.injectAppend(3, initialEntry, conflictingEntry, "conflicting", membership.InitialIndex)
 	machine.applyMutex.Unlock()
 

@@ -131,7 +131,9 @@ func (h *Host) StartGroup(id membership.GroupID, machine StateMachine, state mem
 
 // startGroupLocked starts a group that applies nothing until applyGate, if not
 // nil, is closed.
-func (h *Host) startGroupLocked(id membership.GroupID, machine StateMachine, state membership.AppliedState, applyGate <-chan struct{}) (*Group, error) {
+func (h *Host) startGroupLocked(
+	id membership.GroupID, machine StateMachine, state membership.AppliedState, applyGate <-chan struct{},
+) (*Group, error) {
 	if h.findGroup(id) != nil {
 		return nil, fmt.Errorf("start group %d: %w", id, ErrGroupExists)
 	}
@@ -192,7 +194,9 @@ func (h *Host) HandOverLeadership(ctx context.Context) {
 	for {
 		isPending := false
 		for _, g := range h.listGroups() {
-			g.stepAndInspect(replica.HandOver{}, func(effects *replica.Effects) { isPending = isPending || effects.IsHandingOver })
+			g.stepAndInspect(replica.HandOver{}, func(effects *replica.Effects) {
+				isPending = isPending || effects.IsHandingOver
+			})
 		}
 		if !isPending || !concurrent.Sleep(ctx, h.config.TickInterval/4) {
 			return

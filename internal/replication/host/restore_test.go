@@ -205,7 +205,9 @@ func TestVoteFloorStartsAtTheFirstHandshake(t *testing.T) {
 
 	c.start(3)
 	g := c.getGroup(3)
-	c.waitUntil("node 3 has run alone for long", func() bool { return g.host.tick.Load() > replica.FirstTick+replica.VoteFloorTicks })
+	c.waitUntil("node 3 has run alone for long", func() bool {
+		return g.host.tick.Load() > replica.FirstTick+replica.VoteFloorTicks
+	})
 	// Node 1 answers the handshake, and does not campaign yet.
 	c.block(1, 3)
 	c.start(1)

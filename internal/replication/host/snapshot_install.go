@@ -76,7 +76,8 @@ func (a *applier) installSnapshot(request *installRequest) error {
 	}
 	g.checkNotFenced("acknowledges a snapshot")
 	if committed := max(g.log.GetState().Commit, a.state.Index); committed < request.State.Index {
-		invariant.Failf("group %d acknowledges a snapshot at index %d, and has committed only %d", g.id, request.State.Index, committed)
+		invariant.Failf("group %d acknowledges a snapshot at index %d, and has committed only %d",
+			g.id, request.State.Index, committed)
 	}
 	g.stepAndFlush(replica.Resume{State: a.state})
 	return nil

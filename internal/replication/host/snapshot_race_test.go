@@ -22,7 +22,9 @@ var racingVoteTerms = map[string]uint64{"the sender's term": racingSenderTerm, "
 func (c *cluster) stageEarlySnapshot() (snapshot.Header, StagedSnapshot) {
 	state := fiveVoterState
 	state.Index, state.Term = earlyEntry.Index, earlyEntry.Term
-	return snapshot.Header{Group: testGroup, ReplicaID: 1, State: state, SenderTerm: racingSenderTerm}, stagedList{c.getProcess(1), testGroup, machineData{state, []string{"early"}}}
+	return snapshot.Header{Group: testGroup, ReplicaID: 1, State: state, SenderTerm: racingSenderTerm}, stagedList{
+		c.getProcess(1), testGroup, machineData{state, []string{"early"}},
+	}
 }
 
 func (c *cluster) injectVoteRequest(candidate nodeID, term uint64) {

@@ -75,7 +75,9 @@ func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, recipien
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
 	// A term is stored before what it commits is applied, so it must be read after OpenSnapshot.
-	header := snapshot.Header{Group: g.id, ReplicaID: recipient.ReplicaID, State: source.GetState(), SenderTerm: g.log.GetState().Term}
+	header := snapshot.Header{
+		Group: g.id, ReplicaID: recipient.ReplicaID, State: source.GetState(), SenderTerm: g.log.GetState().Term,
+	}
 	header.IsForMissingReplica = recipient.IsMissing
 	if header.State.FindReplica(recipient.ReplicaID).ReplicaID == 0 {
 		machine.RequestFlush()

@@ -21,7 +21,9 @@ func startWithStageHook(t *testing.T, hook func() error) *cluster {
 	c.moveLeader(1)
 	c.configure = func(_ nodeID, config *Config) {
 		stage := config.StageSnapshot
-		config.StageSnapshot = func(id membership.GroupID, state membership.AppliedState, stream io.Reader) (StagedSnapshot, error) {
+		config.StageSnapshot = func(
+			id membership.GroupID, state membership.AppliedState, stream io.Reader,
+		) (StagedSnapshot, error) {
 			if err := hook(); err != nil {
 				return nil, err
 			}

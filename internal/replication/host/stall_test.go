@@ -62,7 +62,8 @@ func (c *cluster) delayMessages(from, to nodeID, duration time.Duration) {
 func (c *cluster) transferLeadership(node nodeID) {
 	if g := c.getGroup(c.findLeader()); g != nil {
 		g.mutex.Lock()
-		if member := g.replica.GetPosition().Applied.FindNode(node); g.status.IsLeader && member.IsVoter() && member.ReplicaID != g.replicaID {
+		if member := g.replica.GetPosition().Applied.FindNode(node); g.status.IsLeader &&
+			member.IsVoter() && member.ReplicaID != g.replicaID {
 			request := &raftpb.Message{Type: raftpb.MsgTransferLeader.Enum(), From: &member.ReplicaID}
 			g.stepLocked(replica.Received{Sender: node, Message: replica.Message{Raft: request}})
 		}

@@ -12,9 +12,14 @@ import (
 )
 
 func TestPlannerReachesTargetWithoutLosingItsMajority(t *testing.T) {
-	nodeSets := rapid.SliceOfNDistinct(rapid.Map(rapid.Uint64Range(1, 8), func(id uint64) transport.NodeID { return transport.NodeID(id) }), 1, 5, rapid.ID)
+	nodeSets := rapid.SliceOfNDistinct(rapid.Map(rapid.Uint64Range(1, 8), func(id uint64) transport.NodeID {
+		return transport.NodeID(id)
+	}), 1, 5, rapid.ID)
 	rapid.Check(t, func(t *rapid.T) {
-		p := Planner{State: NewInitialState(nodeSets.Draw(t, "voters")), Leader: 1, Target: Target{Nodes: nodeSets.Draw(t, "target")}}
+		p := Planner{
+			State:  NewInitialState(nodeSets.Draw(t, "voters")),
+			Leader: 1, Target: Target{Nodes: nodeSets.Draw(t, "target")},
+		}
 		var deadNode transport.NodeID
 		if last := p.State.Members[len(p.State.Members)-1]; last.ReplicaID >= 3 && !p.Target.includes(last.Node) {
 			deadNode = last.Node

@@ -97,7 +97,8 @@ func (s *AppliedState) UnmarshalBinary(data []byte) error {
 // Validate checks that Raft can run with the state.
 func (s AppliedState) Validate() error {
 	if s.Index == 0 || s.Term == 0 || max(s.Index, s.Term, s.NextReplicaID) > MaxRaftValue {
-		return fmt.Errorf("applied state has index %d, term %d and next replica ID %d, expected 1 to %d", s.Index, s.Term, s.NextReplicaID, uint64(MaxRaftValue))
+		return fmt.Errorf("applied state has index %d, term %d and next replica ID %d, expected 1 to %d",
+			s.Index, s.Term, s.NextReplicaID, uint64(MaxRaftValue))
 	}
 	for _, member := range s.Members {
 		if member.ReplicaID == 0 || member.ReplicaID >= s.NextReplicaID || member.Node == 0 ||

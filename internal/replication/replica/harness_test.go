@@ -106,7 +106,9 @@ func (d *driver) prepareLog(node transport.NodeID) {
 
 func (d *driver) startReplica(node transport.NodeID) {
 	d.prepareLog(node)
-	created, _, err := New(Config{Node: node, Log: d.log, Logger: slog.New(slog.DiscardHandler), MaxUncommittedBytes: 1 << 20}, d.state)
+	created, _, err := New(Config{
+		Node: node, Log: d.log, Logger: slog.New(slog.DiscardHandler), MaxUncommittedBytes: 1 << 20,
+	}, d.state)
 	require.NoError(d, err)
 	d.replica, d.pending = created, Effects{}
 }
@@ -199,7 +201,9 @@ func (d *driver) newAppend(term uint64, previous wal.EntryID, commitIndex uint64
 	for i, command := range commands {
 		entry := wal.NewEntry(wal.EntryID{Index: previous.Index + 1 + uint64(i), Term: term}, raftpb.EntryNormal, []byte(command))
 		if command == addLearnerCommand {
-			data, err := proto.Marshal(membership.NewChange(raftpb.ConfChangeAddLearnerNode, membership.Member{ReplicaID: 4, Node: 4}))
+			data, err := proto.Marshal(membership.NewChange(raftpb.ConfChangeAddLearnerNode, membership.Member{
+				ReplicaID: 4, Node: 4,
+			}))
 			require.NoError(d, err)
 			entry = wal.NewEntry(getEntryID(entry), raftpb.EntryConfChange, data)
 		}

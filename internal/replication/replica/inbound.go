@@ -85,7 +85,8 @@ func (r *Replica) admitMessage(m *raftpb.Message, isOverBudget bool) bool {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat's commit index never exceeds what this replica acknowledged.
 		if m.GetCommit() > r.lastIndex {
-			r.fail(fmt.Errorf("%w: the replica acknowledged index %d, and its log ends at %d", ErrStaleDisk, m.GetCommit(), r.lastIndex))
+			r.fail(fmt.Errorf("%w: the replica acknowledged index %d, and its log ends at %d",
+				ErrStaleDisk, m.GetCommit(), r.lastIndex))
 			return false
 		}
 	case raftpb.MsgHeartbeatResp:

@@ -32,7 +32,8 @@ func PrepareLog(log Log, node transport.NodeID, state membership.AppliedState) (
 	case IsTombstoned(stored, id) || stored.IsFenced:
 		return nil, nil
 	case stored.ReplicaID != id && state.Index > membership.InitialIndex:
-		return nil, fmt.Errorf("%w: replica %d has applied index %d, and the log has no record of it", ErrCorrupt, id, state.Index)
+		return nil, fmt.Errorf("%w: replica %d has applied index %d, and the log has no record of it",
+			ErrCorrupt, id, state.Index)
 	case stored.ReplicaID != id:
 		stored = wal.State{ReplicaID: id}
 	case state.Index < base.Index:

@@ -16,7 +16,9 @@ func TestOutboxRefusesWhatPrecedesItsSync(t *testing.T) {
 		return []*raftpb.Entry{wal.NewEntry(wal.EntryID{Index: index, Term: 5}, raftpb.EntryNormal, nil)}
 	}
 	stored := wal.State{Term: 5, Vote: 2}
-	appending, replacing, nextTerm := &Write{stored, newEntries(21)}, &Write{stored, newEntries(20)}, &Write{State: wal.State{Term: 6, Vote: 2}}
+	appending, replacing, nextTerm := &Write{stored, newEntries(21)}, &Write{stored, newEntries(20)}, &Write{
+		State: wal.State{Term: 6, Vote: 2},
+	}
 	for name, test := range map[string]struct {
 		pending         *Write
 		kind            raftpb.MessageType

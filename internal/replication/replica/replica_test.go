@@ -105,11 +105,16 @@ func TestProposalOutcomes(t *testing.T) {
 			event:    Propose{Data: proposed.Data, Members: membership.NewInitialState([]transport.NodeID{1, 2, 3}).Members},
 			expected: errMembershipChanged,
 		},
-		"during a transfer":  {before: func(d *driver) { d.step(HandOver{}) }, event: proposed, expected: errTransferring},
-		"deposed":            {before: func(d *driver) { d.receiveAppend(2, 3, firstEntry, 0) }, event: proposed, expected: ErrNotLeader},
+		"during a transfer": {before: func(d *driver) { d.step(HandOver{}) }, event: proposed, expected: errTransferring},
+		"deposed": {
+			before: func(d *driver) { d.receiveAppend(2, 3, firstEntry, 0) }, event: proposed, expected: ErrNotLeader,
+		},
 		"stopped":            {before: func(d *driver) { d.step(Stop{}) }, event: proposed, expected: ErrNotLeader},
 		"stopped afterwards": {after: func(d *driver) { d.step(Stop{}) }, event: proposed, expected: ErrOutcomeUnknown},
-		"cut off afterwards": {after: func(d *driver) { d.advanceTicks(2 * proposalGraceTicks) }, event: proposed, expected: ErrOutcomeUnknown},
+		"cut off afterwards": {
+			after: func(d *driver) { d.advanceTicks(2 * proposalGraceTicks) },
+			event: proposed, expected: ErrOutcomeUnknown,
+		},
 		"overwritten": {
 			after: func(d *driver) {
 				d.receiveAppend(2, 3, firstEntry, firstEntry.Index+1, "b")
@@ -230,7 +235,9 @@ func TestRestoredLogs(t *testing.T) {
 			requireFence(d)
 		},
 		"heartbeat beyond the log": func(d *driver) {
-			m := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), Term: new(uint64(2)), Commit: &firstEntry.Index}
+			m := &raftpb.Message{
+				Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), Term: new(uint64(2)), Commit: &firstEntry.Index,
+			}
 			effects := d.replica.Step(d.environment, Received{Sender: 2, Message: Message{Raft: m}})
 			require.ErrorIs(d, effects.Failure, ErrStaleDisk)
 			require.Empty(d, effects.Messages)
@@ -286,11 +293,13 @@ func TestPrepareLog(t *testing.T) {
 		expected    *wal.State
 		expectedErr error
 	}{
-		"new replica":              {wal.State{}, initialEntry, &wal.State{ReplicaID: 1, Term: 1, Commit: initialIndex}, nil},
-		"lost log":                 {wal.State{}, firstEntry, nil, ErrCorrupt},
-		"state before the log":     {stored, firstEntry, nil, ErrCorrupt},
-		"state in the log":         {stored, wal.EntryID{Index: 20, Term: 2}, nil, nil},
-		"snapshot keeps the vote":  {stored, wal.EntryID{Index: 30, Term: 3}, &wal.State{ReplicaID: 1, Term: 3, Vote: 2, Commit: 30}, nil},
+		"new replica":          {wal.State{}, initialEntry, &wal.State{ReplicaID: 1, Term: 1, Commit: initialIndex}, nil},
+		"lost log":             {wal.State{}, firstEntry, nil, ErrCorrupt},
+		"state before the log": {stored, firstEntry, nil, ErrCorrupt},
+		"state in the log":     {stored, wal.EntryID{Index: 20, Term: 2}, nil, nil},
+		"snapshot keeps the vote": {
+			stored, wal.EntryID{Index: 30, Term: 3}, &wal.State{ReplicaID: 1, Term: 3, Vote: 2, Commit: 30}, nil,
+		},
 		"snapshot of a later term": {stored, wal.EntryID{Index: 30, Term: 4}, &wal.State{ReplicaID: 1, Term: 4, Commit: 30}, nil},
 		"tombstone":                {wal.State{ReplicaID: 1, IsRemoved: true}, initialEntry, nil, nil},
 		"fence":                    {wal.State{ReplicaID: 1, IsFenced: true}, wal.EntryID{Index: 30, Term: 4}, nil, nil},

@@ -29,7 +29,9 @@ func (s Status) ToShardInfo(id uint64, keyRange *peerpb.Range) *peerpb.ShardInfo
 		AppliedIndex: s.AppliedIndex, NextReplicaId: s.NextReplicaID,
 	}
 	for _, member := range s.Members {
-		info.Members = append(info.Members, &peerpb.Member{Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner})
+		info.Members = append(info.Members, &peerpb.Member{
+			Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner,
+		})
 	}
 	return info
 }

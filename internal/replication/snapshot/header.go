@@ -69,7 +69,8 @@ func readSenderTerm(ctx context.Context) (uint64, error) {
 	values := metadata.ValueFromIncomingContext(ctx, senderTermHeader)
 	term, err := strconv.ParseUint(strings.Join(values, ","), 10, 64)
 	if err != nil || term > membership.MaxRaftValue {
-		return 0, fmt.Errorf("header %s is %q, expected one term from 0 to %d", senderTermHeader, values, uint64(membership.MaxRaftValue))
+		return 0, fmt.Errorf("header %s is %q, expected one term from 0 to %d",
+			senderTermHeader, values, uint64(membership.MaxRaftValue))
 	}
 	return term, nil
 }

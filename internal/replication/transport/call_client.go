@@ -86,7 +86,9 @@ func (c *client) Invoke(ctx context.Context, method string, request, reply any, 
 
 // TryStartCall starts a call without blocking. The caller must then call Wait. If it reports false,
 // nothing was sent, and a call through GetConnection waits for the connection or returns the cause.
-func (t *Transport) TryStartCall(ctx context.Context, node NodeID, method string, request any, completion Completion) (Call, bool) {
+func (t *Transport) TryStartCall(
+	ctx context.Context, node NodeID, method string, request any, completion Completion,
+) (Call, bool) {
 	c := client{transport: t, recipient: node}
 	calls, err := c.findCallClient(ctx)
 	if err != nil || !calls.isDialed() || calls.stream == nil {
@@ -98,7 +100,9 @@ func (t *Transport) TryStartCall(ctx context.Context, node NodeID, method string
 
 // startCall has sent nothing if it fails, because the peer reads no incomplete frame. It then
 // returns a call only if the failure of the connection has completed it.
-func (c *client) startCall(ctx context.Context, calls *callClient, method string, request any, completion Completion) (Call, error) {
+func (c *client) startCall(
+	ctx context.Context, calls *callClient, method string, request any, completion Completion,
+) (Call, error) {
 	if backlog := calls.stream.GetBacklogBytes(); backlog > maxBacklogBytes {
 		return Call{}, apierror.NewOverloaded(overloadRetryDelay,
 			"%d bytes wait to be sent to %s, and the limit is %d", backlog, calls.address, maxBacklogBytes)

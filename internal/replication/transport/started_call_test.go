@@ -17,7 +17,8 @@ func startConnectedNodes(t *testing.T) (a, b *testNode) {
 }
 
 func (n *testNode) startCheck(ctx context.Context, t *testing.T, completion Completion) Call {
-	call, isStarted := n.TryStartCall(ctx, 2, grpc_health_v1.Health_Check_FullMethodName, &grpc_health_v1.HealthCheckRequest{}, completion)
+	call, isStarted := n.TryStartCall(ctx, 2, grpc_health_v1.Health_Check_FullMethodName,
+		&grpc_health_v1.HealthCheckRequest{}, completion)
 	require.True(t, isStarted)
 	return call
 }

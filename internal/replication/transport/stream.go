@@ -60,7 +60,10 @@ type StreamHandler func(ctx context.Context, sender NodeID, stream *Stream) erro
 
 func newStream(base *socket, secured net.Conn, frames *frameClock) *Stream {
 	input := &timedReader{source: secured}
-	return &Stream{socket: base, writer: secured, reader: bufio.NewReaderSize(input, readBufferBytes), input: input, frames: frames}
+	return &Stream{
+		socket: base, writer: secured,
+		reader: bufio.NewReaderSize(input, readBufferBytes), input: input, frames: frames,
+	}
 }
 
 // Send sends header and body as one frame. It never blocks, and retains neither.

@@ -67,7 +67,9 @@ func (f *failedSyncFile) SyncData() error {
 
 func TestEntriesSyncedAfterAFailedSyncSurviveAReboot(t *testing.T) {
 	filesystem, results := &failedSyncFS{FS: vfs.Default}, make(chan error, 1)
-	config := wal.Config{FS: filesystem, Directory: t.TempDir(), RetainedBytes: 16 << 20, OnFailure: func(err error) { results <- err }}
+	config := wal.Config{
+		FS: filesystem, Directory: t.TempDir(), RetainedBytes: 16 << 20, OnFailure: func(err error) { results <- err },
+	}
 	appendEntry := func(log *wal.Log, index uint64) error {
 		entry := wal.NewEntry(wal.EntryID{Index: index, Term: 1}, raftpb.EntryNormal, bytes.Repeat([]byte{1}, 16<<10))
 		log.Append(wal.Write{Group: log.GetGroup(1), Entries: []*raftpb.Entry{entry}, Done: func() { results <- nil }})

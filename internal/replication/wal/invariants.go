@@ -32,7 +32,8 @@ func (g *GroupLog) checkTables() {
 	previous := g.base
 	for _, start := range g.termStarts {
 		if start.Index <= previous.Index || start.Index > g.getLastIndex() || start.Term == previous.Term {
-			invariant.Failf("group %d has the term starts %v, and the entries (%d, %d]", g.id, g.termStarts, g.base.Index, g.getLastIndex())
+			invariant.Failf("group %d has the term starts %v, and the entries (%d, %d]",
+				g.id, g.termStarts, g.base.Index, g.getLastIndex())
 		}
 		previous = start
 	}
@@ -40,7 +41,8 @@ func (g *GroupLog) checkTables() {
 	for _, entry := range g.cache {
 		cached := EntryID{entry.GetIndex(), entry.GetTerm()}
 		if cached.Index <= previous.Index || cached.Index > g.getLastIndex() || cached.Term != g.getTerm(cached.Index) {
-			invariant.Failf("group %d caches entry %+v after %+v, and its log ends at %d", g.id, cached, previous, g.getLastIndex())
+			invariant.Failf("group %d caches entry %+v after %+v, and its log ends at %d",
+				g.id, cached, previous, g.getLastIndex())
 		}
 		previous = cached
 	}

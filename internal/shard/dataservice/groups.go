@@ -30,7 +30,9 @@ func encodeGroups(grouping *index.Grouping, candidates []index.Candidate) []uint
 }
 
 // searchIndex is current.Search, and also requires that the index has every value of the grouping's field.
-func (s *Service) searchIndex(ctx context.Context, current *index.Index, search index.SearchRequest) (candidates []index.Candidate, err error) {
+func (s *Service) searchIndex(
+	ctx context.Context, current *index.Index, search index.SearchRequest,
+) (candidates []index.Candidate, err error) {
 	if search.Grouping == nil {
 		return current.Search(ctx, search)
 	}

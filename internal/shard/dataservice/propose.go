@@ -17,7 +17,9 @@ func (s *Service) propose(replica *shard.Replica, command statemachine.Command, 
 	return replica.Propose(command, elastic)
 }
 
-func (s *Service) waitForResult(ctx context.Context, keyRange record.Range, proposal *shard.Proposal) (statemachine.Result, *peerpb.Refusal) {
+func (s *Service) waitForResult(
+	ctx context.Context, keyRange record.Range, proposal *shard.Proposal,
+) (statemachine.Result, *peerpb.Refusal) {
 	result, failure := proposal.Wait(ctx)
 	switch {
 	case failure != nil:
@@ -30,7 +32,9 @@ func (s *Service) waitForResult(ctx context.Context, keyRange record.Range, prop
 }
 
 // execute proposes command and waits until it is applied.
-func (s *Service) execute(ctx context.Context, replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool) *peerpb.Refusal {
+func (s *Service) execute(
+	ctx context.Context, replica *shard.Replica, keyRange record.Range, command statemachine.Command, elastic bool,
+) *peerpb.Refusal {
 	_, refusal := s.waitForResult(ctx, keyRange, s.propose(replica, command, elastic))
 	return refusal
 }

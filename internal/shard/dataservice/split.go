@@ -18,7 +18,9 @@ func (s *Service) Split(ctx context.Context, request *peerpb.SplitRequest) (*pee
 		return &peerpb.SplitResponse{Refusal: refusal}, nil
 	}
 	status := replica.GetRaftStatus()
-	raftState, err := membership.AppliedState{Members: status.Members, NextReplicaID: status.NextReplicaID}.NewSplitState().MarshalBinary()
+	raftState, err := membership.AppliedState{
+		Members: status.Members, NextReplicaID: status.NextReplicaID,
+	}.NewSplitState().MarshalBinary()
 	if err != nil {
 		return nil, err
 	}

@@ -124,7 +124,9 @@ func (f *splitFixture) putRecords(fields record.Fields) {
 	for i := 0; len(f.keys) < upperRecordCount*record.KeySize; i++ {
 		id := fmt.Sprint(i)
 		if key := record.NewKey(id); upperHalf.Contains(key.Hash()) {
-			put := record.Operation{Kind: record.Put, Key: key, ID: []byte(id), Fields: fields, Embedding: encodeEmbedding(1, float32(i))}
+			put := record.Operation{
+				Kind: record.Put, Key: key, ID: []byte(id), Fields: fields, Embedding: encodeEmbedding(1, float32(i)),
+			}
 			operations, f.keys = put.Append(operations), append(f.keys, key[:]...)
 		}
 	}
@@ -171,7 +173,9 @@ func (f *splitFixture) listCounters() map[string]recordCounter {
 			return len(response.GetDistances()), err == nil && len(response.GetRefusals()) == 0
 		},
 		"grouped search": func(ctx context.Context) (int, bool) {
-			request := &peerpb.SearchRequest{Scope: scope, Embedding: encodeEmbedding(1, 0), Limit: 100, Grouping: &peerpb.Grouping{Limit: 100}}
+			request := &peerpb.SearchRequest{
+				Scope: scope, Embedding: encodeEmbedding(1, 0), Limit: 100, Grouping: &peerpb.Grouping{Limit: 100},
+			}
 			response, err := f.service.Search(ctx, request)
 			return len(response.GetDistances()), err == nil && len(response.GetRefusals()) == 0
 		},
@@ -278,7 +282,9 @@ func TestAnswersAreCompleteWhileARangeChangesOwner(t *testing.T) {
 			test.changeOwner(f)
 
 			for _, kind := range []string{"read", "count"} {
-				require.Eventually(t, func() bool { return checkAnswer(kind) == test.staysLocal }, waitTimeout, time.Millisecond, kind)
+				require.Eventually(t, func() bool {
+					return checkAnswer(kind) == test.staysLocal
+				}, waitTimeout, time.Millisecond, kind)
 			}
 			count, _ := f.countBackupRecords(t.Context(), leaseID)
 			require.Equal(t, upperRecordCount, count, "records of a backup that was opened before the change")

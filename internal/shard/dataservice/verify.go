@@ -68,10 +68,11 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		defer func() { _ = closeSnapshot() }() // For a task that does not run, because Verify has failed.
 		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i], RecordCount: snapshot.State.RecordCount}
 		response.Checksums = append(response.Checksums, checksum)
-		sources = append(sources, builder.VerifySource{Feed: replica.GetFeed(), ScanRecords: func(visit store.RecordVisitor) (err error) {
-			checksum.Checksum, err = snapshot.ComputeChecksum(order, visit)
-			return errors.Join(err, closeSnapshot())
-		}})
+		sources = append(sources,
+			builder.VerifySource{Feed: replica.GetFeed(), ScanRecords: func(visit store.RecordVisitor) (err error) {
+				checksum.Checksum, err = snapshot.ComputeChecksum(order, visit)
+				return errors.Join(err, closeSnapshot())
+			}})
 	}
 	// The check of the index's structure outlasts ctx. Retries wait here, where ctx frees their snapshots.
 	if err := s.verification.Acquire(ctx, 1); err != nil {

@@ -40,7 +40,9 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		applied, result.Refusal = s.waitForResult(ctx, writes[i].GetRange(), proposal)
 		result.Versions, result.Found = applied.Versions, applied.Found
 		for _, failure := range applied.Errors {
-			result.Errors = append(result.Errors, &peerpb.OperationError{Index: uint32(failure.Index), Error: failure.Error.ToProto()})
+			result.Errors = append(result.Errors, &peerpb.OperationError{
+				Index: uint32(failure.Index), Error: failure.Error.ToProto(),
+			})
 		}
 	}
 	return response, nil
@@ -48,7 +50,8 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 
 func checkOperationsSize(encoded []byte) error {
 	if len(encoded) > peerpb.MaxShardWriteBytes {
-		return newMalformedError("operations", fmt.Errorf("%d bytes exceed the limit of %d", len(encoded), peerpb.MaxShardWriteBytes))
+		return newMalformedError("operations", fmt.Errorf("%d bytes exceed the limit of %d",
+			len(encoded), peerpb.MaxShardWriteBytes))
 	}
 	return nil
 }

@@ -113,7 +113,8 @@ func (e *Exchange) SendHints(stream peerpb.Hints_SendHintsServer) error {
 		isPartial := request.GetCoverage() != indexBuilder.GetCoverage()
 		for _, hints := range request.GetShards() {
 			indexBuilder.ReceiveHints(builder.Hints{
-				ShardID: hints.GetShardId(), LastSequence: hints.GetLastSequence(), Encoded: hints.GetHints(), IsPartial: isPartial,
+				ShardID: hints.GetShardId(), LastSequence: hints.GetLastSequence(),
+				Encoded: hints.GetHints(), IsPartial: isPartial,
 			})
 		}
 	}

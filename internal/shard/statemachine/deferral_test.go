@@ -27,7 +27,9 @@ func TestAnEntryDefersItsLaterChangesToLargeRecords(t *testing.T) {
 	s := newTestShard(t)
 	patches := slices.Repeat([]record.Operation{newPriceOperation(record.Patch, "a", 1)}, largeRecordsPerEntry+1)
 	result := s.write("", slices.Concat([]record.Operation{newLargePut("a")}, patches, []record.Operation{newDelete("b")})...)
-	expected := map[int]apierror.Code{largeRecordsPerEntry + 1: apierror.Overloaded, largeRecordsPerEntry + 2: apierror.Overloaded}
+	expected := map[int]apierror.Code{
+		largeRecordsPerEntry + 1: apierror.Overloaded, largeRecordsPerEntry + 2: apierror.Overloaded,
+	}
 	require.Equal(t, expected, listErrorCodes(result))
 	require.EqualValues(t, 1+largeRecordsPerEntry, s.state.Version)
 

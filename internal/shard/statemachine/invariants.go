@@ -10,7 +10,8 @@ import (
 func (t *transaction) checkInvariants() {
 	previous, next := t.previous, t.state
 	if next.AppliedIndex < previous.AppliedIndex || next.Sequence < previous.Sequence || next.Version < previous.Version ||
-		next.ClockMillis < previous.ClockMillis || next.Range.First != previous.Range.First || next.Range.Last > previous.Range.Last {
+		next.ClockMillis < previous.ClockMillis || next.Range.First != previous.Range.First ||
+		next.Range.Last > previous.Range.Last {
 		invariant.Failf("a shard's state goes back from %+v to %+v", previous, next)
 	}
 	var changedCount uint64
@@ -25,7 +26,8 @@ func (t *transaction) checkInvariants() {
 		}
 	}
 	if changedCount > next.Sequence-previous.Sequence {
-		invariant.Failf("shard %d changed %d records, and logged %d changes", next.ID, changedCount, next.Sequence-previous.Sequence)
+		invariant.Failf("shard %d changed %d records, and logged %d changes",
+			next.ID, changedCount, next.Sequence-previous.Sequence)
 	}
 	if invariant.Expensive && invariant.Cluster != nil {
 		replicated := *next

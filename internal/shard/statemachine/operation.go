@@ -56,7 +56,8 @@ func checkCondition(operation *record.Operation, target *row) *apierror.Error {
 
 // NewDiskFullError returns the error of an operation for which a shard has no disk space.
 func NewDiskFullError(shardID uint64) *apierror.Error {
-	return apierror.New(apierror.CapacityExceeded, "the disks of shard %d are full; delete records, or add disk space or nodes", shardID)
+	return apierror.New(apierror.CapacityExceeded,
+		"the disks of shard %d are full; delete records, or add disk space or nodes", shardID)
 }
 
 func (t *transaction) checkCapacity(operation *record.Operation, target *row) *apierror.Error {

@@ -86,5 +86,8 @@ func ReadPointer(decoder *wire.Decoder) Pointer {
 		decoder.Fail()
 		return Pointer{}
 	}
-	return Pointer{Slot(address &^ packedFlag >> 32), uint32(address), uint32(content >> 32), uint32(content), address >= packedFlag}
+	return Pointer{
+		Slot(address &^ packedFlag >> 32), uint32(address),
+		uint32(content >> 32), uint32(content), address >= packedFlag,
+	}
 }

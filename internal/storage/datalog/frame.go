@@ -48,7 +48,10 @@ func (f *Frame) GetPointer(start int) Pointer { return f.newPointer(start, f.Dat
 
 func (f *Frame) newPointer(start int, value []byte, isPacked bool) Pointer {
 	offset := f.Position.Offset + uint64(start)
-	return Pointer{GetSlot(f.Position.Segment), uint32(offset), uint32(len(f.Data) - start), ComputeChecksum(offset, value), isPacked}
+	return Pointer{
+		GetSlot(f.Position.Segment), uint32(offset),
+		uint32(len(f.Data) - start), ComputeChecksum(offset, value), isPacked,
+	}
 }
 
 // AppendBlob appends value, packed if possible, and returns a pointer to it.

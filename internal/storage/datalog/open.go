@@ -25,7 +25,8 @@ func Create(config Config) error {
 		return err
 	}
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) }) {
-		return fmt.Errorf("%w: %s has segments, but the files that describe them are missing", safefile.ErrCorrupt, config.Directory)
+		return fmt.Errorf("%w: %s has segments, but the files that describe them are missing",
+			safefile.ErrCorrupt, config.Directory)
 	}
 	return config.writeManifest(&manifest{})
 }

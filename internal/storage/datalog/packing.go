@@ -83,7 +83,8 @@ func appendPacked(buffer, value []byte) (_ []byte, isPacked bool) {
 			}
 		}
 		floats := differences&magnitudeBits | pair>>4&packedSignBits
-		binary.LittleEndian.PutUint64(output[i*packedPairBytes:i*packedPairBytes+8], floats&packedFloatMask|floats>>32<<packedFloatBits)
+		binary.LittleEndian.PutUint64(output[i*packedPairBytes:i*packedPairBytes+8],
+			floats&packedFloatMask|floats>>32<<packedFloatBits)
 	}
 	for len(trailer) < packedTrailerBytes {
 		appendException(0)

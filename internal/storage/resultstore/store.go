@@ -143,14 +143,17 @@ func Open(config Config) (*Store, error) {
 	if err := filesystem.checkBlobFiles(db); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &Store{db: db, manifest: manifest, onFailure: config.OnFailure, active: map[Key][]byte{}, sealed: map[Key][]byte{}}, nil
+	return &Store{
+		db: db, manifest: manifest, onFailure: config.OnFailure, active: map[Key][]byte{}, sealed: map[Key][]byte{},
+	}, nil
 }
 
 func classifyError(err error) error {
 	// Pebble's error for a truncated table has no type.
 	isTruncated := err != nil && strings.Contains(err.Error(), "object size mismatch")
 	// ErrDBNotPristine means that the marker of the format is missing.
-	isIncomplete := errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, fs.ErrNotExist)
+	isIncomplete := errors.Is(err, pebble.ErrDBDoesNotExist) ||
+		errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, fs.ErrNotExist)
 	if isTruncated || isIncomplete || pebble.IsCorruptionError(err) {
 		return fmt.Errorf("%w: %w", safefile.ErrCorrupt, err)
 	}

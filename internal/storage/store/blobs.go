@@ -80,7 +80,9 @@ func (b *Batch) selectStream(previous *part) datalog.Stream {
 
 // addBlob makes value the blob of the part of w at index.
 func (b *Batch) addBlob(w *write, index int, value []byte) {
-	b.blobs = append(b.blobs, pendingBlob{stream: b.selectStream(&w.previous.parts[index]), hash: w.previous.key.Hash(), value: value})
+	b.blobs = append(b.blobs, pendingBlob{
+		stream: b.selectStream(&w.previous.parts[index]), hash: w.previous.key.Hash(), value: value,
+	})
 	w.blobNumbers[index] = int32(len(b.blobs))
 }
 

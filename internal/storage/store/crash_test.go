@@ -151,7 +151,8 @@ func TestCrashLeavesAPrefixOfTheCommits(t *testing.T) {
 		})
 	}
 	for _, name := range []string{
-		"store/after-blobs", "store/after-append", "datalog/before-manifest", "data-log-manifest/after-rename", "store/before-relocate", "store/before-retire",
+		"store/after-blobs", "store/after-append", "datalog/before-manifest",
+		"data-log-manifest/after-rename", "store/before-relocate", "store/before-retire",
 		"store-checkpoint/before-flush", "store-checkpoint/after-rename", "store/before-replace", "snapshot/before-results",
 	} {
 		require.True(t, reached[name], name)

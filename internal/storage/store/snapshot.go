@@ -54,7 +54,9 @@ func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 	if state == nil {
 		return nil, errors.Join(fmt.Errorf("the node has no replica of shard %d", shardID), err, view.Close())
 	}
-	snapshot.pin = s.pins.add(&pin{version: version{end: view.pin.end, states: view.pin.states, logs: view.pin.logs}, isDetached: true})
+	snapshot.pin = s.pins.add(&pin{
+		version: version{end: view.pin.end, states: view.pin.states, logs: view.pin.logs}, isDetached: true,
+	})
 	snapshot.versionNumber = view.pin.number
 	snapshot.writeTable = sync.OnceValue(func() error { return view.readAndClose(snapshot.copyEntries) })
 	return snapshot, nil
@@ -139,7 +141,9 @@ func (s *Snapshot) Encode(destination io.Writer, order RecordOrder) error {
 
 func encodeStream(destination io.Writer, order RecordOrder, writeMessages func(*messageWriter) error) error {
 	format := safefile.Format{Name: snapshotFormat.Name, Version: uint32(order)}
-	return safefile.Encode(destination, format, func(writer io.Writer) error { return writeMessages(&messageWriter{writer: writer}) })
+	return safefile.Encode(destination, format, func(writer io.Writer) error {
+		return writeMessages(&messageWriter{writer: writer})
+	})
 }
 
 func (s *Snapshot) encodeResults(stream *messageWriter) error {

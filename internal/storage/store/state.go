@@ -165,7 +165,8 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 	}
 	for range decoder.ReadCount() {
 		state.Purges = append(state.Purges, Purge{
-			ID: decoder.ReadUvarint(), DeletedCount: decoder.ReadUvarint(), Cursor: record.ReadKey(decoder), Done: decoder.ReadBool(),
+			ID: decoder.ReadUvarint(), DeletedCount: decoder.ReadUvarint(),
+			Cursor: record.ReadKey(decoder), Done: decoder.ReadBool(),
 		})
 	}
 	for decoder.Err() == nil && decoder.HasMore() && decoder.Remaining()[0] == splitsTag {

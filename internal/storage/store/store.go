@@ -101,7 +101,8 @@ type Store struct {
 
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
-	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, math.MaxUint64), failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
+	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, math.MaxUint64),
+		failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
 	config.BulkFS = cmp.Or(config.BulkFS, config.FS)
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
 	s := &Store{config: config, current: version{undo: &undoNode{}}, maxInlineBytes: failpoint.Vary(maxInlinePartBytes, 1)}

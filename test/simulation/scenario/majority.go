@@ -87,9 +87,11 @@ func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossi
 	c.WaitUntil("recover has a final result", func(ctx context.Context) error {
 		survivor := chooseOne(c.listMembers(lost...)...)
 		response, err := survivor.operator.Recover(ctx, request)
-		c.logEvent("recover at %s with accept_data_loss %t: %d shards, error %v", survivor, acceptsDataLoss, len(response.GetShards()), err)
+		c.logEvent("recover at %s with accept_data_loss %t: %d shards, error %v",
+			survivor, acceptsDataLoss, len(response.GetShards()), err)
 		isPossible = err == nil || strings.Contains(err.Error(), "nothing to recover")
-		if isPossible || strings.Contains(err.Error(), "start one of the lost nodes") || strings.Contains(err.Error(), "to give them up") {
+		if isPossible || strings.Contains(err.Error(), "start one of the lost nodes") ||
+			strings.Contains(err.Error(), "to give them up") {
 			return nil
 		}
 		return err

@@ -178,7 +178,8 @@ func (c *cluster) addIndex(field string) {
 	filters := map[string]checker.Filter{"category": {Categories: []string{"c1"}}, "sizes": {AnySizes: []string{"z1"}}}
 	c.WaitUntil("the index is built", func(ctx context.Context) error {
 		client := chooseOne(c.listMembers()...).client
-		if _, err := client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: checker.FieldTypes[field]}); err != nil {
+		if _, err := client.Service.AddIndex(ctx,
+			&lagboundv1.AddIndexRequest{Field: field, Type: checker.FieldTypes[field]}); err != nil {
 			return err
 		}
 		query := client.Query(ctx, checker.QueryRequest{Kind: checker.Count, Filter: filters[field]})

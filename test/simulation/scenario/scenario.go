@@ -87,7 +87,8 @@ func (c *cluster) runScenario(seed uint64) {
 	checker.Dimensions = c.dimensions
 	c.Driver = driver.Driver[*machine]{
 		Seed: seed, Recorder: checker.NewRecorder(seed, c.lagBound, math.MaxInt64), ReplicaCount: c.replicaCount,
-		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 2 * time.Second, RateDivisor: c.rateDivisor, RecordDivisor: c.recordDivisor,
+		RecoveryTimeout: recoveryTimeout, HotSetLifetime: 2 * time.Second,
+		RateDivisor: c.rateDivisor, RecordDivisor: c.recordDivisor,
 		ListNodes: c.listMembers, Fatalf: c.failf, LogEvent: c.logEvent,
 		// A recovery may lose a purge, or deletes of one that stays done.
 		OmitsPurges: c.losesMajority,

@@ -31,7 +31,9 @@ type patchList struct {
 }
 
 func (p *patchList) replace(path, original, replacement string) {
-	p.patches = append(p.patches, overlay.Patch{Path: filepath.Join(p.directory, path), Original: original, Replacement: replacement})
+	p.patches = append(p.patches, overlay.Patch{
+		Path: filepath.Join(p.directory, path), Original: original, Replacement: replacement,
+	})
 }
 
 func (p *patchList) insertAfter(path, line, text string) {
@@ -49,7 +51,8 @@ func (p *patchList) patchRandomness() {
 func (p *patchList) patchScheduling() {
 	const path = "runtime/proc.go"
 	p.insertAfter("runtime/runtime2.go", "\tbubble  *synctestBubble", "process *simulatedProcess\nlockCount int32")
-	p.insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if p := getg().process; p != nil { return p.processorCount }")
+	p.insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {",
+		"if p := getg().process; p != nil { return p.processorCount }")
 	p.insertAfter(path, "newg.bubble = callergp.bubble", "newg.process = callergp.process")
 	p.insertAfter(path, "\tgp.bubble = nil", "gp.process, gp.lockCount = nil, 0")
 	p.insertAfter(path, "func retake(now int64) uint32 {", "if simulation.isRunning { return 0 }")
@@ -82,7 +85,8 @@ func (p *patchList) patchClock() {
 
 // patchHashes gives all heap addresses one hash, so that the order of a map does not depend on them.
 func (p *patchList) patchHashes() {
-	p.insertAfter("runtime/alg.go", "func alginit() {", "for i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }; return")
+	p.insertAfter("runtime/alg.go", "func alginit() {",
+		"for i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }; return")
 	p.insertAfter("runtime/hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {",
 		"if isHeapAddress(uintptr(r8(p))) { return seed }")
 	// A table of equal hashes cannot be split.
@@ -93,6 +97,7 @@ func (p *patchList) patchHashes() {
 // It adds their timers to the heap in that order, and each addition draws a random number.
 func (p *patchList) patchChannelOrder() {
 	p.insertAfter("runtime/chan.go", "type hchan struct {", "creationNumber uintptr")
-	p.insertAfter("runtime/chan.go", "\tc.dataqsiz = uint(size)", "simulation.channelCount++; c.creationNumber = simulation.channelCount")
+	p.insertAfter("runtime/chan.go", "\tc.dataqsiz = uint(size)",
+		"simulation.channelCount++; c.creationNumber = simulation.channelCount")
 	p.insertAfter("runtime/select.go", "func (c *hchan) sortkey() uintptr {", "return c.creationNumber")
 }

@@ -42,7 +42,9 @@ func (m *Model) CheckFacets(filter workload.Filter, response *lagboundv1.FacetsR
 			return fmt.Errorf("wrong facet: price has {%v}; expected the count %d", bucket, rangeCounts[i])
 		}
 	}
-	for field, counts := range map[string]map[string]uint64{workload.SellerField: sellerCounts, workload.CategoryField: categoryCounts} {
+	for field, counts := range map[string]map[string]uint64{
+		workload.SellerField: sellerCounts, workload.CategoryField: categoryCounts,
+	} {
 		var lastCount uint64
 		for _, bucket := range response.GetFacets()[field].GetBuckets() {
 			lastCount = counts[bucket.GetValue()]

@@ -241,7 +241,8 @@ func TestQuantizedDistanceIsATightLowerBound(t *testing.T) {
 		componentsA, componentsB, product := make([]byte, stride), make([]byte, stride), make([]int32, 1)
 		quantizedA, quantizedB := quantizeVector(a, componentsA), quantizeVector(b, componentsB)
 		vector.MultiplyComponents(componentsA, componentsB, []uint32{0}, product)
-		bound, distance := computeMinSquaredDistance(&quantizedA, &quantizedB, product[0]), vector.ComputeDistance(vector.L2, a, b)
+		bound, distance := computeMinSquaredDistance(&quantizedA,
+			&quantizedB, product[0]), vector.ComputeDistance(vector.L2, a, b)
 		require.LessOrEqual(t, bound, distance*distance)
 		require.InDelta(t, distance*distance, bound, 0.05)
 	}

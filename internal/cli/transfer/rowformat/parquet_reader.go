@@ -59,7 +59,9 @@ type ParquetReader struct {
 }
 
 // NewParquetReader reads the file of size bytes in input. Its columns override partitions of the same name.
-func NewParquetReader(input io.ReaderAt, size int64, options ReadOptions, partitions ...Partition) (reader *ParquetReader, err error) {
+func NewParquetReader(
+	input io.ReaderAt, size int64, options ReadOptions, partitions ...Partition,
+) (reader *ParquetReader, err error) {
 	defer recoverParquetPanic(&err)
 	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
 	if err != nil {

@@ -66,7 +66,10 @@ func writeRecords(t require.TestingT, format Format, schema *record.Schema, reco
 }
 
 func TestWriteThenReadIsLossless(t *testing.T) {
-	options := newOptions(t, map[string]string{"id": "keyword", "Price": "keyword", "price": "int64", "version": "int64", "fields.x": "keyword", "fields": "keyword", "sizes": "keyword_list"})
+	options := newOptions(t, map[string]string{
+		"id": "keyword", "Price": "keyword", "price": "int64",
+		"version": "int64", "fields.x": "keyword", "fields": "keyword", "sizes": "keyword_list",
+	})
 	text := rapid.OneOf(rapid.String(), rapid.StringOf(rapid.RuneFrom([]rune("'\"=-+@07.,; \t\r\n\\\uFEFFe"))))
 	float := rapid.OneOf(rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32), rapid.Just(float32(math.Copysign(0, -1))))
 	generator := rapid.Custom(func(t *rapid.T) *lagboundv1.Record {

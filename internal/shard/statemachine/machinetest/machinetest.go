@@ -137,7 +137,9 @@ func ComputeChecksum(t testing.TB, source *store.Store, shardID uint64) []byte {
 	snapshot, err := source.OpenSnapshot(shardID)
 	require.NoError(t, err)
 	defer snapshot.Close()
-	checksum, err := snapshot.ComputeChecksum(store.LogOrder, func(record.Key, *record.Record, record.Embedding) error { return nil })
+	checksum, err := snapshot.ComputeChecksum(store.LogOrder, func(record.Key, *record.Record, record.Embedding) error {
+		return nil
+	})
 	require.NoError(t, err)
 	return checksum
 }
