@@ -70,6 +70,26 @@ after a catch-up, was found in review.
 | while processors are scarce | about 2% | |
 | only once the shard is near one of its bounds (chosen) | 0 | 115 ms |
 
+## The full runs
+
+The first run passed until the decision to replace the lost node. Its three shards then split into twelve within 1.3 s, and the two survivors stayed
+saturated for 15 s, with 6,144 calls in progress each. No rehearsal had split a shard: six nodes have too few copysets, and the small nodes too few records.
+
+| cause | change |
+|---|---|
+| A child had no read barrier yet, so it refused every search. Coordinators retried its range every 4-32 ms, at both survivors. | It inherits its parent's barriers. |
+| Only a new group's first voter campaigned early. For a third of the children that was the lost node, so they waited 0.5-0.8 s. | The other voters follow 150 ms apart, as after a restart. |
+| Snapshots were encoded at the priority of requests. | The sender yields. |
+
+I made all three at once, so their separate gains are unknown. The second run's repair refused nothing, at a search p99 of 68 ms.
+
+That run reused the loaded cluster, and I put the loss first in order to learn its outcome early. Its burst therefore met two copysets with two
+survivors each. The four survivors were 75-90% busy, against a median of 56% in the first burst.
+Nearly all refusals were `read_delay`, by the survivors and the destinations. A survivor answers half instead of a third of all searches and sorted
+queries, and needs twelve barriers for a query instead of three. A third run, in the first one's order on fresh machines, was beyond the budget.
+
+Untried: merging the shards again, or giving the lost node's range to a spare machine. Until a successor joins, such a copyset limits the cluster.
+
 ## A purge's progress
 
 Each job stored its count in the metadata every second, and each update sends the whole metadata to every node, so the bytes grow with the square of the cluster.
