@@ -53,3 +53,15 @@ func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 	bulkDelete.Waited = maxWait
 	require.Equal(t, unpaced, sendDeletes(now))
 }
+
+func TestPacedWritesAreDelayedByTheirWeightUntilMaxPaceDelay(t *testing.T) {
+	controller := newController(Report{Serving: true, Window: 100_000, DrainRate: 100_000})
+	// The remaining weight of 30,000 over paceHorizon allows one request every 25 ms, less paceBurst once.
+	leader, request := LeaderState{AppliedWeight: 70_000}, Request{Weight: 2500}
+	for _, expectedMilliseconds := range []int64{0, 15, 40, 65, 90} {
+		decision := controller.Decide(testStart, leader, request)
+		require.Equal(t, Admit, decision.Action)
+		require.Equal(t, expectedMilliseconds, decision.Delay.Milliseconds())
+	}
+	require.Equal(t, newRefusal(IndexLag, minRetryDelay), controller.Decide(testStart, leader, request))
+}
