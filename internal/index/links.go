@@ -3,7 +3,6 @@ package index
 import (
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
@@ -98,15 +97,7 @@ func (l *slotLinks) getFirstRow(slot uint32) uint32 {
 
 // replaceByFirstRows overwrites slots with the first rows of those that have one.
 func (l *slotLinks) replaceByFirstRows(slots []uint32) []uint32 {
-	slots = slices.DeleteFunc(slots, func(slot uint32) bool { return int(slot) >= l.slotLimit })
-	l.firstRows.Gather(slots, slots)
-	rows := slots[:0]
-	for _, link := range slots {
-		if link != 0 {
-			rows = append(rows, link-1)
-		}
-	}
-	return rows
+	return l.firstRows.FollowLinks(slots, l.slotLimit)
 }
 
 func (l *slotLinks) getNextRow(row uint32) uint32 { return l.nextRows.getTarget(row) }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"runtime"
+	"slices"
 )
 
 // PackedArray is an Array of unsigned integers that each take only the bits of
@@ -51,6 +52,20 @@ func (a *PackedArray) Gather(indexes, values []uint32) {
 		offset := uint(index) * width
 		values[i] = uint32(binary.LittleEndian.Uint64(items[offset/8:offset/8+8]) >> (offset % 8) & mask)
 	}
+}
+
+// FollowLinks is for an array whose elements are 0, or a target plus one. It overwrites indexes
+// with the targets of those that are below indexLimit and have one, and returns these targets.
+func (a *PackedArray) FollowLinks(indexes []uint32, indexLimit int) []uint32 {
+	indexes = slices.DeleteFunc(indexes, func(index uint32) bool { return int(index) >= indexLimit })
+	a.Gather(indexes, indexes)
+	targets := indexes[:0]
+	for _, link := range indexes {
+		if link != 0 {
+			targets = append(targets, link-1)
+		}
+	}
+	return targets
 }
 
 // Prefetch loads the elements at indexes into the CPU cache, with overlapping misses.

@@ -53,15 +53,7 @@ func (p *Partition) prefetchPositions(positions []uint32) {
 
 // findPositions replaces rows with the positions of those that are in a cell.
 func (p *Partition) findPositions(rows []uint32) []uint32 {
-	rows = slices.DeleteFunc(rows, func(row uint32) bool { return int(row) >= p.rowLimit })
-	p.positions.Gather(rows, rows)
-	positions := rows[:0]
-	for _, link := range rows {
-		if link != 0 {
-			positions = append(positions, link-1)
-		}
-	}
-	return positions
+	return p.positions.FollowLinks(rows, p.rowLimit)
 }
 
 // findBlocks replaces rows with the blocks of those that are in a cell.

@@ -20,15 +20,21 @@ func (c *cluster) waitForWitness(witness, node nodeID) {
 	require.NoError(c.t, log.Sync())
 }
 
-// restoreAfterWrite leaves all nodes stopped. Only node 1 has the acknowledged
-// value "majority", because node 2 missed it and node 3's disk was restored.
-func restoreAfterWrite(t *testing.T) *cluster {
+// writeAfterBackup stops node 2, copies node 3's disk, and then writes the value "majority".
+func writeAfterBackup(t *testing.T) (*cluster, *vfs.MemFS) {
 	c := startCluster(t, threeNodes...)
 	c.moveLeader(1)
 	c.requireAgreement(threeNodes)
 	c.crash(2)
 	backup := c.copyDisk(3)
 	c.write("majority")
+	return c, backup
+}
+
+// restoreAfterWrite leaves all nodes stopped. Only node 1 has the acknowledged
+// value "majority", because node 2 missed it and node 3's disk was restored.
+func restoreAfterWrite(t *testing.T) *cluster {
+	c, backup := writeAfterBackup(t)
 	c.waitForWitness(1, 3)
 	c.crash(1, 3)
 	c.disks[3] = backup
@@ -75,12 +81,7 @@ func TestLateWitnessStopsRestoredNodeThatSyncedPastItsCounter(t *testing.T) {
 }
 
 func TestReplicaIsFencedByLeaderThatLacksCommittedEntries(t *testing.T) {
-	c := startCluster(t, threeNodes...)
-	c.moveLeader(1)
-	c.requireAgreement(threeNodes)
-	c.crash(2)
-	backup := c.copyDisk(3)
-	c.write("majority")
+	c, backup := writeAfterBackup(t)
 	c.read(1)
 	c.isolate(1)
 	c.block(2, 1)
@@ -172,12 +173,7 @@ func (c *cluster) requireWitnessIsFenced(backup *vfs.MemFS) {
 }
 
 func TestReturningWitnessKeepsItsLastCommittedEntry(t *testing.T) {
-	c := startCluster(t, threeNodes...)
-	c.moveLeader(1)
-	c.requireAgreement(threeNodes)
-	c.crash(2)
-	backup := c.copyDisk(3)
-	c.write("majority")
+	c, backup := writeAfterBackup(t)
 	c.waitUntilCommitIsStored(1)
 	c.requireWitnessIsFenced(backup)
 }
