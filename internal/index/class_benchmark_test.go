@@ -118,7 +118,7 @@ func (f *workloadFixture) measureRecall(b *testing.B, searches []checkedSearch, 
 // BenchmarkClasses reports the CPU time and the recall of each search class. docs/performance.md has a command.
 func BenchmarkClasses(b *testing.B) {
 	f := newWorkloadFixture(b)
-	mix := workload.SearchClass{Name: "mix", Draw: f.generator.DrawMixedSearch}
+	mix := workload.SearchClass{Name: "mix", Draw: f.drawMixedSearch}
 	for _, class := range append(f.generator.ListSearchClasses(), mix) {
 		for _, isShifted := range []bool{false, true} {
 			b.Run(fmt.Sprintf("%s/shifted=%v", class.Name, isShifted), func(b *testing.B) {

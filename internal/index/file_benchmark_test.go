@@ -12,7 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/cli/workload/workloadtest"
 )
 
 var (
@@ -32,9 +32,9 @@ func newFileFixture(b *testing.B) *fileFixture {
 	if *filePrefix == "" {
 		b.Skip("needs -file-prefix")
 	}
-	vectors, err := workload.ReadFvecs(*filePrefix + ".base.fvecs")
+	vectors, err := workloadtest.ReadFvecs(*filePrefix + ".base.fvecs")
 	require.NoError(b, err)
-	queries, err := workload.ReadFvecs(*filePrefix + ".query.fvecs")
+	queries, err := workloadtest.ReadFvecs(*filePrefix + ".query.fvecs")
 	require.NoError(b, err)
 	config := newConfig(b, len(vectors[0]), int64(len(vectors)*(2*len(vectors[0])+500)+64<<20))
 	config.Schema.Metric, err = vector.ParseMetric(*fileMetric)

@@ -71,15 +71,20 @@ func (f *workloadFixture) measureSearches(b *testing.B, template SearchRequest, 
 	b.ReportMetric(float64(foundCount)/float64(max(1, expectedCount)), "recall")
 }
 
+func (f *workloadFixture) drawMixedSearch(random *rand.Rand) workload.Search {
+	fields := f.generator.ComputeFields(workload.Listing{Identity: workload.Identity{Slot: random.Uint32()}})
+	return f.generator.DrawMatchingSearch(random, workload.DrawMixClass(random), fields)
+}
+
 func BenchmarkWorkload(b *testing.B) {
 	f := newWorkloadFixture(b)
 	drawMix := func(random *rand.Rand) workload.Filter {
-		return f.generator.DrawMixedSearch(random).Filter
+		return f.drawMixedSearch(random).Filter
 	}
 	b.Run("mix", func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: rerankCount}, 10, drawMix) })
 	// One of many nodes supplies about one of the 10 results.
 	b.Run("mix-one-of-many-nodes", func(b *testing.B) { f.measureSearches(b, SearchRequest{Limit: 5}, 2, drawMix) })
-	for _, class := range f.generator.ListFilterClasses() {
+	for _, class := range f.generator.BuildFilterClasses(0.0001, 0.001, 0.01, 0.1, 0.5) {
 		drawClass := func(*rand.Rand) workload.Filter { return class.Filter }
 		b.Run("class-"+class.Name, func(b *testing.B) {
 			f.measureSearches(b, SearchRequest{Limit: rerankCount}, 10, drawClass)

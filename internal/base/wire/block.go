@@ -9,17 +9,6 @@ import (
 // A block is a little-endian uint32 length and that many bytes.
 const blockHeaderBytes = 4
 
-// AppendBlock appends a block with the bytes that appendContent appends to its argument.
-func AppendBlock(buffer []byte, appendContent func([]byte) []byte) []byte {
-	start := len(buffer)
-	buffer = appendContent(AppendEmptyBlock(buffer))
-	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-blockHeaderBytes))
-	return buffer
-}
-
-// AppendEmptyBlock appends a block of length 0.
-func AppendEmptyBlock(buffer []byte) []byte { return binary.LittleEndian.AppendUint32(buffer, 0) }
-
 // ReadBlock reads the content of one block into a prefix of buffer, and returns that
 // prefix. len(buffer), which is at least 4, is the largest length that it accepts.
 func ReadBlock(reader io.Reader, buffer []byte) ([]byte, error) {

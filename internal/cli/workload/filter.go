@@ -113,11 +113,6 @@ type FilterClass struct {
 	Selectivity float64
 }
 
-// ListFilterClasses returns the classes of the selectivities from 0.01% to 50%.
-func (g *Generator) ListFilterClasses() []FilterClass {
-	return g.BuildFilterClasses(0.0001, 0.001, 0.01, 0.1, 0.5)
-}
-
 // BuildFilterClasses returns the unfiltered class and, for each selectivity, a
 // price filter, which is independent of the embeddings, and a category filter,
 // which correlates with them.

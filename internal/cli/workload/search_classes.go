@@ -123,12 +123,6 @@ func DrawMixClass(random *rand.Rand) MixClass {
 	return MixClasses[index]
 }
 
-// DrawMixedSearch returns a search of the mix.
-func (g *Generator) DrawMixedSearch(random *rand.Rand) Search {
-	fields := g.ComputeFields(Listing{Identity: Identity{Slot: random.Uint32()}})
-	return g.DrawMatchingSearch(random, DrawMixClass(random), fields)
-}
-
 // DrawMatchingSearch returns a search of class whose filter matches fields. A price range spans a factor of four.
 func (g *Generator) DrawMatchingSearch(random *rand.Rand, class MixClass, fields Fields) Search {
 	var filter Filter

@@ -72,7 +72,7 @@ func TestEmbeddingsHaveDuplicatesAndCorrelateWithCategory(t *testing.T) {
 func TestFilterClassesHaveTheirSelectivity(t *testing.T) {
 	generator := newTestGenerator(Config{Seed: 1}, 8)
 	const listingCount = 1_000_000
-	classes := generator.ListFilterClasses()
+	classes := generator.BuildFilterClasses(0.0001, 0.001, 0.01, 0.1, 0.5)
 	matchCounts := make([]int, len(classes))
 	for slot := range listingCount {
 		fields := generator.ComputeFields(newListing(slot))

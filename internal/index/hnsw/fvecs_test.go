@@ -10,7 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/cli/workload/workloadtest"
 )
 
 var (
@@ -20,7 +20,7 @@ var (
 )
 
 func readFvecs(b *testing.B, path string) [][]float32 {
-	vectors, err := workload.ReadFvecs(path)
+	vectors, err := workloadtest.ReadFvecs(path)
 	require.NoError(b, err)
 	return vectors
 }

@@ -11,8 +11,15 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/wire"
 )
+
+// appendBlock appends a block for wire.ReadBlock, with the bytes that appendContent appends to its argument.
+func appendBlock(buffer []byte, appendContent func([]byte) []byte) []byte {
+	content := appendContent(nil)
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(content))), content...)
+}
+
+func appendEmptyBlock(buffer []byte) []byte { return binary.LittleEndian.AppendUint32(buffer, 0) }
 
 // encodeLegacyCheckpoint returns a legacy checkpoint of g, with a block for each slot.
 func encodeLegacyCheckpoint(g *Graph) (data []byte) {
@@ -23,9 +30,9 @@ func encodeLegacyCheckpoint(g *Graph) (data []byte) {
 		data = binary.LittleEndian.AppendUint32(data, value)
 	}
 	for slot := range uint32(g.slots.getCount()) {
-		data = wire.AppendBlock(data, func(block []byte) []byte { return appendLegacySlot(block, g, slot) })
+		data = appendBlock(data, func(block []byte) []byte { return appendLegacySlot(block, g, slot) })
 	}
-	return g.codes.AppendCenters(wire.AppendEmptyBlock(data))
+	return g.codes.AppendCenters(appendEmptyBlock(data))
 }
 
 func appendLegacySlot(buffer []byte, g *Graph, slot uint32) []byte {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
 // addOffsets moves all clusters by about 1,000 in each of the first count dimensions.
@@ -47,7 +46,7 @@ func TestCentersAddedDuringACheckpointAreSaved(t *testing.T) {
 func encodePlainCheckpoint(f *fixture, embeddings [][]float32) []byte {
 	header := encodeLegacyCheckpoint(f.Graph)[:headerBytes]
 	header[0] = plainCodesVersion
-	return wire.AppendEmptyBlock(wire.AppendBlock(header, func(block []byte) []byte {
+	return appendEmptyBlock(appendBlock(header, func(block []byte) []byte {
 		for slot, embedding := range embeddings {
 			largest := max(slices.Max(embedding), -slices.Min(embedding))
 			block = binary.LittleEndian.AppendUint32(append(block, stateLive, 1), math.Float32bits(largest))

@@ -1,4 +1,5 @@
-package workload
+// Package workloadtest reads data sets for tests and benchmarks.
+package workloadtest
 
 import (
 	"encoding/binary"
