@@ -40,6 +40,7 @@ removal. A parent of the leader and the lagging node can cause both. Losing the 
 | The parent changes no member until the child has committed an entry | Chosen. The metadata records that. A leader whose range differs from its copy of the metadata waits too. |
 
 `TestUnappliedSplitSurvivesASnapshotOfTheParent` and `TestUnappliedSplitSurvivesTheRepairOfTheParent` each failed before the fix.
+The simulation checks the invariant too, but 260 seeds without either half of the fix did not reach it, so only these tests guard it.
 Release 0.3.0 records no split entries, so only the splits after an upgrade are protected.
 
 ## Transfers to a failed node
