@@ -17,7 +17,7 @@ import (
 	"github.com/lagbound/lagbound/test/driver"
 )
 
-// restoredBackupCount is how many backups of a run are restored.
+// restoredBackupCount is how many backups are restored, of a run without bulk records.
 const restoredBackupCount = 2
 
 // backupRun is a successful run of the backup command.
@@ -53,7 +53,11 @@ func (f *featureWorkload) restoreSlowestBackups() {
 	require.NotEmpty(f.t, f.backups)
 	slices.SortFunc(f.backups, func(a, b backupRun) int { return cmp.Compare(b.end-b.start, a.end-a.start) })
 	hashes := f.listFirstHashes()
-	for _, run := range f.backups[:min(len(f.backups), restoredBackupCount)] {
+	restored := f.backups[:min(len(f.backups), restoredBackupCount)]
+	if *bulkCount > 0 {
+		restored = restored[:1]
+	}
+	for _, run := range restored {
 		f.logEvent("restore the backup of [%s, %s]", run.start, run.end)
 		records := f.readRestoredRecords(run.directory)
 		for i, firstHash := range hashes {

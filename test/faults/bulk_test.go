@@ -23,6 +23,11 @@ const (
 
 var bulkCount = flag.Int("bulk-records", 0, "further records that the feature workload loads first, and partly purges")
 
+// scaleForBulk lengthens the interval of a client whose work grows with the records.
+func scaleForBulk(interval time.Duration) time.Duration {
+	return interval * time.Duration(1+*bulkCount/100_000)
+}
+
 func (f *featureWorkload) writeBulkRecords() {
 	writes := f.NewGenerator(rand.New(rand.NewPCG(f.seed, 4<<32))).GenerateBulkRecords(*bulkCount)
 	nodes := f.getNodes()

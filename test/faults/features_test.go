@@ -106,7 +106,7 @@ func (f *featureWorkload) startFeeds() {
 	w.StartClient(nil, 20*time.Millisecond, func(ctx context.Context, random driver.Generator, node *testNode) {
 		node.client.ReadChanges(ctx, f.currentFeed, []uint32{3, 50, 1000, 1000}[random.IntN(4)])
 	})
-	w.StartClient(nil, 100*time.Millisecond, f.readLateFeed)
+	w.StartClient(nil, scaleForBulk(100*time.Millisecond), f.readLateFeed)
 }
 
 func (f *featureWorkload) startFeatures() {
@@ -117,11 +117,9 @@ func (f *featureWorkload) startFeatures() {
 	}
 	f.startFeeds()
 	w := f.Workload
-	// Backfills and backups take longer with more records, and must leave time for queries.
-	intervalScale := time.Duration(1 + *bulkCount/100_000)
-	w.StartClient(nil, intervalScale*150*time.Millisecond, f.changeIndex)
+	w.StartClient(nil, scaleForBulk(150*time.Millisecond), f.changeIndex)
 	w.StartClient(nil, 400*time.Millisecond, f.Workload.ReadSnapshot)
-	w.StartClient(nil, intervalScale*300*time.Millisecond, f.runBackup)
+	w.StartClient(nil, scaleForBulk(300*time.Millisecond), f.runBackup)
 	w.StartClient(nil, 500*time.Millisecond, f.Workload.SendLargeRecords)
 	for range 3 {
 		w.StartClient(nil, 40*time.Millisecond, f.Workload.SendRepeatedIDs)
