@@ -17,6 +17,8 @@ const (
 	// bulkRecordBytes is the memory that a local node gets for each bulk record, at 64 dimensions.
 	bulkRecordBytes = 480
 	bulkWriterCount = 6
+	// bulkWriteTimeout ends a request to a node that lost power, which closes no connection.
+	bulkWriteTimeout = 10 * time.Second
 	// snapshotRecordCount bulk records can be read within the timeout of a snapshot.
 	snapshotRecordCount = 10_000
 )
@@ -39,9 +41,11 @@ func (f *featureWorkload) writeBulkRecords() {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-			defer cancel()
-			return f.PollUntil(func() error { return batch.SendUnsettled(ctx, nodes[rand.IntN(len(nodes))]) })
+			return f.PollUntil(func() error {
+				ctx, cancel := context.WithTimeout(f.t.Context(), bulkWriteTimeout)
+				defer cancel()
+				return batch.SendUnsettled(ctx, nodes[rand.IntN(len(nodes))])
+			})
 		})
 	}
 	require.NoError(f.t, writers.Wait(), "load of the bulk records")
