@@ -191,7 +191,8 @@ func (f *featureWorkload) readLateFeed(ctx context.Context, random driver.Genera
 // changeIndex ignores refusals: the queries show whether an index that answers is complete.
 func (f *featureWorkload) changeIndex(ctx context.Context, random driver.Generator, node *testNode) {
 	field := []string{"category", "price", "sizes"}[random.IntN(3)]
-	if random.IsChosen(80) {
+	// The backfills of bulk records are slow. If they overlapped, most queries would be refused.
+	if random.IsChosen(80) || *bulkCount > 0 && !node.hasAllIndexes(ctx) {
 		_, _ = node.client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: rebuiltIndexes[field]})
 	} else if _, err := node.client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err == nil {
 		f.rebuildCount++
