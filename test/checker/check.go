@@ -53,9 +53,7 @@ func Check(history *History) []Violation {
 	for _, write := range history.Writes {
 		a.checkRetries(write)
 	}
-	for _, key := range a.sortedKeys {
-		key.buildTimeline()
-	}
+	a.checkInParallel(len(a.sortedKeys), func(_ *analysis, index int) { a.sortedKeys[index].buildTimeline() })
 	for i := range history.Snapshots {
 		a.checkSnapshot(&history.Snapshots[i])
 	}
