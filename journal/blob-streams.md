@@ -50,6 +50,25 @@ share rose by about 250 bytes per `churn` change after the first row, for unrela
 In `BenchmarkStore`, one run each, a `churn` change went from 11.7 to 15.8 us of CPU at 768 dimensions, and from 7.6 to 7.8 at 64.
 Reading an embedding went from 4.9 to 6.0 us.
 
+## At 5,000,000 records
+
+Blobs now keep 24% garbage. By calculation, that saves 0.017 times the live data for 150 bytes per `churn` change, and each refresh factor of
+the index trades at about the same rate. Only a checkpoint without codes would reach 1.4 times and 5,300 bytes. A restart would then read every
+blob, three times as much, so it was not built.
+
+One node of 24 cores, in successive runs of 35-45 s, from the process's counter. The host withheld 1,100 s of CPU time.
+
+| run | bytes per change | peak disk, GB |
+|---|---|---|
+| closed-loop `churn`, 70,000-81,000/s, five runs after the load | 4,890, 5,760, 6,350, 5,990, 5,740 | 27.4 to 32.2 |
+| `churn` at 18,000/s | 12,220 | 31.0, and 27.9 at its end |
+| closed-loop `marketplace`, 163,000-175,000/s | 2,160, 2,250 | 29.3 |
+| `marketplace` at 18,000/s | 3,220 | 29.0 |
+| `churn` at 18,000/s on 8 cores, with six kills in 146 s | 7,990 | 28.5 |
+
+No row is a clean steady state. The cleaner is one goroutine, and fell about 4 GB behind the closed loop, which lowers those figures. The slower runs
+paid for that backlog.
+
 ## Mistakes and limits
 
 - Packed blobs were first counted as live by their unpacked size, so the cleaner started late. Only the measurement showed it.

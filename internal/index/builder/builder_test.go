@@ -196,7 +196,10 @@ func TestPanicInABatchReplacesTheIndex(t *testing.T) {
 }
 
 func TestSplitWithABacklog(t *testing.T) {
-	node := startNode(t, vfs.NewMem())
+	checkSplitWithABacklog(t, startNode(t, vfs.NewMem()), machinetest.GenerateLog(t, 6, 300, 1000), 250)
+}
+
+func checkSplitWithABacklog(t *testing.T, node *testNode, entries []statemachine.Entry, splitIndex int) {
 	defer node.close()
 	node.waitUntilIndexed()
 	resume := make(chan struct{})
@@ -205,8 +208,7 @@ func TestSplitWithABacklog(t *testing.T) {
 			<-resume
 		}
 	})()
-	entries := machinetest.GenerateLog(t, 6, 300, 1000)
-	entries[250].Data = statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{&statemachine.Split{Range: record.FullRange, NewShardID: 2}})
+	entries[splitIndex].Data = statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{&statemachine.Split{Range: record.FullRange, NewShardID: 2}})
 	node.apply(entries)
 	close(resume)
 	require.Len(t, node.feeds, 2)

@@ -6,8 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/failpoint"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
@@ -34,19 +32,5 @@ func TestParallelReconciliationRepairsEveryKindOfDifference(t *testing.T) {
 }
 
 func TestFeedsAreReadInParallel(t *testing.T) {
-	node := startParallelNode(t, vfs.NewMem())
-	defer node.close()
-	node.waitUntilIndexed()
-	resume := make(chan struct{})
-	defer failpoint.SetHook(func(name string) {
-		if name == "builder/before-apply" {
-			<-resume
-		}
-	})()
-	entries := machinetest.GenerateLog(t, 11, 3000, 20_000)
-	split := &statemachine.Split{Range: record.FullRange, NewShardID: 2}
-	entries[2900].Data = statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{split})
-	node.apply(entries)
-	close(resume)
-	node.requireConsistent()
+	checkSplitWithABacklog(t, startParallelNode(t, vfs.NewMem()), machinetest.GenerateLog(t, 11, 3000, 20_000), 2900)
 }
