@@ -35,6 +35,8 @@ type expectations struct {
 	Changes      map[string][]uint64 `json:"changes"`
 	// ExpiryTime is the daily_at of the expiry schedule, which fixtures have since 0.4.0.
 	ExpiryTime string `json:"expiry_time"`
+	// Split is set in fixtures since 0.4.0.
+	Split storedSplit `json:"split"`
 }
 
 func encodeMessage(t *testing.T, message proto.Message) []byte {

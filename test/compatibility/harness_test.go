@@ -20,8 +20,9 @@ func TestMain(m *testing.M) {
 // testNode is a cluster of one node, which cannot repair unreadable data from a peer.
 type testNode struct {
 	*localcluster.Node
-	t      *testing.T
-	client *client.Client
+	t       *testing.T
+	client  *client.Client
+	cluster *localcluster.Cluster
 }
 
 // startNode starts a node whose data directory is directory/n1.
@@ -31,7 +32,7 @@ func startNode(t *testing.T, directory string) *testNode {
 	t.Cleanup(cluster.Kill)
 	config := cluster.GetClientConfig()
 	config.Timeout, config.ConnectTimeout = clustertest.WaitTimeout, clustertest.WaitTimeout
-	return &testNode{Node: cluster.GetNodes()[0], t: t, client: clustertest.NewClient(t, config)}
+	return &testNode{Node: cluster.GetNodes()[0], t: t, cluster: cluster, client: clustertest.NewClient(t, config)}
 }
 
 // runCommand returns the standard output of a command, which must succeed.

@@ -26,6 +26,7 @@ func TestReleasedFixtures(t *testing.T) {
 func checkFixture(t *testing.T, path string) {
 	directory, expected := unpackFixture(t, path)
 	t.Run("data directory", func(t *testing.T) {
+		require.Equal(t, expected.Split, readSplit(t, directory))
 		node := startNode(t, directory)
 		node.requireReady()
 		// A node rebuilds an index that it cannot load, which no query would reveal.

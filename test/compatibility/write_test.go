@@ -25,7 +25,8 @@ var shouldSave = flag.Bool("save", false, "save this version's fixture as testda
 const (
 	// An embedding repeats randomDimensions values, so that the archive is small although the store packs it in a blob.
 	dimensions, randomDimensions = 136, 8
-	shardCount                   = 4
+	// shardCount includes the child of one split.
+	shardCount = 4
 	// roundSize is the number of listings that each round of writes creates.
 	roundSize = 200
 	// cellRecordCount further listings make the index create cells.
@@ -49,13 +50,14 @@ func writeFixture(t *testing.T, path string) {
 	directory := t.TempDir()
 	w := &fixtureWriter{testNode: startNode(t, directory), random: rand.New(rand.NewPCG(1, 2)), records: map[string]*lagboundv1.Record{}}
 	w.runCommand("init", "--replicas=1", "--metric=l2",
-		"--shards", strconv.Itoa(shardCount), "--dimensions", strconv.Itoa(dimensions))
+		"--shards", strconv.Itoa(shardCount-1), "--dimensions", strconv.Itoa(dimensions))
 	w.runCommand("index", "add", "brand", "keyword")
 	w.runCommand("index", "drop", "seller")
 	w.runCommand("index", "add", "sizes", "keyword_list")
 	w.expected.ExpiryTime = "03:30"
 	w.runCommand("expiry", "set", "expires_at", "--daily-at", w.expected.ExpiryTime)
 	w.writeRound(0)
+	w.splitShard()
 	w.createListings(1000, cellRecordCount)
 	w.writeIdempotently()
 	w.forceStoreCheckpoint()
@@ -83,6 +85,9 @@ func writeFixture(t *testing.T, path string) {
 	// The store ignores the part of its log that it has not synced.
 	w.Kill()
 	copyIndexCheckpoint(t, earlierCopy, w.DataDirectory)
+	markSplitIncomplete(t, directory)
+	w.expected.Split = readSplit(t, directory)
+	require.NotZero(t, w.expected.Split.Term)
 
 	require.NoError(t, os.Remove(w.LogPath))
 	w.expected.ShardCount, w.expected.Records = shardCount, map[string][]byte{}
