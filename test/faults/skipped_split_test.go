@@ -61,9 +61,9 @@ func (n *testNode) restartUntilTruncated() {
 
 // prepareSkippedSplit uses only process crashes to make leader the only node that has applied a split.
 // Both followers are down. crashed has the split entry, and lagging needs a snapshot of the parent.
-func prepareSkippedSplit(t *testing.T) (c *testCluster, leader, lagging, crashed *testNode) {
+func prepareSkippedSplit(t *testing.T, replaceAfter time.Duration) (c *testCluster, leader, lagging, crashed *testNode) {
 	binary := buildPatched(t, "no-retention", append([]patch{noRetention}, childTransferPatches...))
-	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1, binary: binary})
+	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1, binary: binary, replaceAfter: replaceAfter})
 	c.Write(nodes, generatePuts(100, 200)...)
 	for _, node := range nodes {
 		node.inject(faultinject.Faults{PausedFailpoint: "cluster/split-reserved"})
@@ -92,7 +92,7 @@ func prepareSkippedSplit(t *testing.T) (c *testCluster, leader, lagging, crashed
 
 // startSkippedSplit lets the lagging follower skip the split. crashed is still down.
 func startSkippedSplit(t *testing.T) (c *testCluster, leader, crashed *testNode) {
-	c, leader, lagging, crashed := prepareSkippedSplit(t)
+	c, leader, lagging, crashed := prepareSkippedSplit(t, time.Minute)
 	lagging.waitForNewLogMessage("installed a snapshot", lagging.start)
 	require.Zero(t, lagging.countLogMessages(firstSplitMessage), "times that %s applied the split", lagging)
 	return c, leader, crashed
@@ -120,7 +120,7 @@ func TestSplitChildRecoversAfterBothFollowersSkipTheSplit(t *testing.T) {
 // The child's records are then only in the parent replica of a node that has yet to apply the split.
 func TestSplitChildRecoversAfterItsOnlyReplicaIsLost(t *testing.T) {
 	requireLong(t)
-	c, leader, lagging, crashed := prepareSkippedSplit(t)
+	c, leader, lagging, crashed := prepareSkippedSplit(t, time.Minute)
 	hasFired := lagging.arm(faultinject.Trigger{Failpoint: "snapshot/after-ingest"})
 	lagging.start()
 	c.waitUntilFired(hasFired)
@@ -135,7 +135,7 @@ func TestSplitChildRecoversAfterItsOnlyReplicaIsLost(t *testing.T) {
 
 func TestSplitChildRecoversAfterCrashesDuringItsFirstTransfer(t *testing.T) {
 	requireLong(t)
-	c, leader, lagging, crashed := prepareSkippedSplit(t)
+	c, leader, lagging, crashed := prepareSkippedSplit(t, time.Minute)
 	// The first crash follows the install of the parent, and the others interrupt that of the child.
 	for _, name := range []string{
 		"snapshot/after-ingest", "snapshot/before-sort", "snapshot/before-ingest", "snapshot/before-results",
@@ -155,8 +155,8 @@ func TestSplitChildRecoversAfterCrashesDuringItsFirstTransfer(t *testing.T) {
 }
 
 // startParentWithoutChild lets leader and lagging commit entries of the parent, while only leader has the child.
-func startParentWithoutChild(t *testing.T) (c *testCluster, leader, lagging, crashed *testNode) {
-	c, leader, lagging, crashed = prepareSkippedSplit(t)
+func startParentWithoutChild(t *testing.T, replaceAfter time.Duration) (c *testCluster, leader, lagging, crashed *testNode) {
+	c, leader, lagging, crashed = prepareSkippedSplit(t, replaceAfter)
 	leader.inject(faultinject.Faults{PausedFailpoint: childTransferFailpoint})
 	lagging.waitForNewLogMessage(`"installed a snapshot" shard=1 `, lagging.start)
 	c.waitUntilFired(func() bool { return faultinject.HasPaused(leader.controlDirectory) })
@@ -174,7 +174,7 @@ func (c *testCluster) loseOnlyChildReplica(leader, lagging, crashed *testNode) {
 }
 
 func TestUnappliedSplitSurvivesASnapshotOfTheParent(t *testing.T) {
-	c, leader, lagging, crashed := startParentWithoutChild(t)
+	c, leader, lagging, crashed := startParentWithoutChild(t, time.Minute)
 	time.Sleep(2 * time.Second) // lagging applies the first entry of the new term.
 	leader.kill()
 	lagging.restartUntilTruncated()
@@ -183,12 +183,12 @@ func TestUnappliedSplitSurvivesASnapshotOfTheParent(t *testing.T) {
 }
 
 func TestUnappliedSplitSurvivesTheRepairOfTheParent(t *testing.T) {
-	requireLong(t)
-	c, leader, lagging, crashed := startParentWithoutChild(t)
+	const replaceAfter = 10 * time.Second
+	c, leader, lagging, crashed := startParentWithoutChild(t, replaceAfter)
 	const newTargetMessage = `"a group has a new target" group=1 `
 	require.Eventually(t, func() bool {
 		return leader.countLogMessages(newTargetMessage)+lagging.countLogMessages(newTargetMessage) > 0
-	}, time.Minute+recoveryTimeout, time.Second, "the parent's target replaces %s", crashed)
+	}, replaceAfter+recoveryTimeout, time.Second, "the parent's target replaces %s", crashed)
 	time.Sleep(10 * time.Second) // The parent would remove crashed by now.
 	c.loseOnlyChildReplica(leader, lagging, crashed)
 }
