@@ -55,9 +55,24 @@ passed whole at a search p99 of 69 ms. The bound by the scheduler's wait left 2%
 | the same, while it refuses over 30% | One shard stayed at its floor for 90 s, since the node's other shards were not limited, and kept the delay high. |
 | **and while writes arrive faster than the drain rate** | No such period in three runs. |
 
-That gives up the target of 2x: search p99 rises 2.0 to 9.7 times ([performance.md](../docs/performance.md) has each run), and is 121-331 ms, which is no
-clear gain over the 97-346 ms of earlier builds on other machines. A burst's first seconds are unprotected, and later peaks may be the limit lapsing.
-This last form was not compared with pacing alone. What is certain is the gain in a closed loop, below.
+That gives up the target of 2x: in twelve runs, search p99 rose 2.0 to 9.7 times, to 121-331 ms. A burst's first seconds are unprotected,
+and later peaks may be the limit lapsing.
+
+Earlier builds had 97-346 ms on other machines, so this form was compared with pacing alone: f2ef9b3, with and without that limit, alternately.
+The three 4-core machines took 97,500 changes/s in a closed loop of 8 s. Each run had 8 s at 68,000/s, and then 30 s at 3x. Cells have one value per run.
+
+| | with the limit | pacing alone |
+|---|---|---|
+| search p99 before the burst | 146, 47, 55 ms | 56, 46, 50 ms |
+| search p99 during it | 346, 372, 823 ms | 1,127, 1,260, 1,144 ms |
+| search p50 | 26, 25, 35 ms | 121, 50, 70 ms |
+| searches refused | 0.1%, 0, 0.7% | 1.8%, 3.0%, 0.6% |
+| write p99 | 509, 763, 1,170 ms | 1,417, 1,677, 1,145 ms |
+| highest lag | 0.6, 0.9, 1.3 s | 2.8, 2.1, 1.4 s |
+| goodput | 50,500, 60,200, 57,400/s | 53,900, 54,600, 62,600/s |
+
+The limit stays: its worst search p50, p99 and lag are below the best without it, and the goodput differs by less than the noise.
+With it, p99 still rose up to 15 times here. Records of 4 KB were not compared.
 
 Not built: a window on the slowest follower's applied index, which would react within a round trip but needs a new Raft message, and a barrier that waits only for
 entries with the keys that it reads.
