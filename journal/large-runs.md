@@ -90,11 +90,40 @@ queries, and needs twelve barriers for a query instead of three. A third run, in
 
 Untried: merging the shards again, or giving the lost node's range to a spare machine. Until a successor joins, such a copyset limits the cluster.
 
+## Two hundred nodes
+
+200 machines of 2 cores with a 4 GiB limit held 100,000,000 x 768. The load took 334 s. Six 8-core drivers offered 120,000 changes,
+300 searches, 200 sorted queries and 1,000 key reads a second:
+
+```sh
+lagbound bench --partition I/6 --model-file model --records 0 --rate 20000 --batch-size 1000 --duration 150s --concurrency 64 \
+  --search-rate 50 --query-rate 34 --read-rate 167 --purge-fraction 0.08 --purge-start 45s --search-steps 100,150 --step-duration 15s
+```
+
+**The run does not count**, because search p99 was 161 ms. Nothing was refused, no answer was wrong, and recall was at least 0.998.
+I stopped the read-back unfinished after 260 s, so `verify` did not run. No lower search rate was tried.
+
+| period | write p99 | search p50, p99 | sorted query p99 | highest lag |
+|---|---|---|---|---|
+| before, 48 s | 230 ms | 78, 162 ms | 239 ms | 220 ms |
+| purge of 8,000,000, 47 s | 246 ms | 85, 171 ms | 281 ms | 778 ms |
+| after, 56 s | 173 ms | 73, 151 ms | 206 ms | 120 ms |
+| 600 searches/s, 15 s | 314 ms | 103, 231 ms | | 116 ms |
+
+Alone, the search mix reached 2,360/s at 41 ms of CPU each, with a p99 of 504 ms.
+
+The limit appears to be the fan-out. A search waits for the slowest of about 67 machines, and a batch for nearly all 200 leaders, with five changes per call.
+The median machine was 58-61% busy, and the busiest 84%. Of the median's 1.2 busy cores, the node had 0.75; the rest went to the tunnel, the kernel and steal.
+Six such nodes, with the same records and requests each, had a search p99 of 83 ms, and 95 ms at 600 searches/s.
+
+The metadata group is not the limit. Its state takes 13 KB. Without requests, its leader used 59 ms/s of CPU and the median node 39 ms/s,
+which includes answering about seven status requests a second. One of those took 75-89 ms during the load. `init` took 0.5 s.
+
 ## A purge's progress
 
 Each job stored its count in the metadata every second, and each update sends the whole metadata to every node, so the bytes grow with the square of the cluster.
 The interval is now a second for each 20 nodes and active job, up to 30 s. I changed this before the run on 200 nodes, and did not measure the old interval.
-Sending differences would keep the count fresher, but needs a second format for one field.
+I had guessed 100 KB of metadata, and it is 13 KB, so the change saves the leader about 2.4 MB/s per job.
 
 ## Wrong guess
 
