@@ -72,7 +72,10 @@ The three 4-core machines took 97,500 changes/s in a closed loop of 8 s. Each ru
 | goodput | 50,500, 60,200, 57,400/s | 53,900, 54,600, 62,600/s |
 
 The limit stays: its worst search p50, p99 and lag are below the best without it, and the goodput differs by less than the noise.
-With it, p99 still rose up to 15 times here. Records of 4 KB were not compared.
+With it, p99 still rose up to 15 times here.
+
+With 4 KB records, from 20,900/s and for 20 s, only the median gains. Search p50 was 34, 35 and 38 ms with the limit, against 48 and 49 in two runs without.
+Search p99 was 215, 186 and 275 ms against 221 and 274, and the goodput was lower: 17,000-21,600/s against 21,900-24,000.
 
 Not built: a window on the slowest follower's applied index, which would react within a round trip but needs a new Raft message, and a barrier that waits only for
 entries with the keys that it reads.

@@ -58,6 +58,25 @@ Three local nodes had 600 ms added to every sync of two, for 20 s of a 32 s run 
 | write p99 | 9.4-10.9 s | 2.3 s |
 | search p99 | 4.9-9.7 s | 87-126 ms |
 
+## The first seconds of a CPU fault
+
+Later runs had a write p99 of 2.4-6.8 s in the first 10 s of 32 busy loops, against 0.2-0.5 s above. To test for a regression, an earlier and a later build
+ran alternately on four 4-core machines, with 200,000 listings at 68,000 changes/s and f2ef9b3's driver. Each pair of runs loaded a different node.
+
+| | d1a9706 | f2ef9b3 |
+|---|---|---|
+| write p99 in the first 10 s | 10.5, 1.7, 1.5 s | 4.4, 2.1, 3.3 s |
+| write p50 then | 26, 51, 24 ms | 55, 119, 95 ms |
+| refused or unsent then | 8%, 8%, 6% | 13%, 14%, 9% |
+| write p99 in the next 6 s | 86, 107, 127 ms | 153, 337, 214 ms |
+
+In both runs of the first pair, another node was already slow. With its own driver, d1a9706 had a p99 of 2.1, 6.1 and 1.4 s over whole runs of 26 s.
+So a p99 of seconds is no regression, and 0.2-0.5 s was not reproduced. The verdict came 1.0 to 2.5 s after the fault, when a batch of apply already
+took 0.5 to 1.8 s. The slow writes are probably those that reached the node before it: in one run, the node happened to be slow before its fault, and p99 was 56 ms.
+
+The other three rows are worse in every pair, and the cause was not found. [The pacer's wait](read-delay.md#one-pacer) of up to 100 ms would explain the latencies.
+One run without the read delay limit still had a p50 of 98 ms, with 7% refused or unsent.
+
 ## Left
 
 - Cores that are slow without being shared should show only as `apply`, so writes would still yield to that node. This was not measured.
