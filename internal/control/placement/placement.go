@@ -28,6 +28,8 @@ const (
 	// source's load. Every such move lowers the sorted list of loads, so
 	// balancing terminates.
 	hysteresis = 0.97
+	// Keywords and lists can lower a node's capacity to this share while it takes records.
+	minCapacityShare = 0.8
 )
 
 // NodeID identifies a node. It is never 0.

@@ -67,6 +67,21 @@ func TestClusterGrowsOneNodeAtATime(t *testing.T) {
 	require.Less(t, s.getImbalance(), 1.26)
 }
 
+func TestBalancingEndsIfRecordsLowerTheCapacity(t *testing.T) {
+	s := newSimulation(t, 1, nil, 4, 3).initialize(1, 200_000)
+	for range 200 {
+		for i := range s.Nodes {
+			node := &s.Nodes[i]
+			node.Capacity = testCapacity
+			if s.Shards[0].hasReplica(node.ID) {
+				node.Capacity = 0.85 * testCapacity
+			}
+		}
+		s.step()
+	}
+	require.Zero(t, s.moveCount)
+}
+
 func TestBalancingWaitsForStableMembership(t *testing.T) {
 	s := newSimulation(t, 1, nil, 3, 3).initialize(3, 1000)
 	s.addNodes(3, nil)
