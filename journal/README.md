@@ -103,6 +103,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Baseline](baseline.md)
 - [Checking every answer of a benchmark](benchmark-model.md)
 - [Peer comparison](peer-comparison.md)
+- [0.4.0 against earlier releases](release-timing.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Testing the promises under faults](fault-testing.md)
 - [Checking a cluster whose faults come from outside](external-faults.md)
