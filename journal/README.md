@@ -117,6 +117,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Library contracts](library-contracts.md)
 - [Independent check of the promises](independent-check.md)
 - [Model review of faults and upgrades before 0.4.0](upgrade-and-fault-review.md)
+- [Model review of the promises of 0.4.0](release-check.md)
 - [Review of the fixes for lost acknowledged data](review-acknowledged-data.md)
 - [Model review of restore, import, expiry and extended codes](review-commands-and-codes.md)
 - [Model review of the earlier reviews' fixes](review-of-fixes.md)
