@@ -31,3 +31,15 @@ Each version ran its own `bench`, so the searches beside the writes and the reca
 
 At this size 0.4.0 is no faster. By medians it takes 9% more CPU time per create and per change, and 16% more per unfiltered search. Earlier builds
 of 0.4.0 had measured 0-4% and 8.5%, and the difference was not investigated. Writes now [wait up to 100 ms](read-delay.md) before a refusal, which explains their p99.
+
+## Against the first working version
+
+8a9ff08 and 1f3e090 alternated three times on an idle 32-core AMD EPYC, with `--records 500000 --duration 8s` and no purge. No run had a violation.
+An attempt with the whole command timed out on an overloaded host.
+
+| | 8a9ff08 | 1f3e090 |
+|---|---|---|
+| creates/s, µs each | 54,400-55,000, 293-297 | 62,800-66,600, 169-188 |
+| changes/s, µs each | 58,500-62,800, 327-349 | 116,700-126,000, 156-170 |
+| write p99, search p99, ms | 214-323, 440-509 | 106-108, 32-41 |
+| unfiltered searches/s, µs each | 9,100-9,420, 1,704-1,799 | 15,900-16,500, 392-414 |
