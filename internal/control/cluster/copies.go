@@ -4,10 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
-// duplicateProbeTimeout delays the discovery of a moved node whose former address drops packets.
+// duplicateProbeTimeout delays the discovery of a moved node whose former address does not answer.
 const duplicateProbeTimeout = callTimeout / 4
 
 // inspectAddress returns the node at address, and its state or nil. That node does not learn this one's address.
@@ -34,6 +35,10 @@ func (m *Manager) checkNotDuplicated(ctx context.Context, state *State, running 
 	defer cancel()
 	// Both addresses may lead to one process, which advertises only one of them.
 	other, _, err := m.inspectAddress(ctx, recorded.PeerAddress)
+	// The transport repeats the error of an earlier dial until a new one has succeeded.
+	for err != nil && concurrent.Sleep(ctx, duplicateProbeTimeout/10) {
+		other, _, err = m.inspectAddress(ctx, recorded.PeerAddress)
+	}
 	if err == nil && other.ID == running.ID && other.PeerAddress != running.PeerAddress {
 		return fmt.Errorf("node %s runs at both %s and %s", running.Name, running.PeerAddress, other.PeerAddress)
 	}

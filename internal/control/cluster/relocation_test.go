@@ -124,13 +124,6 @@ func startClusterAndCopy(t *testing.T) (original, staging *testCluster) {
 	}
 	staging.start().waitUntilSettled()
 	original.start().waitUntilSettled()
-	// Stored states are settled at once, while calls to a node that started later still fail.
-	original.waitUntil(func(t *assert.CollectT) {
-		for _, node := range original.nodes[1:] {
-			_, _, err := original.nodes[0].inspectAddress(original.newContext(), node.self.PeerAddress)
-			require.NoError(t, err)
-		}
-	})
 	original.connectTo(staging, "")
 	staging.connectTo(original, "")
 	return original, staging
