@@ -65,6 +65,7 @@ Local runs shared a 32-core VM with other work, at load averages of 50 to 290. S
 | ce9a8a5 | The seeded tests, upgrades, `TestEveryFault` and the planted bugs: 79 histories | 62101 to 62106 | passed, and detected all 19 |
 | ce9a8a5 | 1,150,000 records: 1,356,736 successful write attempts, 47,259 answered queries | 62001 | passed |
 | e52fe84, with both fixes | `TestSeededSchedules`, `TestSeededFeatureSchedules` and crashes in moves: 15 histories | 63001 to 63006 | passed |
+| e52fe84 | 1,150,000 records: 1,283,452 successful write attempts, 27,676 answered queries | 64000 | passed |
 
 | commit | separate machines | seed | power losses | acknowledged writes | answered queries | result |
 |---|---|---|---|---|---|---|
@@ -72,6 +73,11 @@ Local runs shared a 32-core VM with other work, at load averages of 50 to 290. S
 | f5cbd19 | 1,150,000 records and 350,117 more, 896 MiB | 93 | 3 of all, 2 of one | 1,720,703 | 48,385 | no verdict: the test timeout of 20 minutes ended the checker |
 | ce9a8a5 | 64 dimensions, 144 MiB | 96 | of one, two and three nodes | 88,464 | 16,430 | passed |
 | ce9a8a5 | 1,150,000 records, 832 MiB | 95 | 3 of all, 2 of one | 1,331,447 | 38,047 | P5 failed, as above |
+| e52fe84 | The same, on 4-core VMs | 95 | 1 of one under writes; 3 of all and 1 of one afterwards | 1,312,617 | 36,348 | passed |
+| e52fe84 | 64 dimensions, 144 MiB, 4-core VMs | 98 | 3 of all, 1 of one | 65,971 | 13,288 | passed |
 
 The large runs on separate machines also had 2 partitions, a pause, disks at 100 IOPS, an emptied directory, splits, decommissions and 12 purges. No shard was without writes for more than 4.8 s,
-and no node logged an error. In each, one backup that the faults restarted was ended after 2 minutes. A dropped index still refused 34% to 46% of the queries that reached a node in the large runs.
+and no node logged an error. In the first two, one backup that the faults delayed was ended after 2 minutes. A dropped index still refused 31% to 46% of the queries that reached a node in the large runs.
+
+The second run of seed 95 is weaker than the one that failed. Its faults started 2 minutes late by mistake, so all but the first fell after the last write.
+It also ended with four equal shards, which would not have moved without the fix. The evidence for that fix is the local comparison above, and its unit test.
