@@ -126,7 +126,7 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 		return err
 	}
 	command := statemachine.EncodeEntry(
-		statemachine.Header{Version: statemachine.EntryVersion}, []statemachine.Command{&statemachine.Recovery{}})
+		statemachine.Header{Version: statemachine.RecoveryVersion}, []statemachine.Command{&statemachine.Recovery{}})
 	// A recovered log may hold a split, whose new shard needs another round.
 	for {
 		plan, err := r.inspectSurvivors(ctx)

@@ -8,6 +8,9 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
+// lastReleases maps an entry version to the last release that applies no newer one.
+var lastReleases = map[uint32]string{2: "0.3.0", 3: "0.4.0"}
+
 // GetEntryVersion returns the newest version of log entries that the node applies.
 func (n *Node) GetEntryVersion() uint32 {
 	return max(n.EntryVersion, statemachine.BaselineVersion) // Release 0.3.0 records none.
@@ -21,6 +24,11 @@ func (s *State) GetEntryVersionLimit() uint32 {
 		limit = min(limit, node.GetEntryVersion())
 	}
 	return limit
+}
+
+// IsUpgraded reports whether every node applies log entries of entryVersion.
+func (s *State) IsUpgraded(entryVersion uint32) bool {
+	return s.GetEntryVersionLimit() >= entryVersion
 }
 
 // ListOutdatedNodes returns the names of the nodes that do not apply log entries of entryVersion.
@@ -37,8 +45,8 @@ func (s *State) ListOutdatedNodes(entryVersion uint32) (names []string) {
 func (s *State) CheckUpgraded(features string, entryVersion uint32) error {
 	if names := s.ListOutdatedNodes(entryVersion); len(names) > 0 {
 		return apierror.New(apierror.InvalidArgument,
-			"%s need every node to run a release after 0.3.0: the cluster has recorded no upgrade of %s",
-			features, strings.Join(names, ", "))
+			"%s need every node to run a release after %s: the cluster has recorded no upgrade of %s",
+			features, lastReleases[entryVersion-1], strings.Join(names, ", "))
 	}
 	return nil
 }

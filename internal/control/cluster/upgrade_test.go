@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestOneOutdatedNodeLimitsTheEntryVersion(t *testing.T) {
@@ -13,6 +14,20 @@ func TestOneOutdatedNodeLimitsTheEntryVersion(t *testing.T) {
 	require.EqualValues(t, 2, state.GetEntryVersionLimit())
 	state.Nodes[1].EntryVersion = 3
 	require.EqualValues(t, 3, state.GetEntryVersionLimit())
+}
+
+func TestVersion4NeedsEveryNodeAndKeepsTheFeaturesOfVersion3(t *testing.T) {
+	state := State{Nodes: []Node{{Name: "new", EntryVersion: 4}, {Name: "old", EntryVersion: 3}}}
+	require.False(t, state.IsUpgraded(statemachine.Version4))
+	require.ErrorContains(t, state.CheckUpgraded("tests", statemachine.Version4),
+		"a release after 0.4.0: the cluster has recorded no upgrade of old")
+	require.NoError(t, state.CheckFilterSupport(record.Filter{{Field: record.KeyField}}))
+	require.NoError(t, state.checkNotOutdated(Node{EntryVersion: 3}))
+
+	state.Nodes[1].EntryVersion = 4
+	require.True(t, state.IsUpgraded(statemachine.Version4))
+	require.NoError(t, state.CheckUpgraded("tests", statemachine.Version4))
+	require.ErrorContains(t, state.checkNotOutdated(Node{EntryVersion: 3}), "runs an earlier release")
 }
 
 func TestListsAndNewFiltersNeedEveryNodeUpgraded(t *testing.T) {

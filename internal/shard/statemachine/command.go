@@ -12,8 +12,15 @@ import (
 // EntryVersion is the newest version of a log entry, which is a Header and
 // a sequence of commands. A command's first byte is its kind. Version 2 has the
 // encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch,
-// keyword lists and version 2 of filters.
-const EntryVersion = 3
+// keyword lists and version 2 of filters. docs/formats.md lists what version 4 adds.
+const EntryVersion = Version4
+
+// Version4 is the entry version of release 0.5.0. Behavior that every node must share
+// starts once each of them has recorded it.
+const Version4 = 4
+
+// RecoveryVersion is the first entry version that can hold a Recovery.
+const RecoveryVersion = 3
 
 // BaselineVersion is the entry version that every peer applies: that of release 0.3.0. Version 1 is only read.
 const BaselineVersion = 2
