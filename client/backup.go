@@ -27,7 +27,12 @@ func (c *Client) RestoreRecords(ctx context.Context, request *lagboundv1.Restore
 	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.RestoreRecords, request)
 }
 
-// FinishRestore opens the cluster for writes.
+// FinishRestore compares the record count, and opens the cluster for reads and writes.
 func (c *Client) FinishRestore(ctx context.Context, request *lagboundv1.FinishRestoreRequest) (*lagboundv1.FinishRestoreResponse, error) {
 	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.FinishRestore, request)
+}
+
+// AbortRestore deletes the records of an unfinished restore, and opens the empty cluster.
+func (c *Client) AbortRestore(ctx context.Context, request *lagboundv1.AbortRestoreRequest) (*lagboundv1.AbortRestoreResponse, error) {
+	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.AbortRestore, request)
 }

@@ -3574,7 +3574,10 @@ func (x *PurgeStatus) GetDeletedCount() uint64 {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requires metadata that includes every change acknowledged before the call: the schema, indexes,
+	// expiry, purges and restore. The call is then UNAVAILABLE without a majority of the metadata group.
+	Linearizable  bool `protobuf:"varint,1,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3609,6 +3612,13 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
+func (x *StatusRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leaves out missing_shards.
@@ -3632,6 +3642,8 @@ type StatusResponse struct {
 	RestoringBackupId string `protobuf:"bytes,13,opt,name=restoring_backup_id,json=restoringBackupId,proto3" json:"restoring_backup_id,omitempty"`
 	// The shards whose record count is unknown, because they have neither a leader nor a serving replica.
 	MissingShards []uint64 `protobuf:"varint,14,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	// Confirms the request's linearizable, which a release before 0.5.0 ignores.
+	Linearizable  bool `protobuf:"varint,20,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3755,6 +3767,13 @@ func (x *StatusResponse) GetMissingShards() []uint64 {
 		return x.MissingShards
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
 }
 
 type GetRoutesRequest struct {
@@ -3916,14 +3935,16 @@ func (x *GetRoutesResponse) GetUnixUs() int64 {
 // replicas. An existing cluster must have the schema, and any nonzero replicas
 // and lag_bound_ms.
 type InitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schema        *Schema                `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	LagBoundMs    uint64                 `protobuf:"varint,4,opt,name=lag_bound_ms,json=lagBoundMs,proto3" json:"lag_bound_ms,omitempty"`
-	ExpectNodes   uint32                 `protobuf:"varint,5,opt,name=expect_nodes,json=expectNodes,proto3" json:"expect_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Schema      *Schema                `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	Shards      uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Replicas    uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	LagBoundMs  uint64                 `protobuf:"varint,4,opt,name=lag_bound_ms,json=lagBoundMs,proto3" json:"lag_bound_ms,omitempty"`
+	ExpectNodes uint32                 `protobuf:"varint,5,opt,name=expect_nodes,json=expectNodes,proto3" json:"expect_nodes,omitempty"`
+	// The fields that a new cluster declares without an index. An existing cluster keeps its indexes.
+	UnindexedFields []string `protobuf:"bytes,6,rep,name=unindexed_fields,json=unindexedFields,proto3" json:"unindexed_fields,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
@@ -3989,6 +4010,13 @@ func (x *InitRequest) GetExpectNodes() uint32 {
 		return x.ExpectNodes
 	}
 	return 0
+}
+
+func (x *InitRequest) GetUnindexedFields() []string {
+	if x != nil {
+		return x.UnindexedFields
+	}
+	return nil
 }
 
 type InitResponse struct {
@@ -4178,8 +4206,10 @@ type RecoverResponse struct {
 	Shards []*RecoveredShard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The node that the metadata group continues from. Empty if that group has a majority.
 	MetadataSourceNode string `protobuf:"bytes,3,opt,name=metadata_source_node,json=metadataSourceNode,proto3" json:"metadata_source_node,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The fields that the recovery has declared for stored values whose declaration was lost.
+	RecoveredFields []string `protobuf:"bytes,4,rep,name=recovered_fields,json=recoveredFields,proto3" json:"recovered_fields,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
@@ -4231,6 +4261,13 @@ func (x *RecoverResponse) GetMetadataSourceNode() string {
 		return x.MetadataSourceNode
 	}
 	return ""
+}
+
+func (x *RecoverResponse) GetRecoveredFields() []string {
+	if x != nil {
+		return x.RecoveredFields
+	}
+	return nil
 }
 
 type RecoveredShard struct {
@@ -4524,7 +4561,9 @@ type ReadBackupRequest struct {
 	// Route describes hashes.
 	FirstHash uint64 `protobuf:"varint,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	// The call fails with NOT_FOUND if the cursor's snapshot is lost.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The caller knows keyword_list values. Without it, a cluster with such a field refuses the call.
+	SupportsLists bool `protobuf:"varint,3,opt,name=supports_lists,json=supportsLists,proto3" json:"supports_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4571,6 +4610,13 @@ func (x *ReadBackupRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ReadBackupRequest) GetSupportsLists() bool {
+	if x != nil {
+		return x.SupportsLists
+	}
+	return false
 }
 
 type ReadBackupResponse struct {
@@ -4947,6 +4993,105 @@ func (x *FinishRestoreResponse) GetRecordCount() uint64 {
 	return 0
 }
 
+type AbortRestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call changes nothing unless this backup is being restored. See StatusResponse.restoring_backup_id.
+	BackupId string `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Changes nothing if the restore has stored a record.
+	IfEmpty       bool `protobuf:"varint,2,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortRestoreRequest) Reset() {
+	*x = AbortRestoreRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortRestoreRequest) ProtoMessage() {}
+
+func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
+func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *AbortRestoreRequest) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *AbortRestoreRequest) GetIfEmpty() bool {
+	if x != nil {
+		return x.IfEmpty
+	}
+	return false
+}
+
+type AbortRestoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the call changed nothing.
+	Aborted       bool `protobuf:"varint,1,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortRestoreResponse) Reset() {
+	*x = AbortRestoreResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortRestoreResponse) ProtoMessage() {}
+
+func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
+func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *AbortRestoreResponse) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
+	}
+	return false
+}
+
 // Only a field whose index is ready can be in a filter or an order.
 type IndexStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4960,7 +5105,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5117,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5130,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -5020,7 +5165,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5032,7 +5177,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5045,7 +5190,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -5070,7 +5215,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5227,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5240,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 type DropIndexRequest struct {
@@ -5107,7 +5252,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5264,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5277,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -5150,7 +5295,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5162,7 +5307,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5175,7 +5320,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -5196,7 +5341,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5208,7 +5353,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5221,7 +5366,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -5267,7 +5412,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5424,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5292,7 +5437,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Expiry) GetField() string {
@@ -5339,7 +5484,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5351,7 +5496,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5364,7 +5509,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -5382,7 +5527,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5394,7 +5539,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5407,7 +5552,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 type ClearExpiryResponse struct {
@@ -5418,7 +5563,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5430,7 +5575,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5443,7 +5588,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -5753,8 +5898,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\vPurgeStatus\x12\x19\n" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
-	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\"\x0f\n" +
-	"\rStatusRequest\"\xbb\x04\n" +
+	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\"3\n" +
+	"\rStatusRequest\x12\"\n" +
+	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xdf\x04\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -5770,7 +5916,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	" \x01(\v2\x13.lagbound.v1.ExpiryR\x06expiry\x120\n" +
 	"\x06purges\x18\f \x03(\v2\x18.lagbound.v1.PurgeStatusR\x06purges\x12.\n" +
 	"\x13restoring_backup_id\x18\r \x01(\tR\x11restoringBackupId\x12%\n" +
-	"\x0emissing_shards\x18\x0e \x03(\x04R\rmissingShards\"\x12\n" +
+	"\x0emissing_shards\x18\x0e \x03(\x04R\rmissingShards\x12\"\n" +
+	"\flinearizable\x18\x14 \x01(\bR\flinearizable\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -5779,14 +5926,15 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.lagbound.v1.RouteR\x06routes\x12\"\n" +
 	"\rquery_turn_us\x18\x02 \x01(\rR\vqueryTurnUs\x12\x17\n" +
-	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\xb3\x01\n" +
+	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\xde\x01\n" +
 	"\vInitRequest\x12+\n" +
 	"\x06schema\x18\x01 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12 \n" +
 	"\flag_bound_ms\x18\x04 \x01(\x04R\n" +
 	"lagBoundMs\x12!\n" +
-	"\fexpect_nodes\x18\x05 \x01(\rR\vexpectNodes\"(\n" +
+	"\fexpect_nodes\x18\x05 \x01(\rR\vexpectNodes\x12)\n" +
+	"\x10unindexed_fields\x18\x06 \x03(\tR\x0funindexedFields\"(\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\")\n" +
 	"\x13DecommissionRequest\x12\x12\n" +
@@ -5795,11 +5943,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0eRecoverRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\tR\tlostNodes\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\x96\x01\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xc1\x01\n" +
 	"\x0fRecoverResponse\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.lagbound.v1.RecoveredShardR\x06shards\x120\n" +
-	"\x14metadata_source_node\x18\x03 \x01(\tR\x12metadataSourceNode\"\xa0\x01\n" +
+	"\x14metadata_source_node\x18\x03 \x01(\tR\x12metadataSourceNode\x12)\n" +
+	"\x10recovered_fields\x18\x04 \x03(\tR\x0frecoveredFields\"\xa0\x01\n" +
 	"\x0eRecoveredShard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vsource_node\x18\x02 \x01(\tR\n" +
@@ -5824,11 +5973,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x13ReadChangesResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.lagbound.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
-	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\"J\n" +
+	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\"q\n" +
 	"\x11ReadBackupRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xa2\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
+	"\x0esupports_lists\x18\x03 \x01(\bR\rsupportsLists\"\xa2\x01\n" +
 	"\x12ReadBackupResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -5852,7 +6002,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\":\n" +
 	"\x15FinishRestoreResponse\x12!\n" +
-	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\"n\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\"M\n" +
+	"\x13AbortRestoreRequest\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x19\n" +
+	"\bif_empty\x18\x02 \x01(\bR\aifEmpty\"0\n" +
+	"\x14AbortRestoreResponse\x12\x18\n" +
+	"\aaborted\x18\x01 \x01(\bR\aaborted\"n\n" +
 	"\vIndexStatus\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.IndexStateR\x05state\x12\x1a\n" +
@@ -5922,7 +6077,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xf7\x0f\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xcc\x10\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -5948,7 +6103,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"ReadBackup\x12\x1e.lagbound.v1.ReadBackupRequest\x1a\x1f.lagbound.v1.ReadBackupResponse\x12S\n" +
 	"\fBeginRestore\x12 .lagbound.v1.BeginRestoreRequest\x1a!.lagbound.v1.BeginRestoreResponse\x12Y\n" +
 	"\x0eRestoreRecords\x12\".lagbound.v1.RestoreRecordsRequest\x1a#.lagbound.v1.RestoreRecordsResponse\x12V\n" +
-	"\rFinishRestore\x12!.lagbound.v1.FinishRestoreRequest\x1a\".lagbound.v1.FinishRestoreResponse\x12G\n" +
+	"\rFinishRestore\x12!.lagbound.v1.FinishRestoreRequest\x1a\".lagbound.v1.FinishRestoreResponse\x12S\n" +
+	"\fAbortRestore\x12 .lagbound.v1.AbortRestoreRequest\x1a!.lagbound.v1.AbortRestoreResponse\x12G\n" +
 	"\bAddIndex\x12\x1c.lagbound.v1.AddIndexRequest\x1a\x1d.lagbound.v1.AddIndexResponse\x12J\n" +
 	"\tDropIndex\x12\x1d.lagbound.v1.DropIndexRequest\x1a\x1e.lagbound.v1.DropIndexResponse\x12J\n" +
 	"\tSetExpiry\x12\x1d.lagbound.v1.SetExpiryRequest\x1a\x1e.lagbound.v1.SetExpiryResponse\x12P\n" +
@@ -5967,7 +6123,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
 	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
@@ -6047,40 +6203,42 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*RestoreRecordsResponse)(nil), // 75: lagbound.v1.RestoreRecordsResponse
 	(*FinishRestoreRequest)(nil),   // 76: lagbound.v1.FinishRestoreRequest
 	(*FinishRestoreResponse)(nil),  // 77: lagbound.v1.FinishRestoreResponse
-	(*IndexStatus)(nil),            // 78: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),        // 79: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),       // 80: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),       // 81: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),      // 82: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),       // 83: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                 // 84: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),      // 85: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),     // 86: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),    // 87: lagbound.v1.ClearExpiryResponse
-	nil,                            // 88: lagbound.v1.Record.FieldsEntry
-	nil,                            // 89: lagbound.v1.PutRequest.FieldsEntry
-	nil,                            // 90: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                            // 91: lagbound.v1.Operation.FieldsEntry
-	nil,                            // 92: lagbound.v1.Filter.ConditionsEntry
-	nil,                            // 93: lagbound.v1.QueryRequest.FilterEntry
-	nil,                            // 94: lagbound.v1.CountRequest.FilterEntry
-	nil,                            // 95: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                            // 96: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                            // 97: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                            // 98: lagbound.v1.SearchRequest.FilterEntry
-	nil,                            // 99: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 100: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 101: lagbound.v1.Schema.FieldsEntry
+	(*AbortRestoreRequest)(nil),    // 78: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),   // 79: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),            // 80: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),        // 81: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),       // 82: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),       // 83: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),      // 84: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),       // 85: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                 // 86: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),      // 87: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),     // 88: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),    // 89: lagbound.v1.ClearExpiryResponse
+	nil,                            // 90: lagbound.v1.Record.FieldsEntry
+	nil,                            // 91: lagbound.v1.PutRequest.FieldsEntry
+	nil,                            // 92: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                            // 93: lagbound.v1.Operation.FieldsEntry
+	nil,                            // 94: lagbound.v1.Filter.ConditionsEntry
+	nil,                            // 95: lagbound.v1.QueryRequest.FilterEntry
+	nil,                            // 96: lagbound.v1.CountRequest.FilterEntry
+	nil,                            // 97: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                            // 98: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                            // 99: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                            // 100: lagbound.v1.SearchRequest.FilterEntry
+	nil,                            // 101: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                            // 102: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 103: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	9,   // 1: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	88,  // 2: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	89,  // 3: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	90,  // 4: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	90,  // 2: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	91,  // 3: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	92,  // 4: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	10,  // 5: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	1,   // 6: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	91,  // 7: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	93,  // 7: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	19,  // 8: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	7,   // 9: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	21,  // 10: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -6096,36 +6254,36 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	8,   // 20: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
 	26,  // 21: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
 	28,  // 22: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	92,  // 23: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	93,  // 24: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	94,  // 23: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	95,  // 24: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	29,  // 25: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	2,   // 26: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	10,  // 27: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	94,  // 28: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	96,  // 28: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	2,   // 29: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	95,  // 30: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	96,  // 31: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	97,  // 30: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	98,  // 31: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	2,   // 32: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	36,  // 33: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	97,  // 34: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	98,  // 35: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	99,  // 34: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	100, // 35: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	2,   // 36: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	39,  // 37: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	10,  // 38: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	99,  // 39: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	101, // 39: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
 	3,   // 40: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	3,   // 41: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,   // 42: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	100, // 43: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	102, // 43: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	5,   // 44: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	51,  // 45: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	101, // 46: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	103, // 46: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	3,   // 47: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	50,  // 48: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	52,  // 49: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
 	53,  // 50: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	78,  // 51: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	84,  // 52: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	80,  // 51: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	86,  // 52: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
 	54,  // 53: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
 	58,  // 54: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
 	53,  // 55: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
@@ -6136,7 +6294,7 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	53,  // 60: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
 	10,  // 61: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
 	6,   // 62: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	84,  // 63: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	86,  // 63: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
 	8,   // 64: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
 	8,   // 65: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
 	8,   // 66: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
@@ -6173,40 +6331,42 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	72,  // 97: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
 	74,  // 98: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
 	76,  // 99: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	79,  // 100: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	81,  // 101: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	83,  // 102: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	86,  // 103: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	12,  // 104: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	14,  // 105: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	16,  // 106: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	18,  // 107: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	22,  // 108: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	25,  // 109: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	31,  // 110: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	33,  // 111: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	38,  // 112: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	41,  // 113: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	43,  // 114: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	45,  // 115: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	47,  // 116: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	49,  // 117: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	56,  // 118: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	59,  // 119: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	61,  // 120: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	63,  // 121: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	65,  // 122: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	69,  // 123: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	71,  // 124: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	73,  // 125: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	75,  // 126: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	77,  // 127: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	80,  // 128: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	82,  // 129: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	85,  // 130: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	87,  // 131: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	104, // [104:132] is the sub-list for method output_type
-	76,  // [76:104] is the sub-list for method input_type
+	78,  // 100: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	81,  // 101: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	83,  // 102: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	85,  // 103: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	88,  // 104: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	12,  // 105: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	14,  // 106: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	16,  // 107: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	18,  // 108: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	22,  // 109: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	25,  // 110: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	31,  // 111: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	33,  // 112: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	38,  // 113: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	41,  // 114: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	43,  // 115: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	45,  // 116: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	47,  // 117: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	49,  // 118: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	56,  // 119: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	59,  // 120: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	61,  // 121: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	63,  // 122: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	65,  // 123: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	69,  // 124: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	71,  // 125: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	73,  // 126: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	75,  // 127: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	77,  // 128: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	79,  // 129: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	82,  // 130: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	84,  // 131: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	87,  // 132: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	89,  // 133: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	105, // [105:134] is the sub-list for method output_type
+	76,  // [76:105] is the sub-list for method input_type
 	76,  // [76:76] is the sub-list for extension type_name
 	76,  // [76:76] is the sub-list for extension extendee
 	0,   // [0:76] is the sub-list for field type_name
@@ -6241,7 +6401,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   95,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,7 @@ const (
 	Lagbound_BeginRestore_FullMethodName   = "/lagbound.v1.Lagbound/BeginRestore"
 	Lagbound_RestoreRecords_FullMethodName = "/lagbound.v1.Lagbound/RestoreRecords"
 	Lagbound_FinishRestore_FullMethodName  = "/lagbound.v1.Lagbound/FinishRestore"
+	Lagbound_AbortRestore_FullMethodName   = "/lagbound.v1.Lagbound/AbortRestore"
 	Lagbound_AddIndex_FullMethodName       = "/lagbound.v1.Lagbound/AddIndex"
 	Lagbound_DropIndex_FullMethodName      = "/lagbound.v1.Lagbound/DropIndex"
 	Lagbound_SetExpiry_FullMethodName      = "/lagbound.v1.Lagbound/SetExpiry"
@@ -98,13 +99,15 @@ type LagboundClient interface {
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
 	ReadBackup(ctx context.Context, in *ReadBackupRequest, opts ...grpc.CallOption) (*ReadBackupResponse, error)
-	// BeginRestore reserves an empty cluster for one backup, and refuses other writes.
+	// BeginRestore reserves an empty cluster for one backup, and refuses clients' reads and writes.
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
 	// RestoreRecords creates those of the records that are absent, with their versions.
 	// A version that is not above all those that the cluster gave out before the restore is raised.
 	RestoreRecords(ctx context.Context, in *RestoreRecordsRequest, opts ...grpc.CallOption) (*RestoreRecordsResponse, error)
-	// FinishRestore opens the cluster for writes.
+	// FinishRestore compares the record count, and opens the cluster for reads and writes.
 	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error)
+	// AbortRestore deletes the records of an unfinished restore, and opens the empty cluster.
+	AbortRestore(ctx context.Context, in *AbortRestoreRequest, opts ...grpc.CallOption) (*AbortRestoreResponse, error)
 	// AddIndex declares a field if it is new, and starts building its index.
 	AddIndex(ctx context.Context, in *AddIndexRequest, opts ...grpc.CallOption) (*AddIndexResponse, error)
 	// DropIndex frees a field's index. The field's values stay stored and writable.
@@ -363,6 +366,16 @@ func (c *lagboundClient) FinishRestore(ctx context.Context, in *FinishRestoreReq
 	return out, nil
 }
 
+func (c *lagboundClient) AbortRestore(ctx context.Context, in *AbortRestoreRequest, opts ...grpc.CallOption) (*AbortRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AbortRestoreResponse)
+	err := c.cc.Invoke(ctx, Lagbound_AbortRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lagboundClient) AddIndex(ctx context.Context, in *AddIndexRequest, opts ...grpc.CallOption) (*AddIndexResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AddIndexResponse)
@@ -452,13 +465,15 @@ type LagboundServer interface {
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
 	ReadBackup(context.Context, *ReadBackupRequest) (*ReadBackupResponse, error)
-	// BeginRestore reserves an empty cluster for one backup, and refuses other writes.
+	// BeginRestore reserves an empty cluster for one backup, and refuses clients' reads and writes.
 	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
 	// RestoreRecords creates those of the records that are absent, with their versions.
 	// A version that is not above all those that the cluster gave out before the restore is raised.
 	RestoreRecords(context.Context, *RestoreRecordsRequest) (*RestoreRecordsResponse, error)
-	// FinishRestore opens the cluster for writes.
+	// FinishRestore compares the record count, and opens the cluster for reads and writes.
 	FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error)
+	// AbortRestore deletes the records of an unfinished restore, and opens the empty cluster.
+	AbortRestore(context.Context, *AbortRestoreRequest) (*AbortRestoreResponse, error)
 	// AddIndex declares a field if it is new, and starts building its index.
 	AddIndex(context.Context, *AddIndexRequest) (*AddIndexResponse, error)
 	// DropIndex frees a field's index. The field's values stay stored and writable.
@@ -548,6 +563,9 @@ func (UnimplementedLagboundServer) RestoreRecords(context.Context, *RestoreRecor
 }
 func (UnimplementedLagboundServer) FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRestore not implemented")
+}
+func (UnimplementedLagboundServer) AbortRestore(context.Context, *AbortRestoreRequest) (*AbortRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AbortRestore not implemented")
 }
 func (UnimplementedLagboundServer) AddIndex(context.Context, *AddIndexRequest) (*AddIndexResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddIndex not implemented")
@@ -1014,6 +1032,24 @@ func _Lagbound_FinishRestore_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_AbortRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AbortRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).AbortRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_AbortRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).AbortRestore(ctx, req.(*AbortRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Lagbound_AddIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddIndexRequest)
 	if err := dec(in); err != nil {
@@ -1188,6 +1224,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishRestore",
 			Handler:    _Lagbound_FinishRestore_Handler,
+		},
+		{
+			MethodName: "AbortRestore",
+			Handler:    _Lagbound_AbortRestore_Handler,
 		},
 		{
 			MethodName: "AddIndex",

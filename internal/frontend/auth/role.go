@@ -25,7 +25,7 @@ var requiredRoles = map[string]Role{
 	"CreatePurge": Write, "CancelPurge": Write,
 
 	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin,
-	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin,
+	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin, "AbortRestore": Admin,
 	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin,
 }
 

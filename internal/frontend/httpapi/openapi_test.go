@@ -156,6 +156,10 @@ func (sampleService) FinishRestore(context.Context, *lagboundv1.FinishRestoreReq
 	return newSample[lagboundv1.FinishRestoreResponse](), nil
 }
 
+func (sampleService) AbortRestore(context.Context, *lagboundv1.AbortRestoreRequest) (*lagboundv1.AbortRestoreResponse, error) {
+	return newSample[lagboundv1.AbortRestoreResponse](), nil
+}
+
 func (sampleService) AddIndex(context.Context, *lagboundv1.AddIndexRequest) (*lagboundv1.AddIndexResponse, error) {
 	return newSample[lagboundv1.AddIndexResponse](), nil
 }

@@ -89,6 +89,18 @@ func parseGet(e *exchange) (*lagboundv1.GetRequest, error) {
 	return request, err
 }
 
+func parseStatus(e *exchange) (*lagboundv1.StatusRequest, error) {
+	request, err := parseEmpty[lagboundv1.StatusRequest](e)
+	if err != nil || !e.query.Has("linearizable") {
+		return request, err
+	}
+	text := e.query.Get("linearizable")
+	if request.Linearizable, err = strconv.ParseBool(text); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "linearizable is %.100q, expected true or false", text)
+	}
+	return request, nil
+}
+
 func parseGetPurge(e *exchange) (*lagboundv1.GetPurgeRequest, error) {
 	request, err := parseEmpty[lagboundv1.GetPurgeRequest](e)
 	if err == nil {

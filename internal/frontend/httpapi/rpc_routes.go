@@ -20,6 +20,8 @@ const (
 func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 	deleteRoute := newRPCRoute(http.MethodDelete, recordPath, "Delete", parseDelete, service.Delete)
 	deleteRoute.queryKeys = []string{"if_version"}
+	statusRoute := newRPCRoute(http.MethodGet, "/v1/status", "Status", parseStatus, service.Status)
+	statusRoute.queryKeys = []string{"linearizable"}
 	return []route{
 		newRPCRoute(http.MethodPut, recordPath, "Put", parsePut, service.Put),
 		newRPCRoute(http.MethodPatch, recordPath, "Patch", parsePatch, service.Patch),
@@ -35,7 +37,7 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodGet, purgePath, "GetPurge", parseGetPurge, service.GetPurge),
 		newRPCRoute(http.MethodDelete, purgePath, "CancelPurge", parseCancelPurge, service.CancelPurge),
 		newRPCRoute(http.MethodPost, "/v1/verify", "Verify", parseEmpty[lagboundv1.VerifyRequest], service.Verify),
-		newRPCRoute(http.MethodGet, "/v1/status", "Status", parseEmpty[lagboundv1.StatusRequest], service.Status),
+		statusRoute,
 		newRPCRoute(http.MethodGet, "/v1/routes", "GetRoutes", parseEmpty[lagboundv1.GetRoutesRequest], service.GetRoutes),
 		newRPCRoute(http.MethodPost, "/v1/init", "Init", newBodyParser(jsonapi.DecodeInitRequest), service.Init),
 		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest), service.Decommission),
@@ -49,6 +51,7 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPost, "/v1/restore/begin", "BeginRestore", newBodyParser(jsonapi.DecodeBeginRestoreRequest), service.BeginRestore),
 		newRPCRoute(http.MethodPost, "/v1/restore/records", "RestoreRecords", newBodyParser(jsonapi.DecodeRestoreRecordsRequest), service.RestoreRecords),
 		newRPCRoute(http.MethodPost, "/v1/restore/finish", "FinishRestore", newBodyParser(jsonapi.DecodeFinishRestoreRequest), service.FinishRestore),
+		newRPCRoute(http.MethodPost, "/v1/restore/abort", "AbortRestore", newBodyParser(jsonapi.DecodeAbortRestoreRequest), service.AbortRestore),
 	}
 }
 

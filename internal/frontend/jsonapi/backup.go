@@ -7,6 +7,8 @@ import (
 // DecodeReadBackupRequest decodes the body that opens or reads a snapshot.
 func DecodeReadBackupRequest(input Input) (*lagboundv1.ReadBackupRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.ReadBackupRequest) error {
+		// Unlike an unknown protobuf field, a JSON array is visible to every caller.
+		request.SupportsLists = true
 		return d.readOptions([]string{"first_hash", "cursor"}, func(key string) (err error) {
 			if key == "cursor" {
 				request.Cursor, err = d.readString()
@@ -58,6 +60,21 @@ func DecodeFinishRestoreRequest(input Input) (*lagboundv1.FinishRestoreRequest, 
 				request.BackupId, err = d.readString()
 			} else {
 				request.RecordCount, err = readUnsigned[uint64](d)
+			}
+			return err
+		})
+	})
+}
+
+// DecodeAbortRestoreRequest decodes the body that aborts a restore.
+func DecodeAbortRestoreRequest(input Input) (*lagboundv1.AbortRestoreRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.AbortRestoreRequest) error {
+		// A null if_empty is an error, since taking it as false would delete records.
+		return d.readObject([]string{"backup_id", "if_empty"}, func(key string) (err error) {
+			if key == "backup_id" {
+				request.BackupId, err = d.readString()
+			} else {
+				request.IfEmpty, err = d.readBool()
 			}
 			return err
 		})

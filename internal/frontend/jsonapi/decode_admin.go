@@ -2,12 +2,13 @@ package jsonapi
 
 import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 var (
 	purgeKeys  = []string{"filter", "dry_run"}
 	schemaKeys = []string{"dimensions", "metric", "fields"}
-	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes"}
+	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields"}
 )
 
 // DecodeCreatePurgeRequest decodes the body that starts a purge.
@@ -65,6 +66,8 @@ func DecodeInitRequest(input Input) (*lagboundv1.InitRequest, error) {
 				request.LagBoundMs, err = readUnsigned[uint64](d)
 			case "expect_nodes":
 				request.ExpectNodes, err = readUnsigned[uint32](d)
+			case "unindexed_fields":
+				request.UnindexedFields, err = d.readNames(record.MaxFieldCount)
 			}
 			return err
 		})
@@ -90,11 +93,17 @@ func DecodeRecoverRequest(input Input) (*lagboundv1.RecoverRequest, error) {
 				request.AcceptDataLoss, err = d.readBool()
 				return err
 			}
-			return d.readArray(maxNameCount, func() error {
-				name, err := d.readString()
-				request.LostNodes = append(request.LostNodes, name)
-				return err
-			})
+			request.LostNodes, err = d.readNames(maxNameCount)
+			return err
 		})
 	})
+}
+
+func (d *decoder) readNames(maxCount int) (names []string, err error) {
+	err = d.readArray(maxCount, func() error {
+		name, err := d.readString()
+		names = append(names, name)
+		return err
+	})
+	return names, err
 }

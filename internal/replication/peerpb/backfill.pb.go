@@ -234,6 +234,87 @@ func (x *EstimateFieldResponse) GetAvailableBytes() int64 {
 	return 0
 }
 
+type ListStoredFieldsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStoredFieldsRequest) Reset() {
+	*x = ListStoredFieldsRequest{}
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStoredFieldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStoredFieldsRequest) ProtoMessage() {}
+
+func (x *ListStoredFieldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStoredFieldsRequest.ProtoReflect.Descriptor instead.
+func (*ListStoredFieldsRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{4}
+}
+
+type ListStoredFieldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The record.FieldType of each record.FieldID.
+	FieldTypes    map[uint32]uint32 `protobuf:"bytes,1,rep,name=field_types,json=fieldTypes,proto3" json:"field_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStoredFieldsResponse) Reset() {
+	*x = ListStoredFieldsResponse{}
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStoredFieldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStoredFieldsResponse) ProtoMessage() {}
+
+func (x *ListStoredFieldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStoredFieldsResponse.ProtoReflect.Descriptor instead.
+func (*ListStoredFieldsResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListStoredFieldsResponse) GetFieldTypes() map[uint32]uint32 {
+	if x != nil {
+		return x.FieldTypes
+	}
+	return nil
+}
+
 var File_lagbound_peer_v1_backfill_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
@@ -251,10 +332,18 @@ const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"field_type\x18\x02 \x01(\rR\tfieldType\"g\n" +
 	"\x15EstimateFieldResponse\x12%\n" +
 	"\x0erequired_bytes\x18\x01 \x01(\x03R\rrequiredBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes2\xc8\x01\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\"\x19\n" +
+	"\x17ListStoredFieldsRequest\"\xb6\x01\n" +
+	"\x18ListStoredFieldsResponse\x12[\n" +
+	"\vfield_types\x18\x01 \x03(\v2:.lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntryR\n" +
+	"fieldTypes\x1a=\n" +
+	"\x0fFieldTypesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xb3\x02\n" +
 	"\bBackfill\x12Z\n" +
 	"\vGetProgress\x12$.lagbound.peer.v1.GetProgressRequest\x1a%.lagbound.peer.v1.GetProgressResponse\x12`\n" +
-	"\rEstimateField\x12&.lagbound.peer.v1.EstimateFieldRequest\x1a'.lagbound.peer.v1.EstimateFieldResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
+	"\rEstimateField\x12&.lagbound.peer.v1.EstimateFieldRequest\x1a'.lagbound.peer.v1.EstimateFieldResponse\x12i\n" +
+	"\x10ListStoredFields\x12).lagbound.peer.v1.ListStoredFieldsRequest\x1a*.lagbound.peer.v1.ListStoredFieldsResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
 var (
 	file_lagbound_peer_v1_backfill_proto_rawDescOnce sync.Once
@@ -268,23 +357,29 @@ func file_lagbound_peer_v1_backfill_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_backfill_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_backfill_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_lagbound_peer_v1_backfill_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_lagbound_peer_v1_backfill_proto_goTypes = []any{
-	(*GetProgressRequest)(nil),    // 0: lagbound.peer.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),   // 1: lagbound.peer.v1.GetProgressResponse
-	(*EstimateFieldRequest)(nil),  // 2: lagbound.peer.v1.EstimateFieldRequest
-	(*EstimateFieldResponse)(nil), // 3: lagbound.peer.v1.EstimateFieldResponse
+	(*GetProgressRequest)(nil),       // 0: lagbound.peer.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),      // 1: lagbound.peer.v1.GetProgressResponse
+	(*EstimateFieldRequest)(nil),     // 2: lagbound.peer.v1.EstimateFieldRequest
+	(*EstimateFieldResponse)(nil),    // 3: lagbound.peer.v1.EstimateFieldResponse
+	(*ListStoredFieldsRequest)(nil),  // 4: lagbound.peer.v1.ListStoredFieldsRequest
+	(*ListStoredFieldsResponse)(nil), // 5: lagbound.peer.v1.ListStoredFieldsResponse
+	nil,                              // 6: lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntry
 }
 var file_lagbound_peer_v1_backfill_proto_depIdxs = []int32{
-	0, // 0: lagbound.peer.v1.Backfill.GetProgress:input_type -> lagbound.peer.v1.GetProgressRequest
-	2, // 1: lagbound.peer.v1.Backfill.EstimateField:input_type -> lagbound.peer.v1.EstimateFieldRequest
-	1, // 2: lagbound.peer.v1.Backfill.GetProgress:output_type -> lagbound.peer.v1.GetProgressResponse
-	3, // 3: lagbound.peer.v1.Backfill.EstimateField:output_type -> lagbound.peer.v1.EstimateFieldResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	6, // 0: lagbound.peer.v1.ListStoredFieldsResponse.field_types:type_name -> lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntry
+	0, // 1: lagbound.peer.v1.Backfill.GetProgress:input_type -> lagbound.peer.v1.GetProgressRequest
+	2, // 2: lagbound.peer.v1.Backfill.EstimateField:input_type -> lagbound.peer.v1.EstimateFieldRequest
+	4, // 3: lagbound.peer.v1.Backfill.ListStoredFields:input_type -> lagbound.peer.v1.ListStoredFieldsRequest
+	1, // 4: lagbound.peer.v1.Backfill.GetProgress:output_type -> lagbound.peer.v1.GetProgressResponse
+	3, // 5: lagbound.peer.v1.Backfill.EstimateField:output_type -> lagbound.peer.v1.EstimateFieldResponse
+	5, // 6: lagbound.peer.v1.Backfill.ListStoredFields:output_type -> lagbound.peer.v1.ListStoredFieldsResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_backfill_proto_init() }
@@ -298,7 +393,7 @@ func file_lagbound_peer_v1_backfill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_backfill_proto_rawDesc), len(file_lagbound_peer_v1_backfill_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backfill_GetProgress_FullMethodName   = "/lagbound.peer.v1.Backfill/GetProgress"
-	Backfill_EstimateField_FullMethodName = "/lagbound.peer.v1.Backfill/EstimateField"
+	Backfill_GetProgress_FullMethodName      = "/lagbound.peer.v1.Backfill/GetProgress"
+	Backfill_EstimateField_FullMethodName    = "/lagbound.peer.v1.Backfill/EstimateField"
+	Backfill_ListStoredFields_FullMethodName = "/lagbound.peer.v1.Backfill/ListStoredFields"
 )
 
 // BackfillClient is the client API for Backfill service.
@@ -34,6 +35,8 @@ type BackfillClient interface {
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*GetProgressResponse, error)
 	// EstimateField reports whether the node has memory for another field index.
 	EstimateField(ctx context.Context, in *EstimateFieldRequest, opts ...grpc.CallOption) (*EstimateFieldResponse, error)
+	// ListStoredFields reads all of the node's records, and returns the fields that they have.
+	ListStoredFields(ctx context.Context, in *ListStoredFieldsRequest, opts ...grpc.CallOption) (*ListStoredFieldsResponse, error)
 }
 
 type backfillClient struct {
@@ -64,6 +67,16 @@ func (c *backfillClient) EstimateField(ctx context.Context, in *EstimateFieldReq
 	return out, nil
 }
 
+func (c *backfillClient) ListStoredFields(ctx context.Context, in *ListStoredFieldsRequest, opts ...grpc.CallOption) (*ListStoredFieldsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListStoredFieldsResponse)
+	err := c.cc.Invoke(ctx, Backfill_ListStoredFields_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackfillServer is the server API for Backfill service.
 // All implementations must embed UnimplementedBackfillServer
 // for forward compatibility.
@@ -75,6 +88,8 @@ type BackfillServer interface {
 	GetProgress(context.Context, *GetProgressRequest) (*GetProgressResponse, error)
 	// EstimateField reports whether the node has memory for another field index.
 	EstimateField(context.Context, *EstimateFieldRequest) (*EstimateFieldResponse, error)
+	// ListStoredFields reads all of the node's records, and returns the fields that they have.
+	ListStoredFields(context.Context, *ListStoredFieldsRequest) (*ListStoredFieldsResponse, error)
 	mustEmbedUnimplementedBackfillServer()
 }
 
@@ -90,6 +105,9 @@ func (UnimplementedBackfillServer) GetProgress(context.Context, *GetProgressRequ
 }
 func (UnimplementedBackfillServer) EstimateField(context.Context, *EstimateFieldRequest) (*EstimateFieldResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EstimateField not implemented")
+}
+func (UnimplementedBackfillServer) ListStoredFields(context.Context, *ListStoredFieldsRequest) (*ListStoredFieldsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListStoredFields not implemented")
 }
 func (UnimplementedBackfillServer) mustEmbedUnimplementedBackfillServer() {}
 func (UnimplementedBackfillServer) testEmbeddedByValue()                  {}
@@ -148,6 +166,24 @@ func _Backfill_EstimateField_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backfill_ListStoredFields_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListStoredFieldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackfillServer).ListStoredFields(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backfill_ListStoredFields_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackfillServer).ListStoredFields(ctx, req.(*ListStoredFieldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backfill_ServiceDesc is the grpc.ServiceDesc for Backfill service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +198,10 @@ var Backfill_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "EstimateField",
 			Handler:    _Backfill_EstimateField_Handler,
+		},
+		{
+			MethodName: "ListStoredFields",
+			Handler:    _Backfill_ListStoredFields_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -73,7 +73,11 @@ type InspectSurvivorResponse struct {
 	// The lost nodes that answered a poll, and are not banned yet.
 	ResponsiveNodes []uint64 `protobuf:"fixed64,3,rep,packed,name=responsive_nodes,json=responsiveNodes,proto3" json:"responsive_nodes,omitempty"`
 	// Whether an earlier recovery has banned all the lost nodes here.
-	HasBanned     bool `protobuf:"varint,4,opt,name=has_banned,json=hasBanned,proto3" json:"has_banned,omitempty"`
+	HasBanned bool `protobuf:"varint,4,opt,name=has_banned,json=hasBanned,proto3" json:"has_banned,omitempty"`
+	// The record.FieldType of each record.FieldID that an unapplied entry of a shard sets.
+	LoggedFieldTypes map[uint32]uint32 `protobuf:"bytes,10,rep,name=logged_field_types,json=loggedFieldTypes,proto3" json:"logged_field_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The node sets logged_field_types, and serves ListStoredFields. Release 0.4.0 does neither.
+	ListsFields   bool `protobuf:"varint,11,opt,name=lists_fields,json=listsFields,proto3" json:"lists_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +136,20 @@ func (x *InspectSurvivorResponse) GetResponsiveNodes() []uint64 {
 func (x *InspectSurvivorResponse) GetHasBanned() bool {
 	if x != nil {
 		return x.HasBanned
+	}
+	return false
+}
+
+func (x *InspectSurvivorResponse) GetLoggedFieldTypes() map[uint32]uint32 {
+	if x != nil {
+		return x.LoggedFieldTypes
+	}
+	return nil
+}
+
+func (x *InspectSurvivorResponse) GetListsFields() bool {
+	if x != nil {
+		return x.ListsFields
 	}
 	return false
 }
@@ -575,13 +593,19 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\x1flagbound/peer/v1/recovery.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"7\n" +
 	"\x16InspectSurvivorRequest\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x01 \x03(\x06R\tlostNodes\"\xb9\x01\n" +
+	"lost_nodes\x18\x01 \x03(\x06R\tlostNodes\"\x90\x03\n" +
 	"\x17InspectSurvivorResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12>\n" +
 	"\breplicas\x18\x02 \x03(\v2\".lagbound.peer.v1.SurvivingReplicaR\breplicas\x12)\n" +
 	"\x10responsive_nodes\x18\x03 \x03(\x06R\x0fresponsiveNodes\x12\x1d\n" +
 	"\n" +
-	"has_banned\x18\x04 \x01(\bR\thasBanned\"\xc0\x04\n" +
+	"has_banned\x18\x04 \x01(\bR\thasBanned\x12m\n" +
+	"\x12logged_field_types\x18\n" +
+	" \x03(\v2?.lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntryR\x10loggedFieldTypes\x12!\n" +
+	"\flists_fields\x18\v \x01(\bR\vlistsFields\x1aC\n" +
+	"\x15LoggedFieldTypesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc0\x04\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -639,7 +663,7 @@ func file_lagbound_peer_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_recovery_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
 	(*InspectSurvivorRequest)(nil),  // 0: lagbound.peer.v1.InspectSurvivorRequest
 	(*InspectSurvivorResponse)(nil), // 1: lagbound.peer.v1.InspectSurvivorResponse
@@ -650,26 +674,28 @@ var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
 	(*ReadLogResponse)(nil),         // 6: lagbound.peer.v1.ReadLogResponse
 	(*ForceMembershipRequest)(nil),  // 7: lagbound.peer.v1.ForceMembershipRequest
 	(*ForceMembershipResponse)(nil), // 8: lagbound.peer.v1.ForceMembershipResponse
-	nil,                             // 9: lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
-	(*ShardInfo)(nil),               // 10: lagbound.peer.v1.ShardInfo
+	nil,                             // 9: lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
+	nil,                             // 10: lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	(*ShardInfo)(nil),               // 11: lagbound.peer.v1.ShardInfo
 }
 var file_lagbound_peer_v1_recovery_proto_depIdxs = []int32{
 	2,  // 0: lagbound.peer.v1.InspectSurvivorResponse.replicas:type_name -> lagbound.peer.v1.SurvivingReplica
-	10, // 1: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
-	9,  // 2: lagbound.peer.v1.SurvivingReplica.last_index_by_term:type_name -> lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
-	0,  // 3: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
-	3,  // 4: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
-	5,  // 5: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
-	7,  // 6: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
-	1,  // 7: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
-	4,  // 8: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
-	6,  // 9: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
-	8,  // 10: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	9,  // 1: lagbound.peer.v1.InspectSurvivorResponse.logged_field_types:type_name -> lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
+	11, // 2: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
+	10, // 3: lagbound.peer.v1.SurvivingReplica.last_index_by_term:type_name -> lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	0,  // 4: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
+	3,  // 5: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
+	5,  // 6: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
+	7,  // 7: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
+	1,  // 8: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
+	4,  // 9: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
+	6,  // 10: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
+	8,  // 11: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_recovery_proto_init() }
@@ -685,7 +711,7 @@ func file_lagbound_peer_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_recovery_proto_rawDesc), len(file_lagbound_peer_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
