@@ -13,7 +13,13 @@ type Restore struct {
 	VersionFloor uint64 `json:"version_floor"`
 	// Unconfirmed means that a node may still accept writes, so both versions may still rise.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
-	Done        bool `json:"done"`
+	// Compared means that the shards have held RecordCount records, which is all of the backup, and may be sealed.
+	// It and Aborting are set only once every node applies statemachine.Version4.
+	Compared    bool   `json:"compared,omitempty"`
+	RecordCount uint64 `json:"record_count,omitempty"`
+	// Aborting means that the records are being deleted, so the restore can no longer finish.
+	Aborting bool `json:"aborting,omitempty"`
+	Done     bool `json:"done"`
 }
 
 // GetRestoringBackupID returns the backup whose restore is in progress, or "".

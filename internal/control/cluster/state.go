@@ -20,6 +20,8 @@ const (
 	stateFormatVersion = 1
 	// listStateFormatVersion replaces it if the schema has a keyword_list, whose values 0.3.0 would omit.
 	listStateFormatVersion = 2
+	// newestStateFormatVersion replaces both if the state has a field that 0.4.0 would drop.
+	newestStateFormatVersion = 3
 	// maxStateBytes bounds the JSON document, and maxEncodedStateBytes its
 	// compressed form, which must fit in one Raft command.
 	maxStateBytes        = 4 << 20
@@ -228,6 +230,18 @@ type encodedState struct {
 	data []byte
 }
 
+// getFormatVersion returns the oldest version that holds all of s.
+func (s *State) getFormatVersion() byte {
+	switch {
+	case s.Restore.Compared, s.Restore.Aborting:
+		return newestStateFormatVersion
+	case s.Schema.CountListFields() > 0:
+		return listStateFormatVersion
+	default:
+		return stateFormatVersion
+	}
+}
+
 func encodeState(state *State) (*encodedState, error) {
 	if err := state.validate(); err != nil {
 		return nil, err
@@ -236,10 +250,7 @@ func encodeState(state *State) (*encodedState, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffer := bytes.NewBuffer([]byte{stateFormatVersion})
-	if state.Schema.CountListFields() > 0 {
-		buffer = bytes.NewBuffer([]byte{listStateFormatVersion})
-	}
+	buffer := bytes.NewBuffer([]byte{state.getFormatVersion()})
 	writer := gzip.NewWriter(buffer)
 	_, err = writer.Write(document)
 	if err = errors.Join(err, writer.Close()); err != nil {
@@ -255,9 +266,9 @@ func encodeState(state *State) (*encodedState, error) {
 
 // decodeState retains data.
 func decodeState(data []byte) (*encodedState, error) {
-	if len(data) == 0 || data[0] != stateFormatVersion && data[0] != listStateFormatVersion {
-		return nil, fmt.Errorf("cluster state of %d bytes does not start with format version %d or %d",
-			len(data), stateFormatVersion, listStateFormatVersion)
+	if len(data) == 0 || data[0] < stateFormatVersion || data[0] > newestStateFormatVersion {
+		return nil, fmt.Errorf("cluster state of %d bytes does not start with a format version from %d to %d",
+			len(data), stateFormatVersion, newestStateFormatVersion)
 	}
 	reader, err := gzip.NewReader(bytes.NewReader(data[1:]))
 	if err != nil {
