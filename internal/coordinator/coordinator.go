@@ -63,6 +63,7 @@ type Coordinator struct {
 	fanOut        fanOutLimiters
 	batcher       queryBatcher
 	retryTimeout  time.Duration
+	leaderClocks  leaderClocks
 	// longPollCount is the number of ReadChanges calls that are waiting.
 	longPollCount atomic.Int32
 	// lastRouteRefresh is when GetRoutes last collected reports.

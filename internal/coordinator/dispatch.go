@@ -17,6 +17,9 @@ type dispatcher struct {
 	idempotencyKey []byte
 	retryTimeout   time.Duration
 	isElastic      bool
+	// logDeadline ends the writeLifetime of a request with idempotencyKey.
+	logDeadline  time.Time
+	leaderClocks *leaderClocks
 }
 
 // attempt is the retry state of a set of operations.
@@ -162,11 +165,16 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey), batches[i].shard
 		message.Writes[i].Elastic = d.isElastic
 	}
+	leader := batches[0].shard.Leader
+	if d.idempotencyKey != nil {
+		message.Deadline = d.leaderClocks.convertDeadline(leader, d.logDeadline)
+	}
 	var response *peerpb.WriteResponse
 	cause := d.router.CallLeader(ctx, call, func(ctx context.Context, client peerpb.DataClient) (err error) {
 		response, err = client.Write(ctx, message)
 		return err
 	})
+	d.leaderClocks.recordReading(leader, response.GetStartToken())
 	// The operations are valid, so only a leader of an earlier release fails to decode them.
 	if cause != nil && cause.Code == apierror.InvalidArgument {
 		cause = apierror.New(apierror.Unavailable,

@@ -8,6 +8,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
@@ -31,7 +32,14 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if err != nil {
 		return nil, err
 	}
-	dispatcher := dispatcher{router: c.router, retryTimeout: c.retryTimeout, isElastic: isElastic}
+	dispatcher := dispatcher{
+		router: c.router, retryTimeout: c.retryTimeout, isElastic: isElastic,
+		logDeadline: time.Now().Add(writeLifetime), leaderClocks: &c.leaderClocks,
+	}
+	// logDeadline covers any later pause, and this check any since the server's own.
+	if err := inflight.CheckSocket(ctx); err != nil {
+		return nil, err
+	}
 	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
 		return nil, err
 	}

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"time"
 )
 
 // listeners are a node's three sockets.
-type listeners struct{ http, grpc, peer net.Listener }
+type listeners struct {
+	http, grpc, peer net.Listener
+	boundAt          time.Time
+}
 
 func (c *Config) listen() (sockets listeners, err error) {
+	sockets.boundAt = time.Now()
 	for _, socket := range []struct {
 		flag, address string
 		listener      *net.Listener

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -167,8 +166,10 @@ func (n *node) startAPIServers(sockets listeners) {
 	})
 	n.closers = append(n.closers, service.Close, n.grpcServer.Stop)
 	n.registerCloser("HTTP server", n.httpServer.Close)
-	n.serve("gRPC", func() error { return n.grpcServer.Serve(netutil.LimitListener(sockets.grpc, n.descriptors.Clients)) })
-	n.serve("HTTP", func() error { return httpapi.Serve(n.httpServer, sockets.http) })
+	grpcListener := inflight.NewListener(sockets.grpc, sockets.boundAt, n.descriptors.Clients)
+	httpListener := inflight.NewListener(sockets.http, sockets.boundAt, 0)
+	n.serve("gRPC", func() error { return n.grpcServer.Serve(grpcListener) })
+	n.serve("HTTP", func() error { return httpapi.Serve(n.httpServer, httpListener) })
 }
 
 func (n *node) serve(name string, serve func() error) {

@@ -34,6 +34,9 @@ const (
 	proposalCopies = 2
 )
 
+// ErrDeadlinePassed is why a write that may have outlived its saved results is not logged.
+var ErrDeadlinePassed = errors.New("a write waited for too long on its way to the log")
+
 // Proposal is a command that was submitted to a replica.
 type Proposal struct {
 	command     statemachine.Command
@@ -48,6 +51,11 @@ type Proposal struct {
 }
 
 func (p *Proposal) getMemoryBytes() int64 { return int64(proposalCopies * p.request.Bytes) }
+
+func (p *Proposal) isExpired() bool {
+	write, isWrite := p.command.(*statemachine.Write)
+	return isWrite && !write.Deadline.IsZero() && time.Until(write.Deadline) < 0
+}
 
 // exceedsCapacity reports whether the command or one of its operations failed with CapacityExceeded.
 func (p *Proposal) exceedsCapacity() bool {
@@ -96,9 +104,7 @@ type proposer struct {
 	// nextEntryAt is when a small entry may be proposed. timer fires then.
 	nextEntryAt time.Time
 	timer       *time.Timer
-	// lastTerm and lastTime are those of the previous entry.
-	lastTerm uint64
-	lastTime time.Time
+	clock       entryClock
 }
 
 // proposeQueued proposes entries while there is room in flight.
@@ -113,6 +119,11 @@ func (r *Replica) proposeQueued() {
 		group := r.getGroup()
 		if group == nil {
 			r.completeEntry(proposals, nil, replica.ErrNotLeader)
+			continue
+		}
+		// The header's time precedes this check, so no later delay ages the saved results that the writes meet.
+		if slices.ContainsFunc(proposals, (*Proposal).isExpired) {
+			r.completeEntry(proposals, nil, ErrDeadlinePassed)
 			continue
 		}
 		commands := make([]statemachine.Command, len(proposals))
@@ -137,7 +148,7 @@ func (r *Replica) scheduleEntryLocked() bool {
 	}
 	delay := time.Until(p.nextEntryAt)
 	if p.inFlightCount > 0 {
-		delay = max(delay, pipelineDelay-time.Since(p.lastTime))
+		delay = max(delay, pipelineDelay-time.Since(p.clock.lastTime))
 	}
 	// An entry of pipelinedBytes waits only until its last command is due.
 	size := 0
@@ -201,11 +212,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 		p.nextEntryAt = now.Add(interval - time.Duration(now.UnixNano())%interval)
 	}
 
-	if header.Term != p.lastTerm {
-		p.lastTerm, p.lastTime = header.Term, time.Now()
-	}
-	elapsed := time.Since(p.lastTime).Truncate(time.Millisecond)
-	p.lastTime, header.ElapsedMillis = p.lastTime.Add(elapsed), uint64(elapsed.Milliseconds())
+	header.ElapsedMillis = uint64(p.clock.takeElapsed(header.Term, now, p.inFlightCount > 1).Milliseconds())
 	header.Version, header.RecordLimit = p.entryVersion, p.controller.GetPolicy().RecordLimit
 	header.KeywordsFull, header.DiskFull = proposals[0].shortage.KeywordsFull, proposals[0].shortage.DiskFull
 	return header, proposals
@@ -238,6 +245,7 @@ func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bo
 		}
 	}
 	p.inFlightCount--
+	p.clock.skipCommitDelay(time.Now())
 	return len(p.queue) > 0
 }
 
@@ -266,7 +274,7 @@ func (r *Replica) convertProposalError(err error) *apierror.Error {
 	case errors.Is(err, replica.ErrBacklogFull):
 		r.set.config.OnRefusal("log_backlog")
 		return apierror.NewOverloaded(admission.BacklogRetryDelay, "shard %d did not log the write: %v", r.id, err)
-	case errors.Is(err, replica.ErrDropped):
+	case errors.Is(err, replica.ErrDropped), errors.Is(err, ErrDeadlinePassed):
 		return apierror.New(apierror.Unavailable, "shard %d did not log the write: %v", r.id, err)
 	default:
 		return apierror.New(apierror.OutcomeUnknown, "shard %d: %v", r.id, err)

@@ -56,6 +56,14 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	if err := m.server.authorize(ctx, m.role); err != nil {
 		return err
 	}
+	if m.role >= auth.Write {
+		socket := getConnection(ctx).socket
+		ctx = inflight.WithSocket(ctx, socket)
+		if err := inflight.CheckSocket(ctx); err != nil {
+			_ = socket.Close() // Fails only if already closed.
+			return err
+		}
+	}
 	reservation, err := m.server.limiter.Admit(ctx, m.class)
 	if err != nil {
 		return err

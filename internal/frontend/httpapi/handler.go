@@ -94,12 +94,16 @@ func (h *handler) dispatch(e *exchange) error {
 		return err
 	}
 	e.requests = route.requests
-	if h.limiter.ShouldCloseAfter(route.class) {
+	socketError := inflight.CheckSocket(e.request.Context())
+	if socketError != nil || h.limiter.ShouldCloseAfter(route.class) {
 		// An announced close frees the slot without failing the client's next request.
 		e.writer.Header().Set("Connection", "close")
 	}
 	if err := h.config.Tokens.Authorize(e.request.Header.Get("Authorization"), route.role); err != nil {
 		return err
+	}
+	if socketError != nil && route.role >= auth.Write {
+		return socketError
 	}
 	if e.query, err = parseQuery(e.request.URL.RawQuery, route); err != nil {
 		return err

@@ -134,7 +134,7 @@ func (t *connectionTracker) addConnection(ctx context.Context, socket net.Conn) 
 		return ctx
 	}
 	t.connections.Store(socket, connection)
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return context.WithValue(inflight.WithSocket(ctx, rawSocket), connectionKey{}, connection)
 }
 
 func (t *connectionTracker) updateState(socket net.Conn, state http.ConnState) {

@@ -305,9 +305,12 @@ type ShardWrite struct {
 	// the same id. Empty if all are 0.
 	Ordinals []uint32 `protobuf:"varint,3,rep,packed,name=ordinals,proto3" json:"ordinals,omitempty"`
 	// Elastic writes use only the capacity that other writes leave.
-	Elastic       bool `protobuf:"varint,4,opt,name=elastic,proto3" json:"elastic,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Elastic bool `protobuf:"varint,4,opt,name=elastic,proto3" json:"elastic,omitempty"`
+	// For each operation, how many later operations of the client's request have
+	// the same id. Empty if all are 0.
+	SuccessorCounts []uint32 `protobuf:"varint,5,rep,packed,name=successor_counts,json=successorCounts,proto3" json:"successor_counts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardWrite) Reset() {
@@ -368,16 +371,79 @@ func (x *ShardWrite) GetElastic() bool {
 	return false
 }
 
+func (x *ShardWrite) GetSuccessorCounts() []uint32 {
+	if x != nil {
+		return x.SuccessorCounts
+	}
+	return nil
+}
+
+// Deadline is a time on the monotonic clock of the node that receives it.
+type Deadline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From an earlier response of that node. With any other value, the deadline has passed.
+	StartToken    []byte `protobuf:"bytes,1,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	OffsetMs      int64  `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deadline) Reset() {
+	*x = Deadline{}
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deadline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deadline) ProtoMessage() {}
+
+func (x *Deadline) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deadline.ProtoReflect.Descriptor instead.
+func (*Deadline) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Deadline) GetStartToken() []byte {
+	if x != nil {
+		return x.StartToken
+	}
+	return nil
+}
+
+func (x *Deadline) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
 type WriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writes        []*ShardWrite          `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*ShardWrite          `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// If set, a write that has not entered the log by then is UNAVAILABLE.
+	Deadline      *Deadline `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +455,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,12 +468,19 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteRequest) GetWrites() []*ShardWrite {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetDeadline() *Deadline {
+	if x != nil {
+		return x.Deadline
 	}
 	return nil
 }
@@ -422,7 +495,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +507,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +520,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OperationError) GetIndex() uint32 {
@@ -479,7 +552,7 @@ type ShardWriteResult struct {
 
 func (x *ShardWriteResult) Reset() {
 	*x = ShardWriteResult{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +564,7 @@ func (x *ShardWriteResult) String() string {
 func (*ShardWriteResult) ProtoMessage() {}
 
 func (x *ShardWriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +577,7 @@ func (x *ShardWriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWriteResult.ProtoReflect.Descriptor instead.
 func (*ShardWriteResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardWriteResult) GetRefusal() *Refusal {
@@ -536,15 +609,17 @@ func (x *ShardWriteResult) GetErrors() []*OperationError {
 }
 
 type WriteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*ShardWriteResult    `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*ShardWriteResult    `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// For the deadlines of later requests. Set if the request had one.
+	StartToken    []byte `protobuf:"bytes,2,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[8]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +631,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[8]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,12 +644,19 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{8}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResponse) GetResults() []*ShardWriteResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetStartToken() []byte {
+	if x != nil {
+		return x.StartToken
 	}
 	return nil
 }
@@ -598,7 +680,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[9]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +692,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[9]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +705,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{9}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetKeys() []byte {
@@ -673,7 +755,7 @@ type StoredRecord struct {
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[10]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +767,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[10]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +780,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{10}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredRecord) GetRecord() []byte {
@@ -733,7 +815,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[11]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +827,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[11]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +840,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{11}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetRecords() []*StoredRecord {
@@ -792,7 +874,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[12]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +886,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[12]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +899,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{12}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Scope) GetRanges() []*Range {
@@ -860,7 +942,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[13]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +954,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[13]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +967,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{13}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Watermark) GetRange() *Range {
@@ -924,7 +1006,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[14]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1018,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[14]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1031,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{14}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SearchRequest) GetScope() *Scope {
@@ -1029,7 +1111,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1123,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1136,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{15}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grouping) GetField() uint32 {
@@ -1095,7 +1177,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1189,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1202,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{16}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SearchResponse) GetGroups() []uint64 {
@@ -1173,7 +1255,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1267,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1280,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QueryRequest) GetScope() *Scope {
@@ -1251,7 +1333,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1345,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[18]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1358,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{18}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QueryResponse) GetPositions() []byte {
@@ -1316,7 +1398,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1410,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[19]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1423,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{19}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountRequest) GetScope() *Scope {
@@ -1361,7 +1443,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1455,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[20]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1468,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{20}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -1418,7 +1500,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1512,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[21]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1525,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{21}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Facet) GetField() uint32 {
@@ -1484,7 +1566,7 @@ type FacetsRequest struct {
 
 func (x *FacetsRequest) Reset() {
 	*x = FacetsRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1578,7 @@ func (x *FacetsRequest) String() string {
 func (*FacetsRequest) ProtoMessage() {}
 
 func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[22]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1591,7 @@ func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
 func (*FacetsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{22}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FacetsRequest) GetScope() *Scope {
@@ -1539,7 +1621,7 @@ type FacetCounts struct {
 
 func (x *FacetCounts) Reset() {
 	*x = FacetCounts{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1633,7 @@ func (x *FacetCounts) String() string {
 func (*FacetCounts) ProtoMessage() {}
 
 func (x *FacetCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[23]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1646,7 @@ func (x *FacetCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetCounts.ProtoReflect.Descriptor instead.
 func (*FacetCounts) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{23}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FacetCounts) GetCounts() []uint32 {
@@ -1592,7 +1674,7 @@ type FacetsResponse struct {
 
 func (x *FacetsResponse) Reset() {
 	*x = FacetsResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1686,7 @@ func (x *FacetsResponse) String() string {
 func (*FacetsResponse) ProtoMessage() {}
 
 func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[24]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1699,7 @@ func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
 func (*FacetsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FacetsResponse) GetCount() uint64 {
@@ -1657,7 +1739,7 @@ type StepPurgeRequest struct {
 
 func (x *StepPurgeRequest) Reset() {
 	*x = StepPurgeRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1751,7 @@ func (x *StepPurgeRequest) String() string {
 func (*StepPurgeRequest) ProtoMessage() {}
 
 func (x *StepPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[25]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1764,7 @@ func (x *StepPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepPurgeRequest.ProtoReflect.Descriptor instead.
 func (*StepPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StepPurgeRequest) GetRange() *Range {
@@ -1726,7 +1808,7 @@ type StepPurgeResponse struct {
 
 func (x *StepPurgeResponse) Reset() {
 	*x = StepPurgeResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1820,7 @@ func (x *StepPurgeResponse) String() string {
 func (*StepPurgeResponse) ProtoMessage() {}
 
 func (x *StepPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[26]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1833,7 @@ func (x *StepPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepPurgeResponse.ProtoReflect.Descriptor instead.
 func (*StepPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StepPurgeResponse) GetRefusal() *Refusal {
@@ -1786,7 +1868,7 @@ type StartChecksumRequest struct {
 
 func (x *StartChecksumRequest) Reset() {
 	*x = StartChecksumRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1880,7 @@ func (x *StartChecksumRequest) String() string {
 func (*StartChecksumRequest) ProtoMessage() {}
 
 func (x *StartChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[27]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1893,7 @@ func (x *StartChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartChecksumRequest.ProtoReflect.Descriptor instead.
 func (*StartChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StartChecksumRequest) GetRange() *Range {
@@ -1841,7 +1923,7 @@ type StartChecksumResponse struct {
 
 func (x *StartChecksumResponse) Reset() {
 	*x = StartChecksumResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1935,7 @@ func (x *StartChecksumResponse) String() string {
 func (*StartChecksumResponse) ProtoMessage() {}
 
 func (x *StartChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[28]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1948,7 @@ func (x *StartChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartChecksumResponse.ProtoReflect.Descriptor instead.
 func (*StartChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StartChecksumResponse) GetRefusal() *Refusal {
@@ -1904,7 +1986,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1998,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[29]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2011,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VerifyRequest) GetChecksumId() uint64 {
@@ -1964,7 +2046,7 @@ type ShardChecksum struct {
 
 func (x *ShardChecksum) Reset() {
 	*x = ShardChecksum{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2058,7 @@ func (x *ShardChecksum) String() string {
 func (*ShardChecksum) ProtoMessage() {}
 
 func (x *ShardChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[30]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2071,7 @@ func (x *ShardChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChecksum.ProtoReflect.Descriptor instead.
 func (*ShardChecksum) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardChecksum) GetShardId() uint64 {
@@ -2026,7 +2108,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2120,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[31]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2133,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerifyResponse) GetChecksums() []*ShardChecksum {
@@ -2101,7 +2183,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[32]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2195,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[32]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2208,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SplitRequest) GetRange() *Range {
@@ -2152,7 +2234,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[33]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2246,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[33]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2259,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SplitResponse) GetRefusal() *Refusal {
@@ -2195,7 +2277,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[34]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2289,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[34]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2302,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{35}
 }
 
 type ReplicaReport struct {
@@ -2260,7 +2342,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[35]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2354,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[35]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2367,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaReport) GetShard() *ShardInfo {
@@ -2435,7 +2517,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[36]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2529,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_data_proto_msgTypes[36]
+	mi := &file_lagbound_peer_v1_data_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2542,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_peer_v1_data_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeReport) GetNode() uint64 {
@@ -2648,7 +2730,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\aRefusal\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lagbound.v1.ErrorR\x05error\x123\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1b.lagbound.peer.v1.ShardInfoR\x06shards\"\x8b\x01\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1b.lagbound.peer.v1.ShardInfoR\x06shards\"\xb6\x01\n" +
 	"\n" +
 	"ShardWrite\x12\x1e\n" +
 	"\n" +
@@ -2656,9 +2738,15 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"operations\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x1a\n" +
 	"\bordinals\x18\x03 \x03(\rR\bordinals\x12\x18\n" +
-	"\aelastic\x18\x04 \x01(\bR\aelastic\"D\n" +
+	"\aelastic\x18\x04 \x01(\bR\aelastic\x12)\n" +
+	"\x10successor_counts\x18\x05 \x03(\rR\x0fsuccessorCounts\"H\n" +
+	"\bDeadline\x12\x1f\n" +
+	"\vstart_token\x18\x01 \x01(\fR\n" +
+	"startToken\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\"|\n" +
 	"\fWriteRequest\x124\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1c.lagbound.peer.v1.ShardWriteR\x06writes\"P\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1c.lagbound.peer.v1.ShardWriteR\x06writes\x126\n" +
+	"\bdeadline\x18\x02 \x01(\v2\x1a.lagbound.peer.v1.DeadlineR\bdeadline\"P\n" +
 	"\x0eOperationError\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lagbound.v1.ErrorR\x05error\"\xb3\x01\n" +
@@ -2666,9 +2754,11 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x14\n" +
 	"\x05found\x18\x03 \x03(\bR\x05found\x128\n" +
-	"\x06errors\x18\x04 \x03(\v2 .lagbound.peer.v1.OperationErrorR\x06errors\"M\n" +
+	"\x06errors\x18\x04 \x03(\v2 .lagbound.peer.v1.OperationErrorR\x06errors\"n\n" +
 	"\rWriteResponse\x12<\n" +
-	"\aresults\x18\x01 \x03(\v2\".lagbound.peer.v1.ShardWriteResultR\aresults\"\xab\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\".lagbound.peer.v1.ShardWriteResultR\aresults\x12\x1f\n" +
+	"\vstart_token\x18\x02 \x01(\fR\n" +
+	"startToken\"\xab\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12%\n" +
 	"\x0ewith_embedding\x18\x02 \x01(\bR\rwithEmbedding\x12#\n" +
@@ -2875,114 +2965,116 @@ func file_lagbound_peer_v1_data_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_data_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_lagbound_peer_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_lagbound_peer_v1_data_proto_goTypes = []any{
 	(*Range)(nil),                 // 0: lagbound.peer.v1.Range
 	(*Member)(nil),                // 1: lagbound.peer.v1.Member
 	(*ShardInfo)(nil),             // 2: lagbound.peer.v1.ShardInfo
 	(*Refusal)(nil),               // 3: lagbound.peer.v1.Refusal
 	(*ShardWrite)(nil),            // 4: lagbound.peer.v1.ShardWrite
-	(*WriteRequest)(nil),          // 5: lagbound.peer.v1.WriteRequest
-	(*OperationError)(nil),        // 6: lagbound.peer.v1.OperationError
-	(*ShardWriteResult)(nil),      // 7: lagbound.peer.v1.ShardWriteResult
-	(*WriteResponse)(nil),         // 8: lagbound.peer.v1.WriteResponse
-	(*ReadRequest)(nil),           // 9: lagbound.peer.v1.ReadRequest
-	(*StoredRecord)(nil),          // 10: lagbound.peer.v1.StoredRecord
-	(*ReadResponse)(nil),          // 11: lagbound.peer.v1.ReadResponse
-	(*Scope)(nil),                 // 12: lagbound.peer.v1.Scope
-	(*Watermark)(nil),             // 13: lagbound.peer.v1.Watermark
-	(*SearchRequest)(nil),         // 14: lagbound.peer.v1.SearchRequest
-	(*Grouping)(nil),              // 15: lagbound.peer.v1.Grouping
-	(*SearchResponse)(nil),        // 16: lagbound.peer.v1.SearchResponse
-	(*QueryRequest)(nil),          // 17: lagbound.peer.v1.QueryRequest
-	(*QueryResponse)(nil),         // 18: lagbound.peer.v1.QueryResponse
-	(*CountRequest)(nil),          // 19: lagbound.peer.v1.CountRequest
-	(*CountResponse)(nil),         // 20: lagbound.peer.v1.CountResponse
-	(*Facet)(nil),                 // 21: lagbound.peer.v1.Facet
-	(*FacetsRequest)(nil),         // 22: lagbound.peer.v1.FacetsRequest
-	(*FacetCounts)(nil),           // 23: lagbound.peer.v1.FacetCounts
-	(*FacetsResponse)(nil),        // 24: lagbound.peer.v1.FacetsResponse
-	(*StepPurgeRequest)(nil),      // 25: lagbound.peer.v1.StepPurgeRequest
-	(*StepPurgeResponse)(nil),     // 26: lagbound.peer.v1.StepPurgeResponse
-	(*StartChecksumRequest)(nil),  // 27: lagbound.peer.v1.StartChecksumRequest
-	(*StartChecksumResponse)(nil), // 28: lagbound.peer.v1.StartChecksumResponse
-	(*VerifyRequest)(nil),         // 29: lagbound.peer.v1.VerifyRequest
-	(*ShardChecksum)(nil),         // 30: lagbound.peer.v1.ShardChecksum
-	(*VerifyResponse)(nil),        // 31: lagbound.peer.v1.VerifyResponse
-	(*SplitRequest)(nil),          // 32: lagbound.peer.v1.SplitRequest
-	(*SplitResponse)(nil),         // 33: lagbound.peer.v1.SplitResponse
-	(*GetReportRequest)(nil),      // 34: lagbound.peer.v1.GetReportRequest
-	(*ReplicaReport)(nil),         // 35: lagbound.peer.v1.ReplicaReport
-	(*NodeReport)(nil),            // 36: lagbound.peer.v1.NodeReport
-	nil,                           // 37: lagbound.peer.v1.NodeReport.RefusalCountsEntry
-	(*v1.Error)(nil),              // 38: lagbound.v1.Error
+	(*Deadline)(nil),              // 5: lagbound.peer.v1.Deadline
+	(*WriteRequest)(nil),          // 6: lagbound.peer.v1.WriteRequest
+	(*OperationError)(nil),        // 7: lagbound.peer.v1.OperationError
+	(*ShardWriteResult)(nil),      // 8: lagbound.peer.v1.ShardWriteResult
+	(*WriteResponse)(nil),         // 9: lagbound.peer.v1.WriteResponse
+	(*ReadRequest)(nil),           // 10: lagbound.peer.v1.ReadRequest
+	(*StoredRecord)(nil),          // 11: lagbound.peer.v1.StoredRecord
+	(*ReadResponse)(nil),          // 12: lagbound.peer.v1.ReadResponse
+	(*Scope)(nil),                 // 13: lagbound.peer.v1.Scope
+	(*Watermark)(nil),             // 14: lagbound.peer.v1.Watermark
+	(*SearchRequest)(nil),         // 15: lagbound.peer.v1.SearchRequest
+	(*Grouping)(nil),              // 16: lagbound.peer.v1.Grouping
+	(*SearchResponse)(nil),        // 17: lagbound.peer.v1.SearchResponse
+	(*QueryRequest)(nil),          // 18: lagbound.peer.v1.QueryRequest
+	(*QueryResponse)(nil),         // 19: lagbound.peer.v1.QueryResponse
+	(*CountRequest)(nil),          // 20: lagbound.peer.v1.CountRequest
+	(*CountResponse)(nil),         // 21: lagbound.peer.v1.CountResponse
+	(*Facet)(nil),                 // 22: lagbound.peer.v1.Facet
+	(*FacetsRequest)(nil),         // 23: lagbound.peer.v1.FacetsRequest
+	(*FacetCounts)(nil),           // 24: lagbound.peer.v1.FacetCounts
+	(*FacetsResponse)(nil),        // 25: lagbound.peer.v1.FacetsResponse
+	(*StepPurgeRequest)(nil),      // 26: lagbound.peer.v1.StepPurgeRequest
+	(*StepPurgeResponse)(nil),     // 27: lagbound.peer.v1.StepPurgeResponse
+	(*StartChecksumRequest)(nil),  // 28: lagbound.peer.v1.StartChecksumRequest
+	(*StartChecksumResponse)(nil), // 29: lagbound.peer.v1.StartChecksumResponse
+	(*VerifyRequest)(nil),         // 30: lagbound.peer.v1.VerifyRequest
+	(*ShardChecksum)(nil),         // 31: lagbound.peer.v1.ShardChecksum
+	(*VerifyResponse)(nil),        // 32: lagbound.peer.v1.VerifyResponse
+	(*SplitRequest)(nil),          // 33: lagbound.peer.v1.SplitRequest
+	(*SplitResponse)(nil),         // 34: lagbound.peer.v1.SplitResponse
+	(*GetReportRequest)(nil),      // 35: lagbound.peer.v1.GetReportRequest
+	(*ReplicaReport)(nil),         // 36: lagbound.peer.v1.ReplicaReport
+	(*NodeReport)(nil),            // 37: lagbound.peer.v1.NodeReport
+	nil,                           // 38: lagbound.peer.v1.NodeReport.RefusalCountsEntry
+	(*v1.Error)(nil),              // 39: lagbound.v1.Error
 }
 var file_lagbound_peer_v1_data_proto_depIdxs = []int32{
 	0,  // 0: lagbound.peer.v1.ShardInfo.range:type_name -> lagbound.peer.v1.Range
 	1,  // 1: lagbound.peer.v1.ShardInfo.members:type_name -> lagbound.peer.v1.Member
 	0,  // 2: lagbound.peer.v1.Refusal.range:type_name -> lagbound.peer.v1.Range
-	38, // 3: lagbound.peer.v1.Refusal.error:type_name -> lagbound.v1.Error
+	39, // 3: lagbound.peer.v1.Refusal.error:type_name -> lagbound.v1.Error
 	2,  // 4: lagbound.peer.v1.Refusal.shards:type_name -> lagbound.peer.v1.ShardInfo
 	4,  // 5: lagbound.peer.v1.WriteRequest.writes:type_name -> lagbound.peer.v1.ShardWrite
-	38, // 6: lagbound.peer.v1.OperationError.error:type_name -> lagbound.v1.Error
-	3,  // 7: lagbound.peer.v1.ShardWriteResult.refusal:type_name -> lagbound.peer.v1.Refusal
-	6,  // 8: lagbound.peer.v1.ShardWriteResult.errors:type_name -> lagbound.peer.v1.OperationError
-	7,  // 9: lagbound.peer.v1.WriteResponse.results:type_name -> lagbound.peer.v1.ShardWriteResult
-	10, // 10: lagbound.peer.v1.ReadResponse.records:type_name -> lagbound.peer.v1.StoredRecord
-	3,  // 11: lagbound.peer.v1.ReadResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	0,  // 12: lagbound.peer.v1.Scope.ranges:type_name -> lagbound.peer.v1.Range
-	13, // 13: lagbound.peer.v1.Scope.min_watermarks:type_name -> lagbound.peer.v1.Watermark
-	0,  // 14: lagbound.peer.v1.Watermark.range:type_name -> lagbound.peer.v1.Range
-	12, // 15: lagbound.peer.v1.SearchRequest.scope:type_name -> lagbound.peer.v1.Scope
-	15, // 16: lagbound.peer.v1.SearchRequest.grouping:type_name -> lagbound.peer.v1.Grouping
-	3,  // 17: lagbound.peer.v1.SearchResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	12, // 18: lagbound.peer.v1.QueryRequest.scope:type_name -> lagbound.peer.v1.Scope
-	13, // 19: lagbound.peer.v1.QueryResponse.watermarks:type_name -> lagbound.peer.v1.Watermark
-	3,  // 20: lagbound.peer.v1.QueryResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	12, // 21: lagbound.peer.v1.CountRequest.scope:type_name -> lagbound.peer.v1.Scope
-	3,  // 22: lagbound.peer.v1.CountResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	12, // 23: lagbound.peer.v1.FacetsRequest.scope:type_name -> lagbound.peer.v1.Scope
-	21, // 24: lagbound.peer.v1.FacetsRequest.facets:type_name -> lagbound.peer.v1.Facet
-	23, // 25: lagbound.peer.v1.FacetsResponse.facets:type_name -> lagbound.peer.v1.FacetCounts
-	3,  // 26: lagbound.peer.v1.FacetsResponse.refusals:type_name -> lagbound.peer.v1.Refusal
-	0,  // 27: lagbound.peer.v1.StepPurgeRequest.range:type_name -> lagbound.peer.v1.Range
-	3,  // 28: lagbound.peer.v1.StepPurgeResponse.refusal:type_name -> lagbound.peer.v1.Refusal
-	0,  // 29: lagbound.peer.v1.StartChecksumRequest.range:type_name -> lagbound.peer.v1.Range
-	3,  // 30: lagbound.peer.v1.StartChecksumResponse.refusal:type_name -> lagbound.peer.v1.Refusal
-	2,  // 31: lagbound.peer.v1.StartChecksumResponse.shard:type_name -> lagbound.peer.v1.ShardInfo
-	30, // 32: lagbound.peer.v1.VerifyResponse.checksums:type_name -> lagbound.peer.v1.ShardChecksum
-	0,  // 33: lagbound.peer.v1.SplitRequest.range:type_name -> lagbound.peer.v1.Range
-	3,  // 34: lagbound.peer.v1.SplitResponse.refusal:type_name -> lagbound.peer.v1.Refusal
-	2,  // 35: lagbound.peer.v1.ReplicaReport.shard:type_name -> lagbound.peer.v1.ShardInfo
-	35, // 36: lagbound.peer.v1.NodeReport.replicas:type_name -> lagbound.peer.v1.ReplicaReport
-	37, // 37: lagbound.peer.v1.NodeReport.refusal_counts:type_name -> lagbound.peer.v1.NodeReport.RefusalCountsEntry
-	5,  // 38: lagbound.peer.v1.Data.Write:input_type -> lagbound.peer.v1.WriteRequest
-	9,  // 39: lagbound.peer.v1.Data.Read:input_type -> lagbound.peer.v1.ReadRequest
-	14, // 40: lagbound.peer.v1.Data.Search:input_type -> lagbound.peer.v1.SearchRequest
-	17, // 41: lagbound.peer.v1.Data.Query:input_type -> lagbound.peer.v1.QueryRequest
-	19, // 42: lagbound.peer.v1.Data.Count:input_type -> lagbound.peer.v1.CountRequest
-	22, // 43: lagbound.peer.v1.Data.Facets:input_type -> lagbound.peer.v1.FacetsRequest
-	25, // 44: lagbound.peer.v1.Data.StepPurge:input_type -> lagbound.peer.v1.StepPurgeRequest
-	27, // 45: lagbound.peer.v1.Data.StartChecksum:input_type -> lagbound.peer.v1.StartChecksumRequest
-	29, // 46: lagbound.peer.v1.Data.Verify:input_type -> lagbound.peer.v1.VerifyRequest
-	32, // 47: lagbound.peer.v1.Data.Split:input_type -> lagbound.peer.v1.SplitRequest
-	34, // 48: lagbound.peer.v1.Data.GetReport:input_type -> lagbound.peer.v1.GetReportRequest
-	8,  // 49: lagbound.peer.v1.Data.Write:output_type -> lagbound.peer.v1.WriteResponse
-	11, // 50: lagbound.peer.v1.Data.Read:output_type -> lagbound.peer.v1.ReadResponse
-	16, // 51: lagbound.peer.v1.Data.Search:output_type -> lagbound.peer.v1.SearchResponse
-	18, // 52: lagbound.peer.v1.Data.Query:output_type -> lagbound.peer.v1.QueryResponse
-	20, // 53: lagbound.peer.v1.Data.Count:output_type -> lagbound.peer.v1.CountResponse
-	24, // 54: lagbound.peer.v1.Data.Facets:output_type -> lagbound.peer.v1.FacetsResponse
-	26, // 55: lagbound.peer.v1.Data.StepPurge:output_type -> lagbound.peer.v1.StepPurgeResponse
-	28, // 56: lagbound.peer.v1.Data.StartChecksum:output_type -> lagbound.peer.v1.StartChecksumResponse
-	31, // 57: lagbound.peer.v1.Data.Verify:output_type -> lagbound.peer.v1.VerifyResponse
-	33, // 58: lagbound.peer.v1.Data.Split:output_type -> lagbound.peer.v1.SplitResponse
-	36, // 59: lagbound.peer.v1.Data.GetReport:output_type -> lagbound.peer.v1.NodeReport
-	49, // [49:60] is the sub-list for method output_type
-	38, // [38:49] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	5,  // 6: lagbound.peer.v1.WriteRequest.deadline:type_name -> lagbound.peer.v1.Deadline
+	39, // 7: lagbound.peer.v1.OperationError.error:type_name -> lagbound.v1.Error
+	3,  // 8: lagbound.peer.v1.ShardWriteResult.refusal:type_name -> lagbound.peer.v1.Refusal
+	7,  // 9: lagbound.peer.v1.ShardWriteResult.errors:type_name -> lagbound.peer.v1.OperationError
+	8,  // 10: lagbound.peer.v1.WriteResponse.results:type_name -> lagbound.peer.v1.ShardWriteResult
+	11, // 11: lagbound.peer.v1.ReadResponse.records:type_name -> lagbound.peer.v1.StoredRecord
+	3,  // 12: lagbound.peer.v1.ReadResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	0,  // 13: lagbound.peer.v1.Scope.ranges:type_name -> lagbound.peer.v1.Range
+	14, // 14: lagbound.peer.v1.Scope.min_watermarks:type_name -> lagbound.peer.v1.Watermark
+	0,  // 15: lagbound.peer.v1.Watermark.range:type_name -> lagbound.peer.v1.Range
+	13, // 16: lagbound.peer.v1.SearchRequest.scope:type_name -> lagbound.peer.v1.Scope
+	16, // 17: lagbound.peer.v1.SearchRequest.grouping:type_name -> lagbound.peer.v1.Grouping
+	3,  // 18: lagbound.peer.v1.SearchResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	13, // 19: lagbound.peer.v1.QueryRequest.scope:type_name -> lagbound.peer.v1.Scope
+	14, // 20: lagbound.peer.v1.QueryResponse.watermarks:type_name -> lagbound.peer.v1.Watermark
+	3,  // 21: lagbound.peer.v1.QueryResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	13, // 22: lagbound.peer.v1.CountRequest.scope:type_name -> lagbound.peer.v1.Scope
+	3,  // 23: lagbound.peer.v1.CountResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	13, // 24: lagbound.peer.v1.FacetsRequest.scope:type_name -> lagbound.peer.v1.Scope
+	22, // 25: lagbound.peer.v1.FacetsRequest.facets:type_name -> lagbound.peer.v1.Facet
+	24, // 26: lagbound.peer.v1.FacetsResponse.facets:type_name -> lagbound.peer.v1.FacetCounts
+	3,  // 27: lagbound.peer.v1.FacetsResponse.refusals:type_name -> lagbound.peer.v1.Refusal
+	0,  // 28: lagbound.peer.v1.StepPurgeRequest.range:type_name -> lagbound.peer.v1.Range
+	3,  // 29: lagbound.peer.v1.StepPurgeResponse.refusal:type_name -> lagbound.peer.v1.Refusal
+	0,  // 30: lagbound.peer.v1.StartChecksumRequest.range:type_name -> lagbound.peer.v1.Range
+	3,  // 31: lagbound.peer.v1.StartChecksumResponse.refusal:type_name -> lagbound.peer.v1.Refusal
+	2,  // 32: lagbound.peer.v1.StartChecksumResponse.shard:type_name -> lagbound.peer.v1.ShardInfo
+	31, // 33: lagbound.peer.v1.VerifyResponse.checksums:type_name -> lagbound.peer.v1.ShardChecksum
+	0,  // 34: lagbound.peer.v1.SplitRequest.range:type_name -> lagbound.peer.v1.Range
+	3,  // 35: lagbound.peer.v1.SplitResponse.refusal:type_name -> lagbound.peer.v1.Refusal
+	2,  // 36: lagbound.peer.v1.ReplicaReport.shard:type_name -> lagbound.peer.v1.ShardInfo
+	36, // 37: lagbound.peer.v1.NodeReport.replicas:type_name -> lagbound.peer.v1.ReplicaReport
+	38, // 38: lagbound.peer.v1.NodeReport.refusal_counts:type_name -> lagbound.peer.v1.NodeReport.RefusalCountsEntry
+	6,  // 39: lagbound.peer.v1.Data.Write:input_type -> lagbound.peer.v1.WriteRequest
+	10, // 40: lagbound.peer.v1.Data.Read:input_type -> lagbound.peer.v1.ReadRequest
+	15, // 41: lagbound.peer.v1.Data.Search:input_type -> lagbound.peer.v1.SearchRequest
+	18, // 42: lagbound.peer.v1.Data.Query:input_type -> lagbound.peer.v1.QueryRequest
+	20, // 43: lagbound.peer.v1.Data.Count:input_type -> lagbound.peer.v1.CountRequest
+	23, // 44: lagbound.peer.v1.Data.Facets:input_type -> lagbound.peer.v1.FacetsRequest
+	26, // 45: lagbound.peer.v1.Data.StepPurge:input_type -> lagbound.peer.v1.StepPurgeRequest
+	28, // 46: lagbound.peer.v1.Data.StartChecksum:input_type -> lagbound.peer.v1.StartChecksumRequest
+	30, // 47: lagbound.peer.v1.Data.Verify:input_type -> lagbound.peer.v1.VerifyRequest
+	33, // 48: lagbound.peer.v1.Data.Split:input_type -> lagbound.peer.v1.SplitRequest
+	35, // 49: lagbound.peer.v1.Data.GetReport:input_type -> lagbound.peer.v1.GetReportRequest
+	9,  // 50: lagbound.peer.v1.Data.Write:output_type -> lagbound.peer.v1.WriteResponse
+	12, // 51: lagbound.peer.v1.Data.Read:output_type -> lagbound.peer.v1.ReadResponse
+	17, // 52: lagbound.peer.v1.Data.Search:output_type -> lagbound.peer.v1.SearchResponse
+	19, // 53: lagbound.peer.v1.Data.Query:output_type -> lagbound.peer.v1.QueryResponse
+	21, // 54: lagbound.peer.v1.Data.Count:output_type -> lagbound.peer.v1.CountResponse
+	25, // 55: lagbound.peer.v1.Data.Facets:output_type -> lagbound.peer.v1.FacetsResponse
+	27, // 56: lagbound.peer.v1.Data.StepPurge:output_type -> lagbound.peer.v1.StepPurgeResponse
+	29, // 57: lagbound.peer.v1.Data.StartChecksum:output_type -> lagbound.peer.v1.StartChecksumResponse
+	32, // 58: lagbound.peer.v1.Data.Verify:output_type -> lagbound.peer.v1.VerifyResponse
+	34, // 59: lagbound.peer.v1.Data.Split:output_type -> lagbound.peer.v1.SplitResponse
+	37, // 60: lagbound.peer.v1.Data.GetReport:output_type -> lagbound.peer.v1.NodeReport
+	50, // [50:61] is the sub-list for method output_type
+	39, // [39:50] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_data_proto_init() }
@@ -2990,16 +3082,16 @@ func file_lagbound_peer_v1_data_proto_init() {
 	if File_lagbound_peer_v1_data_proto != nil {
 		return
 	}
-	file_lagbound_peer_v1_data_proto_msgTypes[17].OneofWrappers = []any{}
-	file_lagbound_peer_v1_data_proto_msgTypes[35].OneofWrappers = []any{}
+	file_lagbound_peer_v1_data_proto_msgTypes[18].OneofWrappers = []any{}
 	file_lagbound_peer_v1_data_proto_msgTypes[36].OneofWrappers = []any{}
+	file_lagbound_peer_v1_data_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_data_proto_rawDesc), len(file_lagbound_peer_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

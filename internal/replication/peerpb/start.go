@@ -38,10 +38,26 @@ func NewStartToken(ctx context.Context) []byte {
 // ApplyStartToken returns the earlier of start and the time in token. It ignores
 // a token of another process.
 func ApplyStartToken(start time.Time, token []byte) time.Time {
-	if reading, isOwn := bytes.CutPrefix(token, tokenPrefix); isOwn && len(reading) == 8 {
-		if issuedAt := tokenOrigin.Add(time.Duration(binary.LittleEndian.Uint64(reading))); issuedAt.Before(start) {
-			return issuedAt
-		}
+	if issuedAt, isOwn := decodeStartToken(token); isOwn && issuedAt.Before(start) {
+		return issuedAt
 	}
 	return start
+}
+
+func decodeStartToken(token []byte) (issuedAt time.Time, isOwn bool) {
+	reading, isOwn := bytes.CutPrefix(token, tokenPrefix)
+	if !isOwn || len(reading) != 8 {
+		return time.Time{}, false
+	}
+	return tokenOrigin.Add(time.Duration(binary.LittleEndian.Uint64(reading))), true
+}
+
+// ToTime returns the deadline on this process's clock, or the zero time if d is nil.
+func (d *Deadline) ToTime() (deadline time.Time, hasPassed bool) {
+	issuedAt, isOwn := decodeStartToken(d.GetStartToken())
+	if !isOwn {
+		return time.Time{}, d != nil
+	}
+	deadline = issuedAt.Add(time.Duration(d.OffsetMs) * time.Millisecond)
+	return deadline, time.Now().After(deadline)
 }

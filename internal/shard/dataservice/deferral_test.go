@@ -14,11 +14,7 @@ import (
 )
 
 func TestAWriteBehindAFullEntryStillMakesProgress(t *testing.T) {
-	const unlimited = 1 << 30
-	f := startSplitFixture(t)
-	f.replica.SetReports(shard.Reports{VoterCount: 1, EntryVersion: statemachine.EntryVersion, Replicas: []admission.Report{
-		{Serving: true, Window: unlimited, KeywordWindow: unlimited, DiskWindow: unlimited, RecordLimit: unlimited},
-	}})
+	f := startWritableFixture(t)
 	keyword := record.NewKeyword(strings.Repeat("k", record.MaxKeywordBytes))
 	patch := record.Operation{Kind: record.Patch, Key: record.NewKey("a"), ID: []byte("a")}
 	put := patch

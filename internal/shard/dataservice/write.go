@@ -24,10 +24,15 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 	}
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))
+	deadline, isExpired := request.GetDeadline().ToTime()
 	for i, write := range writes {
 		replica, refusal := s.findReplica(write.GetRange())
+		if isExpired {
+			refusal = s.refuse(write.GetRange(), shard.ErrDeadlinePassed)
+		}
 		response.Results[i] = &peerpb.ShardWriteResult{Refusal: refusal}
-		if replica != nil {
+		if refusal == nil {
+			write.Deadline = deadline
 			proposals[i] = s.propose(replica, write, request.GetWrites()[i].GetElastic())
 		}
 	}
@@ -44,6 +49,9 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 				Index: uint32(failure.Index), Error: failure.Error.ToProto(),
 			})
 		}
+	}
+	if request.GetDeadline() != nil {
+		response.StartToken = peerpb.NewStartToken(ctx)
 	}
 	return response, nil
 }

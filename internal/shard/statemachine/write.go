@@ -3,6 +3,7 @@ package statemachine
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -12,6 +13,9 @@ import (
 
 // Write is a client's operations on one shard.
 type Write struct {
+	// Deadline, unless zero, is the last time at which the leader may propose the write. It is not logged.
+	Deadline time.Time
+
 	encoded        []byte
 	idempotencyKey []byte
 	ordinals       []uint32

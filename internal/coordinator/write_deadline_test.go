@@ -1,0 +1,31 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+func TestWriteWithAKeyCarriesADeadline(t *testing.T) {
+	f := newFixture(t, 1)
+	require.Nil(t, f.writeBatch("key", newPut("a", 1))[0].Error)
+	require.NotNil(t, takeCalls[*peerpb.WriteRequest](f)[1][0].Deadline)
+}
+
+func TestDelayedClockReadingDoesNotExtendADeadline(t *testing.T) {
+	var clocks leaderClocks
+	deadline := time.Now().Add(time.Hour)
+	_, hasPassed := clocks.convertDeadline(1, deadline).ToTime()
+	require.True(t, hasPassed, "without a reading")
+	for _, delay := range []time.Duration{0, 20 * time.Minute} {
+		clocks.recordReading(1, peerpb.NewStartToken(peerpb.WithStartTime(t.Context(), time.Now().Add(-delay))))
+		converted, hasPassed := clocks.convertDeadline(1, deadline).ToTime()
+		require.False(t, hasPassed)
+		require.True(t, converted.Before(deadline.Add(-delay)))
+	}
+	_, hasPassed = clocks.convertDeadline(1, time.Now().Add(-time.Second)).ToTime()
+	require.True(t, hasPassed)
+}

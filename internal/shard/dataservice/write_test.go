@@ -1,0 +1,81 @@
+package dataservice
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+)
+
+func startWritableFixture(t *testing.T) *splitFixture {
+	const unlimited = 1 << 30
+	f := startSplitFixture(t)
+	f.replica.SetReports(shard.Reports{VoterCount: 1, EntryVersion: statemachine.EntryVersion, Replicas: []admission.Report{
+		{Serving: true, Window: unlimited, KeywordWindow: unlimited, DiskWindow: unlimited, RecordLimit: unlimited},
+	}})
+	return f
+}
+
+func newPutCommand(t *testing.T) *statemachine.Write {
+	return machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, "a"))
+}
+
+func TestPeerCallAfterItsDeadlineIsNotApplied(t *testing.T) {
+	f, put := startWritableFixture(t), machinetest.NewOperation(record.Put, "a")
+	sendPut := func(deadline *peerpb.Deadline) *peerpb.WriteResponse {
+		response, err := f.service.Write(t.Context(),
+			&peerpb.WriteRequest{Writes: []*peerpb.ShardWrite{{Operations: put.Append(nil)}}, Deadline: deadline})
+		require.NoError(t, err)
+		return response
+	}
+	version := f.replica.GetState().Version
+	first := sendPut(&peerpb.Deadline{StartToken: make([]byte, len(f.startToken)), OffsetMs: time.Hour.Milliseconds()})
+	require.Equal(t, apierror.Unavailable, first.Results[0].GetRefusal().GetError().GetCode(), "another process's clock")
+	time.Sleep(2 * time.Millisecond)
+	late := sendPut(&peerpb.Deadline{StartToken: first.StartToken, OffsetMs: 1})
+	require.Equal(t, apierror.Unavailable, late.Results[0].GetRefusal().GetError().GetCode())
+	timely := sendPut(&peerpb.Deadline{StartToken: first.StartToken, OffsetMs: time.Hour.Milliseconds()})
+	require.Equal(t, []uint64{version + 1}, timely.Results[0].Versions)
+}
+
+func TestAdmittedWriteAfterItsDeadlineIsNotLogged(t *testing.T) {
+	f, write := startWritableFixture(t), newPutCommand(t)
+	version := f.replica.GetState().Version
+	write.Deadline = time.Now().Add(-time.Millisecond)
+	_, failure := f.replica.Propose(write, false).Wait(t.Context())
+	require.NotNil(t, failure)
+	require.Equal(t, apierror.Unavailable, failure.Code)
+	result, failure := f.replica.Propose(newPutCommand(t), false).Wait(t.Context())
+	require.Nil(t, failure)
+	require.Equal(t, []uint64{version + 1}, result.Versions)
+}
+
+func TestShardClockOmitsASlowCommit(t *testing.T) {
+	const commitDelay = 2 * time.Second
+	f := startWritableFixture(t)
+	applyPut := func() time.Duration {
+		_, failure := f.replica.Propose(newPutCommand(t), false).Wait(t.Context())
+		require.Nil(t, failure)
+		return time.Duration(f.replica.GetState().ClockMillis) * time.Millisecond
+	}
+	delayOnce := sync.OnceFunc(func() { time.Sleep(commitDelay) })
+	defer failpoint.SetHook(func(name string) {
+		if name == "apply/before-commit" {
+			delayOnce()
+		}
+	})()
+	start := time.Now()
+	savedAt := applyPut()
+	age := applyPut() - savedAt
+	require.Less(t, age, time.Since(start)-commitDelay/4)
+}
