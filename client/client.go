@@ -57,7 +57,8 @@ type Config struct {
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a
-// program needs only one.
+// program needs only one. It stays with the first cluster that responds at one of
+// Config.Endpoints, and treats a node of any other cluster as unavailable.
 type Client struct {
 	config Config
 	pool   *endpointPool

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type endpointPool struct {
 	config      Config
 	dialOptions []grpc.DialOption
 	configured  []*endpoint
+	binding     clusterBinding
 	rotation    atomic.Uint64
 	isClosed    atomic.Bool
 
@@ -41,6 +43,7 @@ type endpointPool struct {
 
 func newEndpointPool(config Config) (*endpointPool, error) {
 	pool := &endpointPool{config: config, dialOptions: buildDialOptions(config), discovered: map[string]*endpoint{}}
+	pool.binding.configuredAddresses = slices.Clone(config.Endpoints)
 	pool.rotation.Store(uint64(rand.Uint32()))
 	for _, address := range config.Endpoints {
 		target, err := pool.dial(address)
@@ -89,18 +92,18 @@ func (p *endpointPool) dial(address string) (*endpoint, error) {
 	if p.config.exposesToken(address) && !p.config.Insecure {
 		return nil, fmt.Errorf("endpoint %q: %w", address, ErrUnencryptedToken)
 	}
+	target := &endpoint{address: address, readSlots: make(chan struct{}, record.MaxCallsPerConnection)}
+	options := append(slices.Clip(p.dialOptions), grpc.WithChainUnaryInterceptor(p.binding.newInterceptor(target)))
 	var connections [2]*grpc.ClientConn
 	for i := range connections {
-		connection, err := grpc.NewClient("passthrough:///"+address, p.dialOptions...)
+		connection, err := grpc.NewClient("passthrough:///"+address, options...)
 		if err != nil {
 			return nil, fmt.Errorf("endpoint %q: %w", address, err)
 		}
 		connections[i] = connection
 	}
-	return &endpoint{
-		address: address, connection: connections[0], readConnection: connections[1],
-		readSlots: make(chan struct{}, record.MaxCallsPerConnection),
-	}, nil
+	target.connection, target.readConnection = connections[0], connections[1]
+	return target, nil
 }
 
 // resolveAddress returns the endpoint at an address from a route, or nil if there

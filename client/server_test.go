@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -79,12 +81,15 @@ type fakeNode struct {
 	address   string
 	server    *grpc.Server
 	callCount atomic.Int64
+	// clusterID replaces fakeClusterID.
+	clusterID atomic.Pointer[string]
 }
 
 func (n *fakeNode) start(t testing.TB) *fakeNode {
 	listener := porttest.Listen(t)
 	n.address, n.server = listener.Addr().String(), grpc.NewServer(grpc.MaxRecvMsgSize(record.MaxRequestBytes),
-		grpc.MaxConcurrentStreams(record.MaxCallsPerConnection))
+		grpc.MaxConcurrentStreams(record.MaxCallsPerConnection), grpc.UnaryInterceptor(n.reportCluster))
+	grpc_health_v1.RegisterHealthServer(n.server, health.NewServer())
 	lagboundv1.RegisterLagboundServer(n.server, n)
 	go func() { _ = n.server.Serve(listener) }()
 	t.Cleanup(n.server.Stop)

@@ -151,13 +151,13 @@ func (n *node) startAPIServers(sockets listeners) {
 	connections := inflight.NewConnectionSet(n.plan.Connections, n.descriptors.Clients)
 	n.grpcServer = grpcapi.NewServer(grpcapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
-		GetSlowCause: n.getSlowCause,
-		Tokens:       n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Connections: connections,
+		GetSlowCause: n.getSlowCause, GetClusterID: n.cluster.GetPublicID,
+		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Connections: connections,
 	})
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Service: service, Budget: n.requests, CheckReady: n.checkReady, AdmitWrite: service.AdmitWrite, Metrics: n.metrics, Logger: n.config.Logger,
-		GetSlowCause: n.getSlowCause,
-		Tokens:       n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
+		GetSlowCause: n.getSlowCause, GetClusterID: n.cluster.GetPublicID,
+		Tokens: n.credentials.tokens, TLS: n.credentials.identity.NewServerConfig(), Dashboard: dashboard.NewHandler(),
 		Connections: connections,
 		Spill: &spill.Area{
 			FS: n.disk.NewFailingFS(), Path: n.directory.getPath(spillName),

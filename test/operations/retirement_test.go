@@ -15,6 +15,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 func listRetired(t require.TestingT, node *localcluster.Node, pattern string) []string {
@@ -71,6 +72,7 @@ func TestRetiredDataIsDeletedOnlyByItsOwnCluster(t *testing.T) {
 	}
 	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Replicas: 3, Schema: &lagboundv1.Schema{Dimensions: 2}})
 	require.NoError(t, err)
+	c.client = clustertest.NewClient(t, c.GetClientConfig())
 	c.requireHealthy(0)
 	node := c.nodes[2]
 	firstStores := listRetired(t, node, "store")

@@ -4,3 +4,8 @@ package lagboundv1
 // SlowHeader is an HTTP header and a gRPC trailer. A node that is much slower than its peers adds
 // it to its responses, so that clients prefer other nodes. Its value names the cause.
 const SlowHeader = "lagbound-slow"
+
+// ClusterHeader identifies a cluster as "ORIGIN-INCARNATION". A copy of a cluster has the same origin and
+// another incarnation. A node in a cluster adds it to its responses, as a trailer in gRPC, and
+// refuses a request that has another value.
+const ClusterHeader = "lagbound-cluster"

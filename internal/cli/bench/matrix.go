@@ -51,6 +51,7 @@ func (r *runner) runMatrix(ctx context.Context) (err error) {
 		addresses = append(addresses, node.GetHttpAddress())
 	}
 	httpClient := httpclient.New(addresses, r.config.Client)
+	httpClient.ClusterID = r.clients.retrying.GetClusterID()
 	defer httpClient.Close()
 	if _, err := httpClient.Count(ctx, &lagboundv1.CountRequest{}); err != nil {
 		return fmt.Errorf("call the HTTP addresses %v: %w", addresses, err)

@@ -59,6 +59,8 @@ type Config struct {
 	CheckReady func() error
 	// GetSlowCause, if not nil, returns the value of lagboundv1.SlowHeader, or "".
 	GetSlowCause func() string
+	// GetClusterID, if not nil, returns the value of lagboundv1.ClusterHeader, or "" outside a cluster.
+	GetClusterID func() string
 	// Metrics, if not nil, records the unary calls of Service.
 	Metrics *metrics.Metrics
 	// Tokens authorizes calls. If it is nil, every call is allowed.

@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -47,12 +48,20 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 			stream.SetTrailer(metadata.Pairs(lagboundv1.SlowHeader, cause))
 		}
 	}
+	// The call itself may have made the node a member.
+	if clusterID := m.server.getClusterID(); clusterID != "" {
+		stream.SetTrailer(metadata.MD{lagboundv1.ClusterHeader: {clusterID}})
+	}
 	m.requests.Record(start, failure)
 	return err
 }
 
 func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	ctx := stream.Context()
+	expectedClusterID := strings.Join(metadata.ValueFromIncomingContext(ctx, lagboundv1.ClusterHeader), ",")
+	if err := auth.CheckCluster(expectedClusterID, m.server.getClusterID()); err != nil {
+		return err
+	}
 	if err := m.server.authorize(ctx, m.role); err != nil {
 		return err
 	}
@@ -80,6 +89,13 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 		response.abandon()
 	}
 	return err
+}
+
+func (s *server) getClusterID() string {
+	if s.config.GetClusterID == nil {
+		return ""
+	}
+	return s.config.GetClusterID()
 }
 
 func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {

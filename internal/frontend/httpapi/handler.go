@@ -99,6 +99,9 @@ func (h *handler) dispatch(e *exchange) error {
 		// An announced close frees the slot without failing the client's next request.
 		e.writer.Header().Set("Connection", "close")
 	}
+	if err := h.checkCluster(e); err != nil {
+		return err
+	}
 	if err := h.config.Tokens.Authorize(e.request.Header.Get("Authorization"), route.role); err != nil {
 		return err
 	}
@@ -117,6 +120,18 @@ func (h *handler) dispatch(e *exchange) error {
 	}
 	defer e.release()
 	return route.serve(e)
+}
+
+// checkCluster names the node's cluster in the response, and refuses a request for another one.
+func (h *handler) checkCluster(e *exchange) error {
+	if h.config.GetClusterID == nil {
+		return nil
+	}
+	clusterID := h.config.GetClusterID()
+	if clusterID != "" {
+		e.writer.Header().Set(lagboundv1.ClusterHeader, clusterID)
+	}
+	return auth.CheckCluster(e.request.Header.Get(lagboundv1.ClusterHeader), clusterID)
 }
 
 func (h *handler) findRoute(e *exchange) (route, error) {

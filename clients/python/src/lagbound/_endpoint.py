@@ -12,6 +12,8 @@ from collections.abc import Mapping
 from http.client import HTTPConnection, HTTPSConnection
 from urllib.parse import urlsplit
 
+from lagbound._binding import CLUSTER_HEADER
+
 _MAX_IDLE_CONNECTIONS = 32
 # Unlike select, poll accepts any descriptor, and unlike epoll it needs no system call to set up.
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
@@ -77,8 +79,11 @@ class Endpoint:
         connection: HTTPConnection,
         request: tuple[str, str, bytes | None, Mapping[str, str]],
         timeout: float | None,
-    ) -> tuple[int, bytes]:
-        """Send (method, path, body, headers), release `connection`, and return status and body."""
+    ) -> tuple[int, bytes, str | None]:
+        """Send (method, path, body, headers), and release `connection`.
+
+        Return the response's status, body and cluster ID.
+        """
         is_reusable = False
         try:
             connection.sock.settimeout(timeout)
@@ -92,7 +97,7 @@ class Endpoint:
             if response.getheader("Lagbound-Slow"):
                 self.failed_at = time.monotonic()
             is_reusable = is_sent and not response.will_close
-            return response.status, data
+            return response.status, data, response.getheader(CLUSTER_HEADER)
         finally:
             if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:
                 self._idle.append(connection)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from http.client import HTTPException
 from typing import Any, TypeAlias
 
+from lagbound._binding import ClusterBinding
 from lagbound._endpoint import Endpoint
 from lagbound._errors import (
     InvalidArgumentError,
@@ -99,6 +100,7 @@ class Transport:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
+        self._binding = ClusterBinding(endpoint.url for endpoint in self._endpoints)
         self.timeouts = timeouts
         self._rotation = itertools.count(random.randrange(len(addresses)))
         self._has_responded = False
@@ -131,17 +133,23 @@ class Transport:
         endpoint = self._select_endpoint()
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
         read_timeout = None if policy is Policy.LONG_RUNNING else timeout + wait
-        request = (method, path, body, {**self._headers, **headers} if headers else self._headers)
+        all_headers = {**self._headers, **self._binding.headers, **(headers or {})}
+        request = (method, path, body, all_headers)
         connection = None
         try:
             connection = endpoint.acquire_connection(timeout)
-            status, data = endpoint.send_request(connection, request, read_timeout)
+            status, data, cluster_id = endpoint.send_request(connection, request, read_timeout)
         except (OSError, HTTPException) as error:
             endpoint.failed_at = time.monotonic()
             is_unknown = is_mutation and connection is not None
             error_class = OutcomeUnknownError if is_unknown else UnavailableError
             raise error_class(f"endpoint {endpoint.url}: {error}") from error
         self._has_responded = True
+        # Status 503 is the node's own refusal, which names both clusters.
+        if not self._binding.accept_cluster_id(endpoint.url, cluster_id) and status != 503:
+            endpoint.failed_at = time.monotonic()
+            message = f"endpoint {endpoint.url} is in cluster {cluster_id}, not in the client's"
+            raise OutcomeUnknownError(message) if is_mutation else UnavailableError(message)
         if status in (502, 503, 504):
             endpoint.failed_at = time.monotonic()
         return _decode_response(endpoint.url, status, data, is_mutation, parse)

@@ -21,6 +21,9 @@ import (
 
 // Client rotates requests over the nodes, on persistent connections.
 type Client struct {
+	// ClusterID, unless it is empty, makes the nodes of other clusters refuse the requests.
+	ClusterID string
+
 	transport    *http.Transport
 	baseURLs     []string
 	token        string
@@ -57,6 +60,9 @@ func (c *Client) send(ctx context.Context, path string, body object, idempotency
 	request, err := http.NewRequestWithContext(ctx, method, baseURL+path, bytes.NewReader(encoded))
 	if err != nil {
 		return nil, err
+	}
+	if c.ClusterID != "" {
+		request.Header.Set(lagboundv1.ClusterHeader, c.ClusterID)
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
