@@ -18,6 +18,9 @@ func (n *node) checkReady() error {
 	if n.isDraining.Load() {
 		return errors.New("the node is shutting down")
 	}
+	if err := n.credentials.tokens.CheckReadable(); err != nil {
+		return err
+	}
 	if state == nil || data == nil {
 		return errNotInitialized
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,7 +74,7 @@ func TestInvalidFileStillRevokesTokens(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, os.Remove(path))
 			time.Sleep(time.Second)
-			require.NoError(t, tokens.Authorize("Bearer "+adminToken, auth.Admin))
+			require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "UNAVAILABLE")
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			time.Sleep(time.Second)
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
@@ -82,6 +83,38 @@ func TestInvalidFileStillRevokesTokens(t *testing.T) {
 			require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "the bearer token", "file %q", text)
 		})
 	}
+}
+
+func TestUnreadableFileAcceptsNoToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tokens, path, err := loadTokens(t, "admin "+adminToken)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Mkdir(path, 0o700)) // Even root cannot read a directory as a file.
+		time.Sleep(time.Second)
+		require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Read), "cannot read its --tokens-file")
+		require.Error(t, tokens.CheckReadable())
+		require.NoError(t, tokens.Authorize("", auth.Anonymous))
+
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.WriteFile(path, []byte("read "+readToken), 0o600))
+		require.NoError(t, tokens.Authorize("Bearer "+readToken, auth.Read), "the repair takes effect at once")
+		require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Read), "UNAUTHENTICATED")
+		require.NoError(t, tokens.CheckReadable())
+	})
+}
+
+func TestOversizedFileOnlyRevokes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tokens, path, err := loadTokens(t, "admin "+adminToken+"\nread "+readToken)
+		require.NoError(t, err)
+		text := "read " + readToken + "\nwrite " + writeToken + strings.Repeat("\n#", 40000)
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		time.Sleep(time.Second)
+		require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Read), "UNAUTHENTICATED")
+		require.ErrorContains(t, tokens.Authorize("Bearer "+writeToken, auth.Read), "UNAUTHENTICATED")
+		require.NoError(t, tokens.Authorize("Bearer "+readToken, auth.Read))
+	})
 }
 
 func TestBothServersEnforceRolesOverTLS(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	maxFileBytes   = 64 << 10
 )
 
+var errFileTooLarge = fmt.Errorf("size exceeds the limit of %d bytes", maxFileBytes)
+
 var rolesByName = map[string]Role{Read.String(): Read, Write.String(): Write, Admin.String(): Admin}
 
 type grant struct {
@@ -34,14 +36,16 @@ func newGrant(token string, role Role) grant { return grant{sha256.Sum256([]byte
 
 // Tokens holds the tokens of a file with one "ROLE TOKEN" pair on each line.
 // Blank lines and lines that start with # are ignored. A change to the file takes
-// effect within a second. An unreadable file changes nothing, and an invalid one
-// only revokes, once it is a second old. A nil *Tokens allows everything.
+// effect within a second. While the file is unreadable, no token is accepted. An invalid
+// file only revokes, once it is a second old. A nil *Tokens allows everything.
 type Tokens struct {
 	path   string
 	logger *slog.Logger
 	grants atomic.Pointer[[]grant]
 	// loadedAt is when the latest completed read of the file began.
 	loadedAt atomic.Pointer[time.Time]
+	// isUnreadable is true if that read failed.
+	isUnreadable atomic.Bool
 
 	reloadMutex sync.Mutex
 	lastFailure string
@@ -67,7 +71,9 @@ func (t *Tokens) Authorize(authorization string, required Role) error {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return apierror.New(apierror.Unauthenticated, `the request needs the header "Authorization: Bearer TOKEN" with a token of role %s`, required)
 	}
-	t.reloadIfStale()
+	if err := t.CheckReadable(); err != nil {
+		return err
+	}
 	switch role := t.findRole(strings.TrimSpace(token)); {
 	case role == Anonymous:
 		return apierror.New(apierror.Unauthenticated, "the bearer token is unknown")
@@ -76,6 +82,19 @@ func (t *Tokens) Authorize(authorization string, required Role) error {
 	default:
 		return nil
 	}
+}
+
+// CheckReadable returns an error while the file cannot be read, so that any token may have been revoked.
+// The error is retryable, because another node may serve, or the file may be in the middle of a replacement.
+func (t *Tokens) CheckReadable() error {
+	if t == nil {
+		return nil
+	}
+	t.reloadIfStale()
+	if t.isUnreadable.Load() {
+		return apierror.New(apierror.Unavailable, "the node cannot read its --tokens-file, and its log has the cause")
+	}
+	return nil
 }
 
 // findRole takes the same time whichever token matches, if any.
@@ -88,7 +107,9 @@ func (t *Tokens) findRole(token string) Role {
 	return Role(role)
 }
 
-func (t *Tokens) isStale() bool { return time.Since(*t.loadedAt.Load()) >= reloadInterval }
+func (t *Tokens) isStale() bool {
+	return time.Since(*t.loadedAt.Load()) >= reloadInterval || t.isUnreadable.Load()
+}
 
 // reloadIfStale makes concurrent callers wait, so that none accepts a token that
 // was revoked while the node was idle.
@@ -105,22 +126,25 @@ func (t *Tokens) reloadIfStale() {
 		t.lastFailure = ""
 	} else if err.Error() != t.lastFailure {
 		t.lastFailure = err.Error()
-		t.logger.Error("token file reload failed; no token is added until the file is valid", "error", err)
+		t.logger.Error("token file reload failed; no token is added until the file is valid",
+			"accepts_tokens", !t.isUnreadable.Load(), "error", err)
 	}
 }
 
 func (t *Tokens) load() error {
 	defer t.loadedAt.Store(new(time.Now()))
 	lines, err := readLines(t.path)
-	if err == nil {
-		var grants []grant
-		if grants, err = parseGrants(lines); err != nil {
+	isReadable := err == nil || errors.Is(err, errFileTooLarge)
+	if isReadable {
+		grants, parseError := parseGrants(lines)
+		if err = cmp.Or(err, parseError); err != nil {
 			grants = t.selectRemainingGrants(lines)
 		}
 		if err == nil || !mayBeIncomplete(t.path) {
 			t.grants.Store(&grants)
 		}
 	}
+	t.isUnreadable.Store(!isReadable)
 	if err != nil {
 		return fmt.Errorf("token file %s: %w", t.path, err)
 	}
@@ -130,7 +154,7 @@ func (t *Tokens) load() error {
 // mayBeIncomplete reports whether the file changed so recently that its writer may not have finished.
 func mayBeIncomplete(path string) bool {
 	info, err := os.Stat(path)
-	return err != nil || time.Since(info.ModTime()).Abs() < reloadInterval
+	return err == nil && time.Since(info.ModTime()).Abs() < reloadInterval
 }
 
 // selectRemainingGrants returns the current grants whose tokens the lines of an invalid file
@@ -147,6 +171,7 @@ func (t *Tokens) selectRemainingGrants(lines [][]string) (grants []grant) {
 }
 
 // readLines returns the words of each line. A comment has none.
+// With errFileTooLarge, it returns the lines of the first maxFileBytes.
 func readLines(path string) (lines [][]string, err error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -158,7 +183,7 @@ func readLines(path string) (lines [][]string, err error) {
 		return nil, err
 	}
 	if len(data) > maxFileBytes {
-		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileBytes)
+		err = errFileTooLarge
 	}
 	for line := range strings.Lines(strings.TrimPrefix(string(data), "\ufeff")) {
 		words := strings.Fields(line)
@@ -167,7 +192,7 @@ func readLines(path string) (lines [][]string, err error) {
 		}
 		lines = append(lines, words)
 	}
-	return lines, nil
+	return lines, err
 }
 
 // parseGrants never quotes a line in an error, since it may hold a secret.
