@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -27,7 +28,7 @@ func (r *Router) GuardIsolation(ctx context.Context) (_ context.Context, stop fu
 	if table := r.GetTable(); table == nil || table.State.ReplicaCount < 2 {
 		return ctx, func() {}, nil
 	}
-	if r.transport.GetSilence() > max(r.lastIsolation.getAge(), isolationTimeout) {
+	if r.transport.GetSilence() > max(r.lastIsolation.getAge(), isolationTimeout) && !r.isSoleVoter() {
 		r.probeRandomShard()
 		return nil, nil, r.newIsolationError()
 	}
@@ -50,7 +51,7 @@ func (r *Router) waitForIsolation(ctx context.Context) bool {
 		switch silence := r.transport.GetSilence(); {
 		case silence < isolationProbeInterval:
 			probeCount = 0
-		case silence > isolationTimeout && probeCount >= isolationProbeCount:
+		case silence > isolationTimeout && probeCount >= isolationProbeCount && !r.isSoleVoter():
 			return true
 		default:
 			probeCount++
@@ -58,6 +59,13 @@ func (r *Router) waitForIsolation(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// isSoleVoter reports whether this node serves a shard without any peer, as after a recovery.
+func (r *Router) isSoleVoter() bool {
+	return slices.ContainsFunc(r.GetTable().Shards, func(shard Shard) bool {
+		return len(shard.Voters) == 1 && shard.Voters[0] == r.transport.NodeID()
+	})
 }
 
 func (r *Router) probeRandomShard() {

@@ -57,3 +57,17 @@ func TestRequestsEndOnlyOnceTheNodeIsIsolated(t *testing.T) {
 		stop()
 	})
 }
+
+func TestSoleVoterIsNeverIsolated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := newRingState(3)
+		state.ReplicaCount, state.Shards[0].Members = 3, nodeList{1}
+		router := newTestRouter(t, state)
+		router.transport, router.local = silentNode{lastFrame: time.Now()}, localClient{peerpb.UnimplementedDataServer{}}
+		ctx, stop, err := router.GuardIsolation(t.Context())
+		require.NoError(t, err)
+		defer stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, context.Cause(ctx))
+	})
+}
