@@ -2,7 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"os"
+	"reflect"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
@@ -37,6 +41,49 @@ func checkMissingValues(parsed *kong.Context) error {
 		if flag := flags[name]; flag != nil && !flag.IsBool() && flags[nextName] != nil {
 			return fmt.Errorf("%s is followed by the flag %s, expected a value or %[1]s=VALUE", name, nextName)
 		}
+	}
+	return nil
+}
+
+// checkEncoding rejects invalid UTF-8, which Kong replaces with U+FFFD, so that different ids become equal.
+func checkEncoding(parsed *kong.Context) error {
+	for i, argument := range parsed.Args {
+		if !utf8.ValidString(argument) {
+			return fmt.Errorf("argument %d is %.64q, expected valid UTF-8", i+1, argument)
+		}
+	}
+	for _, flag := range parsed.Flags() {
+		for _, name := range flag.Envs {
+			if value := os.Getenv(name); !utf8.ValidString(value) {
+				return fmt.Errorf("%s is %.64q, expected valid UTF-8", name, value)
+			}
+		}
+	}
+	return nil
+}
+
+// useDecimalIntegers replaces Kong's integer syntax, in which 010 is 8.
+func useDecimalIntegers(parser *kong.Kong) error {
+	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
+		if err := kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)).Apply(parser); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeDecimal(decoding *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoding.Scan.PopValue("integer")
+	if err != nil {
+		return err
+	}
+	text, bitCount := fmt.Sprint(token.Value), target.Type().Bits()
+	if value, err := strconv.ParseInt(text, 10, bitCount); err == nil && target.CanInt() {
+		target.SetInt(value)
+	} else if value, err := strconv.ParseUint(text, 10, bitCount); err == nil && target.CanUint() {
+		target.SetUint(value)
+	} else {
+		return fmt.Errorf("the value is %.64q, expected a decimal %s", text, target.Kind())
 	}
 	return nil
 }

@@ -77,6 +77,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		kong.Exit(func(int) { hasPrintedHelp = true }),
 		kong.DefaultEnvars("LAGBOUND"),
 		kong.WithHyphenPrefixedParameters(true),
+		kong.OptionFunc(useDecimalIntegers),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"endpoint": client.DefaultEndpoint, "timeout": "10s", "connect_timeout": "500ms"},
 		kong.BindTo(ctx, (*context.Context)(nil)),
@@ -90,7 +91,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		return 0
 	}
 	if err == nil {
-		err = cmp.Or(checkMissingValues(parsed), checkRepeatedFlags(parsed))
+		err = cmp.Or(checkEncoding(parsed), checkMissingValues(parsed), checkRepeatedFlags(parsed))
 	} else if parseError, ok := errors.AsType[*kong.ParseError](err); ok {
 		parsed = parseError.Context
 	}
