@@ -74,6 +74,9 @@ func (c *changesCommand) printChanges(ctx context.Context, streams *streams, con
 			return err
 		}
 		if c.CursorFile != "" && page.GetCursor() != request.Cursor {
+			if err := syncIfRegularFile(streams.stdout); err != nil {
+				return fmt.Errorf("sync standard output: %w", err)
+			}
 			err := safefile.Replace(vfs.Default, c.CursorFile, "cursor", func(writer io.Writer) error {
 				_, err := fmt.Fprintln(writer, page.GetCursor())
 				return err
@@ -86,6 +89,21 @@ func (c *changesCommand) printChanges(ctx context.Context, streams *streams, con
 			return nil
 		}
 	}
+}
+
+// syncIfRegularFile makes the output durable, so that no power loss leaves a cursor that is ahead of it.
+func syncIfRegularFile(output io.Writer) error {
+	file, isFile := output.(interface {
+		Stat() (fs.FileInfo, error)
+		Sync() error
+	})
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }
 
 // formatChanges returns one line for each change.

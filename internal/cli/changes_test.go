@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+type unsyncableFile struct{ *os.File }
+
+func (unsyncableFile) Sync() error { return syscall.EIO }
+
+func TestCursorFileAdvancesOnlyAfterTheOutputIsSynced(t *testing.T) {
+	startFakeNode(t, &lagboundv1.ReadChangesResponse{Cursor: "next"}, nil)
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	runChanges := func(stdout io.Writer) int {
+		return Run([]string{"changes", "--no-follow", "--cursor-file", cursorPath}, strings.NewReader(""), stdout, io.Discard)
+	}
+	output, err := os.Create(filepath.Join(t.TempDir(), "changes.jsonl"))
+	require.NoError(t, err)
+	defer output.Close()
+	require.Equal(t, exitFailure, runChanges(unsyncableFile{output}))
+	require.NoFileExists(t, cursorPath)
+
+	reader, pipe, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer pipe.Close()
+	for _, stdout := range []*os.File{output, pipe} {
+		require.Zero(t, runChanges(stdout))
+		require.NoError(t, os.Remove(cursorPath))
+	}
+}
