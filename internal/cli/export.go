@@ -29,7 +29,7 @@ type exportSummary struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
-	config := transfer.ExportConfig{Delimiter: ','}
+	config := transfer.ExportConfig{Delimiter: ',', Overwrite: c.Overwrite}
 	if strings.EqualFold(filepath.Ext(c.File), ".tsv") {
 		config.Delimiter = '\t'
 	}

@@ -26,6 +26,8 @@ type ExportConfig struct {
 	Format  rowformat.Format
 	// Delimiter separates the cells of a CSV file.
 	Delimiter rune
+	// Overwrite lets ExportFile replace an existing file.
+	Overwrite bool
 	// OnProgress is required, and receives the number of records exported so far.
 	OnProgress func(recordCount int64)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -159,13 +160,26 @@ func (e *fileExporter) publishFile(ctx context.Context, path string) error {
 			return errors.Join(err, os.Remove(completePath))
 		}
 	}
-	if err := os.Rename(completePath, path); err != nil {
+	renameFile := renameIfAbsent
+	if e.Overwrite {
+		renameFile = os.Rename
+	}
+	if err := renameFile(completePath, path); errors.Is(err, fs.ErrExist) && !e.Overwrite {
+		return fmt.Errorf("%s was created during the export, and only --overwrite replaces it", path)
+	} else if err != nil {
 		return err
 	}
 	if err := safefile.SyncDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := e.checkpoint.removeState(); err != nil || e.Format != rowformat.Parquet {
+	if e.Format != rowformat.Parquet {
+		return e.checkpoint.removeState()
+	}
+	// Without its checkpoint, only an empty partial file lets the next export start.
+	if err := e.partial.Truncate(0); err != nil {
+		return err
+	}
+	if err := e.checkpoint.removeState(); err != nil {
 		return err
 	}
 	return os.Remove(e.partial.Name())

@@ -46,7 +46,7 @@ func TestExportKeepsThePermissionsOfTheFileThatItReplaces(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
 		require.NoError(t, os.Chmod(path, 0o640))
-		config.OnProgress = func(int64) { requireMode(path + ".partial") }
+		config.Overwrite, config.OnProgress = true, func(int64) { requireMode(path + ".partial") }
 		_, err := ExportFile(t.Context(), config, path, false)
 		require.NoError(t, err)
 		requireMode(path)
@@ -59,4 +59,32 @@ func TestExportKeepsAPartialFileThatHasNoCheckpoint(t *testing.T) {
 	_, err := ExportFile(t.Context(), newExportConfig(t, rowformat.JSONLines), path, false)
 	require.ErrorContains(t, err, "has no checkpoint")
 	requireContent(t, path+".partial", "unrelated")
+}
+
+func TestExportKeepsAFileThatWasCreatedMeanwhile(t *testing.T) {
+	for _, format := range []rowformat.Format{rowformat.JSONLines, rowformat.Parquet} {
+		config, path := newExportConfig(t, format), filepath.Join(t.TempDir(), "output")
+		config.OnProgress = func(int64) { require.NoError(t, os.WriteFile(path, []byte("unrelated"), 0o600)) }
+		_, err := ExportFile(t.Context(), config, path, false)
+		require.ErrorContains(t, err, "--overwrite")
+		requireContent(t, path, "unrelated")
+
+		config.Overwrite, config.OnProgress = true, func(int64) { t.Error("the resumed export read a page again") }
+		recordCount, err := ExportFile(t.Context(), config, path, true)
+		require.NoError(t, err)
+		require.EqualValues(t, 3000, recordCount)
+	}
+}
+
+func TestParquetExportThatWasKilledBeforeItsLastDeletionBlocksNoOther(t *testing.T) {
+	config, path := newExportConfig(t, rowformat.Parquet), filepath.Join(t.TempDir(), "output")
+	config.Overwrite = true
+	// A second link preserves the partial file as it was just before its deletion.
+	require.NoError(t, os.WriteFile(path+".partial", nil, 0o600))
+	require.NoError(t, os.Link(path+".partial", path+".link"))
+	_, err := ExportFile(t.Context(), config, path, false)
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(path+".link", path+".partial"))
+	_, err = ExportFile(t.Context(), config, path, false)
+	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,4 +52,17 @@ func copyPermissions(file *os.File, source fs.FileInfo) {
 	}
 	_ = file.Chmod(mode)
 	_ = file.Chown(int(owner.Uid), -1)
+}
+
+// renameIfAbsent fails with fs.ErrExist if destination exists. The check and the rename
+// are one atomic step, except on a file system that lacks that operation, such as NFS.
+func renameIfAbsent(source, destination string) error {
+	err := renameExclusively(source, destination)
+	if !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) {
+		return os.NewSyscallError("rename "+source, err)
+	}
+	if _, err := os.Lstat(destination); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return os.Rename(source, destination)
 }
