@@ -76,6 +76,7 @@ func TestVerifyComparesReplicasThroughSplit(t *testing.T) {
 
 func TestVerifyRetriesLostChecksumUnderNewID(t *testing.T) {
 	f := newFixture(t, 1)
+	f.retryTimeout = retryTimeout // A third of it passes between two attempts.
 	f.change(func(data *fakeData) {
 		data.afterCall = func(fakeCall) error {
 			data.afterCall = nil

@@ -141,18 +141,30 @@ func (f *fixture) startTransports(nodes []cluster.Node) {
 	}
 }
 
+// connectedTransport is never silent. The fixture has no Raft groups, whose heartbeats a real node receives.
+type connectedTransport struct{ *transport.Transport }
+
+func (connectedTransport) GetSilence() time.Duration { return 0 }
+
 func (f *fixture) startCoordinator(node transport.NodeID) *Coordinator {
 	budget := memory.NewBudget("requests", 32<<20)
 	started := New(Config{
-		Cluster: fakeCluster{f.metadata, f.data, node}, Transport: f.transports[node],
+		Cluster: fakeCluster{f.metadata, f.data, node}, Transport: connectedTransport{f.transports[node]},
 		LocalData: &fakeServer{data: f.data, node: node}, Budget: budget, Logger: slog.New(slog.DiscardHandler),
 	})
+	// The fake nodes share one lock, so on a busy machine any of them can miss a probe.
+	started.retryTimeout = time.Minute
 	f.t.Cleanup(func() {
 		started.Close()
-		// A hedge that lost releases its reservation after the request has returned.
-		require.Eventually(f.t, func() bool { return budget.Used() == 0 }, 20*time.Second, time.Millisecond, "leaked reservation")
+		waitUntilReleased(f.t, budget)
 	})
 	return started
+}
+
+// waitUntilReleased waits, because a hedge that lost releases its reservation after the request has returned.
+func waitUntilReleased(t *testing.T, budget *memory.Budget) {
+	t.Helper()
+	require.Eventually(t, func() bool { return budget.Used() == 0 }, 20*time.Second, time.Millisecond, "leaked reservation")
 }
 
 // change runs mutate under the lock of the fake data.

@@ -67,7 +67,7 @@ func TestReadReturnsLargeRecordsInOrderWithinBudget(t *testing.T) {
 	f.budget = memory.NewBudget("requests", 4<<20)
 	_, err = f.Read(t.Context(), message)
 	require.True(t, requireCode(t, apierror.InvalidArgument, err).TooLarge)
-	require.Zero(t, f.budget.Used())
+	waitUntilReleased(t, f.budget)
 }
 
 func TestLargeReadIsRefusedEarlyWithoutRoomForItsResponse(t *testing.T) {

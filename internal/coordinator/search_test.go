@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -148,18 +149,21 @@ func TestSearchByLikeID(t *testing.T) {
 }
 
 func TestOnlyTheClientsEfLimitsWidening(t *testing.T) {
-	f := newFixture(t, 12)
-	f.loadListings(100)
 	for ef, expected := range map[uint32]uint32{0: 0, 4: 10, 30: 30} {
-		message := &lagboundv1.SearchRequest{}
-		if ef > 0 {
-			message.Ef = &ef
-		}
-		f.searchOrigin(message)
-		calls := takeCalls[*peerpb.SearchRequest](f)
-		require.NotEmpty(t, calls)
-		for _, requests := range calls {
-			require.Equal(t, expected, requests[0].ClientEf)
-		}
+		t.Run(fmt.Sprint(ef), func(t *testing.T) {
+			// Each search has its own fixture, because a call that lost to a hedge can arrive after the search.
+			f := newFixture(t, 12)
+			f.loadListings(100)
+			message := &lagboundv1.SearchRequest{}
+			if ef > 0 {
+				message.Ef = &ef
+			}
+			f.searchOrigin(message)
+			calls := takeCalls[*peerpb.SearchRequest](f)
+			require.NotEmpty(t, calls)
+			for _, requests := range calls {
+				require.Equal(t, expected, requests[0].ClientEf)
+			}
+		})
 	}
 }
