@@ -6,8 +6,8 @@ import (
 )
 
 // PlaceMetadata returns the voters of the metadata group: 1 below three nodes,
-// 3 below five, and otherwise 5, in as many zones as possible. It keeps the
-// current voters where it can.
+// 3 below five, and otherwise 5, but at least ReplicaCount, in as many zones as possible.
+// It keeps the current voters where it can.
 func (c *Cluster) PlaceMetadata(current []NodeID) []NodeID {
 	p := newPlanner(c)
 	var candidates []*Node
@@ -20,6 +20,7 @@ func (c *Cluster) PlaceMetadata(current []NodeID) []NodeID {
 	if len(p.eligible) < 5 {
 		voterCount = min(3, voterCount)
 	}
+	voterCount = max(voterCount, c.ReplicaCount)
 	candidates = listMatches(candidates, func(node *Node) bool { return node.isLive() || slices.Contains(current, node.ID) })
 	if len(candidates) == 0 {
 		return current

@@ -203,6 +203,15 @@ func TestPlaceMetadata(t *testing.T) {
 	require.Equal(t, []NodeID{1, 2, 3}, s.PlaceMetadata([]NodeID{1, 2, 3}))
 }
 
+func TestMetadataHasAtLeastAsManyVotersAsAShard(t *testing.T) {
+	for replicaCount := 1; replicaCount <= 7; replicaCount++ {
+		for nodeCount := replicaCount; nodeCount <= 9; nodeCount++ {
+			voters := newSimulation(t, 1, nil, nodeCount, replicaCount).PlaceMetadata([]NodeID{1})
+			require.GreaterOrEqual(t, len(voters), replicaCount, "%d nodes", nodeCount)
+		}
+	}
+}
+
 // TestRandomHistoriesConverge interrupts moves and splits with membership
 // changes, heals every node, and expects copysets again.
 func TestRandomHistoriesConverge(t *testing.T) {
