@@ -49,7 +49,7 @@ func (s *spaceShortage) isLasting(now time.Time) bool {
 }
 
 // lacksDiskSpace reports whether the replica asks its leader to replace it. The leader does
-// so only while the other voters are a caught-up majority.
+// so only while a majority of the shard's target is caught up and has space without it.
 func (r *Replica) lacksDiskSpace() bool {
 	replicas := r.set.List()
 	turn := int(r.set.config.Disk.GetExhaustedDuration() / exhaustionTimeout)

@@ -112,6 +112,7 @@ func (g *Group) computeEffects(event replica.Event) *replica.Effects {
 
 func (g *Group) getEnvironment() replica.Environment {
 	h := g.host
+	lacksDiskSpace := h.config.LacksDiskSpace(g.id)
 	return replica.Environment{
 		Now:              h.readClock(),
 		Tick:             h.tick.Load(),
@@ -120,7 +121,8 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsDiverged:       g.isDiverged.Load(),
 		IsRecovering:     h.isRecovering.Load(),
 		IsUnreachable:    h.isUnreachable(),
-		IsSlow:           h.GetSlowCause() != slowness.NotSlow || h.config.LacksDiskSpace(g.id),
+		IsSlow:           h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
+		LacksDiskSpace:   lacksDiskSpace,
 		LongestSyncTicks: h.slowness.longestSyncTicks.Load(),
 		IsLogNew:         h.startup.isLogNew,
 		IsLogCopy:        h.startup.isUnconfirmedCopy.Load(),

@@ -20,6 +20,9 @@ func (t Target) includes(node transport.NodeID) bool {
 	return node != 0 && slices.Contains(t.Nodes, node) && !slices.Contains(t.Retired, node)
 }
 
+// GetMajorityCount returns the size of the smallest majority of Nodes.
+func (t Target) GetMajorityCount() int { return len(t.Nodes)/2 + 1 }
+
 // Health is a leader's view of a member.
 type Health int
 
@@ -73,9 +76,9 @@ func (p Planner) PlanStep() Step {
 func (p Planner) planChange() *raftpb.ConfChange {
 	for _, member := range p.State.Members {
 		switch isIncluded := p.Target.includes(member.Node); {
-		case member.Learner && !isIncluded:
+		case member.Learner && !isIncluded && p.canRemove(member):
 			return NewChange(raftpb.ConfChangeRemoveNode, member)
-		case member.Learner && p.GetHealth(member) >= Slow:
+		case member.Learner && isIncluded && p.GetHealth(member) >= Slow:
 			return NewChange(raftpb.ConfChangeAddNode, member)
 		case !member.Learner && slices.Contains(p.Target.Retired, member.Node) && p.canDemote(member):
 			return NewChange(raftpb.ConfChangeAddLearnerNode, member)
@@ -101,15 +104,28 @@ func (p Planner) planChange() *raftpb.ConfChange {
 
 func (p Planner) hasSurplusVoter() bool { return p.State.CountVoters() > len(p.Target.Nodes) }
 
-// canDemote reports whether the other voters have a caught-up majority.
+// canDemote reports whether the other healthy voters are a majority both of the remaining voters and of
+// the target. It leaves the group at most one voter short, because each further one would shrink its quorum.
 func (p Planner) canDemote(voter Member) bool {
-	healthyCount := 0
+	remainingCount := p.State.CountVoters() - 1
+	return voter.ReplicaID != p.Leader && remainingCount >= len(p.Target.Nodes)-1 &&
+		p.countHealthyVoters(voter) >= max(remainingCount/2+1, p.Target.GetMajorityCount())
+}
+
+// canRemove reports whether the healthy voters are a majority of the target or, after a recovery, all voters.
+func (p Planner) canRemove(learner Member) bool {
+	return p.countHealthyVoters(learner) >= min(p.State.CountVoters(), p.Target.GetMajorityCount())
+}
+
+// countHealthyVoters counts the voters other than excluded that are caught up, and whose data will stay.
+func (p Planner) countHealthyVoters(excluded Member) (healthyCount int) {
 	for _, member := range p.State.Members {
-		if !member.Learner && member != voter && p.GetHealth(member) >= Slow {
+		if !member.Learner && member != excluded && !slices.Contains(p.Target.Retired, member.Node) &&
+			p.GetHealth(member) >= Slow {
 			healthyCount++
 		}
 	}
-	return voter.ReplicaID != p.Leader && healthyCount > (p.State.CountVoters()-1)/2
+	return healthyCount
 }
 
 // ChooseSuccessor returns the best responsive voter other than the leader: the

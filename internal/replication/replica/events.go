@@ -27,6 +27,8 @@ type Environment struct {
 	IsUnreachable bool
 	// IsSlow means that the node is much slower than its peers, or has no disk space for entries.
 	IsSlow bool
+	// LacksDiskSpace means that the replica accepts no entries.
+	LacksDiskSpace bool
 	// LongestSyncTicks is how long a log write now takes on the slowest of the node and its peers.
 	LongestSyncTicks int64
 	// IsLogNew means that this process created the log. IsLogCopy means that the

@@ -68,11 +68,13 @@ func (r *Replica) refreshProgress() {
 func (r *Replica) getHealth(member membership.Member) membership.Health {
 	f := r.followers[member.ReplicaID]
 	switch {
+	case member.ReplicaID == r.id && r.environment.LacksDiskSpace:
+		return membership.Lagging
 	case member.ReplicaID == r.id:
 		return membership.CaughtUp
 	case f == nil || f.flags.Has(FlagDraining) || !r.isResponsive(f):
 		return membership.Unresponsive
-	case f.flags.Has(FlagUnreachable), r.countTicksSince(f.behindTick) <= 2*applyBehindTicks,
+	case f.flags.Has(FlagUnreachable | FlagLacksDiskSpace), r.countTicksSince(f.behindTick) <= 2*applyBehindTicks,
 		f.match < max(r.leadership.earlierCommits[0], r.leadership.firstIndex):
 		return membership.Lagging
 	case f.flags.Has(FlagSlow):

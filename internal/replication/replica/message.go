@@ -37,6 +37,8 @@ const (
 	FlagRecipientUnreachable
 	// FlagSlow means Environment.IsSlow without a backlog. A voter adds FlagApplyBehind, which release 0.3.0 obeys too.
 	FlagSlow
+	// FlagLacksDiskSpace means Environment.LacksDiskSpace.
+	FlagLacksDiskSpace
 )
 
 // Has reports whether flag is set.

@@ -59,6 +59,9 @@ func (r *Replica) getFlags() (flags Flags) {
 	if r.avoidsLeadership() {
 		flags |= FlagDraining
 	}
+	if r.environment.LacksDiskSpace {
+		flags |= FlagLacksDiskSpace
+	}
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind
 	} else if r.environment.IsSlow {

@@ -72,7 +72,7 @@ func (r *Replica) completeProposals(entries []*raftpb.Entry, results []any) {
 			if pending.id.Term != entry.GetTerm() {
 				outcome.Result, outcome.Err = nil, errOverwritten
 			}
-			r.effects.Outcomes = append(r.effects.Outcomes, outcome)
+			r.reportOutcome(outcome, pending.id.Index)
 			count++
 		}
 	}

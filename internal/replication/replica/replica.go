@@ -53,6 +53,8 @@ type Replica struct {
 	leadership leadershipState
 	followers  map[uint64]*follower
 
+	heldOutcomes []heldOutcome
+
 	// The remaining fields belong to the current Step.
 	environment Environment
 	cause       cause
@@ -103,6 +105,7 @@ func (r *Replica) Step(environment Environment, input Event) *Effects {
 		r.fail(err)
 	}
 	r.startApplyIfDue()
+	r.releaseOutcomes()
 	return &r.effects
 }
 
