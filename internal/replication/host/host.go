@@ -101,6 +101,9 @@ func Open(config Config) (*Host, error) {
 		h.releaseQuotas()
 		return nil, err
 	}
+	if h.log.HasDiscardedFrame() {
+		config.Logger.Warn("discarded the last frame of the Raft log, which is incomplete and has no sync marker")
+	}
 	h.startup.isLogNew = h.log.GetStamp().Counter == 1
 	h.startup.confirmedBy.Store(&map[transport.NodeID]bool{})
 	h.tick.Store(replica.FirstTick)

@@ -85,6 +85,8 @@ type Log struct {
 	queue    []Write
 	isClosed bool
 
+	// hasDiscardedFrame does not change after Open.
+	hasDiscardedFrame bool
 	// rotationsSinceTrim belongs to the writer goroutine.
 	rotationsSinceTrim int
 
@@ -119,6 +121,9 @@ func Open(config Config) (*Log, error) {
 	go l.runWriter()
 	return l, nil
 }
+
+// HasDiscardedFrame reports whether Open found a torn last frame.
+func (l *Log) HasDiscardedFrame() bool { return l.hasDiscardedFrame }
 
 // GetGroup returns the log of a group, which is empty if nothing was written.
 func (l *Log) GetGroup(id uint64) *GroupLog {

@@ -173,7 +173,7 @@ func TestEveryDamagedByteOfSyncedDataIsDetected(t *testing.T) {
 	for _, segment := range log.segments {
 		path := log.getPath(formatSegmentName(segment.number))
 		content := readFile(t, fs, path)
-		end := len(content)
+		end := int(segment.size) // A sync marker follows, which is not synced itself.
 		if segment.number == 2 {
 			end -= frameHeaderBytes // The trailing frame is empty.
 		}

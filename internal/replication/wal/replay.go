@@ -154,7 +154,8 @@ func (l *Log) replayNewestSegment(reader *frameReader) error {
 	for {
 		if err := reader.readFrame(); errors.Is(err, errInvalidFrame) {
 			reader.segment.size = reader.offset
-			return reader.checkTornTail()
+			l.hasDiscardedFrame, err = reader.checkTornTail()
+			return err
 		} else if err != nil {
 			return err
 		}

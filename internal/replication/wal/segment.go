@@ -20,13 +20,14 @@ const (
 	// A segment starts with the magic string, the format version and the
 	// version's complement, which tells another version from a damaged one.
 	segmentMagic       = "lagbound-wal"
-	formatVersion      = 1
+	formatVersion      = 2
+	oldestVersion      = 1
 	segmentHeaderBytes = len(segmentMagic) + 2
 
 	// A frame header holds the segment's salt (8 bytes), the sync counter (8),
 	// the payload's size (4) and checksum (4), and its own checksum (4). The
 	// random salt tells frames from entry data and from a recycled file's
-	// previous content.
+	// previous content. A sync marker is a header with the salt's complement and no payload.
 	frameHeaderBytes = 28
 	scanBufferBytes  = 256 << 10
 	pageBytes        = 4 << 10
@@ -60,6 +61,7 @@ type segmentWriter struct {
 	salt       uint64
 	entryCount int
 	buffer     []byte
+	syncMarker [frameHeaderBytes]byte
 	// spareName is an obsolete segment's file, kept because overwriting it
 	// needs no file system metadata in each sync.
 	spareName string
@@ -72,18 +74,24 @@ func (w *segmentWriter) beginFrame() []byte {
 	return append(w.buffer[:0], make([]byte, frameHeaderBytes)...)
 }
 
-// writeFrame completes the header of frame, appends it to the file and syncs.
-func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
+// putFrameHeader fills in the first frameHeaderBytes of frame.
+func putFrameHeader(frame []byte, salt, counter uint64) {
 	payload := frame[frameHeaderBytes:]
-	binary.LittleEndian.PutUint64(frame, w.salt)
+	binary.LittleEndian.PutUint64(frame, salt)
 	binary.LittleEndian.PutUint64(frame[8:], counter)
 	binary.LittleEndian.PutUint32(frame[16:], uint32(len(payload)))
 	binary.LittleEndian.PutUint32(frame[20:], crc32.Checksum(payload, castagnoli))
 	binary.LittleEndian.PutUint32(frame[24:], crc32.Checksum(frame[:24], castagnoli))
+}
+
+// writeFrame completes the header of frame, appends it to the file and syncs. It then appends a sync
+// marker, which proves that a damaged frame is no torn one. The next frame overwrites the marker.
+func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
+	putFrameHeader(frame, w.salt, counter)
 	end := w.segment.size + int64(len(frame))
 	if w.isRecycled {
-		// The kernel would read the rest of a page that is written only in part.
-		frame = append(frame, make([]byte, -end&(pageBytes-1))...)
+		// The kernel would read the rest of a page that the frame or its marker covers only in part.
+		frame = append(frame, make([]byte, frameHeaderBytes+(-(end+frameHeaderBytes)&(pageBytes-1)))...)
 	}
 	if _, err := w.file.WriteAt(frame, w.segment.size); err != nil {
 		return err
@@ -93,7 +101,12 @@ func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
 		w.buffer = frame
 	}
 	failpoint.Reach("wal/before-sync")
-	return w.file.SyncData()
+	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	putFrameHeader(w.syncMarker[:], ^w.salt, counter)
+	_, err := w.file.WriteAt(w.syncMarker[:], end)
+	return err
 }
 
 func isValidHeader(header []byte) bool {
@@ -126,7 +139,7 @@ func newFrameReader(s *segment) (*frameReader, error) {
 	if !bytes.HasPrefix(header, []byte(segmentMagic)) || header[len(segmentMagic)+1] != ^version {
 		return nil, fmt.Errorf("%w: segment %d has an invalid header", ErrCorrupt, s.number)
 	}
-	if version != formatVersion {
+	if version < oldestVersion || version > formatVersion {
 		return nil, fmt.Errorf("%w: segment %d has version %d, and this build reads version %d", safefile.ErrUnsupportedVersion, s.number, version, formatVersion)
 	}
 	info, err := s.file.Stat()
@@ -189,21 +202,32 @@ func (r *frameReader) readSyncedFrame() error {
 	return err
 }
 
-// checkTornTail returns ErrCorrupt if a frame follows the invalid one. A frame
-// is written only after the previous one is synced, so only the last can be torn.
-func (r *frameReader) checkTornTail() error {
+// checkTornTail returns ErrCorrupt if a frame or a sync marker follows the invalid frame.
+// Either is written only after the previous frame is synced, so that one cannot be torn.
+func (r *frameReader) checkTornTail() (isTorn bool, err error) {
 	buffer := make([]byte, scanBufferBytes+frameHeaderBytes)
-	for offset := r.offset + 1; offset < r.fileSize; offset += scanBufferBytes {
+	markerSalt := binary.LittleEndian.AppendUint64(nil, ^binary.LittleEndian.Uint64(r.salt))
+	for offset := r.offset; offset < r.fileSize; offset += scanBufferBytes {
 		chunk := buffer[:min(int64(len(buffer)), r.fileSize-offset)]
 		if err := r.segment.readAt(chunk, offset); err != nil {
-			return err
+			return false, err
 		}
-		for start := bytes.Index(chunk, r.salt); start >= 0; start = bytes.Index(chunk, r.salt) {
-			if isValidHeader(chunk[start:]) {
-				return fmt.Errorf("%w: the frame at offset %d of segment %d is damaged and is not the last", ErrCorrupt, r.offset, r.segment.number)
-			}
-			chunk = chunk[start+1:]
+		isTorn = isTorn || bytes.HasPrefix(chunk, r.salt)
+		if containsHeader(chunk[1:], r.salt) || containsHeader(chunk[1:], markerSalt) {
+			return false, fmt.Errorf("%w: the frame at offset %d of segment %d was synced, and is damaged",
+				ErrCorrupt, r.offset, r.segment.number)
 		}
 	}
-	return nil
+	return isTorn, nil
+}
+
+// containsHeader reports whether data holds a valid header that starts with salt.
+func containsHeader(data, salt []byte) bool {
+	for start := bytes.Index(data, salt); start >= 0; start = bytes.Index(data, salt) {
+		if isValidHeader(data[start:]) {
+			return true
+		}
+		data = data[start+1:]
+	}
+	return false
 }

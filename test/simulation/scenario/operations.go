@@ -146,7 +146,7 @@ func (c *cluster) flipBit() {
 }
 
 // damageWithoutFaults is for damage that only the peers of m can reveal, so they must be reachable.
-// That includes a damaged last frame of the Raft log, which looks like a torn write.
+// That includes a damaged last frame of the Raft log whose sync marker a power loss has discarded.
 func (c *cluster) damageWithoutFaults(m *machine, damage func()) {
 	c.faults.isSuspended = true
 	c.waitForActiveFaults()
