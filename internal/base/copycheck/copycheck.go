@@ -3,7 +3,8 @@
 //
 // Each call of Mark or Seal creates an anchor file with a new name,
 // and stores its identity in a marker file. A copy of the marker then describes an
-// anchor that no tool can recreate. journal/restored-disks.md has the alternatives.
+// anchor that no tool can recreate. A snapshot of the volume keeps that identity, so the
+// anchor's content identifies the volume. journal/restored-disks.md has the alternatives.
 package copycheck
 
 import (
@@ -32,7 +33,7 @@ const (
 
 var (
 	markerFormat = safefile.Format{Name: "origin", Version: 1}
-	anchorFormat = safefile.Format{Name: "origin-anchor", Version: 1}
+	anchorFormat = safefile.Format{Name: "origin-anchor", Version: 2, OldestVersion: 1}
 )
 
 // Directory is a directory without subdirectories, which only its owner writes.
@@ -78,8 +79,9 @@ func (d Directory) IsCopy() (bool, error) {
 		return false, err
 	case !maps.Equal(stored.Files, actual):
 		return true, nil
-	case stored.IsSealed:
-		return false, nil
+	}
+	if isOtherVolume, err := d.isOnAnotherVolume(stored.Anchor); isOtherVolume || err != nil || stored.IsSealed {
+		return isOtherVolume, err
 	}
 	return d.hasBackdatedFile(actual[stored.Anchor].ModificationTime, stored.Seen)
 }
@@ -93,7 +95,7 @@ func (d Directory) Seal() error { return d.writeMarker(true) }
 
 func (d Directory) writeMarker(isSealed bool) error {
 	next := marker{Anchor: fmt.Sprintf("%s%016x", anchorPrefix, rand.Uint64()), IsSealed: isSealed}
-	if err := safefile.WriteBytes(d.FS, d.getPath(next.Anchor), anchorFormat, nil); err != nil {
+	if err := d.writeAnchor(next.Anchor); err != nil {
 		return err
 	}
 	identities, err := d.collectIdentities(next)
