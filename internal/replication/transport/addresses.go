@@ -12,19 +12,16 @@ func (t *Transport) SetAddress(node NodeID, address string) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.addresses[node]
 	t.addresses[node] = address
-	t.closeIfUnusedLocked(previous)
+	t.closeCallClientLocked(node)
 }
 
-// RemoveNode forgets the address of node and closes its connection, unless
-// another node has the same address.
+// RemoveNode forgets the address of node, and closes the connection for its unary calls.
 func (t *Transport) RemoveNode(node NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	address := t.addresses[node]
 	delete(t.addresses, node)
-	t.closeIfUnusedLocked(address)
+	t.closeCallClientLocked(node)
 }
 
 // GetAddress returns the peer address of node, or "" if it is unknown.
@@ -34,32 +31,22 @@ func (t *Transport) GetAddress(node NodeID) string {
 	return t.addresses[node]
 }
 
-func (t *Transport) closeIfUnusedLocked(address string) {
-	for _, other := range t.addresses {
-		if other == address {
-			return
-		}
-	}
-	t.closeConnectionLocked(address)
-}
-
-func (t *Transport) closeConnectionLocked(address string) {
-	if calls := t.callClients[address]; calls != nil {
-		delete(t.callClients, address)
+// closeCallClientLocked closes the connection to node unless it is to the current address.
+func (t *Transport) closeCallClientLocked(node NodeID) {
+	if calls := t.callClients[node]; calls != nil && calls.address != t.addresses[node] {
+		delete(t.callClients, node)
 		calls.cancel()
-	}
-	connection := t.connections[address]
-	if connection == nil {
-		return
-	}
-	delete(t.connections, address)
-	if err := connection.Close(); err != nil {
-		t.config.Logger.Warn("closing a peer connection failed", "address", address, "error", err)
 	}
 }
 
 func (t *Transport) findAddress(node NodeID) (string, error) {
-	if address := t.GetAddress(node); address != "" {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findAddressLocked(node)
+}
+
+func (t *Transport) findAddressLocked(node NodeID) (string, error) {
+	if address := t.addresses[node]; address != "" {
 		return address, nil
 	}
 	return "", status.Errorf(codes.Unavailable, "node %s has no known address", node)

@@ -73,8 +73,15 @@ type Call struct {
 
 // Invoke implements grpc.ClientConnInterface. It ignores call options.
 func (c *client) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
-	calls, err := c.connect(ctx)
+	calls, err := c.findCallClient(ctx)
 	if err != nil {
+		return notSentError{err}
+	}
+	// A connection that names no recipient is not reused, because its address may have a new owner by then.
+	if c.address != "" {
+		defer calls.cancel()
+	}
+	if err := calls.waitUntilOpen(ctx); err != nil {
 		return notSentError{err}
 	}
 	call, err := c.startCall(ctx, calls, method, request, Completion{})
@@ -165,11 +172,10 @@ func (c *client) findCallClient(ctx context.Context) (*callClient, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	address, err := c.findAddress()
-	if err != nil {
-		return nil, err
+	if c.address != "" {
+		return c.transport.startCallClient(0, c.address, nil)
 	}
-	calls, err := c.transport.getCallClient(address)
+	calls, err := c.transport.getCallClient(c.recipient)
 	if err != nil {
 		return nil, err
 	}
@@ -177,29 +183,24 @@ func (c *client) findCallClient(ctx context.Context) (*callClient, error) {
 	return calls, nil
 }
 
-// connect returns a client whose stream is open.
-func (c *client) connect(ctx context.Context) (*callClient, error) {
-	calls, err := c.findCallClient(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if !calls.isDialed() {
+func (c *callClient) waitUntilOpen(ctx context.Context) error {
+	if !c.isDialed() {
 		var timeout <-chan time.Time
-		if calls.previousErr != nil {
+		if c.previousErr != nil {
 			timeout = time.After(redialTimeout)
 		}
 		select {
-		case <-calls.dialed:
+		case <-c.dialed:
 		case <-timeout:
-			return nil, calls.previousErr
+			return c.previousErr
 		case <-ctx.Done():
-			return nil, status.FromContextError(ctx.Err()).Err()
+			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
-	if calls.stream == nil {
-		return nil, calls.err
+	if c.stream == nil {
+		return c.err
 	}
-	return calls, nil
+	return nil
 }
 
 func (c *callClient) isDialed() bool {
@@ -221,36 +222,50 @@ func (c *callClient) isReplaceable() bool {
 	return c.err != nil && (c.stream != nil || time.Since(c.failedAt) >= redialDelay)
 }
 
-func (t *Transport) getCallClient(address string) (*callClient, error) {
+func (t *Transport) getCallClient(node NodeID) (*callClient, error) {
 	t.mutex.RLock()
-	previous := t.callClients[address]
+	previous := t.callClients[node]
 	t.mutex.RUnlock()
 	if previous != nil && !previous.isReplaceable() {
 		return previous, nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isClosed() {
-		return nil, newConnectionError(net.ErrClosed)
-	}
-	if current := t.callClients[address]; current != previous && current != nil {
+	if current := t.callClients[node]; current != previous && current != nil {
 		return current, nil
 	}
-	ctx, cancel := context.WithCancel(t.ctx)
-	calls := &callClient{address: address, cancel: cancel, dialed: make(chan struct{}), pending: map[uint64]responseTarget{}}
-	if previous != nil && previous.stream == nil {
-		calls.previousErr = previous.err
+	address, err := t.findAddressLocked(node)
+	if err != nil {
+		return nil, err
 	}
-	t.callClients[address] = calls
-	t.tasks.Start(func(context.Context) { calls.run(ctx, t, address) })
+	var previousErr error
+	if previous != nil && previous.stream == nil {
+		previousErr = previous.err
+	}
+	t.callClients[node], err = t.startCallClient(node, address, previousErr)
+	return t.callClients[node], err
+}
+
+func (t *Transport) startCallClient(recipient NodeID, address string, previousErr error) (*callClient, error) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	calls := &callClient{
+		address: address, cancel: cancel, previousErr: previousErr,
+		dialed: make(chan struct{}), pending: map[uint64]responseTarget{},
+	}
+	if !t.tasks.Start(func(context.Context) { calls.run(ctx, t, recipient) }) {
+		cancel()
+		return nil, newConnectionError(net.ErrClosed)
+	}
 	return calls, nil
 }
 
-func (c *callClient) run(ctx context.Context, t *Transport, address string) {
+func (c *callClient) run(ctx context.Context, t *Transport, recipient NodeID) {
 	defer c.cancel()
+	// Any other node refuses the connection, so the next attempt resolves the address again.
+	// The recipient learns this node's address only from a call.
+	hello := identity{clusterID: t.clusterID.Load(), sender: t.config.NodeID, recipient: recipient}
 	var err error
-	// Each call has its own identity.
-	c.stream, err = t.dialStream(ctx, address, t.encodeAnonymousIdentity(), callStreamName)
+	c.stream, err = t.dialStream(ctx, c.address, hello.encode(), callStreamName)
 	if err != nil {
 		c.failCalls(err)
 		close(c.dialed)

@@ -19,7 +19,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
-// Unary calls share one Stream per address. Every frame starts with a call ID. A
+// Unary calls share one Stream per recipient. Every frame starts with a call ID. A
 // request continues with a timeout in microseconds, the node to relay it to, the
 // method, the caller's identity and the message. An ID alone cancels its call. A
 // response continues with a responseKind, and a message or a status.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -77,7 +79,8 @@ func (c *client) findAddress() (string, error) {
 	return c.transport.findAddress(c.recipient)
 }
 
-// NewStream implements grpc.ClientConnInterface.
+// NewStream implements grpc.ClientConnInterface. Streaming calls are few and long. Each has its own
+// connection, because gRPC would keep a shared one to a node that refuses every call.
 func (c *client) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	t := c.transport
 	address, err := c.findAddress()
@@ -88,30 +91,30 @@ func (c *client) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 	if err != nil {
 		return nil, notSentError{status.Errorf(codes.Unavailable, "connect to %s: %v", address, err)}
 	}
+	isFinished := make(chan struct{})
+	finish := sync.OnceFunc(func() { close(isFinished) })
+	closeWhenFinished := func(ctx context.Context) {
+		select {
+		case <-isFinished:
+		case <-ctx.Done():
+		}
+		_ = connection.Close() // Fails only if already closed.
+	}
+	if !t.tasks.Start(closeWhenFinished) {
+		closeWhenFinished(t.ctx)
+	}
+	options = append(slices.Clip(options), grpc.OnFinish(func(error) { finish() }))
 	header := t.encodeIdentity(c.recipient)
 	stream, err := connection.NewStream(metadata.AppendToOutgoingContext(ctx, identityHeader, header), description, method, options...)
 	if err != nil {
+		finish()
 		return nil, notSentError{err}
 	}
 	return stream, nil
 }
 
 func (t *Transport) openConnection(address string) (*grpc.ClientConn, error) {
-	t.mutex.RLock()
-	connection := t.connections[address]
-	t.mutex.RUnlock()
-	if connection != nil {
-		return connection, nil
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.isClosed() {
-		return nil, net.ErrClosed
-	}
-	if connection := t.connections[address]; connection != nil {
-		return connection, nil
-	}
-	connection, err := grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(newCredentials(t.config.ClientTLS)),
 		grpc.WithContextDialer(t.config.Dial),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
@@ -123,10 +126,6 @@ func (t *Transport) openConnection(address string) (*grpc.ClientConn, error) {
 			MinConnectTimeout: connectTimeout,
 		}),
 	)
-	if err == nil {
-		t.connections[address] = connection
-	}
-	return connection, err
 }
 
 // dialTCP starts another attempt every reconnectInterval and returns the first

@@ -14,7 +14,7 @@ const probeMethod = "probe"
 // connection answers even while every other call is slow.
 func (t *Transport) ProbeIfSilent(node NodeID, timeout time.Duration) bool {
 	t.mutex.RLock()
-	calls := t.callClients[t.addresses[node]]
+	calls := t.callClients[node]
 	t.mutex.RUnlock()
 	if calls == nil || calls.hasNewResponse.Swap(false) || !calls.isAwaited.Load() {
 		return false

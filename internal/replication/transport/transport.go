@@ -90,8 +90,7 @@ type Transport struct {
 
 	mutex       sync.RWMutex
 	addresses   map[NodeID]string
-	connections map[string]*grpc.ClientConn
-	callClients map[string]*callClient
+	callClients map[NodeID]*callClient
 }
 
 // New returns a Transport that accepts no call until Serve.
@@ -110,12 +109,11 @@ func New(config Config) *Transport {
 	}
 	t := &Transport{
 		methods:     map[string]unaryMethod{},
-		callClients: map[string]*callClient{},
+		callClients: map[NodeID]*callClient{},
 		config:      config,
 		frames:      frameClock{origin: time.Now()},
 		backlogs:    newBacklogBudgets(config.Budget),
 		addresses:   map[NodeID]string{config.NodeID: config.AdvertiseAddress},
-		connections: map[string]*grpc.ClientConn{},
 	}
 	t.tasks = concurrent.NewGroup()
 	t.ctx = t.tasks.Context()
@@ -161,12 +159,7 @@ func (t *Transport) isClosed() bool { return t.ctx.Err() != nil }
 
 // Close cancels all calls in both directions and waits for running handlers.
 func (t *Transport) Close() {
-	t.mutex.Lock()
 	t.tasks.Cancel()
-	for address := range t.connections {
-		t.closeConnectionLocked(address)
-	}
-	t.mutex.Unlock()
 	t.server.Stop()
 	defer t.workers.Wait()
 	defer t.tasks.Stop()
