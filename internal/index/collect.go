@@ -62,16 +62,6 @@ func (r *reader) collectRows(plan collectionPlan, consume rowConsumer) error {
 	return r.scanRows(consume)
 }
 
-// collectDistinctRows skips the rows that an edit makes the walk repeat. It reports false if rows get new numbers.
-func (r *reader) collectDistinctRows(plan collectionPlan, consume rowConsumer) (complete bool, err error) {
-	consumed, hasMoves := rowSet{rowLimit: r.rowLimit}, false
-	err = r.collectRows(plan, func(rows []uint32) {
-		hasMoves = r.rowMoves.next != nil
-		consume(consumed.addNewRows(rows))
-	})
-	return !hasMoves, err
-}
-
 // rowSieve is a set of row numbers modulo sieveBits.
 type rowSieve [sieveBits / 64]uint64
 

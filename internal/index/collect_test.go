@@ -39,9 +39,9 @@ func TestIntersectedWalksYieldEveryMatchDespiteEdits(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, expected, count)
 	r := x.newUnlockedReader(editingContext{t.Context(), moveWithinScope})
-	require.NoError(t, r.begin(scope, func() error { return nil }))
+	require.NoError(t, r.beginDistinct(scope, func() error { return nil }))
 	r.matcher.Estimate()
-	count, _, err = r.countDistinctRows(r.planCollection())
+	count, err = r.countDistinctRows(r.planCollection())
 	require.NoError(t, err)
 	require.Len(t, expected, count)
 	require.Equal(t, expected, listRows(func(r *reader, consume rowConsumer) error {

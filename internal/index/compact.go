@@ -85,6 +85,7 @@ func (x *Index) renumberRow(from, to uint32) {
 	x.links.changedRows.Add(to)
 	x.edits.add(to)
 	x.rowMoves.add(from, to)
+	x.skippedRows.renumberRow(from, to)
 	if x.cells.partition != nil {
 		x.cells.partition.RenumberRow(from, to)
 		x.cells.nextRow = min(x.cells.nextRow, int(to))

@@ -165,7 +165,7 @@ func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *
 	}}, 0)
 	require.NoError(t, err)
 	t.Cleanup(r.close)
-	require.NoError(t, r.begin(scope, func() error {
+	require.NoError(t, r.beginDistinct(scope, func() error {
 		r.matcher.Estimate()
 		return nil
 	}))
@@ -178,9 +178,9 @@ func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
 	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() {
 		compactAndReclaim(t, f.index)
 	})
-	count, complete, err := r.countDistinctRows(collectionPlan{walk: r.matcher.NewCandidateWalk(nil)})
+	count, err := r.countDistinctRows(collectionPlan{walk: r.matcher.NewCandidateWalk(nil)})
 	require.NoError(t, err)
-	require.True(t, !complete || count == stableCount/2, "count is %d", count)
+	require.Equal(t, stableCount/2, count)
 }
 
 func TestCellSearchFindsRowsWhoseKeywordMoves(t *testing.T) {

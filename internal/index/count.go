@@ -11,9 +11,17 @@ import (
 // maxCountWalkLength bounds a walk that counts within one slice.
 const maxCountWalkLength = 64 << 10
 
-// Count returns the number of rows in scope.
+// Count returns the number of keys in scope. A key that is created or deleted meanwhile counts at most once.
 func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
-	r, err := x.openReader(ctx, scope.estimateScratchBytes())
+	size := scope.estimateScratchBytes()
+	err := x.runShortRead(func() error {
+		size += x.estimateRowSetBytes()
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	r, err := x.openReader(ctx, size)
 	if err != nil {
 		return 0, err
 	}
@@ -23,7 +31,7 @@ func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
 		complete bool
 		plan     collectionPlan
 	)
-	err = r.begin(scope, func() (err error) {
+	err = r.beginDistinct(scope, func() (err error) {
 		count, complete, err = r.countWithExclusions(r.matcher, scope)
 		if complete || err != nil {
 			return err
@@ -33,11 +41,8 @@ func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
 		count, complete = r.countByWalk(r.matcher, plan.walk)
 		return nil
 	})
-	if err == nil && !complete && plan.walk != nil {
-		count, complete, err = r.countDistinctRows(plan)
-	}
 	if err == nil && !complete {
-		err = r.scanRows(func(rows []uint32) { count += len(rows) })
+		count, err = r.countDistinctRows(plan)
 	}
 	if err != nil {
 		return 0, err
@@ -76,19 +81,9 @@ func (r *reader) countWithExclusions(matcher *fieldindex.Matcher, scope Scope) (
 	return 0, false, nil
 }
 
-// countDistinctRows remembers the matches, because an edit can make a walk repeat one. It returns 0 and false
-// if Config.ScanBudget has no room for them, or if rows get new numbers.
-func (r *reader) countDistinctRows(plan collectionPlan) (count int, complete bool, err error) {
-	setBytes := int64(r.rowLimit / 8)
-	if hasRoom := r.index.config.ScanBudget.TryReserve(setBytes) == nil; !hasRoom {
-		return 0, false, nil
-	}
-	r.reservedBytes += setBytes
-	complete, err = r.collectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
-	if !complete {
-		return 0, false, err
-	}
-	return count, true, err
+func (r *reader) countDistinctRows(plan collectionPlan) (count int, err error) {
+	err = r.collectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
+	return count, err
 }
 
 // countByWalk runs within one slice, so that no edit can move a row. It returns 0 and false if walk is nil or too long.

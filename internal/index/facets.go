@@ -23,13 +23,13 @@ type FacetResult struct {
 	Facets []fieldindex.FacetCounts
 }
 
-// CountFacets counts the rows in scope by the values of some fields. Like Count, it counts each row once.
+// CountFacets counts the rows in scope by the values of some fields. Like Count, it counts each key at most once.
 // If the counters of all facets exceed half of Config.ScanBudget, it reads the rows several times.
 func (x *Index) CountFacets(ctx context.Context, scope Scope, facets []Facet) (FacetResult, error) {
 	size, limit := scope.estimateScratchBytes(), int(x.config.ScanBudget.Limit())
 	counterBytes := 0
 	err := x.runShortRead(func() error {
-		size += x.table.GetRowLimit() / 8
+		size += x.estimateRowSetBytes()
 		for i := range facets {
 			counterBytes += x.table.EstimateFacetBytes(&facets[i])
 		}
@@ -73,33 +73,26 @@ type facetScan struct {
 func (s *facetScan) countMatches(scope Scope) error {
 	var plan collectionPlan
 	isLong := false
-	err := s.begin(scope, func() error {
+	err := s.beginDistinct(scope, func() error {
 		valueCount := s.matcher.Estimate() * len(s.facets)
 		plan = s.planCollection()
 		isLong = valueCount+plan.cost > maxShortFacetValues
 		// The values of a walk's rows are scattered in memory, and a scan reads them in order.
 		if (plan.cost+valueCount/2)*walkRowNanoseconds > s.matcher.EstimateScanNanoseconds() {
-			plan.walk = nil
+			plan = collectionPlan{}
 		}
-		return s.resetCounters()
+		return s.createCounters()
 	})
 	if err == nil && isLong && s.onLongRead != nil {
 		err = s.onLongRead()
 	}
-	if err == nil && plan.walk != nil {
-		if complete, err := s.collectDistinctRows(plan, s.countRows); complete || err != nil {
-			return err
-		}
-		err = s.begin(scope, s.resetCounters)
-	}
 	if err != nil {
 		return err
 	}
-	return s.scanRows(s.countRows)
+	return s.collectDistinctRows(plan, s.countRows)
 }
 
-func (s *facetScan) resetCounters() error {
-	s.counters, s.matchCount = nil, 0
+func (s *facetScan) createCounters() error {
 	for i := range s.facets {
 		counter, err := s.matcher.NewFacetCounter(&s.facets[i])
 		if err != nil {
@@ -135,42 +128,4 @@ func (s *facetScan) selectCounts() (FacetResult, error) {
 		}
 	}
 	return result, nil
-}
-
-// rowSet is a set of the rows below rowLimit. It is a map until a bitmap is cheaper.
-type rowSet struct {
-	rowLimit int
-	sparse   map[uint32]bool
-	words    []uint64
-}
-
-// addNewRows compacts rows to those below the limit that were not in the set, and adds them.
-func (s *rowSet) addNewRows(rows []uint32) []uint32 {
-	// An insert into the map takes as long as allocating this many bits.
-	const bitsPerInsert = 4096
-	if s.words == nil && (len(s.sparse)+len(rows))*bitsPerInsert > s.rowLimit {
-		s.words = make([]uint64, s.rowLimit/64+1)
-		for row := range s.sparse {
-			s.addRow(row)
-		}
-	} else if s.sparse == nil {
-		s.sparse = map[uint32]bool{}
-	}
-	added := rows[:0]
-	for _, row := range rows {
-		if int(row) < s.rowLimit && s.addRow(row) {
-			added = append(added, row)
-		}
-	}
-	return added
-}
-
-func (s *rowSet) addRow(row uint32) (isNew bool) {
-	if s.words == nil {
-		isNew, s.sparse[row] = !s.sparse[row], true
-		return isNew
-	}
-	isNew = s.words[row/64]>>(row%64)&1 == 0
-	s.words[row/64] |= 1 << (row % 64)
-	return isNew
 }

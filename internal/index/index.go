@@ -65,6 +65,8 @@ type Index struct {
 	isClosed atomic.Bool
 	// scanHelperCount counts the goroutines that searches have added for their scans.
 	scanHelperCount atomic.Int64
+	// skippedRows has a set for each running count.
+	skippedRows rowSetRegistry
 
 	// fieldSequences holds, for each indexed field, the sequence of the first checkpoint that began after it was added.
 	fieldSequences     map[record.FieldID]uint32

@@ -43,6 +43,8 @@ type reader struct {
 	editPosition uint64
 	// rowMoves starts with the first move after the read began.
 	rowMoves *moveLog
+	// skippedRows, if not nil, holds the rows created since the read began, and those that a walk has passed on.
+	skippedRows *rowSet
 	// maxMatchesPerSlice bounds the work of a consumer in one slice.
 	maxMatchesPerSlice int
 	rows               *[]uint32
@@ -76,6 +78,9 @@ func (x *Index) newUnlockedReader(ctx context.Context) *reader {
 }
 
 func (r *reader) close() {
+	if r.skippedRows != nil {
+		r.index.skippedRows.closeSet(r.skippedRows)
+	}
 	r.index.lifetime.RUnlock()
 	r.index.config.ScanBudget.Release(r.reservedBytes)
 	r.releaseRows()
@@ -148,6 +153,7 @@ func (r *reader) filterLiveRows(rows []uint32) []uint32 {
 }
 
 // scanRows passes on every match exactly once. No edit changes the order of rows, and it follows a compaction's moves.
+// A key that is deleted and created again has another row, and may be passed on again.
 func (r *reader) scanRows(consume rowConsumer) error { return r.scanRowRange(0, r.rowLimit, consume) }
 
 // scanRowRange is scanRows from row next up to rowLimit. Both are multiples of

@@ -172,6 +172,7 @@ func (x *Index) createRow(change *Change, slot uint32) error {
 	row, err := x.table.Insert(change.Key, change.Version, change.Fields)
 	if err == nil {
 		x.links.changedRows.Add(row)
+		x.skippedRows.addCreatedRow(row)
 		x.updateRowInCells(row, 0, x.moveRow(row, slot))
 	}
 	return err

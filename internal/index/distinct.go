@@ -1,0 +1,144 @@
+package index
+
+import (
+	"slices"
+	"sync"
+)
+
+// beginDistinct is begin for a read that calls collectDistinctRows. Its scratch memory must include
+// estimateRowSetBytes.
+func (r *reader) beginDistinct(scope Scope, plan func() error) error {
+	return r.begin(scope, func() error {
+		r.skippedRows = r.index.skippedRows.openSet(r.rowLimit)
+		return plan()
+	})
+}
+
+// collectDistinctRows passes on each key at most once, and every key that matches throughout the read. It skips
+// the rows that were created since the read began, because it may have passed on their keys before a delete.
+func (r *reader) collectDistinctRows(plan collectionPlan, consume rowConsumer) error {
+	if plan.walk == nil {
+		// A scan repeats no row, so it need not remember them.
+		return r.scanRows(func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) })
+	}
+	return r.collectRows(plan, func(rows []uint32) { consume(r.skippedRows.addNewRows(rows)) })
+}
+
+// estimateRowSetBytes runs under the lock.
+func (x *Index) estimateRowSetBytes() int { return x.table.GetRowLimit() / 8 }
+
+// rowSetRegistry holds the sets that the writer updates when it creates or moves a row. It does so under
+// Index.mutex, under which the readers use their sets.
+type rowSetRegistry struct {
+	// mutex guards the slice, which concurrent readers change.
+	mutex sync.Mutex
+	sets  []*rowSet
+}
+
+func (g *rowSetRegistry) openSet(rowLimit int) *rowSet {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	set := &rowSet{rowLimit: rowLimit}
+	g.sets = append(g.sets, set)
+	return set
+}
+
+func (g *rowSetRegistry) closeSet(set *rowSet) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sets = slices.DeleteFunc(g.sets, func(other *rowSet) bool { return other == set })
+}
+
+// addCreatedRow adds row to every set.
+func (g *rowSetRegistry) addCreatedRow(row uint32) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, set := range g.sets {
+		set.setRow(row, true)
+	}
+}
+
+// renumberRow keeps a moved row in the sets that contain it, and out of the others.
+func (g *rowSetRegistry) renumberRow(from, to uint32) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, set := range g.sets {
+		set.setRow(to, set.containsRow(from))
+	}
+}
+
+// rowSet is a set of rows that always contains those from rowLimit on. It is a map until a bitmap is cheaper.
+type rowSet struct {
+	rowLimit int
+	sparse   map[uint32]bool
+	words    []uint64
+}
+
+// reserveRows chooses the representation for count more inserts or lookups.
+func (s *rowSet) reserveRows(count int) {
+	// An insert into the map takes as long as allocating this many bits.
+	const bitsPerInsert = 4096
+	switch {
+	case s.words != nil:
+	case (len(s.sparse)+count)*bitsPerInsert > s.rowLimit:
+		s.words = make([]uint64, s.rowLimit/64+1)
+		for row, isMember := range s.sparse {
+			s.setRow(row, isMember)
+		}
+		s.sparse = nil
+	case s.sparse == nil:
+		s.sparse = map[uint32]bool{}
+	}
+}
+
+func (s *rowSet) containsRow(row uint32) bool {
+	switch {
+	case int(row) >= s.rowLimit:
+		return true
+	case s.words == nil:
+		return s.sparse[row]
+	default:
+		return s.words[row/64]>>(row%64)&1 != 0
+	}
+}
+
+func (s *rowSet) setRow(row uint32, isMember bool) {
+	if s.words == nil {
+		s.reserveRows(1)
+	}
+	switch {
+	case int(row) >= s.rowLimit:
+	case s.words == nil:
+		s.sparse[row] = isMember
+	case isMember:
+		s.words[row/64] |= 1 << (row % 64)
+	default:
+		s.words[row/64] &^= 1 << (row % 64)
+	}
+}
+
+// filterNewRows compacts rows to those that are not in the set.
+func (s *rowSet) filterNewRows(rows []uint32) []uint32 {
+	s.reserveRows(len(rows))
+	count := 0
+	for _, row := range rows {
+		if !s.containsRow(row) {
+			rows[count] = row
+			count++
+		}
+	}
+	return rows[:count]
+}
+
+// addNewRows compacts rows to those that were not in the set, and adds them.
+func (s *rowSet) addNewRows(rows []uint32) []uint32 {
+	s.reserveRows(len(rows))
+	added := rows[:0]
+	for _, row := range rows {
+		if !s.containsRow(row) {
+			s.setRow(row, true)
+			added = append(added, row)
+		}
+	}
+	return added
+}
