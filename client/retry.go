@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
@@ -83,6 +87,9 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 		ctx, cancel = c.applyDefaultTimeout(ctx)
 		defer cancel()
 	}
+	if policy.kind == mutationCall {
+		ctx = addIdempotencyKey(ctx)
+	}
 	remote := rpc[Request, Response]{method: method, request: guardFilter(request), kind: policy.kind}
 	retries := retrier{client: c}
 	silenceTimeout := initialSilenceTimeout
@@ -115,6 +122,14 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 			return result.response, failure
 		}
 	}
+}
+
+// addIdempotencyKey keeps an abandoned attempt of an administrative call from undoing a later call.
+func addIdempotencyKey(ctx context.Context) context.Context {
+	existing, _ := metadata.FromOutgoingContext(ctx)
+	headers := metadata.Join(existing)
+	headers.Set(lagboundv1.IdempotencyKeyHeader, cryptorand.Text())
+	return metadata.NewOutgoingContext(ctx, headers)
 }
 
 // selectFailure returns the failure to report after another attempt failed. An

@@ -18,7 +18,8 @@ func (c *Coordinator) Init(ctx context.Context, message *lagboundv1.InitRequest)
 
 // Decommission returns once the named node holds no replica.
 func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
-	if _, err := c.getTable(); err != nil {
+	ctx, err := c.newAdminContext(ctx, message)
+	if err != nil {
 		return nil, err
 	}
 	if message.Name == "" {

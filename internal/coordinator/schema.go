@@ -11,7 +11,8 @@ import (
 
 // AddIndex declares a field if it is new, and starts building its index.
 func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndexRequest) (*lagboundv1.AddIndexResponse, error) {
-	if _, err := c.getTable(); err != nil {
+	ctx, err := c.newAdminContext(ctx, message)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.schemaChanges.AddIndex(ctx, message.Field, message.Type); err != nil {
@@ -22,7 +23,8 @@ func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndex
 
 // DropIndex frees a field's index.
 func (c *Coordinator) DropIndex(ctx context.Context, message *lagboundv1.DropIndexRequest) (*lagboundv1.DropIndexResponse, error) {
-	if _, err := c.getTable(); err != nil {
+	ctx, err := c.newAdminContext(ctx, message)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.schemaChanges.DropIndex(ctx, message.Field); err != nil {
@@ -33,7 +35,8 @@ func (c *Coordinator) DropIndex(ctx context.Context, message *lagboundv1.DropInd
 
 // SetExpiry replaces the expiry schedule.
 func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
-	if _, err := c.getTable(); err != nil {
+	ctx, err := c.newAdminContext(ctx, message)
+	if err != nil {
 		return nil, err
 	}
 	expiry, err := purge.NewExpiry(message.Field, message.IntervalSeconds, message.DailyAt)
@@ -49,8 +52,9 @@ func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpi
 }
 
 // ClearExpiry removes the expiry schedule.
-func (c *Coordinator) ClearExpiry(ctx context.Context, _ *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
-	if _, err := c.getTable(); err != nil {
+func (c *Coordinator) ClearExpiry(ctx context.Context, message *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
+	ctx, err := c.newAdminContext(ctx, message)
+	if err != nil {
 		return nil, err
 	}
 	if _, err := c.purges.SetExpiry(ctx, cluster.Expiry{}); err != nil {

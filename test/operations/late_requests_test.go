@@ -20,6 +20,13 @@ import (
 	"github.com/lagbound/lagbound/test/clustertest"
 )
 
+func dialGRPC(t *testing.T, node *localcluster.Node) lagboundv1.LagboundClient {
+	channel, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = channel.Close() })
+	return lagboundv1.NewLagboundClient(channel)
+}
+
 // httpSocket sends HTTP requests without waiting for their responses.
 type httpSocket struct {
 	t      *testing.T
@@ -62,18 +69,16 @@ func TestWritesThatWaitedInTheSocketsOfAPausedNodeAreNotApplied(t *testing.T) {
 	established := dialHTTP(t, node)
 	established.sendPut("first")
 	require.Equal(t, http.StatusOK, established.readStatus())
-	channel, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer channel.Close()
+	service := dialGRPC(t, node)
 	putOverGRPC := func(id string) error {
-		_, err := lagboundv1.NewLagboundClient(channel).Put(t.Context(), &lagboundv1.PutRequest{Id: id, IdempotencyKey: id})
+		_, err := service.Put(t.Context(), &lagboundv1.PutRequest{Id: id, IdempotencyKey: id})
 		return err
 	}
 	require.NoError(t, putOverGRPC("second"))
 
 	require.NoError(t, node.Signal(syscall.SIGSTOP))
 	var status syscall.WaitStatus
-	_, err = syscall.Wait4(node.GetPID(), &status, syscall.WUNTRACED, nil)
+	_, err := syscall.Wait4(node.GetPID(), &status, syscall.WUNTRACED, nil)
 	require.True(t, status.Stopped(), err)
 	queued, grpcResult := dialHTTP(t, node), make(chan error, 1)
 	queued.sendPut("queued")

@@ -9,3 +9,6 @@ const SlowHeader = "lagbound-slow"
 // another incarnation. A node in a cluster adds it to its responses, as a trailer in gRPC, and
 // refuses a request that has another value.
 const ClusterHeader = "lagbound-cluster"
+
+// IdempotencyKeyHeader is an HTTP header, and gRPC metadata for the administrative calls, whose messages have no key.
+const IdempotencyKeyHeader = "idempotency-key"

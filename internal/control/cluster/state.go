@@ -65,6 +65,9 @@ type State struct {
 
 	Restore Restore `json:"restore,omitzero"`
 	Expiry  Expiry  `json:"expiry,omitzero"`
+
+	// RequestIDs identifies the newest administrative requests that had an idempotency key, oldest first.
+	RequestIDs []uint64 `json:"request_ids,omitempty"`
 }
 
 // Node is one member of the cluster.
@@ -189,6 +192,7 @@ func (s *State) Clone() *State {
 		clone.Schema = &schema
 	}
 	clone.UpdateIDs = slices.Clone(s.UpdateIDs)
+	clone.RequestIDs = slices.Clone(s.RequestIDs)
 	clone.Nodes = slices.Clone(s.Nodes)
 	clone.RetiredNodes = slices.Clone(s.RetiredNodes)
 	clone.DecommissionedNodes = slices.Clone(s.DecommissionedNodes)
@@ -233,7 +237,7 @@ type encodedState struct {
 // getFormatVersion returns the oldest version that holds all of s.
 func (s *State) getFormatVersion() byte {
 	switch {
-	case s.Restore.Compared, s.Restore.Aborting:
+	case s.Restore.Compared, s.Restore.Aborting, len(s.RequestIDs) > 0:
 		return newestStateFormatVersion
 	case s.Schema.CountListFields() > 0:
 		return listStateFormatVersion

@@ -53,7 +53,7 @@ func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State
 			return nil, err
 		}
 		next := base.Clone()
-		if err := mutate(next); err != nil {
+		if err := next.mutateOnce(ctx, mutate); err != nil {
 			return nil, err
 		}
 		if reflect.DeepEqual(base, next) {
@@ -73,7 +73,7 @@ func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State
 func (m *Manager) swapState(ctx context.Context, base, next *State) (result *State, isApplied bool, err error) {
 	updateID := rand.Uint64()
 	next.Version = base.Version + 1
-	next.UpdateIDs = append(slices.Clone(base.UpdateIDs[max(0, len(base.UpdateIDs)+1-updateHistoryLength):]), updateID)
+	next.UpdateIDs = appendToHistory(base.UpdateIDs, updateID, updateHistoryLength)
 	encoded, err := encodeState(next)
 	if err != nil {
 		return nil, false, err

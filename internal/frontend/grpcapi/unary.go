@@ -73,6 +73,9 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 			return err
 		}
 	}
+	if m.role == auth.Admin {
+		ctx = request.WithAdminKeys(ctx, metadata.ValueFromIncomingContext(ctx, lagboundv1.IdempotencyKeyHeader))
+	}
 	reservation, err := m.server.limiter.Admit(ctx, m.class)
 	if err != nil {
 		return err

@@ -8,8 +8,10 @@ import (
 	"net/url"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/coordinator/spill"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
@@ -50,6 +52,9 @@ func (e *exchange) protectConnection() {
 // newCallContext returns the context of the service's call, in which a read may spill.
 func (e *exchange) newCallContext() context.Context {
 	ctx := e.request.Context()
+	if e.class == inflight.Control {
+		ctx = request.WithAdminKeys(ctx, e.request.Header.Values(lagboundv1.IdempotencyKeyHeader))
+	}
 	if e.spillArea != nil && e.class == inflight.Read {
 		ctx, e.spillFile = e.spillArea.NewFile(ctx)
 	}

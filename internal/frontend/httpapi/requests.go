@@ -31,7 +31,7 @@ func (e *exchange) getID() (string, error) {
 }
 
 func (e *exchange) getIdempotencyKey() (string, error) {
-	keys := e.request.Header.Values("Idempotency-Key")
+	keys := e.request.Header.Values(lagboundv1.IdempotencyKeyHeader)
 	switch {
 	case len(keys) == 0:
 		return "", nil

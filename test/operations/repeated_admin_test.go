@@ -1,0 +1,58 @@
+package operations
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+)
+
+func TestLateAttemptsOfAdministrativeRequestsUndoNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	sendRequest := func(method, path, key, body string) {
+		waitUntil(t, func(collect *assert.CollectT) {
+			socket := dialHTTP(t, c.nodes[0])
+			socket.sendRequest(method, path, key, body)
+			require.Equal(collect, http.StatusOK, socket.readStatus(), "%s %s", method, path)
+		})
+	}
+	getStatus := func() *lagboundv1.StatusResponse {
+		status, err := c.client.Status(newContext(t), &lagboundv1.StatusRequest{})
+		require.NoError(t, err)
+		return status
+	}
+
+	const schedule = `{"field":"expires_at","daily_at":"03:30"}`
+	sendRequest(http.MethodDelete, "/v1/expiry", "clear-nothing", "")
+	sendRequest(http.MethodPut, "/v1/expiry", "set", schedule)
+	sendRequest(http.MethodDelete, "/v1/expiry", "clear-nothing", "")
+	require.NotNil(t, getStatus().GetExpiry())
+	sendRequest(http.MethodDelete, "/v1/expiry", "clear", "")
+	_, err := dialGRPC(t, c.nodes[0]).SetExpiry(
+		metadata.AppendToOutgoingContext(newContext(t), lagboundv1.IdempotencyKeyHeader, "set"),
+		&lagboundv1.SetExpiryRequest{Field: "expires_at", DailyAt: "03:30"})
+	require.NoError(t, err)
+	require.Nil(t, getStatus().GetExpiry())
+
+	hasIndex := func() bool {
+		for _, index := range getStatus().GetIndexes() {
+			if index.GetField() == "seller" {
+				return index.GetState() != lagboundv1.IndexState_INDEX_STATE_DROPPED
+			}
+		}
+		return false
+	}
+	sendRequest(http.MethodDelete, "/v1/indexes/seller", "drop", "")
+	sendRequest(http.MethodPut, "/v1/indexes/seller", "add", `{"type":"keyword"}`)
+	sendRequest(http.MethodDelete, "/v1/indexes/seller", "drop", "")
+	require.True(t, hasIndex())
+	sendRequest(http.MethodDelete, "/v1/indexes/seller", "drop-again", "")
+	sendRequest(http.MethodPut, "/v1/indexes/seller", "add", `{"type":"keyword"}`)
+	require.False(t, hasIndex())
+}
