@@ -59,7 +59,9 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 	case format == rowformat.CSV:
 		input.rows, err = rowformat.NewCSVReader(counter, options)
 	case isFile:
-		err = input.openParquet(file, size, options)
+		if err = checkNotInTable(file.Name()); err == nil {
+			err = input.openParquet(file, size, options)
+		}
 	default:
 		err = input.spoolParquet(source, options)
 	}

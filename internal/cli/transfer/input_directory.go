@@ -43,6 +43,9 @@ type directoryReader struct {
 
 // OpenParquetDirectory checks the columns of every Parquet file below directory.
 func OpenParquetDirectory(directory string, options rowformat.ReadOptions) (*Input, error) {
+	if err := checkNotInTable(directory); err != nil {
+		return nil, err
+	}
 	names, err := listPartNames(directory)
 	if err != nil {
 		return nil, err
@@ -74,11 +77,11 @@ func listPartNames(directory string) (names []string, err error) {
 		base := entry.Name()
 		isHidden := base[0] == '.' || base[0] == '_' && !strings.Contains(base, "=")
 		switch {
-		case base == "_delta_log" || base == ".hoodie":
-			return fmt.Errorf("%s marks a table whose files include deleted rows, expected plain Parquet output", name)
 		case isHidden && entry.IsDir():
 			return fs.SkipDir
-		case !isHidden && !entry.IsDir():
+		case entry.IsDir():
+			return checkNotTableRoot(filepath.Join(directory, name))
+		case !isHidden:
 			names = append(names, name)
 		}
 		return nil
