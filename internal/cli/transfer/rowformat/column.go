@@ -58,12 +58,29 @@ func findName(names []string, name string) int {
 	return slices.IndexFunc(names, func(candidate string) bool { return normalizeName(candidate) == normalizeName(name) })
 }
 
+// trimFieldPrefix keeps the prefix only where it distinguishes a field from another column.
+func trimFieldPrefix(name string) string {
+	fieldName := strings.TrimPrefix(strings.TrimSpace(name), fieldPrefix)
+	if getColumnName(record.Field{Name: fieldName}) == fieldName {
+		return fieldName
+	}
+	return name
+}
+
+// findColumn is findName, except that price and fields.price are the same column.
+func findColumn(names []string, name string) int {
+	return slices.IndexFunc(names, func(candidate string) bool {
+		return normalizeName(trimFieldPrefix(candidate)) == normalizeName(trimFieldPrefix(name))
+	})
+}
+
 // resolveColumn returns the destination of the column called name.
 func (o *ReadOptions) resolveColumn(name string) (column, error) {
-	if findName(o.IgnoredColumns, name) >= 0 {
+	isNested := strings.HasPrefix(name, fieldPrefix)
+	if findColumn(o.IgnoredColumns, name) >= 0 || isNested && findName(o.IgnoredColumns, "fields") >= 0 {
 		return column{}, nil
 	}
-	if index := findName(o.PayloadColumns, name); index >= 0 {
+	if index := findColumn(o.PayloadColumns, name); index >= 0 {
 		return column{payloadMemberRole, o.PayloadColumns[index]}, nil
 	}
 	if role, isReserved := reservedRoles[normalizeName(name)]; isReserved {
@@ -113,7 +130,7 @@ func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
 		return nil, fmt.Errorf("the columns are %.64q, expected one called id", names)
 	}
 	for _, name := range o.PayloadColumns {
-		if findName(names, name) < 0 {
+		if findColumn(names, name) < 0 {
 			return nil, fmt.Errorf("--payload-columns names %q, expected one of %.64q", name, names)
 		}
 	}

@@ -36,8 +36,14 @@ func isRoundedNumber(text string) bool {
 	return strings.Contains(text, "E+") && roundedNumberPattern.MatchString(text)
 }
 
+// isWidenedInteger matches a cell such as 77.0, which pandas writes for 77 in a column with missing values.
+func isWidenedInteger(text string) bool {
+	digits, hasSuffix := strings.CutSuffix(strings.TrimPrefix(text, "-"), ".0")
+	return hasSuffix && digits != "" && strings.Trim(digits, "0123456789") == ""
+}
+
 func needsApostrophe(text string) bool {
-	return text == "" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
+	return text == "" || text == "id" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
 		convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
 }
 

@@ -6,14 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 const csvDelimiters = ",;\t|"
 
+var bareDelimiterPattern = regexp.MustCompile(`[,;]\S`)
+
 type csvReader struct {
-	rows    *csv.Reader
+	rows *csv.Reader
+	// input is the buffer of rows.
+	input   *bufio.Reader
 	options ReadOptions
 	// limit bounds the bytes that rows may read for one row.
 	limit *io.LimitedReader
@@ -33,6 +38,7 @@ type csvReader struct {
 func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	r := &csvReader{options: options, limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
 	buffered := bufio.NewReaderSize(r.limit, 256<<10)
+	r.input = buffered
 	line, err := r.readHeaderLine(buffered)
 	if err != nil {
 		return nil, err
@@ -113,6 +119,7 @@ func trimCells(cells []string) (isBlank bool) {
 func (r *csvReader) ReadRow() (Row, error) {
 	for {
 		r.limit.N = maxRowBytes
+		r.skipMarkBeforeQuote()
 		cells, err := r.rows.Read()
 		if r.limit.N <= 0 {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
@@ -124,15 +131,41 @@ func (r *csvReader) ReadRow() (Row, error) {
 		}
 		line, _ := r.rows.FieldPos(0)
 		r.lastLine = r.headerLine + int64(line)
-		if !trimCells(cells) && !r.isRepeatedHeader(cells) {
+		switch {
+		case r.hasMergedRows(cells):
+			return Row{}, fmt.Errorf(`line %d starts a quoted cell that contains whole rows, which suggests a stray quote: `+
+				`enclose such a cell in quotes and write each " in it as "", or use JSON Lines`, r.lastLine)
+		case trimCells(cells):
+		case !r.isHeader(cells):
 			return r.decodeCells(cells), nil
+		default:
+			if err := r.replaceHeader(cells); err != nil {
+				return Row{}, err
+			}
 		}
 	}
 }
 
-// isRepeatedHeader recognizes the header of a file that was appended to the first.
-func (r *csvReader) isRepeatedHeader(cells []string) bool {
-	return len(cells) > 1 && strings.TrimPrefix(cells[0], "\uFEFF") == r.header[0] && slices.Equal(cells[1:], r.header[1:])
+// hasMergedRows reports whether cells span several lines that would each be a row in a file without quoting.
+func (r *csvReader) hasMergedRows(cells []string) bool {
+	delimiter := string(r.rows.Comma)
+	index := slices.IndexFunc(cells, func(text string) bool { return strings.Contains(text, "\n") })
+	if index < 0 || r.requiredCount < 2 {
+		return false
+	}
+	// In prose, white space follows each comma and semicolon.
+	if strings.ContainsAny(delimiter, ",;") && !bareDelimiterPattern.MatchString(cells[index]) {
+		return false
+	}
+	rowCount := 0
+	for line := range strings.Lines(strings.Join(cells, delimiter)) {
+		if cellCount := strings.Count(line, delimiter) + 1; cellCount >= r.requiredCount && cellCount <= len(r.columns) {
+			rowCount++
+		} else if strings.TrimSpace(line) != "" {
+			return false
+		}
+	}
+	return rowCount > 1
 }
 
 // convertSyntaxError rejects one line. If the row spans several, the start of the
@@ -157,6 +190,9 @@ func (r *csvReader) decodeCells(cells []string) Row {
 			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
 		case r.columns[index].role.isText() && isRoundedNumber(text):
 			builder.setError(fmt.Errorf("%s is %q, which suggests a number that a spreadsheet rounded: load the column as text there, or write the cell as '%[2]s", r.columns[index].name, text))
+		case r.columns[index].role.isText() && isWidenedInteger(text):
+			builder.setError(fmt.Errorf("%s is %q, which may be an integer that pandas stored as a float: "+
+				"give the column the type Int64 there, or write the cell as '%[2]s", r.columns[index].name, text))
 		case r.unnamed[index]:
 			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))
 		default:

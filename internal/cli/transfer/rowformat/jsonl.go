@@ -1,9 +1,7 @@
 package rowformat
 
 import (
-	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -21,12 +19,15 @@ const (
 	jsonNull          = "null"
 )
 
+var pagePrefix = []byte(`{"records":[`)
+
 // jsonMember is a member of a row's object, or of the fields object in it.
 type jsonMember struct{ key, value string }
 
 type jsonLinesReader struct {
-	options    ReadOptions
-	lines      *bufio.Scanner
+	options  ReadOptions
+	splitter jsonSplitter
+	// lineNumber is the first line of the current row.
 	lineNumber int64
 	hasRow     bool
 	tokens     jsontext.Decoder
@@ -42,16 +43,17 @@ type jsonLinesReader struct {
 // object, or of its member "fields". A response of a query or search gives one row
 // for each of its records.
 func NewJSONLinesReader(input io.Reader, options ReadOptions) Reader {
-	lines := bufio.NewScanner(decodeText(input))
-	lines.Buffer(make([]byte, 256<<10), maxRowBytes)
-	return &jsonLinesReader{options: options, lines: lines, columns: map[string]column{}}
+	return &jsonLinesReader{options: options, splitter: newJSONSplitter(input), columns: map[string]column{}}
 }
 
 func (r *jsonLinesReader) ReadRow() (Row, error) {
-	for len(r.pageRecords) == 0 && r.lines.Scan() {
-		r.lineNumber++
-		// Concatenated files have a byte order mark at the start of a later line.
-		line := bytes.TrimSpace(bytes.TrimPrefix(r.lines.Bytes(), []byte("\uFEFF")))
+	for len(r.pageRecords) == 0 {
+		untrimmed, err := r.splitter.readLine()
+		if err != nil {
+			return Row{}, err
+		}
+		r.lineNumber = r.splitter.lineNumber
+		line := bytes.TrimSpace(untrimmed)
 		if len(line) == 0 {
 			continue
 		}
@@ -62,28 +64,34 @@ func (r *jsonLinesReader) ReadRow() (Row, error) {
 			return Row{}, newBinaryError(r.lineNumber)
 		}
 		r.hasRow = true
-		records, isPage := decodePage(line)
-		if !isPage {
-			return r.decodeRow(line), nil
+		row, isPage := r.decodeObject(line)
+		if row.Err != nil {
+			if joined, err := r.splitter.joinLines(untrimmed); err != nil {
+				return Row{}, err
+			} else if joined != nil {
+				row, isPage = r.decodeObject(bytes.TrimSpace(joined))
+			}
 		}
-		r.pageRecords = records
+		if !isPage {
+			return row, nil
+		}
 	}
-	if len(r.pageRecords) > 0 {
-		row := r.decodeRow(r.pageRecords[0])
-		r.pageRecords = r.pageRecords[1:]
-		return row, nil
+	row := r.decodeRow(r.pageRecords[0])
+	r.pageRecords = r.pageRecords[1:]
+	return row, nil
+}
+
+// decodeObject returns a row, or sets pageRecords.
+func (r *jsonLinesReader) decodeObject(object []byte) (row Row, isPage bool) {
+	if r.pageRecords, isPage = decodePage(object); !isPage {
+		row = r.decodeRow(object)
 	}
-	if err := r.lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return Row{}, fmt.Errorf("line %d exceeds the limit of %d bytes, expected one object on each line", r.lineNumber+1, maxRowBytes)
-	} else if err != nil {
-		return Row{}, err
-	}
-	return Row{}, io.EOF
+	return row, isPage
 }
 
 // decodePage returns the records of line if it is the response of a query or search.
 func decodePage(line []byte) (records []jsontext.Value, isPage bool) {
-	if !bytes.HasPrefix(line, []byte(`{"records":[`)) {
+	if !bytes.HasPrefix(line, pagePrefix) {
 		return nil, false
 	}
 	var page struct {

@@ -19,6 +19,12 @@ var (
 	nullElements = []string{"null", "NULL", "None", "nan", "NaN", "<NA>"}
 	// numberArrayPattern matches what NumPy prints between the brackets of several numbers.
 	numberArrayPattern = regexp.MustCompile(`^-?\d[\d.]*(?:\s+-?\d[\d.]*)+$`)
+	// tuplePattern matches the start of a Python tuple, as opposed to a keyword such as "(EU) 41".
+	tuplePattern = regexp.MustCompile(`^\((?:\)$|(?:["']|np\.).*,|(?:-?[\d.]+|None|nan),(?: |\)$))`)
+	// numPyScalarPattern matches a string or an integer as NumPy 2 prints it, and captures the literal.
+	numPyScalarPattern = regexp.MustCompile(`^np\.(?:str_|u?int\d+)\((-?\d+|'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")\)`)
+	// pythonObjectPattern matches the start of other printed objects, such as np.float64(1.5) and Decimal('1').
+	pythonObjectPattern = regexp.MustCompile(`^(?:(?:np|datetime)\.\w+(?:\(|_$)|(?:[A-Z]\w*\(|b)['"])`)
 )
 
 // ParseKeywordList accepts the bracketed forms of JSON, Python, NumPy, PostgreSQL and DuckDB, and
@@ -30,8 +36,12 @@ func ParseKeywordList(text, separator string) ([]string, error) {
 	switch {
 	case text == "" || text == "set()":
 		return nil, nil
-	case isBracketed && (text[0] != '(' || content == "" || strings.Contains(content, ",")):
+	case isBracketed && text[0] == '[' && numberArrayPattern.MatchString(strings.TrimSpace(content)):
+		return parseNumberArray(content, separator)
+	case isBracketed && (text[0] != '(' || separator == "," && isParenthesizedList(content)):
 		return parseElements(content, parseUnquotedElement)
+	case isBracketed && tuplePattern.MatchString(text):
+		return parseElements(content, parseLiteral)
 	case strings.ContainsAny(text[:1], "[{") && strings.IndexAny(text, `"'`) == 1:
 		return nil, fmt.Errorf(" is %.64q, expected a closing bracket", text)
 	}
@@ -45,9 +55,31 @@ func ParseKeywordList(text, separator string) ([]string, error) {
 	return slices.DeleteFunc(keywords, func(keyword string) bool { return keyword == "" }), nil
 }
 
+func isParenthesizedList(content string) bool {
+	return strings.Contains(content, ",") && !strings.ContainsAny(content, "()")
+}
+
+// parseNumberArray parses the content of [32 34], which is two numbers from NumPy, or one keyword from DuckDB.
+// Only NumPy pads its numbers.
+func parseNumberArray(content, separator string) ([]string, error) {
+	numbers := strings.Fields(content)
+	isNumPy := separator == " " || content != strings.Join(numbers, " ")
+	switch {
+	case !isNumPy && separator != "":
+		return []string{content}, nil
+	case strings.Contains(content, "."):
+		return nil, fmt.Errorf(" has the floating-point numbers %.64q, expected strings or integers", content)
+	case !isNumPy:
+		return nil, fmt.Errorf(` is "[%.64s]", which may be one keyword or several: `+
+			`set --list-separator to " " to split it, or to %q`, content, defaultListSeparator)
+	}
+	return numbers, nil
+}
+
+func parseLiteral(text string) (string, error) { return parseKeyword(cell{text: text, isJSON: true}) }
+
 // parseListCell is stricter with JSON than with text, because the types of its elements are known.
 func parseListCell(value cell, separator string) ([]string, error) {
-	parseLiteral := func(text string) (string, error) { return parseKeyword(cell{text: text, isJSON: true}) }
 	switch {
 	case !value.isJSON:
 		return ParseKeywordList(value.text, separator)
@@ -59,17 +91,10 @@ func parseListCell(value cell, separator string) ([]string, error) {
 }
 
 // parseElements parses the text between a list's brackets. Commas separate the elements,
-// and so does white space after a quoted element or between numbers.
+// and so does white space after a quoted element.
 func parseElements(text string, parseUnquoted func(string) (string, error)) ([]string, error) {
 	text = strings.TrimSpace(text)
-	commaCount := strings.Count(text, ",")
-	if commaCount == 0 && numberArrayPattern.MatchString(text) {
-		if strings.Contains(text, ".") {
-			return nil, fmt.Errorf(" has the floating-point numbers %.64q, expected strings or integers", text)
-		}
-		return strings.Fields(text), nil
-	}
-	keywords := make([]string, 0, commaCount+1)
+	keywords := make([]string, 0, strings.Count(text, ",")+1)
 	for text != "" {
 		keyword, rest, err := cutElement(text, parseUnquoted)
 		if err != nil {
@@ -82,6 +107,9 @@ func parseElements(text string, parseUnquoted func(string) (string, error)) ([]s
 
 // cutElement returns the first element of text, and what follows its separator.
 func cutElement(text string, parseUnquoted func(string) (string, error)) (keyword, rest string, err error) {
+	if match := numPyScalarPattern.FindStringSubmatch(text); match != nil {
+		text = match[1] + text[len(match[0]):]
+	}
 	quote := text[0]
 	if quote != '"' && quote != '\'' {
 		keyword, rest, _ = strings.Cut(text, ",")
@@ -112,6 +140,8 @@ func parseUnquotedElement(text string) (string, error) {
 		return "", fmt.Errorf(" is %s, expected a keyword: remove it, or quote it", cmp.Or(text, "empty"))
 	case strings.ContainsAny(text, "[]{}") || strings.IndexAny(text, "“”„‘’") == 0:
 		return "", fmt.Errorf(" is %.64q, expected a flat list with straight quotes", text)
+	case isWidenedInteger(text) || pythonObjectPattern.MatchString(text):
+		return "", fmt.Errorf(" is %.64s, expected a string or an integer: convert it, or quote it", text)
 	}
 	return text, nil
 }

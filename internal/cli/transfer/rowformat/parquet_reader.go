@@ -32,6 +32,7 @@ type parquetColumn struct {
 	convertValue func(parquet.Value) cell
 	// elementLevel is the lowest definition level at which a list has an element. It is 0 for no list.
 	elementLevel int
+	isInt32      bool
 }
 
 // Partition is a column that has one value in a whole file, and is stored in the file's path.
@@ -63,7 +64,11 @@ func NewParquetReader(
 	input io.ReaderAt, size int64, options ReadOptions, partitions ...Partition,
 ) (reader *ParquetReader, err error) {
 	defer recoverParquetPanic(&err)
-	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
+	file, err := openParquetFile(input, size)
+	var groups []parquet.RowGroup
+	if err == nil {
+		groups, err = listRowGroups(file)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("invalid or truncated Parquet file: %w", err)
 	}
@@ -82,7 +87,7 @@ func NewParquetReader(
 		return nil, err
 	}
 	reader = &ParquetReader{
-		options: options, groups: file.RowGroups(), buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows(),
+		options: options, groups: groups, buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows(),
 	}
 	for index, leaf := range leaves {
 		resolved, err := newParquetColumn(columns[index], leaf)
@@ -97,6 +102,11 @@ func NewParquetReader(
 		}
 	}
 	return reader, nil
+}
+
+func openParquetFile(input io.ReaderAt, size int64) (*parquet.File, error) {
+	return parquet.OpenFile(input, size,
+		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
 }
 
 // recoverParquetPanic reports the corruption on which the decoder panics.
@@ -131,7 +141,7 @@ func getLeafName(leaf *parquet.Column, options ReadOptions) string {
 }
 
 func newParquetColumn(destination column, leaf *parquet.Column) (parquetColumn, error) {
-	result := parquetColumn{column: destination}
+	result := parquetColumn{column: destination, isInt32: leaf.Type().Kind() == parquet.Int32}
 	if destination.role == ignoredRole {
 		return result, nil
 	}
@@ -283,6 +293,9 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 	}
 	builder := newRowBuilder(&r.options)
 	for index, values := range r.pending[0].Range {
+		if r.columns[index].isInt32 {
+			narrowValues(values)
+		}
 		switch source := &r.columns[index]; {
 		case source.role == ignoredRole:
 		case source.elementLevel > 0 && source.role == listRole:

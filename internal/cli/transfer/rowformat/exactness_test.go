@@ -1,0 +1,169 @@
+package rowformat
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+func TestColumnFlagsMatchNestedFields(t *testing.T) {
+	options := newOptions(t, map[string]string{"price": "int64", "payload": "keyword"})
+	const nested = `{"id":"a","fields":{"price":1,"payload":"x"},"payload":2}`
+	for name, expectedFieldCount := range map[string]int{"Price": 1, "fields.price": 1, "fields": 0, "payload": 2} {
+		options.IgnoredColumns = []string{name}
+		records, err := readRecords(JSONLines, nested, options)
+		require.NoError(t, err)
+		require.Len(t, records[0].Fields, expectedFieldCount, name)
+	}
+	options.IgnoredColumns = []string{"fields.price"}
+	records, err := readRecords(CSV, "id,price\na,1", options)
+	require.NoError(t, err)
+	require.Empty(t, records[0].Fields)
+
+	options.IgnoredColumns, options.PayloadColumns = []string{"payload"}, []string{"price"}
+	for format, data := range map[Format]string{JSONLines: nested, CSV: "id,fields.price\na,1"} {
+		records, err = readRecords(format, data, options)
+		require.NoError(t, err)
+		require.NotContains(t, records[0].Fields, "price")
+		require.Contains(t, records[0].Payload, `"price"`)
+	}
+}
+
+func TestLinesOfAPayloadAreNeverRows(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	const payload = "[\r\n\n  {\"id\": \"other\", \"price\": 1}\n]"
+	const object = `{"id":"a","version":7,"fields":{},"payload":` + payload + "}"
+	for _, data := range []string{object, `{"records":[` + object + `],"missing_shards":[]}`} {
+		records, err := readRecords(JSONLines, data+"\n"+`{"id":"b"}`+"\n{}{}", options)
+		require.ErrorContains(t, err, "6: text", "later line numbers count the payload's lines")
+		require.Len(t, records, 2)
+		require.Equal(t, []string{"a", payload, "b"}, []string{records[0].Id, records[0].Payload, records[1].Id})
+
+		for length := 1; length < len(data); length++ {
+			records, err = readRecords(JSONLines, data[:length], options)
+			require.Error(t, err, data[:length])
+			require.Empty(t, records, data[:length])
+		}
+	}
+}
+
+func TestTruncatedLineRejectsOnlyItself(t *testing.T) {
+	const line = `{"id":"a","fields":{"price":10},"embedding":[0.5,1],"payload":[true]}`
+	for length := 1; length < len(line); length++ {
+		data := strings.Join([]string{line, line[:length], line, "", line, "{}{}"}, "\n")
+		records, err := readRecords(JSONLines, data, newOptions(t, record.DefaultFieldTypes))
+		require.ErrorContains(t, err, "2: invalid JSON", data)
+		require.ErrorContains(t, err, "6: text", data)
+		require.Len(t, records, 3, data)
+	}
+}
+
+func TestConcatenatedTablesKeepTheirColumns(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	const first = "id,seller,category\na,s1,shoes\n"
+	for _, second := range []string{
+		"id,category,seller\nb,bags,s2", "ID,Seller,Category\nb,s2,bags", "\uFEFFseller,category,id,\ns2,bags,b",
+		"\r\n\uFEFF\"category\",\"id\",\"seller\"\nbags,b,s2",
+	} {
+		records, err := readRecords(CSV, first+second, options)
+		require.NoError(t, err, second)
+		require.Len(t, records, 2, second)
+		require.Equal(t, []string{"b", "s2"}, []string{records[1].Id, records[1].Fields["seller"].GetKeyword()}, second)
+	}
+	for _, second := range []string{"id,price,seller\nb,5,s2", "title,id,seller\nBag,b,s2", "id,title,brand\nb,Bag,x"} {
+		records, err := readRecords(CSV, first+second, options)
+		require.ErrorContains(t, err, "line 3 looks like the header", second)
+		require.Len(t, records, 1, second)
+	}
+	records, err := readRecords(CSV, first+"b,ID,seller\nc,s2,id", options)
+	require.NoError(t, err)
+	require.Len(t, records, 3)
+}
+
+func TestStrayQuotesMergeNoRows(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	for _, delimiter := range strings.Split(csvDelimiters, "") {
+		for _, rows := range []string{"a,\"new,s1\nb,old,s2\n\nc,27\",s3", "a,\"new,s1\nb,old,27\""} {
+			records, err := readRecords(CSV, strings.ReplaceAll("id,category,seller\n"+rows, ",", delimiter), options)
+			require.ErrorContains(t, err, "line 2 starts a quoted cell that contains whole rows", delimiter)
+			require.Empty(t, records)
+		}
+	}
+	for _, data := range []string{
+		"id,category,seller\na,\"1 Main St, Unit 4\nSpringfield, IL\",s1", "id\tcategory\tseller\na\t\"two\nlines\"\ts1",
+	} {
+		records, err := readRecords(CSV, data, options)
+		require.NoError(t, err)
+		require.Len(t, records, 1)
+	}
+}
+
+func TestListTextIsReadExactlyOrRejected(t *testing.T) {
+	for _, test := range []struct {
+		text, separator string
+		expected        []string
+	}{
+		{"(PRODUCT)RED,Black (matte)", ",", []string{"(PRODUCT)RED", "Black (matte)"}},
+		{"(EU) 41,5|42 (wide)", "|", []string{"(EU) 41,5", "42 (wide)"}},
+		{"(41,5)", "|", []string{"(41,5)"}},
+		{"(41, 42)", "", []string{"41", "42"}},
+		{"(41,)", "", []string{"41"}},
+		{`[np.str_('a), b'), np.int64(-41), np.uint8(7)]`, "", []string{"a), b", "-41", "7"}},
+		{`(np.str_("men's"),)`, "", []string{"men's"}},
+		{"[32 34]", " ", []string{"32", "34"}},
+		{"[32 34]", ",", []string{"32 34"}},
+		{text: "(S),(M)"}, {text: "(1, 2) pack|XL (wide)"}, {text: "[32 34]"}, {text: "[41.0, 42.0]"}, {text: "77.0"},
+		{text: "[np.float64(41.5)]"}, {text: "[np.True_]"}, {text: "[Decimal('41')]"}, {text: "[b'red']"},
+	} {
+		actual, err := readListCell(t, CSV, test.text, test.separator)
+		require.Equal(t, test.expected, actual, "%s: %v", test.text, err)
+	}
+	records, err := readRecords(CSV, "id,seller\na,77.0\nb,'77.0", newOptions(t, record.DefaultFieldTypes))
+	require.ErrorContains(t, err, `2: seller is "77.0"`)
+	require.Equal(t, "77.0", records[0].Fields["seller"].GetKeyword())
+}
+
+// DuckDB 1.5.1 wrote the file with PARQUET_VERSION V2. Its INTEGER column has differences of 33 bits.
+func TestParquetInt32WithWideDeltas(t *testing.T) {
+	data, err := os.ReadFile("testdata/duckdb_v2.parquet")
+	require.NoError(t, err)
+	records, err := readRecords(Parquet, string(data), newOptions(t, record.DefaultFieldTypes))
+	require.NoError(t, err)
+	require.Len(t, records, 300)
+	for i, actual := range records {
+		expected, isSentinel := map[int]int{0: -1, 1: 1<<31 - 1, 2: -1}[i%50]
+		if !isSentinel {
+			expected = 2_000_000_000 + 77*i
+		}
+		require.EqualValues(t, expected, actual.Fields["expires_at"].GetInt64(), i)
+	}
+}
+
+func TestParquetInt32WithWrappedDeltas(t *testing.T) {
+	type row struct {
+		ID        string  `parquet:"id"`
+		Price     uint32  `parquet:"price,delta"`
+		ExpiresAt int32   `parquet:"expires_at,optional,delta"`
+		Embedding []int32 `parquet:"embedding,list" parquet-element:",delta"`
+	}
+	var rows []row
+	for i := range uint32(300) {
+		value := i * 2654435761
+		rows = append(rows, row{fmt.Sprint(i), value, int32(value), []int32{int32(value), -1}})
+	}
+	var data strings.Builder
+	require.NoError(t, parquet.Write(&data, rows, parquet.MaxRowsPerRowGroup(200)))
+	records, err := readRecords(Parquet, data.String(), newOptions(t, record.DefaultFieldTypes))
+	require.NoError(t, err)
+	for i, expected := range rows {
+		require.Equal(t, int64(expected.Price), records[i].Fields["price"].GetInt64())
+		require.Equal(t, int64(expected.ExpiresAt), records[i].Fields["expires_at"].GetInt64())
+		require.Equal(t, []float32{float32(expected.ExpiresAt), -1}, records[i].Embedding)
+	}
+}
