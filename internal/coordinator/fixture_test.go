@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/ports/porttest"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/control/cluster"
@@ -120,8 +120,7 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 func (f *fixture) startTransports(nodes []cluster.Node) {
 	addresses := map[transport.NodeID]string{}
 	for i, node := range nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(f.t, err)
+		listener := porttest.Listen(f.t)
 		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listener})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
 		peerpb.RegisterBackupServer(peer, &f.backups)
