@@ -72,11 +72,6 @@ func (c *Client) Verify(ctx context.Context, request *lagboundv1.VerifyRequest) 
 	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Verify, request)
 }
 
-// Status reports the nodes, shards and schema.
-func (c *Client) Status(ctx context.Context, request *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
-	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Status, request)
-}
-
 // GetRoutes reports which node leads each shard.
 func (c *Client) GetRoutes(ctx context.Context, request *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
 	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.GetRoutes, request)

@@ -42,7 +42,7 @@ func startFakeNode(t *testing.T, response proto.Message, failure error) (*grpc.S
 	requests := make(chan proto.Message, 16)
 	server := grpc.NewServer(grpc.UnaryInterceptor(func(_ context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
 		if _, ok := request.(*lagboundv1.StatusRequest); ok {
-			return &lagboundv1.StatusResponse{Schema: &lagboundv1.Schema{Fields: record.DefaultFieldTypes}}, nil
+			return &lagboundv1.StatusResponse{Schema: &lagboundv1.Schema{Fields: record.DefaultFieldTypes}, Linearizable: true}, nil
 		}
 		select {
 		case requests <- request.(proto.Message):

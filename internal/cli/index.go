@@ -45,7 +45,7 @@ func (c *indexAddCommand) waitUntilReady(ctx context.Context, streams *streams, 
 	}
 	defer connection.Close()
 	for reportedAt := time.Now(); ; {
-		status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+		status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 		if err != nil {
 			return fmt.Errorf("get the progress of the index on %s: %w", c.Name, err)
 		}
@@ -54,11 +54,9 @@ func (c *indexAddCommand) waitUntilReady(ctx context.Context, streams *streams, 
 			case index.GetField() != c.Name:
 			case index.GetState() == lagboundv1.IndexState_INDEX_STATE_READY:
 				return nil
-			case time.Since(reportedAt) < progressLineInterval:
-				// Until then, a node may also have yet to learn of the change.
 			case index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED:
 				return fmt.Errorf("the index on %s was dropped before it was ready", c.Name)
-			default:
+			case time.Since(reportedAt) >= progressLineInterval:
 				reportedAt = time.Now()
 				fmt.Fprintln(streams.stderr, formatIndex(index))
 				for _, warning := range status.GetWarnings() {

@@ -43,7 +43,7 @@ func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client
 		return err
 	}
 	defer connection.Close()
-	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 	if err != nil {
 		return err
 	}

@@ -56,13 +56,27 @@ func (f *changeFlags) overrideChange(ctx context.Context, streams *streams, chan
 	if len(f.Field) == 0 {
 		return nil
 	}
-	status, err := callCluster(ctx, &f.clientFlags, (*client.Client).Status, &lagboundv1.StatusRequest{})
+	fieldTypes, err := f.fetchFieldTypes(ctx)
 	if err != nil {
 		return err
 	}
-	fields, err := parseFields(f.Field, status.GetSchema().GetFields())
+	fields, err := parseFields(f.Field, fieldTypes)
 	maps.Copy(change.Fields, fields)
 	return err
+}
+
+// fetchFieldTypes needs the metadata group only for a name that a node's copy of the schema
+// lacks, because a declared field never changes.
+func (f *changeFlags) fetchFieldTypes(ctx context.Context) (map[string]string, error) {
+	status, err := callCluster(ctx, &f.clientFlags, (*client.Client).Status, &lagboundv1.StatusRequest{})
+	isUndeclared := func(assignment string) bool {
+		name, _, hasValue := strings.Cut(assignment, "=")
+		return hasValue && status.GetSchema().GetFields()[name] == ""
+	}
+	if err == nil && slices.ContainsFunc(f.Field, isUndeclared) {
+		status, err = callCluster(ctx, &f.clientFlags, (*client.Client).Status, &lagboundv1.StatusRequest{Linearizable: true})
+	}
+	return status.GetSchema().GetFields(), err
 }
 
 // parseFields converts NAME=VALUE assignments to the types in fieldTypes.

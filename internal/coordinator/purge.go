@@ -30,7 +30,11 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 		return nil, err
 	}
 	if message.DryRun {
-		count, err := c.countByFilter(ctx, purge.ExcludeNonExpiring(table.State, filter))
+		state, err := c.refreshState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		count, err := c.countByFilter(ctx, purge.ExcludeNonExpiring(state, filter))
 		if err != nil {
 			return nil, err
 		}

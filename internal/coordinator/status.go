@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/routing"
@@ -28,16 +29,38 @@ func (c *Coordinator) collectReports(ctx context.Context) (nodeReports, *routing
 	return reports, c.router.GetTable()
 }
 
-// Status reports the nodes, shards and schema.
-func (c *Coordinator) Status(ctx context.Context, _ *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
+// refreshState returns a state that includes every update committed before the call, and makes it the
+// node's copy. It fails early on an isolated node, so that the client tries another.
+func (c *Coordinator) refreshState(ctx context.Context) (*cluster.State, error) {
+	ctx, stop, err := c.router.GuardIsolation(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	state, err := c.cluster.Refresh(ctx)
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return state, nil
+}
+
+// Status reports the nodes, shards and schema. Unless it is linearizable, it needs no other node.
+func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
 	if _, err := c.getTable(); err != nil {
 		return nil, err
+	}
+	if message.GetLinearizable() {
+		if _, err := c.refreshState(ctx); err != nil {
+			return nil, err
+		}
 	}
 	reports, table := c.collectReports(ctx)
 	response := &lagboundv1.StatusResponse{
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
 		Warnings: c.cluster.GetWarnings(reports), Purges: describePurges(table.State.Purges),
-		RestoringBackupId: table.State.GetRestoringBackupID(),
+		RestoringBackupId: table.State.GetRestoringBackupID(), Linearizable: message.GetLinearizable(),
 	}
 	c.addSchemaStatus(ctx, table.State, response)
 	replicaCounts := map[string]uint32{}

@@ -49,7 +49,7 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := checkNoManifest(ctx, config.Storage); err != nil {
 		return nil, err
 	}
-	status, err := config.Client.Status(ctx, &lagboundv1.StatusRequest{})
+	status, err := config.Client.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}

@@ -25,8 +25,8 @@ type snapshotService struct {
 	onPage        func(cursor string) error
 }
 
-func (*snapshotService) Status(context.Context, *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
-	return &lagboundv1.StatusResponse{}, nil
+func (*snapshotService) Status(_ context.Context, request *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
+	return &lagboundv1.StatusResponse{Linearizable: request.Linearizable}, nil
 }
 
 func (*snapshotService) GetRoutes(context.Context, *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
@@ -56,7 +56,7 @@ func (s observedStorage) WriteObject(ctx context.Context, name string, data []by
 	return errors.Join(err, s.Storage.WriteObject(ctx, name, data))
 }
 
-func newTestConfig(t *testing.T, service *snapshotService, onPart func(name string, data []byte) error) Config {
+func newTestConfig(t *testing.T, service lagboundv1.LagboundServer, onPart func(name string, data []byte) error) Config {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
