@@ -10,7 +10,6 @@ import (
 
 // backupFlags are the flags that backup and restore share.
 type backupFlags struct {
-	Location    string `arg:"" help:"A directory, or s3://BUCKET/PREFIX with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 	S3Endpoint  string `name:"s3-endpoint" env:"LAGBOUND_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"URL of an S3-compatible service (default: Amazon S3)."`
 	S3Region    string `name:"s3-region" env:"LAGBOUND_S3_REGION,AWS_REGION" default:"us-east-1" help:"The bucket's region."`
 	Concurrency int    `default:"4" help:"Shards or parts in progress at once."`
@@ -18,11 +17,11 @@ type backupFlags struct {
 }
 
 // newConfig returns a configuration without a client.
-func (f *backupFlags) newConfig() (backup.Config, error) {
+func (f *backupFlags) newConfig(location string) (backup.Config, error) {
 	if err := checkConcurrency(f.Concurrency); err != nil {
 		return backup.Config{}, err
 	}
-	storage, err := backup.OpenStorage(f.Location, backup.S3Config{
+	storage, err := backup.OpenStorage(location, backup.S3Config{
 		Endpoint: f.S3Endpoint, Region: f.S3Region, AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"),
 		SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 	})
@@ -35,11 +34,12 @@ func (f *backupFlags) printResult(streams *streams, manifest *backup.Manifest, t
 }
 
 type backupCommand struct {
+	Location string `arg:"" help:"A directory, or s3://BUCKET/PREFIX with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 	backupFlags
 }
 
 func (c *backupCommand) Run(ctx context.Context, streams *streams) error {
-	config, err := c.newConfig()
+	config, err := c.newConfig(c.Location)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,9 @@ import (
 )
 
 type restoreCommand struct {
+	Location string `arg:"" optional:"" help:"The directory or s3://BUCKET/PREFIX that backup wrote. Required without --abort."`
 	backupFlags
+	Abort       bool           `help:"Delete the records of the cluster's unfinished restore, and open it for other use."`
 	VerifyOnly  bool           `help:"Only check the backup's checksums. No cluster is needed."`
 	NoExpiry    bool           `help:"Do not restore the backup's expiry schedule."`
 	Shards      *uint32        `group:"New cluster" placeholder:"N" help:"Number of shards (default: one per node)."`
@@ -21,7 +23,15 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
-	config, err := c.newConfig()
+	switch {
+	case c.Abort && (c.Location != "" || c.VerifyOnly):
+		return newInvalidArgument("--abort takes neither a location nor --verify-only")
+	case c.Abort:
+		return c.abortRestore(ctx, streams)
+	case c.Location == "":
+		return newInvalidArgument("the location is missing, expected a backup's directory, its s3:// URL, or --abort")
+	}
+	config, err := c.newConfig(c.Location)
 	if err != nil {
 		return err
 	}
@@ -63,9 +73,33 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	}
 }
 
+func (c *restoreCommand) abortRestore(ctx context.Context, streams *streams) error {
+	connection, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	if err != nil {
+		return err
+	}
+	response, backupID := &lagboundv1.AbortRestoreResponse{}, status.GetRestoringBackupId()
+	if backupID != "" {
+		if response, err = connection.AbortRestore(ctx, &lagboundv1.AbortRestoreRequest{BackupId: backupID}); err != nil {
+			return err
+		}
+	}
+	if !response.GetAborted() {
+		return c.printResponse(streams, response, "No restore is in progress, so nothing was changed.\n")
+	}
+	fmt.Fprintln(streams.stderr, describeRestoredExpiry(ctx, connection))
+	return c.printResponse(streams, response,
+		fmt.Sprintf("Aborted the restore of backup %s, and deleted its records.\n", escapeText(backupID)))
+}
+
 // describeRestoredExpiry returns a failure as text, because the restore has succeeded by then.
 func describeRestoredExpiry(ctx context.Context, connection *client.Client) string {
-	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 	switch {
 	case err != nil:
 		return "Could not read the expiry schedule: " + escapeText(err.Error())
@@ -83,18 +117,27 @@ func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams
 	if err != nil {
 		return err
 	}
-	request.Schema = manifest.GetSchema()
+	request.Schema, request.UnindexedFields = manifest.GetSchema(), manifest.UnindexedFields
 	if c.LagBound == nil {
 		request.LagBoundMs = manifest.LagBoundMs
 	}
-	_, err = callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
+	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
 	if client.GetCode(err) == client.InvalidArgument && c.LagBound == nil {
 		// The backup's lag bound applies only to a new cluster.
 		request.LagBoundMs = 0
-		_, err = callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
+		response, err = callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
 	}
 	if err != nil {
 		return fmt.Errorf("initialize the cluster with the backup's schema: %w", err)
+	}
+	if !response.GetCreated() {
+		return nil
+	}
+	// A node of a release before 0.5.0 ignores request.UnindexedFields.
+	for _, field := range manifest.UnindexedFields {
+		if _, err := callCluster(ctx, &c.clientFlags, (*client.Client).DropIndex, &lagboundv1.DropIndexRequest{Field: field}); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -3,25 +3,37 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-// fakeBackupServer keeps the version of each shard, and no records.
+// fakeBackupServer keeps the version of each shard, and no records. Each shard reports shardRecordCount.
 type fakeBackupServer struct {
 	peerpb.UnimplementedBackupServer
-	mutex    sync.Mutex
-	versions map[record.Range]uint64
+	mutex            sync.Mutex
+	versions         map[record.Range]uint64
+	shardRecordCount atomic.Uint64
+	// onSeal, if set, is called after a shard is sealed.
+	onSeal atomic.Pointer[func() error]
 }
 
 func (s *fakeBackupServer) Restore(_ context.Context, request *peerpb.RestoreRequest) (*peerpb.RestoreResponse, error) {
-	return &peerpb.RestoreResponse{MaxVersion: s.raiseVersion(request.Range.ToRange(), request.VersionFloor)}, nil
+	version := s.raiseVersion(request.Range.ToRange(), request.VersionFloor)
+	if onSeal := s.onSeal.Load(); onSeal != nil && request.VersionFloor > 0 {
+		if err := (*onSeal)(); err != nil {
+			return nil, err
+		}
+	}
+	return &peerpb.RestoreResponse{MaxVersion: version, RecordCount: s.shardRecordCount.Load()}, nil
 }
 
 func (s *fakeBackupServer) raiseVersion(keyRange record.Range, floor uint64) uint64 {
@@ -34,32 +46,73 @@ func (s *fakeBackupServer) raiseVersion(keyRange record.Range, floor uint64) uin
 	return s.versions[keyRange]
 }
 
-func TestBeginRestoreCompletesAnInterruptedFinish(t *testing.T) {
-	f := newFixture(t, 3)
-	state := f.metadata.state.Load()
-	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 100}
-	limit := request.MaxVersion + restoreVersionGap
-	requireBegin := func(isDone, isResumed bool, expectedBackupID string) {
-		t.Helper()
-		response, err := f.BeginRestore(t.Context(), request)
-		require.NoError(t, err)
-		require.Equal(t, isDone, response.Done, "done")
-		require.Equal(t, isResumed, response.Resumed, "resumed")
-		status, err := f.Status(t.Context(), &lagboundv1.StatusRequest{})
-		require.NoError(t, err)
-		require.Equal(t, expectedBackupID, status.RestoringBackupId)
-	}
-	requireBegin(false, false, "b1")
-	f.backups.raiseVersion(state.Shards[1].Range, limit-1)
-	requireBegin(false, false, "b1")
+const testVersionLimit = 100 + restoreVersionGap
 
-	// FinishRestore has sealed one shard, and then failed.
-	f.backups.raiseVersion(state.Shards[1].Range, limit)
-	requireBegin(true, true, "")
-	for _, shard := range state.Shards {
-		require.Equal(t, limit, f.backups.raiseVersion(shard.Range, 0))
+// newRestoreFixture returns three shards that have begun to restore backup b1.
+func newRestoreFixture(t *testing.T, entryVersion uint32) *fixture {
+	f := newFixture(t, 3)
+	state := f.metadata.state.Load().Clone()
+	for i := range state.Nodes {
+		state.Nodes[i].EntryVersion = entryVersion
 	}
-	requireBegin(true, false, "")
+	f.metadata.state.Store(state)
+	f.requireBegin(false, false, "b1")
+	return f
+}
+
+func (f *fixture) requireBegin(isDone, isResumed bool, expectedBackupID string) {
+	f.t.Helper()
+	response, err := f.BeginRestore(f.t.Context(),
+		&lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(f.metadata.state.Load().Schema), MaxVersion: 100})
+	require.NoError(f.t, err)
+	require.Equal(f.t, isDone, response.Done, "done")
+	require.Equal(f.t, isResumed, response.Resumed, "resumed")
+	status, err := f.Status(f.t.Context(), &lagboundv1.StatusRequest{})
+	require.NoError(f.t, err)
+	require.Equal(f.t, expectedBackupID, status.RestoringBackupId)
+}
+
+// finishWithFault calls FinishRestore on shards that hold all records, with onSeal in effect.
+func (f *fixture) finishWithFault(onSeal func() error) error {
+	f.backups.shardRecordCount.Store(10)
+	f.backups.onSeal.Store(&onSeal)
+	defer f.backups.onSeal.Store(nil)
+	_, err := f.FinishRestore(f.t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b1", RecordCount: 30})
+	return err
+}
+
+func failSeal() error { return apierror.New(apierror.InvalidArgument, "injected") }
+
+func TestBeginRestoreCompletesAnInterruptedFinish(t *testing.T) {
+	f := newRestoreFixture(t, statemachine.Version4)
+	shards := f.metadata.state.Load().Shards
+	f.backups.raiseVersion(shards[1].Range, testVersionLimit-1)
+	f.requireBegin(false, false, "b1")
+
+	require.ErrorContains(t, f.finishWithFault(failSeal), "injected")
+	f.requireBegin(true, true, "")
+	for _, shard := range shards {
+		require.EqualValues(t, testVersionLimit, f.backups.raiseVersion(shard.Range, 0))
+	}
+	f.requireBegin(true, false, "")
+}
+
+func TestInterruptedFinishLoadsAgainBeforeTheUpgrade(t *testing.T) {
+	f := newRestoreFixture(t, minVersionEntryVersion)
+	require.ErrorContains(t, f.finishWithFault(failSeal), "injected")
+	f.requireBegin(false, false, "b1")
+	require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
+}
+
+func TestRestoreLoadsAgainIfRecordsAreLostAfterTheComparison(t *testing.T) {
+	f := newRestoreFixture(t, statemachine.Version4)
+	loseRecords := func() error {
+		f.backups.shardRecordCount.Store(9)
+		return nil
+	}
+	require.ErrorContains(t, f.finishWithFault(loseRecords), "holds only 27 records")
+	f.requireBegin(false, false, "b1")
+	require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
 }
 
 func TestBeginRestoreIsRefusedDuringAPurge(t *testing.T) {
@@ -76,16 +129,16 @@ func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
 	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 5}
 	require.NoError(t, f.reserveCluster(t.Context(), state, request))
 	f.backups.raiseVersion(state.Shards[1].Range, 9)
-	require.ErrorContains(t, f.confirmRestore(t.Context(), state.Clone(), state.Restore), "upgrade it")
+	require.ErrorContains(t, f.confirmRestore(t.Context(), state.Clone(), "b1"), "upgrade it")
 	for i := range state.Nodes {
 		state.Nodes[i].EntryVersion = minVersionEntryVersion
 	}
-	require.NoError(t, f.confirmRestore(t.Context(), state, state.Restore))
+	require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
 	expected := cluster.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
 	require.Equal(t, expected, state.Restore)
 
 	// A resumed restore keeps its versions, although its records have raised those of the shards.
 	f.backups.raiseVersion(state.Shards[1].Range, 10)
-	require.NoError(t, f.confirmRestore(t.Context(), state, state.Restore))
+	require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
 	require.Equal(t, expected, state.Restore)
 }

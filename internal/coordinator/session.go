@@ -40,6 +40,9 @@ func (c *Coordinator) startSession() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := table.State.CheckReadable(); err != nil {
+		return nil, err
+	}
 	return &session{
 		router: c.router, schema: table.State.Schema, clusterID: table.State.ClusterID, memory: reservation{budget: c.budget},
 		fanOut: c.fanOut, batcher: &c.batcher,

@@ -15,7 +15,8 @@ import (
 )
 
 // TestResumedRestoreIsCompleteAfterWritesAtAStaleNode sends creates through a node that has
-// not learned of a restore. The restore must wait for it, and not count them as restored records.
+// not learned of a restore. The restore must wait for it, and then refuse the cluster,
+// in which they could take the place of the backup's records.
 func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{seed: 20501})
 	stale, current, directory := nodes[0], nodes[1], filepath.Join(c.directory, "backup")
@@ -53,6 +54,10 @@ func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 	})
 	stale.heal()
 
+	output, err := c.runCommand("restore", directory, "--endpoints", current.GRPCAddress)
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), "expected an empty cluster")
+	c.Write(nodes, generateDeletes(listWriteIDs(driver.GenerateProbes())...)...)
 	requireCommand("restore")
 	var response *lagboundv1.ReadResponse
 	c.WaitUntil("the restored records are read", func(ctx context.Context) (err error) {

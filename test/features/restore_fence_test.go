@@ -52,6 +52,8 @@ func TestRestoreFencesWritesInFlight(t *testing.T) {
 	c.requireConsistent()
 	cancel()
 	writers.Wait()
+	_, err = c.client.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b1", RecordCount: 1})
+	require.NoError(t, err)
 	restored, err := c.client.Get(t.Context(), &lagboundv1.GetRequest{Id: "m1"})
 	require.NoError(t, err)
 	require.Greater(t, restored.Record.Version, slices.Max(maxVersions))

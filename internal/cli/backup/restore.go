@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,9 @@ const (
 	restoreBatchSize  = 256
 	restoreBatchBytes = 256 << 10
 )
+
+// releaseTimeout bounds the attempt to release the cluster after a failure.
+const releaseTimeout = 10 * time.Second
 
 // visitParts calls visit, concurrently, with the verified content of each part.
 func visitParts(ctx context.Context, config Config, manifest *Manifest, visit func(context.Context, *progress, Part, []byte) error) error {
@@ -53,31 +57,53 @@ func Verify(ctx context.Context, config Config, manifest *Manifest) error {
 // Restore loads a backup into an initialized, empty cluster, or completes an
 // interrupted restore of the same backup. It does nothing and returns false if
 // the cluster has completed that restore, and has had no write since.
+// After a failure, it releases a cluster that has stored no record.
 func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored bool, err error) {
 	begun, err := config.Client.BeginRestore(ctx, &lagboundv1.BeginRestoreRequest{
 		BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
 	})
-	if err != nil || begun.GetDone() {
-		return begun.GetResumed(), err
+	if err == nil && !begun.GetDone() {
+		err = loadBackup(ctx, config, manifest)
 	}
-	for _, field := range manifest.UnindexedFields {
-		if _, err := config.Client.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err != nil {
-			return false, err
-		}
+	if err == nil {
+		err = finishRestore(ctx, config.Client, manifest)
 	}
-	if err := restoreExpiry(ctx, config.Client, manifest); err != nil {
-		return false, fmt.Errorf("restore the expiry schedule: %w", err)
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+		// A cluster that stays reserved says so in its status, and in each refusal.
+		_, _ = config.Client.AbortRestore(ctx, &lagboundv1.AbortRestoreRequest{BackupId: manifest.BackupID, IfEmpty: true})
+		return false, err
 	}
-	err = visitParts(ctx, config, manifest, func(ctx context.Context, counter *progress, part Part, data []byte) error {
+	return !begun.GetDone() || begun.GetResumed(), nil
+}
+
+// loadBackup sets the expiry schedule last, so that an aborted load leaves none.
+func loadBackup(ctx context.Context, config Config, manifest *Manifest) error {
+	err := visitParts(ctx, config, manifest, func(ctx context.Context, counter *progress, part Part, data []byte) error {
 		if err := restorePart(ctx, config.Client, manifest.BackupID, counter, data); err != nil {
 			return fmt.Errorf("restore %s: %w", part.Name, err)
 		}
 		return nil
 	})
-	if err == nil {
-		_, err = config.Client.FinishRestore(ctx, &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: manifest.RecordCount})
+	if err != nil {
+		return err
 	}
-	return err == nil, err
+	if err := restoreExpiry(ctx, config.Client, manifest); err != nil {
+		return fmt.Errorf("restore the expiry schedule: %w", err)
+	}
+	return nil
+}
+
+// finishRestore repeats the cluster's comparison, which a node of release 0.4.0 skips after a recovery.
+func finishRestore(ctx context.Context, connection *client.Client, manifest *Manifest) error {
+	request := &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID, RecordCount: manifest.RecordCount}
+	finished, err := connection.FinishRestore(ctx, request)
+	if err == nil && finished.GetRecordCount() < manifest.RecordCount {
+		return fmt.Errorf("the cluster has ended the restore, but holds only %d of the backup's %d records",
+			finished.GetRecordCount(), manifest.RecordCount)
+	}
+	return err
 }
 
 // restoreExpiry sets the backup's schedule, unless the cluster has one. A cluster checks
@@ -87,7 +113,7 @@ func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Man
 	if expiry == nil {
 		return nil
 	}
-	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 	if err != nil || status.GetExpiry() != nil {
 		return err
 	}

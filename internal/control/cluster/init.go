@@ -44,6 +44,13 @@ func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
+	for _, name := range request.GetUnindexedFields() {
+		field, isDeclared := schema.FindField(name)
+		if !isDeclared {
+			return nil, apierror.New(apierror.InvalidArgument, "unindexed_fields has %.100q, which is not in the schema", name)
+		}
+		schema.Dropped |= record.NewFieldSet(field.ID)
+	}
 	replicaCount := cmp.Or(request.GetReplicas(), defaultReplicaCount)
 	nodeCount := cmp.Or(request.GetExpectNodes(), replicaCount)
 	lagBoundMs := cmp.Or(request.GetLagBoundMs(), uint64(defaultLagBound.Milliseconds()))
@@ -102,7 +109,10 @@ func (m *Manager) Init(ctx context.Context, request *lagboundv1.InitRequest) (cr
 			return false, refusal
 		}
 	}
-	state := m.GetState()
+	state, err := m.Refresh(ctx)
+	if err != nil {
+		return false, err
+	}
 	if err := cmp.Or(checkSchema(state.Schema, options.schema), checkExplicitOptions(state, request)); err != nil {
 		return false, err
 	}

@@ -1,6 +1,14 @@
 package cluster
 
-import "github.com/lagbound/lagbound/internal/base/apierror"
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+)
+
+// ReservationTimeout bounds the time for which a restore is Unconfirmed.
+const ReservationTimeout = 10 * time.Second
 
 // Restore is the restore that is in progress or has finished. Its zero value
 // means that none has begun.
@@ -32,8 +40,40 @@ func (s *State) GetRestoringBackupID() string {
 
 // CheckWritable returns an error while a restore is in progress.
 func (s *State) CheckWritable() error {
-	if id := s.GetRestoringBackupID(); id != "" {
-		return apierror.New(apierror.Unavailable, "backup %s is being restored; if that was interrupted, run `lagbound restore` again", id)
+	switch id := s.GetRestoringBackupID(); {
+	case id == "":
+		return nil
+	case s.Restore.Aborting:
+		return apierror.New(apierror.Unavailable,
+			"the restore of backup %s is being aborted; if that was interrupted, run `lagbound restore --abort` again", id)
+	default:
+		return apierror.New(apierror.Unavailable,
+			"backup %s is being restored; if that was interrupted, run `lagbound restore` again, or `lagbound restore --abort`", id)
 	}
-	return nil
+}
+
+// CheckReadable returns an error while the shards may hold part of a backup. A node's own copy of the
+// state suffices, because no record is loaded before every node has stored the reservation.
+func (s *State) CheckReadable() error { return s.CheckWritable() }
+
+// ReleaseReservation ends the restore of backupID if it is unconfirmed, and so has stored no record.
+func (s *State) ReleaseReservation(backupID string) {
+	if s.Restore.Unconfirmed && s.Restore.BackupID == backupID {
+		s.Restore = Restore{}
+	}
+}
+
+// runReservationLoop releases a reservation whose coordinator has failed before it could confirm or release it.
+func (m *Manager) runReservationLoop() {
+	for lastUnreserved := time.Now(); concurrent.WaitForTick(m.lifetime, m.config.PollInterval); {
+		state := m.GetState()
+		if state == nil || !state.Restore.Unconfirmed {
+			lastUnreserved = time.Now()
+		} else if time.Since(lastUnreserved) > ReservationTimeout && m.IsLeader() {
+			m.updateInBackground("release the reservation of a restore", func(current *State) error {
+				current.ReleaseReservation(state.Restore.BackupID)
+				return nil
+			})
+		}
+	}
 }

@@ -102,7 +102,7 @@ func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, 
 
 // addJob appends a running job to state, and returns its ID.
 func addJob(state *cluster.State, filter record.Filter) (uint64, error) {
-	job := cluster.Purge{ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: cluster.PurgeRunning}
+	job := newJob(state, filter)
 	if err := cmp.Or(state.CheckWritable(), state.CheckFilterSupport(filter), checkCapacity(state, job)); err != nil {
 		return 0, err
 	}
@@ -113,8 +113,19 @@ func addJob(state *cluster.State, filter record.Filter) (uint64, error) {
 				"filter names the field %q, whose index was dropped or is still being built", field.Name)
 		}
 	}
-	state.Purges, state.NextPurgeID = append(state.Purges, job), job.ID+1
+	appendJob(state, job)
 	return job.ID, nil
+}
+
+// AddUnfilteredJob appends a job that deletes every record to a state without an active job.
+func AddUnfilteredJob(state *cluster.State) { appendJob(state, newJob(state, nil)) }
+
+func newJob(state *cluster.State, filter record.Filter) cluster.Purge {
+	return cluster.Purge{ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: cluster.PurgeRunning}
+}
+
+func appendJob(state *cluster.State, job cluster.Purge) {
+	state.Purges, state.NextPurgeID = append(state.Purges, job), job.ID+1
 }
 
 func checkCapacity(state *cluster.State, added cluster.Purge) error {

@@ -70,7 +70,8 @@ func (r *Restore) applyTo(t *transaction) (Result, error) {
 		return Result{}, nil
 	}
 	if t.state.Version >= r.VersionLimit {
-		failure := apierror.New(apierror.InvalidArgument, "the restore has finished in shard %d", t.state.ID)
+		failure := apierror.New(apierror.InvalidArgument,
+			"the restore has finished in shard %d, or an abort or a recovery has ended it there; repeat the restore", t.state.ID)
 		return Result{Errors: []OperationError{{Error: failure}}}, nil
 	}
 	t.prefetchRows(r.Records)

@@ -1,0 +1,189 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/purge"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+const (
+	// maxRestoredVersion leaves half of the range below 2^53 for later versions.
+	maxRestoredVersion = 1 << 52
+	// minVersionEntryVersion is the log entry version of the first release that applies Restore.MinVersion.
+	minVersionEntryVersion = 3
+)
+
+// BeginRestore reserves an empty cluster for one backup, or reports how far the
+// restore of that backup is. It succeeds only once every node refuses reads and writes.
+// It completes a FinishRestore that was interrupted after its comparison.
+func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
+	if err := c.validateBackupID(message.BackupId); err != nil {
+		return nil, err
+	}
+	if message.MaxVersion > maxRestoredVersion {
+		return nil, apierror.New(apierror.InvalidArgument, "max_version is %d, expected at most %d", message.MaxVersion, uint64(maxRestoredVersion))
+	}
+	ctx, cancel := context.WithTimeout(ctx, cluster.ReservationTimeout)
+	defer cancel()
+	restore, err := c.updateRestore(ctx, func(state *cluster.State) error { return c.reserveCluster(ctx, state, message) })
+	if err != nil {
+		return nil, err
+	}
+	if restore.Done {
+		return &lagboundv1.BeginRestoreResponse{Done: true}, nil
+	}
+	restore, err = c.updateRestore(ctx, func(state *cluster.State) error { return c.confirmRestore(ctx, state, message.BackupId) })
+	if err != nil {
+		// If this fails too, the metadata leader releases the reservation.
+		_, _ = c.updateRestore(context.WithoutCancel(ctx), func(state *cluster.State) error {
+			state.ReleaseReservation(message.BackupId)
+			return nil
+		})
+		return nil, err
+	}
+	if restore.Compared {
+		if err := c.sealRestore(ctx, restore, restore.RecordCount); err != nil {
+			return nil, err
+		}
+		return &lagboundv1.BeginRestoreResponse{Done: true, Resumed: true}, nil
+	}
+	// A recovery from a node without the confirmation would release a reservation that has records.
+	if err := c.publishRestore(ctx); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.BeginRestoreResponse{}, nil
+}
+
+// publishRestore returns an error unless every node has stored this node's copy of the state.
+func (c *Coordinator) publishRestore(ctx context.Context) error {
+	if unconfirmed := c.cluster.PublishAndWait(ctx); len(unconfirmed) > 0 {
+		return apierror.New(apierror.Unavailable, "node %s has not confirmed the restore, and could still accept writes; "+
+			"start or replace it, or run `lagbound decommission %[1]s` if enough nodes remain", unconfirmed[0].Name)
+	}
+	return nil
+}
+
+// reserveCluster starts a restore in state, unless that of the same backup is in progress,
+// or has finished and no write has followed it.
+func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, message *lagboundv1.BeginRestoreRequest) error {
+	switch id := state.GetRestoringBackupID(); {
+	case id == "":
+	case state.Restore.Aborting:
+		return state.CheckWritable()
+	case id == message.BackupId:
+		return nil
+	case state.Restore.Unconfirmed:
+		return state.CheckWritable()
+	default:
+		return apierror.New(apierror.InvalidArgument,
+			"backup_id is %s, but the cluster holds part of backup %s: finish that restore, or run `lagbound restore --abort`",
+			message.BackupId, id)
+	}
+	if err := checkRestoredSchema(state.Schema, message.Schema); err != nil {
+		return err
+	}
+	totals, err := c.readShardTotals(ctx)
+	isRepeated := state.Restore.BackupID == message.BackupId
+	switch {
+	case err != nil:
+		return err
+	case isRepeated && totals.MaxVersion == getVersionLimit(state.Restore) && totals.RecordCount >= state.Restore.RecordCount:
+		return nil
+	case isRepeated && totals.RecordCount > 0:
+		return apierror.New(apierror.InvalidArgument,
+			"the cluster has changed since it restored backup %s, and holds %d records, expected an empty cluster to restore into",
+			message.BackupId, totals.RecordCount)
+	case totals.RecordCount > 0:
+		return newNotEmptyError(totals.RecordCount)
+	}
+	if job := purge.FindActiveJob(state); job != nil {
+		return apierror.New(apierror.Unavailable,
+			"purge %d is running, and would delete restored records: wait for it or cancel it", job.ID)
+	}
+	// Attempts while a node is down must not interrupt other clients.
+	if err := c.publishRestore(ctx); err != nil {
+		return err
+	}
+	state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
+	if !state.IsUpgraded(statemachine.Version4) {
+		// A node of an earlier release may confirm the reservation, and expects this to be done.
+		state.Expiry.MarkRestored()
+	}
+	return raiseRestoredVersions(state, totals.MaxVersion)
+}
+
+func newNotEmptyError(recordCount uint64) error {
+	return apierror.New(apierror.InvalidArgument, "the cluster holds %d records, expected an empty cluster to restore into", recordCount)
+}
+
+// confirmRestore makes the shards accept the records of backupID, unless they are known to hold all of them.
+// It runs inside an update, which commits only if state is still the one that the nodes have confirmed.
+func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, backupID string) error {
+	restore := &state.Restore
+	if state.GetRestoringBackupID() != backupID || restore.Aborting {
+		return newConcurrentRestoreError(backupID)
+	}
+	if restore.Unconfirmed {
+		// Each node checks its own copy of the state before a write.
+		if err := c.publishRestore(ctx); err != nil {
+			return err
+		}
+	}
+	totals, err := c.readShardTotals(ctx)
+	switch {
+	case err != nil:
+		return err
+	case restore.Unconfirmed && totals.RecordCount > 0:
+		return newNotEmptyError(totals.RecordCount)
+	case restore.Unconfirmed:
+		restore.Unconfirmed = false
+		state.Expiry.MarkRestored()
+		return raiseRestoredVersions(state, totals.MaxVersion)
+	case restore.Compared && totals.RecordCount >= restore.RecordCount:
+		return nil
+	}
+	restore.Compared, restore.RecordCount = false, 0
+	if totals.MaxVersion >= getVersionLimit(*restore) {
+		// A recovery or an interrupted FinishRestore has sealed a shard, which may still lack records.
+		restore.VersionFloor = totals.MaxVersion
+	}
+	return nil
+}
+
+// raiseRestoredVersions makes the restore in state store only versions above usedVersion.
+func raiseRestoredVersions(state *cluster.State, usedVersion uint64) error {
+	if usedVersion == 0 {
+		return nil
+	}
+	for _, node := range state.Nodes {
+		if node.EntryVersion < minVersionEntryVersion {
+			return apierror.New(apierror.Unavailable,
+				"node %s has not reported release 0.4.0 or later, and could lower the versions of restored ids: "+
+					"upgrade it, or use a new cluster", node.Name)
+		}
+	}
+	state.Restore.MinVersion = usedVersion + 1
+	state.Restore.VersionFloor = max(state.Restore.VersionFloor, state.Restore.MinVersion)
+	return nil
+}
+
+// checkRestoredSchema accepts a cluster that has further fields.
+func checkRestoredSchema(existing *record.Schema, restored *lagboundv1.Schema) error {
+	if existing.Dimensions != int(restored.GetDimensions()) || existing.Metric.String() != restored.GetMetric() {
+		return apierror.New(apierror.InvalidArgument, "the backup has %d dimensions and the metric %.16q, but the cluster has %d and %q",
+			restored.GetDimensions(), restored.GetMetric(), existing.Dimensions, existing.Metric)
+	}
+	for _, name := range slices.Sorted(maps.Keys(restored.GetFields())) {
+		if field, found := existing.FindField(name); !found || field.Type.String() != restored.Fields[name] {
+			return apierror.New(apierror.InvalidArgument, "the backup has the %.16s field %.64q, which the cluster lacks", restored.Fields[name], name)
+		}
+	}
+	return nil
+}
