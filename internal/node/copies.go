@@ -109,6 +109,9 @@ func (n *node) checkCopyIsConfirmed(state *cluster.State) error {
 	if isConfirmed {
 		return nil
 	}
+	if len(awaited) == 0 {
+		return errors.New("the data directory is a copy, and waits for the current metadata")
+	}
 	return fmt.Errorf("the data directory is a copy, and the nodes %v have not confirmed that it is current",
 		state.ListNamesOrIDs(awaited))
 }

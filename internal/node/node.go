@@ -106,9 +106,6 @@ func (n *node) start(sockets listeners) error {
 	if err := n.openStorage(); err != nil {
 		return err
 	}
-	if n.directory.isCopy {
-		n.host.RequireConfirmation(n.confirmCopy)
-	}
 	n.cluster, err = cluster.Open(cluster.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(clusterName), Join: n.config.Join, ReplaceAfter: n.config.ReplaceAfter,
 		Self: cluster.Node{
@@ -124,6 +121,9 @@ func (n *node) start(sockets listeners) error {
 	n.closers = append(n.closers, n.cluster.Close)
 	if err := n.directory.saveIdentity(); err != nil {
 		return err
+	}
+	if n.directory.isCopy {
+		n.host.RequireConfirmation(n.cluster.GetCopyMetadata(), n.confirmCopy)
 	}
 	if err := n.cluster.Start(n.host); err != nil {
 		return err

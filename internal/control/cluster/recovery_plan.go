@@ -61,7 +61,7 @@ func newRecoveryPlan(
 	for _, id := range slices.Sorted(maps.Keys(plan.replicas)) {
 		plan.selectSources(id)
 		switch {
-		case len(plan.replicas[id]) == 0 || !hasLostMajority(plan.replicas[id], responses):
+		case len(plan.replicas[id]) == 0 || !plan.hasLostMajority(plan.replicas[id], responses):
 		case id == uint64(MetadataGroup):
 			plan.isMetadataLost = true
 		default:
@@ -141,8 +141,11 @@ func findNewestInfo(replicas []survivingReplica) *peerpb.ShardInfo {
 }
 
 // hasLostMajority reports whether a group has lost a voter, and its usable replicas are no majority.
-// An unconfirmed copy does not count, because it would await the lost voter for ever.
-func hasLostMajority(replicas []survivingReplica, responses map[transport.NodeID]*peerpb.InspectSurvivorResponse) bool {
+// An unconfirmed copy does not count, because it would await the lost voter for ever. Until the repair
+// after an earlier recovery, it would await any lost node.
+func (p *recoveryPlan) hasLostMajority(
+	replicas []survivingReplica, responses map[transport.NodeID]*peerpb.InspectSurvivorResponse,
+) bool {
 	voterCount, usableCount, hasLostVoter := 0, 0, false
 	for _, member := range findNewestInfo(replicas).GetMembers() {
 		if member.Learner {
@@ -155,7 +158,8 @@ func hasLostMajority(replicas []survivingReplica, responses map[transport.NodeID
 			usableCount++
 		}
 	}
-	return hasLostVoter && 2*usableCount <= voterCount
+	awaitsAllNodes := 2*voterCount <= p.state.ReplicaCount && slices.ContainsFunc(replicas, survivingReplica.GetUnconfirmedCopy)
+	return (hasLostVoter || awaitsAllNodes) && 2*usableCount <= voterCount
 }
 
 // checkCoverage returns an error unless every key will have exactly one shard.

@@ -126,7 +126,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		LongestSyncTicks: h.slowness.longestSyncTicks.Load(),
 		IsLogNew:         h.startup.isLogNew,
 		IsLogCopy:        h.startup.isUnconfirmedCopy.Load(),
-		ConfirmedBy:      *h.startup.confirmedBy.Load(),
+		ConfirmedBy:      h.startup.getConfirmations(),
 	}
 }
 

@@ -27,6 +27,9 @@ type startupCheck struct {
 	// isUnconfirmedCopy is set from RequireConfirmation until onCopyConfirmed has returned.
 	isUnconfirmedCopy atomic.Bool
 	onCopyConfirmed   func() error
+	metadata          CopyMetadata
+	// copyConfirmedBy are those of confirmedBy that have had no newer metadata than this node.
+	copyConfirmedBy atomic.Pointer[map[transport.NodeID]bool]
 
 	mutex sync.Mutex
 	// pending are the awaited nodes.
@@ -44,6 +47,13 @@ func (c *startupCheck) addConfirmation(node transport.NodeID) (isLast bool) {
 	c.confirmedBy.Store(&confirmedBy)
 	delete(c.pending, node)
 	return len(c.pending) == 0
+}
+
+func (c *startupCheck) getConfirmations() map[transport.NodeID]bool {
+	if c.isUnconfirmedCopy.Load() {
+		return *c.copyConfirmedBy.Load()
+	}
+	return *c.confirmedBy.Load()
 }
 
 func (c *startupCheck) isComplete() bool { return c.hasCompleted.Load() }

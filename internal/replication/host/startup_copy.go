@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -9,6 +10,20 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
+
+// CopyMetadata is the node's copy of the cluster's metadata. It names the witnesses
+// of a copied log that the log itself is too old to know.
+type CopyMetadata interface {
+	// ListMembers returns all nodes of the cluster, and the number of voters that a shard should have.
+	ListMembers() (nodes []transport.NodeID, replicaCount int)
+	// ListAssignedGroups returns the voters of each group in which this node has, or should have, a replica.
+	ListAssignedGroups() map[membership.GroupID][]transport.NodeID
+	// ExcludeNewerNodes returns those of nodes that answer, and whose metadata
+	// is no newer than what SetObservedVoters has delivered. It may modify nodes.
+	ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID
+	// Refresh makes the copy as new as any update that was committed before the call.
+	Refresh(ctx context.Context) error
+}
 
 // SetObservedVoters gives the replica its group's committed voters at index, so
 // that a copy does not wait for a node that the group has removed since.
@@ -24,6 +39,7 @@ func (h *Host) GetCopyStatus() (awaited []transport.NodeID, isConfirmed bool) {
 	if !h.startup.isUnconfirmedCopy.Load() {
 		return nil, true
 	}
+	awaited = h.listVotersOfAbsentReplicas()
 	for _, g := range h.listGroups() {
 		g.mutex.Lock()
 		awaited = append(awaited, g.replica.ListAwaitedVoters(g.getEnvironment())...)
@@ -55,29 +71,61 @@ func (h *Host) acceptsMessages(id membership.GroupID) bool {
 	return h.startup.isComplete()
 }
 
-// advanceCopyCheck reports whether the replica's check has passed.
-func (g *Group) advanceCopyCheck() bool {
-	var awaited []transport.NodeID
-	g.stepAndInspect(replica.CheckCopy{}, func(effects *replica.Effects) { awaited = effects.AwaitedVoters })
-	for _, node := range awaited {
-		g.host.getPeer(node)
-	}
-	return len(awaited) == 0
+// advanceCopyCheck returns the voters that the replica still awaits.
+func (g *Group) advanceCopyCheck(check replica.CheckCopy) (awaited []transport.NodeID) {
+	g.stepAndInspect(check, func(effects *replica.Effects) { awaited = effects.AwaitedVoters })
+	return awaited
 }
 
-// runCopyCheck returns once the check of every replica has passed.
+// listVotersOfAbsentReplicas returns the awaited voters of the groups that the node may have joined after the copy was made.
+func (h *Host) listVotersOfAbsentReplicas() (awaited []transport.NodeID) {
+	for id, voters := range h.startup.metadata.ListAssignedGroups() {
+		if h.GetGroup(id) == nil {
+			awaited = append(awaited, voters...)
+		}
+	}
+	return slices.DeleteFunc(awaited, func(node transport.NodeID) bool {
+		return node == h.config.Transport.NodeID() || h.startup.getConfirmations()[node]
+	})
+}
+
+// countCopyConfirmations counts a handshake only once this node knows of all the voters that its peer does.
+func (c *startupCheck) countCopyConfirmations(ctx context.Context) {
+	counted := maps.Clone(*c.copyConfirmedBy.Load())
+	isCounted := func(node transport.NodeID) bool { return counted[node] }
+	if pending := slices.DeleteFunc(slices.Sorted(maps.Keys(*c.confirmedBy.Load())), isCounted); len(pending) > 0 {
+		for _, node := range c.metadata.ExcludeNewerNodes(ctx, pending) {
+			counted[node] = true
+		}
+		c.copyConfirmedBy.Store(&counted)
+	}
+}
+
+// checkCopy reports whether every replica that the node has, or may have had, is confirmed.
+// Those that it has do not wait for a metadata leader, whose election may need them.
+func (h *Host) checkCopy(ctx context.Context) bool {
+	h.startup.countCopyConfirmations(ctx)
+	groups, awaited := h.listGroups(), h.listVotersOfAbsentReplicas()
+	var check replica.CheckCopy
+	check.ClusterNodes, check.ReplicaCount = h.startup.metadata.ListMembers()
+	for _, g := range groups {
+		awaited = append(awaited, g.advanceCopyCheck(check)...)
+	}
+	for _, node := range awaited {
+		h.getPeer(node)
+	}
+	return len(awaited) == 0 && h.startup.metadata.Refresh(ctx) == nil && len(h.listVotersOfAbsentReplicas()) == 0
+}
+
+// runCopyCheck returns once the copy is confirmed.
 func (h *Host) runCopyCheck(ctx context.Context) {
-	for hasPassed := false; !hasPassed; {
+	for !h.startup.isComplete() || !h.checkCopy(ctx) {
 		if !concurrent.Sleep(ctx, h.config.TickInterval) {
 			return
 		}
-		if !h.startup.isComplete() {
-			continue
-		}
-		hasPassed = true
-		for _, g := range h.listGroups() {
-			hasPassed = g.advanceCopyCheck() && hasPassed
-		}
+	}
+	if h.ctx.Err() != nil {
+		return // A handshake may have found the copy outdated.
 	}
 	if err := h.startup.onCopyConfirmed(); err != nil {
 		h.fail(err)
@@ -87,8 +135,9 @@ func (h *Host) runCopyCheck(ctx context.Context) {
 }
 
 // RequireConfirmation declares that the log is a copy, which may be out of date. Call it before
-// StartGroup. onConfirmed is called once no replica awaits a voter, and its error stops the host.
-func (h *Host) RequireConfirmation(onConfirmed func() error) {
-	h.startup.onCopyConfirmed = onConfirmed
+// StartGroup. onConfirmed is called once no voter is awaited, and its error stops the host.
+func (h *Host) RequireConfirmation(metadata CopyMetadata, onConfirmed func() error) {
+	h.startup.metadata, h.startup.onCopyConfirmed = metadata, onConfirmed
+	h.startup.copyConfirmedBy.Store(&map[transport.NodeID]bool{})
 	h.startup.isUnconfirmedCopy.Store(true)
 }

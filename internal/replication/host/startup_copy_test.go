@@ -1,13 +1,33 @@
 package host
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 )
+
+// fixedMetadata implements CopyMetadata.
+type fixedMetadata struct {
+	voters     []nodeID
+	isOutdated atomic.Bool
+}
+
+func (m *fixedMetadata) ListMembers() ([]nodeID, int)  { return m.voters, len(m.voters) }
+func (m *fixedMetadata) Refresh(context.Context) error { return nil }
+
+func (m *fixedMetadata) ListAssignedGroups() map[membership.GroupID][]nodeID {
+	return map[membership.GroupID][]nodeID{testGroup: m.voters}
+}
+
+func (m *fixedMetadata) ExcludeNewerNodes(_ context.Context, nodes []nodeID) []nodeID {
+	return slices.DeleteFunc(nodes, func(nodeID) bool { return m.isOutdated.Load() })
+}
 
 // requireAwaitedVoters checks that node stays out of Raft for several elections, because of expected.
 func (c *cluster) requireAwaitedVoters(node nodeID, expected ...nodeID) {
@@ -77,4 +97,40 @@ func TestCopyStopsWaitingForARemovedVoter(t *testing.T) {
 	c.getGroup(4).SetObservedVoters(c.getGroup(4).GetStatus().AppliedIndex+1, remaining)
 	c.write("later")
 	c.requireAgreement(remaining, "value", "later")
+}
+
+func TestCopyFromBeforeItsReplicaGetsNoneWithoutItsWitness(t *testing.T) {
+	c := newCluster(t)
+	c.start(threeNodes...)
+	copied := c.copyDisk(3)
+	c.block(3, 2) // Node 2 never witnesses node 3.
+	c.createGroup(testGroup, threeNodes...)
+	c.crash(2)
+	c.write("majority")
+	c.waitForWitness(1, 3)
+	c.crash(1, 3)
+	c.heal()
+
+	c.disks[3], c.copiedNodes, c.copyMetadata.voters = copied, []nodeID{3}, threeNodes
+	c.start(2, 3)
+	lagging := c.getProcess(2).host
+	c.waitUntil("a missing voter would have been created", func() bool {
+		return lagging.tick.Load() > replica.FirstTick+5*replica.MissingVoterTicks
+	})
+	require.Nil(t, c.getGroup(3))
+	c.start(1)
+	c.requireFailure(3, replica.ErrStaleDisk)
+	c.requireAgreement([]nodeID{1, 2}, "majority")
+}
+
+func TestCopyCountsNoVoterThatHasNewerMetadata(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(3)
+	c.copiedNodes = []nodeID{3}
+	c.copyMetadata.isOutdated.Store(true)
+	c.start(3)
+	c.requireAwaitedVoters(3, 1, 2)
+	c.copyMetadata.isOutdated.Store(false)
+	c.requireAgreement(threeNodes, "value")
 }

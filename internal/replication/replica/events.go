@@ -175,7 +175,12 @@ type (
 		Voters []transport.NodeID
 	}
 	// CheckCopy lets a copied log take part, unless Effects.AwaitedVoters remain.
-	CheckCopy struct{ event }
+	CheckCopy struct {
+		event
+		// ClusterNodes are all members of the cluster, whose shards should have ReplicaCount voters.
+		ClusterNodes []transport.NodeID
+		ReplicaCount int
+	}
 	// Suspend discards Raft's volatile state and cancels Effects.Apply. Once the
 	// pending writes are durable, the caller may change the log and the state machine.
 	Suspend struct{ event }

@@ -131,7 +131,7 @@ func (r *Replica) handleInAnyState(input Event) (isHandled bool) {
 	case ObserveVoters:
 		r.restored.observedIndex, r.restored.observedVoters = e.Index, e.Voters
 	case CheckCopy:
-		r.checkCopy()
+		r.checkCopy(e)
 	case Suspend:
 		r.suspend()
 	case Resume:

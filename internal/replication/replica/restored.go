@@ -28,6 +28,9 @@ type restoredState struct {
 	hasSkippedTerms  bool
 
 	hasPassedCopyCheck bool
+	lastCopyCheck      CheckCopy
+	// isForced means that a Force has given up whatever only other nodes have.
+	isForced bool
 	// observedVoters are the group's voters at observedIndex.
 	observedVoters []transport.NodeID
 	observedIndex  uint64
@@ -68,18 +71,24 @@ func (r *Replica) isUnconfirmedCopy() bool { return r.environment.IsLogCopy && !
 // HasPassedCopyCheck reports whether a CheckCopy has found no awaited voter.
 func (r *Replica) HasPassedCopyCheck() bool { return r.restored.hasPassedCopyCheck }
 
-// ListAwaitedVoters returns the voters that have yet to confirm a copied log.
+// ListAwaitedVoters returns the voters that have yet to confirm a copied log. If the known ones are no
+// majority of the replica count, as after a recovery, a repair may have made any node a voter since.
 func (r *Replica) ListAwaitedVoters(environment Environment) []transport.NodeID {
-	switch {
-	case !environment.IsLogCopy || r.HasPassedCopyCheck() || errors.Is(r.stopErr, errRemoved):
+	if !environment.IsLogCopy || r.HasPassedCopyCheck() || errors.Is(r.stopErr, errRemoved) {
 		return nil
-	case r.restored.observedIndex > r.applied.Index:
-		return r.excludeConfirmed(slices.Clone(r.restored.observedVoters), environment)
 	}
-	return r.excludeConfirmed(r.listVoterNodes(), environment)
+	voters := r.listVoterNodes()
+	if r.restored.observedIndex > r.applied.Index {
+		voters = r.restored.observedVoters
+	}
+	if check := &r.restored.lastCopyCheck; 2*len(voters) <= check.ReplicaCount && !r.restored.isForced {
+		voters = check.ClusterNodes
+	}
+	return r.excludeConfirmed(slices.Clone(voters), environment)
 }
 
-func (r *Replica) checkCopy() {
+func (r *Replica) checkCopy(e CheckCopy) {
+	r.restored.lastCopyCheck = e
 	r.effects.AwaitedVoters = r.ListAwaitedVoters(r.environment)
 	if !r.isUnconfirmedCopy() || len(r.effects.AwaitedVoters) > 0 {
 		return

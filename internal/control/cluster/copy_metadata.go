@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// copyMetadata implements host.CopyMetadata.
+type copyMetadata struct{ manager *Manager }
+
+// GetCopyMetadata returns what the host needs to check a copied data directory. Use it only after Start.
+func (m *Manager) GetCopyMetadata() host.CopyMetadata { return copyMetadata{m} }
+
+func (c copyMetadata) ListMembers() (nodes []transport.NodeID, replicaCount int) {
+	if state := c.manager.GetState(); state != nil {
+		return listNodeIDs(state.Nodes), state.ReplicaCount
+	}
+	return nil, 0
+}
+
+// ExcludeNewerNodes leaves it to discovery, or to the metadata leader, to deliver a newer state.
+func (c copyMetadata) ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID {
+	responses := c.manager.pollNodes(ctx, nodes, false)
+	state := c.manager.GetState()
+	if state == nil || c.manager.applyTargets(state) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(nodes, func(node transport.NodeID) bool {
+		return responses[node] == nil || responses[node].StateVersion > state.Version
+	})
+}
+
+func (c copyMetadata) Refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	_, err := c.manager.Refresh(ctx)
+	return err
+}
+
+func (c copyMetadata) ListAssignedGroups() map[membership.GroupID][]transport.NodeID {
+	state, self := c.manager.GetState(), c.manager.config.Self.ID
+	if state == nil {
+		return nil
+	}
+	votersByGroup := map[membership.GroupID][]transport.NodeID{}
+	for _, shard := range state.listGroups() {
+		if !shard.hasReplica(self) && !slices.Contains(shard.Target, self) {
+			continue
+		}
+		voters := slices.Clone(shard.Members)
+		// The voter that this node replaces may be down for good. Any
+		// majority of at least four voters also has one of those that stay.
+		if len(voters) > 2 && !slices.Contains(voters, self) {
+			voters = slices.DeleteFunc(voters, func(node transport.NodeID) bool { return !slices.Contains(shard.Target, node) })
+		}
+		votersByGroup[membership.GroupID(shard.ID)] = voters
+	}
+	return votersByGroup
+}
