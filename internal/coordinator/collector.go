@@ -55,8 +55,15 @@ type collector struct {
 	groups *groupLimiter
 
 	sources []source
-	// seen holds every key that was taken, so a rescan yields no duplicate.
-	seen map[record.Key]struct{}
+	// firstSourceCount is the number of sources that scan.maxLength allows for.
+	firstSourceCount int
+	// deferredScans cover the ranges that a division has left without a source.
+	deferredScans []assignedScan
+	// hasDroppedCandidates says that a source made room for a deferred scan before all its matches were taken.
+	isDivided, hasDroppedCandidates bool
+	// seen holds the keys of the hits and those taken in the sources' ranges, so a rescan yields no duplicate.
+	seen       map[record.Key]struct{}
+	takenCount int
 	// takenDistances holds the index's distance for each key of the current batch.
 	takenDistances []float32
 	distanceErrors lowestErrors
@@ -72,6 +79,8 @@ type collector struct {
 func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) error {
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
 	c.distanceErrors = lowestErrors{math.Inf(1), math.Inf(1)}
+	c.firstSourceCount, c.takenCount = len(assignments), 0
+	c.deferredScans, c.isDivided, c.hasDroppedCandidates = nil, false, false
 	c.groups.resetCounts()
 	if err := c.openSources(ctx, assignments); err != nil {
 		return err
@@ -84,22 +93,41 @@ func (c *collector) collect(ctx context.Context, assignments []routing.Assignmen
 		if err := c.validateCandidates(ctx, keys); err != nil {
 			return err
 		}
-		best, frontier := c.findFrontier()
-		if best == nil || len(c.hits) == c.resultLimit && c.isResultFinal(frontier) {
-			if hasMore, err := c.fetchMissingSpares(ctx); !hasMore || err != nil {
-				return err
-			}
+		if isDone, err := c.advanceSources(ctx); isDone || err != nil {
+			return err
 		}
 		// Batches grow with the wasted reads, so that n stale candidates take about
 		// log n rounds.
-		wastedCount := len(c.seen) - len(c.hits) - c.groups.countOutranked()
+		wastedCount := c.takenCount - len(c.hits) - c.groups.countOutranked()
 		batchSize = min(maxBatchSize, max(4, c.firstBatchSize-len(c.hits)+wastedCount))
 	}
 }
 
+// advanceSources runs the scans that depend on the validated candidates, or reports that the result is final.
+func (c *collector) advanceSources(ctx context.Context) (isDone bool, _ error) {
+	best, frontier := c.findFrontier()
+	if best != nil && (len(c.hits) < c.resultLimit || !c.isResultFinal(frontier)) {
+		if best.needsDivision() {
+			return false, c.divideSources(ctx)
+		}
+		return false, nil
+	}
+	if hasAsked, err := c.fetchMissingSpares(ctx); hasAsked || err != nil {
+		return false, err
+	}
+	if len(c.deferredScans) == 0 {
+		return true, nil
+	}
+	return false, c.runDeferredScans(ctx)
+}
+
 func (c *collector) isResultFinal(frontier rank) bool {
 	last := c.hits[len(c.hits)-1].rank
-	progress := readProgress{readCount: len(c.seen), matchCount: c.matchCount, distanceErrors: c.distanceErrors}
+	// After a division, candidates are not taken in order of rank, so their number says nothing about the others.
+	if c.isDivided && c.ranking.compareRanks(last, frontier) > 0 {
+		return false
+	}
+	progress := readProgress{readCount: c.takenCount, matchCount: c.matchCount, distanceErrors: c.distanceErrors}
 	for i := 0; c.hits[i].distance < last.distance; i++ {
 		progress.usefulCount = max(progress.usefulCount, c.hits[i].candidateIndex+1)
 	}
@@ -136,7 +164,7 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 	c.takenDistances = slices.Grow(c.takenDistances[:0], count)
 	for len(keys) < count {
 		best, candidate := c.findFrontier()
-		if best == nil {
+		if best == nil || best.needsDivision() {
 			break
 		}
 		if best.isExhausted() {
@@ -145,13 +173,14 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 			}
 			continue
 		}
-		if c.readsOnlyNearTies && len(c.seen) == len(keys) && len(keys) >= c.resultLimit && !vector.IsNearTie(c.takenDistances[c.resultLimit-1], candidate.distance) {
+		if c.readsOnlyNearTies && c.takenCount == len(keys) && len(keys) >= c.resultLimit && !vector.IsNearTie(c.takenDistances[c.resultLimit-1], candidate.distance) {
 			break
 		}
 		if c.groups.countCandidate(candidate.group) && count < maxBatchSize {
 			count++
 		}
 		best.next++
+		c.takenCount++
 		c.seen[candidate.Key] = struct{}{}
 		keys, c.takenDistances = append(keys, candidate.Key), append(c.takenDistances, candidate.distance)
 	}
@@ -170,7 +199,7 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {
 			c.distanceErrors.add(float64(current.distance) - float64(c.takenDistances[index]))
-			return c.insertHit(ctx, hit{rank: current, candidateIndex: len(c.seen) - len(keys) + index}, base, stored)
+			return c.insertHit(ctx, hit{rank: current, candidateIndex: c.takenCount - len(keys) + index}, base, stored)
 		}
 		return nil
 	})

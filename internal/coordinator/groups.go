@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -70,9 +71,19 @@ func (g *groupLimiter) countOutranked() int {
 	return len(g.outranked)
 }
 
-// newGrouping returns nil for a continued scan, which can resume only if it omits no row.
+// retainOutranked removes the outranked records that are not in keys. g may be nil.
+func (g *groupLimiter) retainOutranked(keys map[record.Key]struct{}) {
+	if g != nil {
+		maps.DeleteFunc(g.outranked, func(key record.Key, _ record.Group) bool {
+			_, isRetained := keys[key]
+			return !isRetained
+		})
+	}
+}
+
+// newGrouping returns nil for a search without group_by.
 func (r *searchRanking) newGrouping(plan scan) *peerpb.Grouping {
-	if r.Grouping == nil || plan.continued {
+	if r.Grouping == nil {
 		return nil
 	}
 	// A page with more groups is likelier to have one whose spares do not suffice.

@@ -21,9 +21,7 @@ func (r queryRanking) newRequest(ranges []record.Range, plan scan) *peerpb.Query
 	if r.Order.HasField {
 		message.OrderField = new(uint32(r.Order.Field))
 	}
-	if plan.after != nil {
-		message.After = plan.after.Append(nil)
-	} else if r.Cursor != nil {
+	if r.Cursor != nil {
 		message.After = r.Cursor.Position.Append(nil)
 	}
 	if r.Cursor != nil {
@@ -52,8 +50,6 @@ func (s scan) decodeQueryResponse(response *peerpb.QueryResponse) (scanReply, er
 	}
 	return reply, nil
 }
-
-func (queryRanking) canResume(scan) bool { return true }
 
 func (r queryRanking) compareRanks(a, b rank) int { return r.Order.Compare(a.Position, b.Position) }
 
@@ -106,7 +102,7 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 
 // encodeNextCursor returns "" if no record follows the collected page.
 func encodeNextCursor(query *request.Query, page *collector) string {
-	if remaining, _ := page.findFrontier(); remaining == nil && page.matchCount <= query.Limit {
+	if !page.hasUntakenCandidates() && page.matchCount <= query.Limit {
 		return ""
 	}
 	cursor := request.Cursor{Position: page.hits[query.Limit-1].Position}

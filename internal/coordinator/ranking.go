@@ -19,12 +19,18 @@ type scan struct {
 	limit int
 	// share is the fraction of all candidates that the node is expected to hold.
 	share float64
-	// continued is set once a scan has reached peerpb.MaxCandidateCount. It then
-	// starts after the given rank, or at the beginning if that is nil.
-	continued bool
-	after     *rank
+	// maxLength bounds limit, and the candidates with their spares.
+	maxLength int
 	// spareShift multiplies the spare candidates of each group by that power of two.
 	spareShift int
+	// expectedSpareCount sizes the memory that is reserved for the reply.
+	expectedSpareCount int
+}
+
+// assignedScan is a scan of some ranges, and the node to ask first.
+type assignedScan struct {
+	routing.Assignment
+	scan
 }
 
 // scanReply is a node's candidates, best first.
@@ -42,8 +48,6 @@ type scanReply struct {
 // ranking is what differs between a search and a query.
 type ranking interface {
 	newScanCall([]record.Range, scan) routing.Call[scanReply]
-	// canResume reports whether another scan can start after the given one's end.
-	canResume(scan) bool
 	compareRanks(a, b rank) int
 	// rankRecord ranks the current version of a record, or rejects it.
 	rankRecord(record.Key, record.Record, *peerpb.StoredRecord) (rank, bool)

@@ -35,19 +35,14 @@ type searchRanking struct {
 }
 
 func (r *searchRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[scanReply] {
-	// Only an exact scan can resume, so a graph search that has run out of
-	// candidates goes on as one.
 	message := &peerpb.SearchRequest{
 		Scope: newScope(&r.Selection, ranges), Embedding: r.Embedding,
-		Limit: uint32(plan.limit), Exact: r.Exact || plan.continued, Grouping: r.newGrouping(plan),
+		Limit: uint32(plan.limit), Exact: r.Exact, Grouping: r.newGrouping(plan),
 	}
 	depth := r.Cursor.GetDepth()
 	message.SkippedShare = float32(depth) / float32(depth+r.K)
 	if r.Ef > 0 {
 		message.ClientEf = uint32(max(r.Ef, r.K))
-	}
-	if plan.after != nil {
-		message.AfterDistance, message.AfterKey = plan.after.distance, plan.after.Key[:]
 	}
 	return routing.NewCall(routing.SearchMethod, message, func(response *peerpb.SearchResponse) (scanReply, error) {
 		return plan.decodeSearchResponse(message, response)
@@ -58,16 +53,13 @@ func (s scan) decodeSearchResponse(message *peerpb.SearchRequest, response *peer
 	if len(response.Keys) != record.KeySize*len(response.Distances) {
 		return scanReply{}, newMalformedResponseError("search candidates")
 	}
-	reply := scanReply{scan: s, startToken: response.StartToken, candidates: make([]rank, len(response.Distances))}
-	for i, distance := range response.Distances {
+	distances := response.Distances[:min(len(response.Distances), s.maxLength)]
+	reply := scanReply{scan: s, startToken: response.StartToken, candidates: make([]rank, len(distances))}
+	for i, distance := range distances {
 		reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), distance
 	}
-	err := reply.assignGroups(message.Grouping, response.Groups)
+	err := reply.assignGroups(message.Grouping, response.Groups[:min(len(response.Groups), s.maxLength)])
 	return reply, err
-}
-
-func (r *searchRanking) canResume(plan scan) bool {
-	return r.Exact && r.Grouping == nil || plan.continued
 }
 
 func (r *searchRanking) compareRanks(a, b rank) int {

@@ -8,7 +8,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
-	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // source is the candidates of some ranges, from one node.
@@ -25,7 +24,7 @@ func (s *source) isExhausted() bool { return s.next == len(s.candidates) }
 
 // isComplete reports whether the index has no match beyond the candidates.
 func (s *source) isComplete() bool {
-	return len(s.candidates) < min(s.limit+s.spareCount, peerpb.MaxCandidateCount) && !s.needsSpares
+	return len(s.candidates) < min(s.limit+s.spareCount, s.maxLength) && !s.needsSpares
 }
 
 func sumFractions(ranges []record.Range) (sum float64) {
@@ -44,7 +43,7 @@ func computeShareLimit(total int, share float64) int {
 }
 
 func (c *collector) openSources(ctx context.Context, assignments []routing.Assignment) error {
-	totalFraction, totalLimit := 0.0, c.firstScanLimit
+	totalFraction, totalLimit, maxLength := 0.0, c.firstScanLimit, c.computeMaxScanLength(len(assignments))
 	for _, assignment := range assignments {
 		totalFraction += sumFractions(assignment.Ranges)
 	}
@@ -54,7 +53,8 @@ func (c *collector) openSources(ctx context.Context, assignments []routing.Assig
 	parts, failures := c.scanIndexes(ctx, assignments, func(ranges []record.Range) scan {
 		share := min(1, sumFractions(ranges)/totalFraction)
 		// The distances on a deep page are nearly equal, so it reads more candidates than the first.
-		return scan{limit: computeShareLimit(totalLimit, share) + c.earlier.CountRecords(ranges)*9/8, share: share}
+		limit := computeShareLimit(totalLimit, share) + c.earlier.CountRecords(ranges)*9/8
+		return scan{limit: min(limit, maxLength), share: share, maxLength: maxLength}
 	})
 	if err := c.checkFailures(failures); err != nil {
 		return err
@@ -98,49 +98,56 @@ func measureCandidates(candidates []rank) int {
 	return size
 }
 
+// removeSources releases the sources for which shouldRemove reports true.
+func (c *collector) removeSources(shouldRemove func(*source) bool) {
+	c.sources = slices.DeleteFunc(c.sources, func(current source) bool {
+		isRemoved := shouldRemove(&current)
+		if isRemoved {
+			c.memory.uncharge(measureCandidates(current.candidates))
+		}
+		return isRemoved
+	})
+}
+
 // planWiderScan returns the scan that follows that of s. It starts again from
 // the beginning, because an edit can move a row behind any position to resume at.
-// Only past the largest limit does it resume.
-func (s *source) planWiderScan(neededCount int, canResume bool) (wider scan, isDue bool) {
+func (s *source) planWiderScan(neededCount int) (wider scan, isDue bool) {
 	wider = s.scan
+	wider.expectedSpareCount = s.spareCount << spareShiftStep
 	if s.needsSpares {
 		wider.spareShift += spareShiftStep
 		return wider, true
 	}
-	if s.limit < peerpb.MaxCandidateCount {
-		wider.limit = min(peerpb.MaxCandidateCount, 2*s.limit+computeShareLimit(neededCount, s.share))
-		return wider, s.next > len(s.candidates)*3/4
-	}
-	wider.continued = true
-	if canResume {
-		wider.after = new(s.candidates[len(s.candidates)-1])
-	}
-	return wider, s.isExhausted()
+	wider.limit = min(s.maxLength, 2*s.limit+computeShareLimit(neededCount, s.share))
+	return wider, !s.isComplete() && len(s.candidates) < s.maxLength && s.next > len(s.candidates)*3/4
 }
 
-// widenSources asks again, in parallel, wherever candidates are nearly used up.
+// widenSources asks again wherever candidates are nearly used up.
 func (c *collector) widenSources(ctx context.Context, neededCount int) error {
-	var assignments []routing.Assignment
-	var scans []scan
-	size := 0
-	c.sources = slices.DeleteFunc(c.sources, func(current source) bool {
-		if current.isComplete() {
-			return false
-		}
-		wider, isDue := current.planWiderScan(neededCount, c.ranking.canResume(current.scan))
+	var scans []assignedScan
+	c.removeSources(func(current *source) bool {
+		wider, isDue := current.planWiderScan(neededCount)
 		if isDue {
-			assignments, scans = append(assignments, current.Assignment), append(scans, wider)
-			c.memory.uncharge(measureCandidates(current.candidates))
-			size += (wider.limit + current.spareCount<<spareShiftStep) * candidateBytes
+			scans = append(scans, assignedScan{current.Assignment, wider})
 		}
 		return isDue
 	})
+	return c.runScans(ctx, scans)
+}
+
+// runScans runs scans in parallel, and adds their sources.
+func (c *collector) runScans(ctx context.Context, scans []assignedScan) error {
+	size := 0
+	for i := range scans {
+		size += (scans[i].limit + scans[i].expectedSpareCount) * candidateBytes
+	}
 	if err := c.memory.reserveHeadroom(min(size, int(c.memory.budget.Limit()/8))); err != nil {
 		return err
 	}
 	parts, failures := make([][]routing.Part[scanReply], len(scans)), make([][]routing.Failure, len(scans))
 	concurrent.RunParallel(len(scans), func(i int) {
-		parts[i], failures[i] = c.scanIndexes(ctx, assignments[i:i+1], func([]record.Range) scan { return scans[i] })
+		parts[i], failures[i] = c.scanIndexes(ctx, []routing.Assignment{scans[i].Assignment},
+			func([]record.Range) scan { return scans[i].scan })
 	})
 	if err := c.checkFailures(slices.Concat(failures...)); err != nil {
 		return err
