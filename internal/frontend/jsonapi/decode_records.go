@@ -91,6 +91,8 @@ func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
 type change struct {
 	*lagboundv1.Operation
 	hasNullFields bool
+	// contentKey is one of the present keys that a delete forbids, and disabledKey one that a put cannot disable.
+	contentKey, disabledKey string
 }
 
 func decodeChange(input Input, kind lagboundv1.OperationKind, keys []string) (*lagboundv1.Operation, error) {
@@ -105,8 +107,13 @@ func decodeChange(input Input, kind lagboundv1.OperationKind, keys []string) (*l
 }
 
 func (d *decoder) readChangeValue(key string, change *change) error {
+	if key == "fields" || key == "embedding" || key == "payload" {
+		change.contentKey = key
+	}
 	isNull, err := d.skipNull()
 	switch {
+	case isNull && key == "if_version":
+		err = d.newError(" is null, expected an integer: omit the key for an unconditional write")
 	case isNull:
 		change.ClearEmbedding = change.ClearEmbedding || key == "embedding"
 		change.ClearPayload = change.ClearPayload || key == "payload"
@@ -127,6 +134,9 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 		change.ReplaceFields, err = d.readBool()
 	case key == "if_version":
 		change.IfVersion, err = readOptionalUnsigned[uint64](d)
+	}
+	if !isNull && (key == "upsert" && !change.Upsert || key == "replace_fields" && !change.ReplaceFields) {
+		change.disabledKey = key
 	}
 	return err
 }
@@ -157,8 +167,14 @@ func (d *decoder) readNullableValue() (*lagboundv1.Value, error) {
 	}
 }
 
-// resolveNulls makes null mean "absent" in every operation but a patch.
+// resolveNulls makes null mean "absent" in a put, and refuses the keys that the operation would ignore.
 func (c *change) resolveNulls() error {
+	switch {
+	case c.Op == lagboundv1.OperationKind_OPERATION_KIND_DELETE && c.contentKey != "":
+		return apierror.New(apierror.InvalidArgument, "op is delete with %s, expected only id and if_version", c.contentKey)
+	case c.Op == putKind && c.disabledKey != "":
+		return apierror.New(apierror.InvalidArgument, "op is put with %s false, expected patch", c.disabledKey)
+	}
 	if c.Op != patchKind {
 		c.ClearEmbedding, c.ClearPayload = false, false
 		maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })

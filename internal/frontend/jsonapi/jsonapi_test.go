@@ -103,6 +103,26 @@ func TestInvalidPutNamesPathAndValue(t *testing.T) {
 	}
 }
 
+func TestNoConditionOrContentIsIgnored(t *testing.T) {
+	_, err := DecodePutRequest(newTextInput(`{"if_version":null}`))
+	requireInvalid(t, err, "if_version is null")
+	_, err = DecodePatchRequest(newTextInput(`{"if_version":null}`))
+	requireInvalid(t, err, "if_version is null")
+	for members, expected := range map[string]string{
+		`"op":"delete","if_version":null`:       "if_version is null",
+		`"fields":{"price":null},"op":"delete"`: "delete with fields",
+		`"op":"delete","embedding":null`:        "delete with embedding",
+		`"op":"delete","payload":null`:          "delete with payload",
+		`"op":"put","replace_fields":false`:     "put with replace_fields",
+		`"upsert":false,"op":"put"`:             "put with upsert",
+	} {
+		_, operationErrors, err := DecodeWriteRequest(newTextInput(`{"operations":[{"id":"a",` + members + `}]}`))
+		require.NoError(t, err)
+		require.Len(t, operationErrors, 1, members)
+		requireInvalid(t, operationErrors[0], expected)
+	}
+}
+
 func TestNullClearsOnlyInPatch(t *testing.T) {
 	const body = `{"fields":{"a":null,"b":-9223372036854775808},"embedding":null,"payload":null,"if_version":0}`
 	patch, err := DecodePatchRequest(newTextInput(body))
