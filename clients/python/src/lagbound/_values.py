@@ -1,10 +1,11 @@
 """Argument types, and their conversion to and from JSON."""
 
+import contextlib
 import dataclasses
 import enum
 import json
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import Any, Final, Literal, TypeAlias
 
@@ -20,9 +21,28 @@ Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
+
+class _ExactFloat(float):
+    """A JSON number that float64 rounds. It keeps its text, so that a write does not change it."""
+
+    text: str
+
+
+def _parse_float(text: str) -> float:
+    # Float64 keeps 15 decimal digits.
+    if len(text) <= 16 and "e" not in text and "E" not in text:
+        return float(text)
+    with contextlib.suppress(ArithmeticError):  # Decimal limits the exponent.
+        if Decimal(repr(float(text))) == Decimal(text):
+            return float(text)
+    number = _ExactFloat(text)
+    number.text = text
+    return number
+
+
 # orjson would round integers outside 64 bits, and reject numbers outside float64.
 # Unlike int, Decimal parses more than 4,300 digits.
-_DECODER = json.JSONDecoder(parse_int=lambda digits: int(Decimal(digits)))
+_DECODER = json.JSONDecoder(parse_int=lambda digits: int(Decimal(digits)), parse_float=_parse_float)
 
 
 class Unchanged(enum.Enum):
@@ -45,6 +65,13 @@ UNREAD_EMBEDDING: Final = UnreadEmbedding(0, np.float32)
 
 
 def _convert_unsupported(value: object) -> object:
+    if isinstance(value, _ExactFloat):
+        return orjson.Fragment(value.text)
+    # tolist would turn a date with nanoseconds into an integer.
+    if isinstance(value, np.ndarray) and (value.dtype.kind == "M" or value.dtype.names):
+        return list(value) if value.ndim else value[()]
+    if isinstance(value, np.void) and value.dtype.names:
+        return [value[name] for name in value.dtype.names]
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
     if isinstance(value, Mapping):
@@ -55,7 +82,9 @@ def _convert_unsupported(value: object) -> object:
 
 
 def _reject_implicit_null(path: str, value: object) -> None:
-    """Reject the values other than None that orjson encodes as null."""
+    """Reject the values other than None that orjson encodes as null, or as the earliest date."""
+    if isinstance(value, str | int | _ExactFloat):
+        return
     if isinstance(value, float | np.floating) and not math.isfinite(value):
         raise InvalidArgumentError(
             f"{path} is {value}, and JSON has no NaN or infinite numbers: "
@@ -63,7 +92,10 @@ def _reject_implicit_null(path: str, value: object) -> None:
         )
     if isinstance(value, np.datetime64 | np.timedelta64) and np.isnat(value):
         raise InvalidArgumentError(f"{path} is NaT: use None for a missing value")
-    if isinstance(value, np.ndarray):
+    if isinstance(value, np.ndarray | np.void) and value.dtype.names:
+        for name in value.dtype.names:
+            _reject_implicit_null(f"{path}.{name}", value[name])
+    elif isinstance(value, np.ndarray):
         if np.ma.is_masked(value):
             raise InvalidArgumentError(f"{path} has masked elements: use None for a missing value")
         if value.dtype.kind == "O" or (value.dtype.kind in "fmM" and not np.isfinite(value).all()):
@@ -86,9 +118,8 @@ def encode_json(members: Mapping[str, object]) -> bytes:
         data = orjson.dumps(members, _convert_unsupported, orjson.OPT_SERIALIZE_NUMPY)
     except orjson.JSONEncodeError as error:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
-    if b"null" in data:
-        for name, value in members.items():
-            _reject_implicit_null(name, value)
+    for name, value in members.items():
+        _reject_implicit_null(name, value)
     return data
 
 
@@ -104,7 +135,8 @@ def encode_members(**members: object) -> bytes:
 
 def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
     """Return `values` as a contiguous float32 array. The cluster checks the elements."""
-    if np.ma.is_masked(values):
+    rows = values if axis_count == 2 and isinstance(values, Sequence) else ()
+    if np.ma.is_masked(values) or any(map(np.ma.is_masked, rows)):
         raise InvalidArgumentError(f"{name} has masked elements, expected a number in each")
     try:
         array = np.asarray(values)

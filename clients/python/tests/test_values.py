@@ -1,0 +1,60 @@
+"""Values are stored exactly, or refused."""
+
+import copy
+import pickle
+from decimal import Decimal
+
+import numpy as np
+import orjson
+import pytest
+
+import lagbound
+from lagbound import Client
+from lagbound._values import decode_json, encode_json
+
+
+@pytest.mark.parametrize(
+    ("payload", "message"),
+    [
+        ({"sold_at": np.datetime64("NaT", "ns")}, "payload.sold_at is NaT"),
+        (np.array(["2027-01-01", "NaT"], "datetime64[ns]"), r"payload\[1\] is NaT"),
+        (np.array([(1, np.nan)], [("a", "i8"), ("b", "f8")]), r"payload.b\[0\] is nan"),
+        (np.array([(1, np.nan)], [("a", "i8"), ("b", "f8")])[0], "payload.b is nan"),
+    ],
+)
+def test_missing_value_in_payload_is_refused(client: Client, payload: object, message: str) -> None:
+    with pytest.raises(lagbound.InvalidArgumentError, match=message):
+        client.put("a", payload=payload)
+
+
+def test_masked_row_is_refused(client: Client) -> None:
+    with pytest.raises(lagbound.InvalidArgumentError, match="masked"):
+        client.put_many(["a"], [np.ma.masked_equal([-9999, 1, 2, 3], -9999)])
+
+
+def test_encoding_does_not_depend_on_memory_layout() -> None:
+    dates = np.array([["2027-01-01", "2027-01-02"]] * 2, "datetime64[ns]")
+    assert encode_json({"a": dates.T}) == encode_json({"a": dates.T.copy()})
+    row = np.array([(dates[0, 0],)], [("sold_at", "datetime64[ns]")])
+    assert encode_json({"a": row}) == b'{"a":[["2027-01-01T00:00:00"]]}'
+
+
+def test_write_back_keeps_payload_numbers(client: Client) -> None:
+    numbers = [
+        "99999999999999.99",
+        "1.234567890123456789",
+        "12345678901234567.0",
+        "1e-400",
+        "1e400",
+    ]
+    client.put("numbers", payload=[orjson.Fragment(number) for number in numbers])
+    payload = pickle.loads(pickle.dumps(copy.deepcopy(client.get("numbers").payload)))
+    assert payload == [float(number) for number in numbers]
+    client.put("numbers", payload=payload)
+    stored = encode_json({"a": client.get("numbers").payload}).decode()[6:-2].split(",")
+    assert list(map(Decimal, stored)) == list(map(Decimal, numbers))
+
+
+def test_ordinary_numbers_are_plain_floats() -> None:
+    for text in (b"19.99", b"1.50", b"1e-07", b"1E3"):
+        assert type(decode_json(text)) is float
