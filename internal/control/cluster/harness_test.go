@@ -19,6 +19,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/ports/porttest"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -168,8 +169,8 @@ func (n *testNode) wipe() {
 
 func (n *testNode) start() *testNode {
 	t := n.cluster.t
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := porttest.Listen(t)
+	t.Cleanup(func() { n.crash() }) // It runs before the listener is closed.
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.self.Name)
 	peers := transport.New(transport.Config{
 		NodeID: n.self.ID, Listener: listener, AdvertiseAddress: n.self.PeerAddress, Logger: logger, Dial: n.cluster.dial,
