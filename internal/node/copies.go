@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/copycheck"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // markInterval bounds the age of a copy that a restore can hide by skipping unchanged files.
@@ -95,7 +96,7 @@ func (n *node) refuseDuplicate(peerAddress string, listener net.Listener) error 
 		return nil
 	}
 	mayBeDuplicate := n.directory.isCopy || recorded.PeerAddress != peerAddress
-	if mayBeDuplicate && n.transport.ProbeAddress(context.Background(), recorded.ID, recorded.PeerAddress) {
+	if mayBeDuplicate && n.transport.ProbeAddress(context.Background(), recorded.ID, recorded.PeerAddress) == transport.Running {
 		return fmt.Errorf("%w: --data-dir %s is a copy of the directory of node %s, which is running at %s; "+
 			"stop that node to move it, or restore a backup to create a second cluster",
 			cluster.ErrJoinRefused, n.directory.root, recorded.Name, recorded.PeerAddress)

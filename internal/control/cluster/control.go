@@ -58,7 +58,7 @@ func (m *Manager) runControlLoop() {
 	var observed liveness
 	for {
 		interval := m.config.PollInterval
-		if m.IsLeader() {
+		if m.IsLeader() && m.ensureIncarnation() {
 			m.runControlStep(&observed)
 			if m.GetState().hasPendingChanges() {
 				interval /= busyPollFactor

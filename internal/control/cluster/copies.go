@@ -1,88 +1,120 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// duplicateProbeTimeout delays the discovery of a moved node whose former address does not answer.
-const duplicateProbeTimeout = callTimeout / 4
-
-// inspectAddress returns the node at address, and its state or nil. That node does not learn this one's address.
-func (m *Manager) inspectAddress(ctx context.Context, address string) (Node, *State, error) {
-	client := peerpb.NewClusterClient(m.config.Transport.GetAnonymousConnection(address))
-	response, err := client.Discover(ctx, &peerpb.DiscoverRequest{})
-	if err != nil || len(response.State) == 0 {
-		return newNode(response.GetNode()), nil, err
-	}
-	state, err := decodeState(response.State)
-	if err != nil {
-		return Node{}, nil, err
-	}
-	return newNode(response.Node), state.State, nil
+// inspection describes the node at an address.
+type inspection struct {
+	node Node
+	// clusterID is 0 if the node is in no cluster. state is nil then, and for a node of release 0.3.0.
+	clusterID uint64
+	state     *encodedState
 }
 
-// checkNotDuplicated returns an error if state records another address for running, and a second process has its ID there.
-func (m *Manager) checkNotDuplicated(ctx context.Context, state *State, running Node) error {
-	recorded := state.FindNode(running.ID)
-	if recorded == nil || recorded.PeerAddress == running.PeerAddress {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
-	defer cancel()
-	// Both addresses may lead to one process, which advertises only one of them.
-	other, _, err := m.inspectAddress(ctx, recorded.PeerAddress)
-	// The transport repeats the error of an earlier dial until a new one has succeeded.
-	for err != nil && concurrent.Sleep(ctx, duplicateProbeTimeout/10) {
-		other, _, err = m.inspectAddress(ctx, recorded.PeerAddress)
-	}
-	if err == nil && other.ID == running.ID && other.PeerAddress != running.PeerAddress {
-		return fmt.Errorf("node %s runs at both %s and %s", running.Name, running.PeerAddress, other.PeerAddress)
-	}
-	return nil
+// isAtRecordedAddress reports whether the node's own state lists it at its address.
+func (i inspection) isAtRecordedAddress() bool {
+	return i.state != nil && i.state.hasRecordedAddress(i.node)
 }
 
-// checkNotInCopy precedes a member's call to an address that it does not know as another member's. A copy of the
-// cluster has the same IDs, so after that call the two would exchange Raft messages, and find their disks outdated.
-func (m *Manager) checkNotInCopy(ctx context.Context, state *State, address string) error {
+// inspectAddress reaches a node of any cluster, which does not learn this one's address.
+func (m *Manager) inspectAddress(ctx context.Context, address string) (inspection, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	peer, peerState, err := m.inspectAddress(ctx, address)
+	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{})
+	result := inspection{node: newNode(response.GetNode()), clusterID: response.GetClusterId()}
+	if len(response.GetState()) > 0 {
+		result.state, err = decodeState(response.State)
+	}
+	return result, err
+}
+
+// checkNotDuplicated returns an error if state records another address for running, and a second process may have its ID there.
+func (m *Manager) checkNotDuplicated(ctx context.Context, state *State, running Node) error {
+	recorded := state.FindNode(running.ID)
+	if recorded == nil || state.expectsNode(running) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if m.config.Transport.ProbeAddress(ctx, running.ID, recorded.PeerAddress) == transport.Absent {
+		return nil
+	}
+	// Both addresses may lead to one process, which advertises only one of them.
+	other, err := m.inspectAddress(ctx, recorded.PeerAddress)
 	if err != nil {
-		return err
+		return fmt.Errorf("node %s runs at %s, and a process remains at %s: %w",
+			running.Name, running.PeerAddress, recorded.PeerAddress, err)
 	}
-	// The nodes of a new copy still have the originals' addresses in their states.
-	if recorded := state.FindNode(peer.ID); recorded != nil && !m.hasFormerAddress(*recorded) {
-		err = m.checkNotDuplicated(ctx, state, peer)
-	}
-	if err == nil && peerState.hasRecordedAddress(peer) {
-		err = m.checkNotDuplicated(ctx, peerState, m.config.Self)
-	}
-	if err != nil {
-		return fmt.Errorf("%s is in a copy of the cluster, or this node is: %w", address, err)
+	if other.node.PeerAddress != running.PeerAddress {
+		return fmt.Errorf("node %s runs at both %s and %s", running.Name, running.PeerAddress, other.node.PeerAddress)
 	}
 	return nil
+}
+
+// checkNotInCopy precedes a member's call to peer, at an address that it does not know as another member's. A copy has
+// the same IDs until it has begun an incarnation, so the two would exchange Raft messages, and find their disks outdated.
+func (m *Manager) checkNotInCopy(ctx context.Context, state *State, address string, peer inspection) (err error) {
+	// The nodes of a new copy still have the originals' addresses in their states.
+	if recorded := state.FindNode(peer.node.ID); recorded != nil && !m.hasFormerAddress(*recorded) {
+		err = m.checkNotDuplicated(ctx, state, peer.node)
+	}
+	if err == nil && peer.isAtRecordedAddress() {
+		err = m.checkNotDuplicated(ctx, peer.state.State, m.config.Self)
+	}
+	if err != nil {
+		return newCopyError(address, err)
+	}
+	return nil
+}
+
+func newCopyError(address string, cause error) error {
+	return fmt.Errorf("%s is in a copy of the cluster, or this node is: %w", address, cause)
 }
 
 // checkSeedsNotInCopy returns an error if one of seeds is in a copy of the cluster of the node at address.
-func (m *Manager) checkSeedsNotInCopy(address string, seeds []Node) error {
-	ctx, cancel := context.WithTimeout(m.lifetime, callTimeout)
-	defer cancel()
-	// The join reports a node that does not answer.
-	if member, state, _ := m.inspectAddress(ctx, address); state.hasRecordedAddress(member) {
-		for _, seed := range seeds {
-			if err := m.checkNotDuplicated(ctx, state, seed); err != nil {
-				return fmt.Errorf("%w: --join names both a cluster and a copy of it: %w", ErrJoinRefused, err)
+// The error matches ErrJoinRefused unless one of the two may yet follow the other to its incarnation.
+func (m *Manager) checkSeedsNotInCopy(address string, seeds map[string]*peerpb.DiscoverResponse) error {
+	member, err := m.inspectAddress(m.lifetime, address)
+	if member.state == nil {
+		return err
+	}
+	refuse := func(cause error) error {
+		return fmt.Errorf("%w: --join names both a cluster and a copy of it: %w", ErrJoinRefused, cause)
+	}
+	for _, seedAddress := range slices.Sorted(maps.Keys(seeds)) {
+		response := seeds[seedAddress]
+		if member.isAtRecordedAddress() {
+			if cause := m.checkNotDuplicated(m.lifetime, member.state.State, newNode(response.Node)); cause != nil {
+				return refuse(cause)
 			}
 		}
+		if cmp.Or(response.IncarnationId, response.ClusterId) == member.state.getIncarnationID() {
+			continue
+		}
+		err = fmt.Errorf("%s and %s are in different incarnations of the cluster", address, seedAddress)
+		seed, _ := m.inspectAddress(m.lifetime, seedAddress) // The next round asks again.
+		if seed.state != nil && !seed.mayFollow(member) && !member.mayFollow(seed) {
+			return refuse(err)
+		}
 	}
-	return nil
+	return err
 }
 
-// hasRecordedAddress reports whether s, which may be nil, lists node at its address.
+// mayFollow reports whether the node is in the incarnation of other, or can still enter it. Both have a state.
+func (i inspection) mayFollow(other inspection) bool {
+	return i.state.getIncarnationID() == other.state.getIncarnationID() ||
+		other.state.descendsFrom(i.state.State) && other.state.expectsNode(i.node)
+}
+
+// hasRecordedAddress reports whether s lists node at its address.
 func (s *State) hasRecordedAddress(node Node) bool {
-	return s != nil && s.FindNode(node.ID) != nil && s.FindNode(node.ID).PeerAddress == node.PeerAddress
+	return s.FindNode(node.ID) != nil && s.FindNode(node.ID).PeerAddress == node.PeerAddress
 }

@@ -2,14 +2,20 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -33,6 +39,8 @@ type addressBook struct {
 	learned []string
 	// member is the address of a node last seen in a cluster.
 	member string
+	// inviter is the address of a member that last asked this node to enter its cluster, or its incarnation.
+	inviter atomic.Pointer[string]
 }
 
 func (b *addressBook) addAddresses(addresses ...string) {
@@ -85,7 +93,13 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 	callerAddress := request.Node.GetPeerAddress()
 	switch current := m.localCopy.current.Load(); {
 	case current != nil:
-		response.ClusterId = current.ClusterID
+		response.ClusterId, response.IncarnationId = current.ClusterID, current.getIncarnationID()
+		witnessed := lineage.Stamp{Epoch: request.WitnessedEpoch, Counter: request.WitnessedCounter}
+		response.LacksWitnessedStamp = !m.host.GetWitness().ContainsStamp(witnessed)
+		if request.IncarnationId != 0 && request.IncarnationId != response.IncarnationId {
+			m.addresses.inviter.Store(&callerAddress)
+			break
+		}
 		if request.Node == nil || request.StateVersion != 0 && request.StateVersion < current.Version {
 			response.State = current.data
 		}
@@ -97,7 +111,7 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 	case request.StateVersion == 0:
 		m.addresses.addAddresses(callerAddress)
 	case request.InvitedName == "" || request.InvitedName == m.config.Self.Name:
-		m.addresses.swapMember(callerAddress)
+		m.addresses.inviter.Store(&callerAddress)
 	}
 	return response, nil
 }
@@ -114,8 +128,8 @@ func (m *Manager) listMemberAddresses() (addresses []string) {
 
 // discoverNodes contacts addresses in parallel, and learns from the responses.
 func (m *Manager) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
-	// Each of the two steps of discoverNode takes up to callTimeout.
-	responses, err := callInParallel(ctx, 2*callTimeout, addresses, m.discoverNode)
+	// discoverNode has up to four steps, which each take up to callTimeout.
+	responses, err := callInParallel(ctx, 4*callTimeout, addresses, m.discoverNode)
 	if err != nil {
 		m.config.Logger.Log(ctx, m.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
 	}
@@ -136,30 +150,59 @@ func (m *Manager) getDiscoveryLogLevel() slog.Level {
 	return slog.LevelWarn
 }
 
-func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
-	state := m.GetState()
-	if state != nil && !slices.Contains(m.listMemberAddresses(), address) {
-		if err := m.checkNotInCopy(ctx, state, address); err != nil {
-			m.addresses.removeAddress(address)
-			return nil, err
+func (m *Manager) newDiscoverRequest(state *State, address string) *peerpb.DiscoverRequest {
+	request := &peerpb.DiscoverRequest{Node: newDescriptor(m.config.Self)}
+	if state == nil {
+		return request
+	}
+	request.StateVersion, request.IncarnationId = state.Version, state.getIncarnationID()
+	// A member's former address may now belong to an unrelated empty node.
+	if !slices.Contains(m.listSeeds(), address) {
+		request.InvitedName = m.config.Self.Name
+		if member := findElement(state.Nodes, func(node *Node) bool { return node.PeerAddress == address }); member != nil {
+			request.InvitedName = member.Name
 		}
 	}
+	return request
+}
+
+// discoverNode contacts one address. The response may be nil if this node is a member.
+func (m *Manager) discoverNode(ctx context.Context, address string) (response *peerpb.DiscoverResponse, err error) {
+	defer func() {
+		if err != nil {
+			m.addresses.removeAddress(address)
+		}
+	}()
+	state := m.GetState()
+	if state == nil || slices.Contains(m.listMemberAddresses(), address) {
+		response, err = m.exchangeAddresses(ctx, state, address)
+		// A member that refuses this node's identity may be in another incarnation.
+		if state == nil || status.Code(err) != codes.FailedPrecondition {
+			return response, err
+		}
+	}
+	peer, err := m.inspectAddress(ctx, address)
+	switch {
+	case err != nil:
+		return nil, err
+	case peer.clusterID != 0 && peer.clusterID != state.ClusterID:
+		return nil, fmt.Errorf("%s belongs to cluster %016x, and this node belongs to cluster %016x",
+			address, peer.clusterID, state.ClusterID)
+	case peer.state != nil && peer.state.getIncarnationID() != state.getIncarnationID():
+		return nil, m.discoverOtherIncarnation(ctx, state, address, peer)
+	}
+	if err := m.checkNotInCopy(ctx, state, address, peer); err != nil {
+		return nil, err
+	}
+	return m.exchangeAddresses(ctx, state, address)
+}
+
+// exchangeAddresses tells the node at address about this one, whose state may be nil, and learns from the response.
+func (m *Manager) exchangeAddresses(ctx context.Context, state *State, address string) (*peerpb.DiscoverResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := &peerpb.DiscoverRequest{Node: newDescriptor(m.config.Self)}
-	if state != nil {
-		request.StateVersion = state.Version
-		// A member's former address may now belong to an unrelated empty node.
-		if !slices.Contains(m.listSeeds(), address) {
-			request.InvitedName = m.config.Self.Name
-			if member := findElement(state.Nodes, func(node *Node) bool { return node.PeerAddress == address }); member != nil {
-				request.InvitedName = member.Name
-			}
-		}
-	}
-	response, err := m.getClientByAddress(address).Discover(ctx, request)
+	response, err := m.getClientByAddress(address).Discover(ctx, m.newDiscoverRequest(state, address))
 	if err != nil {
-		m.addresses.removeAddress(address)
 		return nil, err
 	}
 	peer := newNode(response.Node)
@@ -198,13 +241,18 @@ func (m *Manager) runDiscoveryLoop() {
 			}
 		case m.needsDiscovery():
 			others := append(m.addresses.listAddresses(), m.listMemberAddresses()...)
-			m.discoverNodes(m.lifetime, append(m.selectSeeds(round), sampleAddresses(others)...))
+			addresses := append(m.selectSeeds(round), sampleAddresses(others)...)
+			if inviter := m.addresses.inviter.Swap(nil); inviter != nil {
+				addresses = append(addresses, *inviter)
+			}
+			m.discoverNodes(m.lifetime, addresses)
 			if names := m.reviewFormerAddresses(); len(names) > 0 && time.Since(lastWarning) > discoveryWarningInterval {
 				lastWarning = time.Now()
 				m.config.Logger.Warn("this node has a new peer address, and --join does not lead to some members",
 					"members", names, "join", m.config.Join)
 			}
 		default:
+			m.addresses.inviter.Store(nil)
 			m.discoverNodes(m.lifetime, sampleAddresses(m.listOverriddenAddresses()))
 		}
 		if !concurrent.WaitForTick(m.lifetime, interval) {
@@ -216,6 +264,9 @@ func (m *Manager) runDiscoveryLoop() {
 
 func (m *Manager) seekCluster(round int) error {
 	member := m.addresses.swapMember("")
+	if inviter := m.addresses.inviter.Swap(nil); inviter != nil {
+		member = *inviter
+	}
 	if member == "" {
 		hasAnswer := false
 		for _, response := range m.discoverNodes(m.lifetime, m.selectSeeds(round)) {
@@ -232,10 +283,15 @@ func (m *Manager) seekCluster(round int) error {
 		return nil
 	}
 	member, err := m.selectJoinAddress(member)
-	if err == nil {
+	switch {
+	case errors.Is(err, ErrJoinRefused):
+		return err
+	case err != nil:
+		m.config.Logger.Log(m.lifetime, m.getDiscoveryLogLevel(), "cannot join a cluster yet", "error", err)
+	default:
 		m.joinCluster(member)
 	}
-	return err
+	return nil
 }
 
 // selectJoinAddress asks every address of Config.Join for its cluster, and fails if they
@@ -246,22 +302,23 @@ func (m *Manager) selectJoinAddress(candidate string) (string, error) {
 	addresses := slices.Compact(slices.Sorted(slices.Values(append([]string{candidate}, seeds...))))
 	responses := m.discoverNodes(m.lifetime, addresses)
 	seed, seedClusterID := "", uint64(0)
-	var seedNodes []Node
+	members := map[string]*peerpb.DiscoverResponse{}
 	for _, address := range seeds {
-		seedNodes = append(seedNodes, newNode(responses[address].GetNode()))
 		switch clusterID := responses[address].GetClusterId(); {
 		case clusterID == 0:
+			continue
 		case seedClusterID == 0:
 			seed, seedClusterID = address, clusterID
 		case clusterID != seedClusterID:
 			return "", fmt.Errorf("%w: --join names two clusters: %s is in cluster %016x, and %s is in cluster %016x",
 				ErrJoinRefused, seed, seedClusterID, address, clusterID)
 		}
+		members[address] = responses[address]
 	}
 	if seedClusterID != 0 && responses[candidate].GetClusterId() != seedClusterID {
 		candidate = seed
 	}
-	return candidate, m.checkSeedsNotInCopy(candidate, seedNodes)
+	return candidate, m.checkSeedsNotInCopy(candidate, members)
 }
 
 // sampleAddresses reorders addresses, and returns a few at random.

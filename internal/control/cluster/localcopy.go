@@ -145,12 +145,18 @@ func (m *Manager) adoptState(state *encodedState) error {
 		return fmt.Errorf("the state is of cluster %016x, but this node is in cluster %016x", state.ClusterID, previous.ClusterID)
 	case previous != nil && previous.Version >= state.Version:
 		return nil
+	case previous != nil && previous.getIncarnationID() != state.getIncarnationID() && !state.descendsFrom(previous):
+		return fmt.Errorf("the state is of incarnation %016x, which does not continue this node's %016x",
+			state.getIncarnationID(), previous.getIncarnationID())
 	case local.isClosed:
 		return errClosed
 	case state.FindNode(m.config.Self.ID) == nil && m.getDepartureError(state.State) == nil:
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
 	err := m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: local.file.Bootstrapped})
+	if err == nil && previous != nil && state.descendsFrom(previous) {
+		err = m.enterIncarnationLocked(state.State)
+	}
 	if err == nil {
 		failpoint.Reach("cluster/state-stored")
 		m.updateTransport(previous, state.State)
@@ -209,7 +215,8 @@ func (m *Manager) bootstrapReplicasLocked(state *encodedState) error {
 // updateTransport applies only the addresses that changed since previous,
 // because the transport may have learned newer ones from the nodes themselves.
 func (m *Manager) updateTransport(previous, state *State) {
-	m.config.Transport.SetClusterID(state.ClusterID)
+	m.config.Transport.SetClusterID(state.getIncarnationID())
+	m.inheritFormerAddresses(state)
 	previousAddresses := map[transport.NodeID]string{}
 	if previous != nil {
 		for _, node := range previous.Nodes {

@@ -100,7 +100,11 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		reports := m.CollectReports(ctx)
 		deadID, downIDs = namesake.ID, slices.DeleteFunc(listNodeIDs(state.Nodes), func(id transport.NodeID) bool { return reports[id] != nil })
 	}
-	if _, err := m.Update(ctx, func(state *State) error { return state.admitNode(node, deadID, downIDs) }); err != nil {
+	admit := func(state *State) error {
+		m.clearFormerAddresses(state)
+		return state.admitNode(node, deadID, downIDs)
+	}
+	if _, err := m.Update(ctx, admit); err != nil {
 		return nil, err
 	}
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().data}, nil
@@ -112,7 +116,8 @@ func (m *Manager) probeNamesake(ctx context.Context, namesake, joiner Node) bool
 		if len(m.pollNodes(ctx, []transport.NodeID{namesake.ID}, false)) > 0 {
 			return true
 		}
-		if namesake.PeerAddress == joiner.PeerAddress && m.config.Transport.ProbeAddress(ctx, joiner.ID, joiner.PeerAddress) {
+		if namesake.PeerAddress == joiner.PeerAddress &&
+			m.config.Transport.ProbeAddress(ctx, joiner.ID, joiner.PeerAddress) == transport.Running {
 			return false // Two live nodes cannot listen at one address.
 		}
 		// The transport may have learned the address of a process that ran on a copy of the namesake's data.

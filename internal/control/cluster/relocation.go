@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -14,7 +16,8 @@ var formerAddressesFormat = safefile.Format{Name: "former-addresses", Version: 1
 // formerAddresses holds the members' recorded peer addresses from when this node
 // started at a new one. The node has either moved, or is part of a copy of the cluster
 // whose originals own those addresses. So it does not dial them until Config.Join, or
-// a member's own call, has led it to a member that kept its address.
+// a member's own call, has led it to a member that kept its address. A new Incarnation
+// ends the need for them, because its state has none of them.
 type formerAddresses map[transport.NodeID]string
 
 // loadFormerAddresses precedes the first use of the addresses in the stored state.
@@ -51,10 +54,41 @@ func (m *Manager) storeFormerAddresses(former formerAddresses) error {
 	return safefile.WriteBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat, content)
 }
 
-// hasFormerAddress reports whether node.PeerAddress must not be dialed.
+// hasFormerAddress reports whether node.PeerAddress must not be dialed, or was cleared for that reason.
 func (m *Manager) hasFormerAddress(node Node) bool {
 	former := m.formerAddresses.Load()
-	return former != nil && (*former)[node.ID] == node.PeerAddress
+	return node.PeerAddress == "" || former != nil && (*former)[node.ID] == node.PeerAddress
+}
+
+// isDetached reports whether this node has former addresses, and so may be in a copy of its incarnation.
+func (m *Manager) isDetached() bool {
+	former := m.formerAddresses.Load()
+	return former != nil && len(*former) > 0
+}
+
+// inheritFormerAddresses covers the vacant members to which a recovery has given the addresses of lost nodes.
+func (m *Manager) inheritFormerAddresses(state *State) {
+	if !m.isDetached() {
+		return
+	}
+	former := maps.Clone(*m.formerAddresses.Load())
+	for _, node := range state.Nodes {
+		hadAddress := func(lost transport.NodeID) bool { return former[lost] == node.PeerAddress }
+		if _, isKnown := former[node.ID]; !isKnown && slices.ContainsFunc(state.LostNodes, hadAddress) {
+			former[node.ID] = node.PeerAddress
+		}
+	}
+	m.formerAddresses.Store(&former)
+}
+
+// clearFormerAddresses removes them from state, before it goes to a new node that would dial them.
+func (m *Manager) clearFormerAddresses(state *State) {
+	m.reviewFormerAddresses()
+	for i, node := range state.Nodes {
+		if m.hasFormerAddress(node) {
+			state.Nodes[i].clearAddresses()
+		}
+	}
 }
 
 // applyRecordedAddress gives node.PeerAddress to the transport, unless it is a former address.
@@ -64,7 +98,7 @@ func (m *Manager) applyRecordedAddress(node Node) {
 	}
 }
 
-// listUnlocatedNodes returns the other members whose recorded address is a former one.
+// listUnlocatedNodes returns the other members whose recorded address is a former one, or absent.
 func (m *Manager) listUnlocatedNodes() (nodes []Node) {
 	for _, node := range m.GetState().Nodes {
 		if node.ID != m.config.Self.ID && m.hasFormerAddress(node) {
@@ -83,10 +117,10 @@ func (m *Manager) reviewFormerAddresses() (missingNames []string) {
 	isSameCluster := false
 	for _, node := range m.listUnlocatedNodes() {
 		switch m.config.Transport.GetAddress(node.ID) {
-		case node.PeerAddress:
-			isSameCluster = true
 		case "":
 			missing, missingNames = append(missing, node), append(missingNames, node.Name)
+		case node.PeerAddress:
+			isSameCluster = true
 		}
 	}
 	if !isSameCluster {

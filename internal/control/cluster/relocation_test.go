@@ -163,7 +163,7 @@ func TestJoinThatNamesAClusterAndItsCopyIsRefused(t *testing.T) {
 
 func TestMovedNodeIsNotTakenForACopy(t *testing.T) {
 	t.Parallel()
-	// The former address either leads to the node itself, or never answers.
+	// The former address either leads to the node itself, or to a paused process that then ends.
 	for _, isSilent := range []bool{false, true} {
 		c := newTestCluster(t, 3).initialize()
 		node := c.nodes[2]
@@ -175,6 +175,10 @@ func TestMovedNodeIsNotTakenForACopy(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			defer listener.Close()
+			c.listeners.Store("n3:1", listener.Addr().String())
+			_, err = node.discoverNode(c.newContext(), "n1:1")
+			require.ErrorContains(t, err, "a process remains at n3:1")
+			require.NoError(t, listener.Close())
 			target = listener.Addr().String()
 		}
 		c.listeners.Store("n3:1", target)

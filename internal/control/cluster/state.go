@@ -53,6 +53,8 @@ type State struct {
 	LostNodes []transport.NodeID `json:"lost_nodes,omitempty"`
 	// RecoveredVersion is the Version that the last recovery of the metadata group produced.
 	RecoveredVersion uint64 `json:"recovered_version,omitempty"`
+	// Incarnations lists those after the first, oldest first.
+	Incarnations []Incarnation `json:"incarnations,omitempty"`
 
 	// Metadata is the placement of the metadata group. It has no Range.
 	Metadata Shard `json:"metadata"`
@@ -197,6 +199,7 @@ func (s *State) Clone() *State {
 	clone.RetiredNodes = slices.Clone(s.RetiredNodes)
 	clone.DecommissionedNodes = slices.Clone(s.DecommissionedNodes)
 	clone.DecommissionedNames = slices.Clone(s.DecommissionedNames)
+	clone.Incarnations = slices.Clone(s.Incarnations)
 	clone.LostNodes = slices.Clone(s.LostNodes)
 	clone.Shards = slices.Clone(s.Shards)
 	for _, shard := range clone.listGroups() {
@@ -237,7 +240,7 @@ type encodedState struct {
 // getFormatVersion returns the oldest version that holds all of s.
 func (s *State) getFormatVersion() byte {
 	switch {
-	case s.Restore.Compared, s.Restore.Aborting, len(s.RequestIDs) > 0:
+	case len(s.Incarnations) > 0, s.Restore.Compared, s.Restore.Aborting, len(s.RequestIDs) > 0:
 		return newestStateFormatVersion
 	case s.Schema.CountListFields() > 0:
 		return listStateFormatVersion

@@ -9,7 +9,7 @@ func CheckCluster(expectedID, actualID string) error {
 		return nil
 	case actualID == "":
 		return apierror.New(apierror.Unavailable,
-			"the request is for cluster %.100q, and the node is not in an initialized cluster", expectedID)
+			"the request is for cluster %.100q, and the node is not in an initialized cluster, or has moved and not found it", expectedID)
 	}
 	return apierror.New(apierror.Unavailable,
 		"the request is for cluster %.100q, and the node is in cluster %q; to change clusters, create a new client",

@@ -129,9 +129,14 @@ type DiscoverRequest struct {
 	// 0 if the caller is in no cluster.
 	StateVersion uint64 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// If set, a node in no cluster remembers the caller only if it has this name.
-	InvitedName   string `protobuf:"bytes,3,opt,name=invited_name,json=invitedName,proto3" json:"invited_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InvitedName string `protobuf:"bytes,3,opt,name=invited_name,json=invitedName,proto3" json:"invited_name,omitempty"`
+	// 0 if the caller is in no cluster, or runs a release before 0.5.0.
+	IncarnationId uint64 `protobuf:"fixed64,4,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
+	// A stamp of the recipient's Raft log that the caller has witnessed, or zero.
+	WitnessedEpoch   uint64 `protobuf:"fixed64,5,opt,name=witnessed_epoch,json=witnessedEpoch,proto3" json:"witnessed_epoch,omitempty"`
+	WitnessedCounter uint64 `protobuf:"varint,6,opt,name=witnessed_counter,json=witnessedCounter,proto3" json:"witnessed_counter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiscoverRequest) Reset() {
@@ -185,6 +190,27 @@ func (x *DiscoverRequest) GetInvitedName() string {
 	return ""
 }
 
+func (x *DiscoverRequest) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
+	}
+	return 0
+}
+
+func (x *DiscoverRequest) GetWitnessedEpoch() uint64 {
+	if x != nil {
+		return x.WitnessedEpoch
+	}
+	return 0
+}
+
+func (x *DiscoverRequest) GetWitnessedCounter() uint64 {
+	if x != nil {
+		return x.WitnessedCounter
+	}
+	return 0
+}
+
 type DiscoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *NodeDescriptor        `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -192,9 +218,13 @@ type DiscoverResponse struct {
 	ClusterId     uint64   `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	PeerAddresses []string `protobuf:"bytes,3,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	// Set if the caller has an older state of the same cluster, or names no node.
-	State         []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// 0 if the node is in no cluster, or runs a release before 0.5.0.
+	IncarnationId uint64 `protobuf:"fixed64,5,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
+	// The node's Raft log does not contain the request's stamp.
+	LacksWitnessedStamp bool `protobuf:"varint,6,opt,name=lacks_witnessed_stamp,json=lacksWitnessedStamp,proto3" json:"lacks_witnessed_stamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
@@ -253,6 +283,20 @@ func (x *DiscoverResponse) GetState() []byte {
 		return x.State
 	}
 	return nil
+}
+
+func (x *DiscoverResponse) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
+	}
+	return 0
+}
+
+func (x *DiscoverResponse) GetLacksWitnessedStamp() bool {
+	if x != nil {
+		return x.LacksWitnessedStamp
+	}
+	return false
 }
 
 // Ballots are ordered by round, then by proposer.
@@ -942,17 +986,22 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12!\n" +
 	"\fmemory_limit\x18\a \x01(\x03R\vmemoryLimit\x12#\n" +
-	"\rentry_version\x18\b \x01(\rR\fentryVersion\"\x8f\x01\n" +
+	"\rentry_version\x18\b \x01(\rR\fentryVersion\"\x8c\x02\n" +
 	"\x0fDiscoverRequest\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12!\n" +
-	"\finvited_name\x18\x03 \x01(\tR\vinvitedName\"\xa4\x01\n" +
+	"\finvited_name\x18\x03 \x01(\tR\vinvitedName\x12%\n" +
+	"\x0eincarnation_id\x18\x04 \x01(\x06R\rincarnationId\x12'\n" +
+	"\x0fwitnessed_epoch\x18\x05 \x01(\x06R\x0ewitnessedEpoch\x12+\n" +
+	"\x11witnessed_counter\x18\x06 \x01(\x04R\x10witnessedCounter\"\xff\x01\n" +
 	"\x10DiscoverResponse\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12%\n" +
 	"\x0epeer_addresses\x18\x03 \x03(\tR\rpeerAddresses\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\":\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\x12%\n" +
+	"\x0eincarnation_id\x18\x05 \x01(\x06R\rincarnationId\x122\n" +
+	"\x15lacks_witnessed_stamp\x18\x06 \x01(\bR\x13lacksWitnessedStamp\":\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\"U\n" +

@@ -263,7 +263,10 @@ func (c *callClient) run(ctx context.Context, t *Transport, recipient NodeID) {
 	defer c.cancel()
 	// Any other node refuses the connection, so the next attempt resolves the address again.
 	// The recipient learns this node's address only from a call.
-	hello := identity{clusterID: t.clusterID.Load(), sender: t.config.NodeID, recipient: recipient}
+	hello := identity{sender: t.config.NodeID, recipient: recipient}
+	if recipient != 0 {
+		hello.clusterID = t.clusterID.Load()
+	}
 	var err error
 	c.stream, err = t.dialStream(ctx, c.address, hello.encode(), callStreamName)
 	if err != nil {

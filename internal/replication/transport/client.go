@@ -46,7 +46,8 @@ func (t *Transport) GetConnectionByAddress(address string) grpc.ClientConnInterf
 	return &client{transport: t, address: address}
 }
 
-// GetAnonymousConnection is GetConnectionByAddress for unary calls from which their recipient learns no address.
+// GetAnonymousConnection is GetConnectionByAddress for unary calls that name no cluster, and from which
+// their recipient learns no address.
 func (t *Transport) GetAnonymousConnection(address string) grpc.ClientConnInterface {
 	return &client{transport: t, address: address, isAnonymous: true}
 }

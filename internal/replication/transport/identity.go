@@ -59,7 +59,7 @@ func (t *Transport) encodeIdentity(recipient NodeID) string {
 }
 
 func (t *Transport) encodeAnonymousIdentity() string {
-	return identity{clusterID: t.clusterID.Load(), sender: t.config.NodeID}.encode()
+	return identity{sender: t.config.NodeID}.encode()
 }
 
 func readIdentityHeader(ctx context.Context) string {
@@ -84,7 +84,8 @@ func (t *Transport) checkIdentity(header string) (NodeID, error) {
 // checkCaller verifies the cluster and the recipient, and learns the caller's address.
 func (t *Transport) checkCaller(caller identity) error {
 	if clusterID := t.clusterID.Load(); clusterID != 0 && caller.clusterID != 0 && clusterID != caller.clusterID {
-		return fmt.Errorf("the caller belongs to cluster %016x, and %s belongs to cluster %016x", caller.clusterID, t.config.AdvertiseAddress, clusterID)
+		return fmt.Errorf("the caller belongs to cluster incarnation %016x, and %s belongs to %016x",
+			caller.clusterID, t.config.AdvertiseAddress, clusterID)
 	}
 	if caller.recipient != 0 && caller.recipient != t.config.NodeID {
 		return fmt.Errorf("the call is for node %s, and %s is node %s", caller.recipient, t.config.AdvertiseAddress, t.config.NodeID)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 )
@@ -27,14 +28,30 @@ func (t *Transport) ProbeIfSilent(node NodeID, timeout time.Duration) bool {
 	return true
 }
 
-// ProbeAddress reports whether node answers at address. The probe names no sender,
-// so its recipient learns no address from it.
-func (t *Transport) ProbeAddress(ctx context.Context, node NodeID, address string) bool {
-	stream, err := t.dialStream(ctx, address, identity{recipient: node}.encode(), callStreamName)
-	if err == nil {
+// Presence is what a probe has found at an address.
+type Presence int
+
+const (
+	// Absent means that the address is unreachable, or refuses the node's identity.
+	Absent Presence = iota
+	// Silent means that a process holds the address without answering, as a paused node does.
+	Silent
+	// Running means that the node has answered.
+	Running
+)
+
+// ProbeAddress looks for node at address, in this node's cluster if it has one. The probe names
+// no sender, so its recipient learns no address from it.
+func (t *Transport) ProbeAddress(ctx context.Context, node NodeID, address string) Presence {
+	stream, err := t.dialStream(ctx, address, identity{clusterID: t.clusterID.Load(), recipient: node}.encode(), callStreamName)
+	switch {
+	case err == nil:
 		stream.Close()
+		return Running
+	case errors.Is(err, errNoReply):
+		return Silent
 	}
-	return err == nil
+	return Absent
 }
 
 // frameClock records when any of a transport's streams last received a frame.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,6 +34,8 @@ const (
 	maxUnchargedFrameBytes = 32 << 10
 	frameBudgetTimeout     = 50 * time.Millisecond
 )
+
+var errNoReply = errors.New("the address accepted the connection, and did not reply")
 
 // BufferPool has finer size classes than gRPC's default pool, which takes 1 MiB
 // for any message above 32 KiB.
@@ -187,7 +190,7 @@ func (t *Transport) dialStream(ctx context.Context, address, header, name string
 	stop := context.AfterFunc(ctx, stream.Close)
 	err = sendHello(stream, header, name)
 	if !stop() {
-		err = ctx.Err()
+		err = fmt.Errorf("%w: %w", errNoReply, ctx.Err())
 	}
 	if err != nil {
 		stream.Close()

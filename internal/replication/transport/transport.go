@@ -172,6 +172,6 @@ func (t *Transport) Close() {
 // NodeID returns the local node's ID.
 func (t *Transport) NodeID() NodeID { return t.config.NodeID }
 
-// SetClusterID sets the cluster that this node belongs to. Until then the ID is
-// zero, which matches every cluster.
+// SetClusterID sets the incarnation of the cluster that this node belongs to. Until
+// then the ID is zero, which matches every cluster.
 func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }

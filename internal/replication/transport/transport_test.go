@@ -210,7 +210,7 @@ func TestCloseInterruptsAGRPCHandshake(t *testing.T) {
 
 func TestProbeAddressChecksTheRecipientAndRevealsNoAddress(t *testing.T) {
 	a, b := startNode(t, Config{NodeID: 1}), startNode(t, Config{NodeID: 2})
-	require.True(t, a.ProbeAddress(t.Context(), 2, b.config.AdvertiseAddress))
-	require.False(t, a.ProbeAddress(t.Context(), 3, b.config.AdvertiseAddress))
+	require.Equal(t, Running, a.ProbeAddress(t.Context(), 2, b.config.AdvertiseAddress))
+	require.Equal(t, Absent, a.ProbeAddress(t.Context(), 3, b.config.AdvertiseAddress))
 	require.Empty(t, b.GetAddress(1))
 }

@@ -1,0 +1,172 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+func startClusterOfVersion(t *testing.T, entryVersion uint32) *testCluster {
+	c := newTestCluster(t, 3)
+	for _, node := range c.nodes {
+		node.self.EntryVersion = entryVersion
+	}
+	return c.initialize()
+}
+
+func (c *testCluster) crashAll() {
+	for _, node := range c.nodes {
+		node.crash()
+	}
+}
+
+// waitUntilRecorded waits until the running nodes all have each other's addresses in their states, and a leader.
+func (c *testCluster) waitUntilRecorded() {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		running := c.listRunningNodes()
+		for _, node := range running {
+			require.True(t, node.hasLeaderContact())
+			require.Equal(t, running[0].GetPublicID(), node.GetPublicID())
+			for _, peer := range running {
+				require.True(t, node.GetState().hasRecordedAddress(peer.self))
+			}
+		}
+	})
+}
+
+// startCopy copies the first nodeCount nodes of c to port 2. Both clusters then run, and can dial each other.
+func (c *testCluster) startCopy(nodeCount int) *testCluster {
+	staging := newTestCluster(c.t, nodeCount)
+	c.crashAll()
+	for i, node := range staging.nodes {
+		node.fs, node.self = c.nodes[i].fs.CrashClone(vfs.CrashCloneCfg{}), c.nodes[i].self
+		node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
+	}
+	c.start().waitUntilRecorded()
+	staging.connectTo(c, "")
+	staging.start().waitUntilRecorded()
+	c.connectTo(staging, "")
+	return staging
+}
+
+// runWithAndWithoutIncarnations also covers a cluster that is not upgraded yet, whose copy keeps its incarnation.
+func runWithAndWithoutIncarnations(t *testing.T, test func(t *testing.T, original, staging *testCluster)) {
+	for _, entryVersion := range []uint32{statemachine.Version4 - 1, statemachine.Version4} {
+		t.Run(fmt.Sprint("entry version ", entryVersion), func(t *testing.T) {
+			t.Parallel()
+			original := startClusterOfVersion(t, entryVersion)
+			test(t, original, original.startCopy(2))
+		})
+	}
+}
+
+func TestNodeThatJoinsACopyNeverDialsTheOriginals(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutIncarnations(t, func(t *testing.T, original, staging *testCluster) {
+		added := staging.addNode()
+		added.self.Name, added.self.PeerAddress, added.join = "added", "added:2", []string{"n1:2"}
+		added.self.EntryVersion = statemachine.Version4
+		staging.start().waitUntilRecorded()
+		require.Empty(t, added.config.Transport.GetAddress(original.nodes[2].self.ID))
+	})
+}
+
+func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutIncarnations(t, func(t *testing.T, original, staging *testCluster) {
+		survivor, lost := staging.nodes[0], original.nodes[2].self
+		state, err := survivor.Update(staging.newContext(), func(state *State) error {
+			state.recordRecovery([]transport.NodeID{lost.ID}, nil)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Empty(t, survivor.config.Transport.GetAddress(state.FindNodeByName(lost.Name).ID))
+		require.NotContains(t, survivor.listMemberAddresses(), lost.PeerAddress)
+	})
+}
+
+func TestClusterAndItsCopyRefuseEachOtherWhileTheCounterpartsAreDown(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfVersion(t, statemachine.Version4)
+	staging := c.startCopy(3)
+	c.nodes[2].crash()
+	staging.nodes[0].crash()
+	original, copied := c.nodes[0], staging.nodes[2]
+	for caller, recipient := range map[*testNode]*testNode{original: copied, copied: original} {
+		_, err := caller.discoverNode(c.newContext(), recipient.self.PeerAddress)
+		require.ErrorContains(t, err, "is in a copy of the cluster")
+		_, err = caller.getClientByAddress(recipient.self.PeerAddress).Poll(c.newContext(), &peerpb.PollRequest{})
+		require.ErrorContains(t, err, "belongs to cluster")
+		require.NotEqual(t, caller.self.PeerAddress, recipient.config.Transport.GetAddress(caller.self.ID))
+	}
+	require.NotEqual(t, original.GetPublicID(), copied.GetPublicID())
+
+	added := c.addNode()
+	added.self.EntryVersion, added.join = statemachine.Version4, []string{"n1:1", "n3:2"}
+	require.ErrorContains(t, added.start().waitForFailure(), "--join names both a cluster and a copy of it")
+}
+
+func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfVersion(t, statemachine.Version4)
+	c.startCopy(2)
+	// With n2 down, the read makes n3 a witness of the log of n1.
+	c.nodes[1].crash()
+	uncopied := c.nodes[2]
+	_, err := uncopied.Refresh(c.newContext())
+	require.NoError(t, err)
+	c.nodes[0].crash()
+	uncopied.crash()
+	uncopied.start()
+	for _, address := range []string{"n1:2", "n2:2"} {
+		_, err = uncopied.discoverNode(c.newContext(), address)
+		require.ErrorContains(t, err, "is in a copy of the cluster")
+	}
+}
+
+func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		address         string
+		join, movedJoin []string
+	}{
+		"through its own join":     {"n3:1", []string{"n2:2"}, []string{"n1:2"}},
+		"through the others' join": {"n3:1", nil, []string{"n1:2", "n3:1"}},
+		"at a new address":         {"n3:2", []string{"n1:2"}, []string{"n1:2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterOfVersion(t, statemachine.Version4)
+			firstID := c.nodes[0].GetPublicID()
+			c.crashAll()
+			for _, node := range c.nodes[:2] {
+				node.self.PeerAddress, node.join = node.self.Name+":2", test.movedJoin
+				node.start()
+			}
+			c.waitUntilRecorded()
+			require.NotEqual(t, firstID, c.nodes[0].GetPublicID())
+			c.nodes[2].self.PeerAddress, c.nodes[2].join = test.address, test.join
+			c.start().waitUntilSettled()
+		})
+	}
+}
+
+func TestMovesOfSingleNodesKeepTheIncarnation(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfVersion(t, statemachine.Version4)
+	firstID := c.nodes[0].GetPublicID()
+	for i, node := range c.nodes {
+		node.crash()
+		node.self.PeerAddress, node.join = node.self.Name+":2", []string{c.nodes[(i+1)%3].self.PeerAddress}
+		c.start().waitUntilRecorded()
+		require.Equal(t, firstID, node.GetPublicID())
+	}
+}
