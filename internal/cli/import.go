@@ -20,14 +20,15 @@ import (
 type importCommand struct {
 	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, a directory of Parquet files, or - for standard input."`
 	transferFlags
-	Mode           rowformat.Mode `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
-	IgnoreColumns  []string       `placeholder:"NAME" help:"Columns to drop."`
-	PayloadColumns []string       `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
-	ListSeparator  string         `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
-	DryRun         bool           `help:"Check every row, and write nothing."`
-	MaxErrors      uint32         `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
-	Checkpoint     string         `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for -."`
-	Concurrency    int            `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
+	Mode           rowformat.Mode           `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
+	IgnoreColumns  []string                 `placeholder:"NAME" help:"Columns to drop."`
+	PayloadColumns []string                 `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
+	ListSeparator  string                   `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
+	DryRun         bool                     `help:"Check every row, and write nothing."`
+	MaxErrors      uint32                   `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
+	Checkpoint     string                   `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for a pipe or -."`
+	UncertainRows  transfer.UncertainPolicy `enum:"stop,reject,send" default:"stop" placeholder:"ACTION" help:"stop (default), reject or send the rows that were in flight over 10 minutes before --resume, and whose records differ."`
+	Concurrency    int                      `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
 }
 
 func (c *importCommand) Run(ctx context.Context, streams *streams) error {
@@ -36,6 +37,8 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	info, err := os.Stat(c.File)
 	isDirectory := c.File != standardStream && err == nil && info.IsDir()
+	// The path of a pipe, such as /dev/fd/63, does not identify its content.
+	isStream := c.File == standardStream || err == nil && !isDirectory && !info.Mode().IsRegular()
 	format, err := c.selectInputFormat(isDirectory)
 	if err != nil {
 		return err
@@ -49,8 +52,11 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		defer file.Close()
 		source, name = file, c.File
 	}
-	config := transfer.ImportConfig{Resume: c.Resume, DryRun: c.DryRun, Concurrency: c.Concurrency, MaxRejections: int64(c.MaxErrors)}
-	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr); err != nil {
+	config := transfer.ImportConfig{
+		Resume: c.Resume, DryRun: c.DryRun, Concurrency: c.Concurrency,
+		MaxRejections: int64(c.MaxErrors), UncertainPolicy: c.UncertainRows,
+	}
+	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr, isStream); err != nil {
 		return err
 	}
 	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, _ *lagboundv1.StatusResponse) (err error) {
@@ -91,12 +97,20 @@ func (c *importCommand) importRows(ctx context.Context, streams *streams, config
 		fmt.Fprintln(streams.stderr, escapeText(fmt.Sprintf("%s: %s %d: %s", fileName, unit, position, rejection.Cause)))
 	}
 	start := time.Now()
+	printSummary := func(summary transfer.ImportSummary) error {
+		bar.clearProgress()
+		return c.printSummary(streams.stdout, summary, c.formatSummary(summary, unit, time.Since(start)))
+	}
+	config.OnComplete = printSummary
 	summary, err := transfer.Import(ctx, config)
 	bar.clearProgress()
 	if errors.Is(err, transfer.ErrNotResumable) {
 		return explainStop(ctx, err, false)
 	}
-	outputError := c.printSummary(streams.stdout, summary, c.formatSummary(summary, unit, time.Since(start)))
+	var outputError error
+	if !summary.IsComplete {
+		outputError = printSummary(summary)
+	}
 	switch {
 	case err != nil:
 		return errors.Join(fmt.Errorf("%s: %w", name, explainStop(ctx, err, config.CheckpointPath != "")), outputError)
@@ -107,15 +121,15 @@ func (c *importCommand) importRows(ctx context.Context, streams *streams, config
 }
 
 // selectCheckpoint returns the checkpoint's path, or the empty string for none.
-func (c *importCommand) selectCheckpoint(stderr io.Writer) (string, error) {
+func (c *importCommand) selectCheckpoint(stderr io.Writer, isStream bool) (string, error) {
 	switch {
 	case c.DryRun:
 		return "", nil
 	case c.Checkpoint != "":
 		return c.Checkpoint, nil
-	case c.File == standardStream && c.Resume:
-		return "", newInvalidArgument("--resume with standard input requires the --checkpoint of the interrupted run")
-	case c.File == standardStream:
+	case isStream && c.Resume:
+		return "", newInvalidArgument("--resume with standard input or a pipe requires the --checkpoint of the interrupted run")
+	case isStream:
 		return "", nil
 	}
 	path, err := createCheckpointPath(c.File, c.Endpoints)

@@ -34,6 +34,9 @@ const (
 // that was applied to its id under the same idempotency key.
 const ReusedKeyMessage = "the idempotency key was already used for a different operation"
 
+// ReusedFailedKeyMessage replaces ReusedKeyMessage if the other operation was not applied.
+const ReusedFailedKeyMessage = "the idempotency key was already used for a different, failed operation"
+
 // UpgradeRequiredMessage starts the error for an operation that a node's release does not support.
 const UpgradeRequiredMessage = "upsert and replace_fields require release 0.4.0 on every node"
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -32,6 +33,8 @@ type batch struct {
 	rowCount   int64
 	end        inputMark
 	fraction   float64
+	// sentAt precedes every attempt, of any run, whose outcome is unknown.
+	sentAt time.Time
 
 	// done is closed once the write has ended, with err set if it is incomplete.
 	done chan struct{}
@@ -99,7 +102,7 @@ func (r *batchReader) readBatch() *batch {
 			earlier.operation = combineOperations(earlier.operation, row.Operation, r.input.mergesPayload)
 			earlier.positions = append(earlier.positions, row.Position)
 		} else {
-			added := &update{operation: row.Operation, positions: []int64{row.Position}}
+			added := &update{operation: row.Operation, positions: []int64{row.Position}, outcome: outcomeNotApplied}
 			updatesByID[row.Operation.Id], result.updates = added, append(result.updates, added)
 		}
 	}
@@ -112,6 +115,8 @@ func (r *batchReader) readBatch() *batch {
 	result.end.RowCount, result.end.Digest, result.fraction = r.rowCount, r.digest.Sum(nil), r.input.getFraction(r.rowCount)
 	return result
 }
+
+func (b *batch) countEarlierRows() int64 { return b.end.RowCount - b.rowCount }
 
 func (b *batch) isFailed() bool {
 	select {

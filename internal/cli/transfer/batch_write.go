@@ -1,15 +1,31 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
+
+// updateOutcome is what the attempts so far did with an update. Checkpoints store these values.
+type updateOutcome byte
+
+const (
+	outcomeNotApplied updateOutcome = '-'
+	outcomeUnknown    updateOutcome = '?'
+	outcomeApplied    updateOutcome = '+'
+	// outcomeAbandoned is the result of RejectUncertain.
+	outcomeAbandoned updateOutcome = 'x'
+)
+
+const abandonedCause = "an interrupted run may have imported this row, and another client may have changed its record since"
 
 // update is the combined effect of a batch's valid rows with one id.
 type update struct {
@@ -19,9 +35,18 @@ type update struct {
 	payloadMembers string
 	// rejectionCause is set if the update cannot be applied.
 	rejectionCause string
+	outcome        updateOutcome
+	// keyIndex counts the idempotency keys under which another merge of the payload has failed.
+	keyIndex int
 }
 
 func (u *update) isRejected() bool { return u.rejectionCause != "" }
+
+func (u *update) isUnknown() bool { return u.outcome == outcomeUnknown }
+
+func (u *update) isFinished() bool {
+	return u.isRejected() || u.outcome == outcomeApplied || u.outcome == outcomeAbandoned
+}
 
 func listIDs(updates []*update) []string {
 	ids := make([]string, len(updates))
@@ -31,23 +56,110 @@ func listIDs(updates []*update) []string {
 	return ids
 }
 
-// writeUpdates repeats the write while the cluster makes progress or is merely overloaded.
-// Each call to Write already backs off as the cluster requests. On success, the
-// updates that were not applied have moved from b.updates to b.rejections.
-func (b *batch) writeUpdates(ctx context.Context, cluster Cluster, idempotencyKey string) error {
-	for pending := slices.Clone(b.updates); len(pending) > 0; {
-		err := mergeStoredPayloads(ctx, cluster, pending)
-		if err == nil {
-			pending, err = sendUpdates(ctx, cluster, slices.DeleteFunc(pending, (*update).isRejected), idempotencyKey)
+// batchWriter writes the batches of one run.
+type batchWriter struct {
+	cluster Cluster
+	policy  UncertainPolicy
+	// isStopping lets the calls in progress end, so that their outcomes are known, and starts no others.
+	isStopping atomic.Bool
+}
+
+// writeBatch repeats the write while the cluster makes progress or is merely overloaded.
+// Each call to Write already backs off as the cluster requests.
+func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey string) error {
+	pending, sentAt := slices.Clone(b.updates), b.sentAt
+	for {
+		if pending = slices.DeleteFunc(pending, (*update).isFinished); len(pending) == 0 {
+			return nil
 		}
-		if (err != nil || len(pending) > 0) && ctx.Err() != nil {
-			return ctx.Err()
+		if w.isStopping.Load() {
+			return context.Canceled
 		}
-		if err != nil && client.GetCode(err) != client.Overloaded {
+		if !slices.ContainsFunc(pending, (*update).isUnknown) {
+			sentAt = readWallClock()
+		}
+		err := mergeStoredPayloads(ctx, w.cluster, pending)
+		if err == nil && isKeyExpired(sentAt) {
+			err = resolveUnknown(ctx, w.cluster, pending, w.policy)
+		} else if err == nil {
+			err = w.sendUpdates(ctx, pending, idempotencyKey, sentAt.Add(keyLifetime))
+		}
+		if err != nil && !w.isStopping.Load() && client.GetCode(err) != client.Overloaded {
 			return err
 		}
 	}
+}
+
+// sendUpdates makes one call to Write, with the unfinished updates that share the key of the first.
+// It returns an error if the batch cannot finish, or if a failure prevented all progress.
+func (w *batchWriter) sendUpdates(ctx context.Context, updates []*update, idempotencyKey string, keyExpiry time.Time) error {
+	keyIndex := updates[0].keyIndex
+	updates = slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.isFinished() || u.keyIndex != keyIndex })
+	if len(updates) == 0 {
+		return nil
+	}
+	if keyIndex > 0 {
+		idempotencyKey = fmt.Sprint(idempotencyKey, "/", keyIndex)
+	}
+	request := &lagboundv1.WriteRequest{IdempotencyKey: idempotencyKey, Elastic: true}
+	for _, pending := range updates {
+		request.Operations = append(request.Operations, pending.operation)
+	}
+	// A deadline would replace the client's shorter timeout.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(time.Until(keyExpiry), cancel).Stop()
+	response, err := w.cluster.Write(ctx, request)
+	if err != nil {
+		return err
+	}
+	var fatalError, transientError error
+	for index, result := range response.GetResults() {
+		err := updates[index].recordResult(result)
+		if code := client.GetCode(err); code == client.Unavailable || code == client.OutcomeUnknown {
+			transientError = err
+		} else if fatalError == nil {
+			fatalError = err
+		}
+	}
+	if fatalError != nil || ctx.Err() != nil || slices.ContainsFunc(updates, (*update).isFinished) {
+		return fatalError
+	}
+	return transientError
+}
+
+// recordResult returns the result's error, unless that is settled or the next attempt is likely to succeed.
+func (u *update) recordResult(result *lagboundv1.OperationResult) error {
+	code, message := result.GetError().GetCode(), result.GetError().GetMessage()
+	switch {
+	// The key identifies the rows, so its reuse means that an earlier attempt applied
+	// them, with a payload that was merged from an earlier version.
+	case result.GetError() == nil || strings.HasPrefix(message, record.ReusedKeyMessage):
+		u.outcome = outcomeApplied
+	case strings.HasPrefix(message, record.ReusedFailedKeyMessage):
+		u.keyIndex++
+	case strings.HasPrefix(message, record.UpgradeRequiredMessage):
+		return fmt.Errorf("%w; finish the upgrade, or use --mode replace if the rows are whole records",
+			client.GetResultError(result))
+	case code == client.InvalidArgument || code == client.NotFound:
+		u.rejectionCause = message
+	case code == client.OutcomeUnknown:
+		u.outcome = outcomeUnknown
+		return client.GetResultError(result)
+	case code != client.Overloaded && code != client.VersionConflict:
+		return client.GetResultError(result)
+	}
+	return nil
+}
+
+// collectRejections moves the updates that were not applied from b.updates to b.rejections,
+// which it sorts. It returns how many of their rows were abandoned.
+func (b *batch) collectRejections() (abandonedCount int64) {
 	for _, finished := range b.updates {
+		if finished.outcome == outcomeAbandoned {
+			finished.rejectionCause = abandonedCause
+			abandonedCount += int64(len(finished.positions))
+		}
 		if finished.isRejected() {
 			for _, position := range finished.positions {
 				b.rejections = append(b.rejections, Rejection{position, finished.rejectionCause})
@@ -55,48 +167,6 @@ func (b *batch) writeUpdates(ctx context.Context, cluster Cluster, idempotencyKe
 		}
 	}
 	b.updates = slices.DeleteFunc(b.updates, (*update).isRejected)
-	return nil
-}
-
-// sendUpdates makes one call to Write, and returns the updates to retry.
-func sendUpdates(ctx context.Context, cluster Cluster, updates []*update, idempotencyKey string) ([]*update, error) {
-	if len(updates) == 0 {
-		return nil, nil
-	}
-	request := &lagboundv1.WriteRequest{IdempotencyKey: idempotencyKey, Elastic: true}
-	for _, pending := range updates {
-		request.Operations = append(request.Operations, pending.operation)
-	}
-	response, err := cluster.Write(ctx, request)
-	if err != nil {
-		return updates, err
-	}
-	var retried []*update
-	var lastFailure error
-	for index, result := range response.GetResults() {
-		sent, failure := updates[index], result.GetError()
-		// The key identifies the rows, so its reuse means that an earlier attempt applied
-		// them, with a payload that was merged from an earlier version.
-		if failure == nil || strings.HasPrefix(failure.GetMessage(), record.ReusedKeyMessage) {
-			continue
-		}
-		if strings.HasPrefix(failure.GetMessage(), record.UpgradeRequiredMessage) {
-			return updates, fmt.Errorf("%w; finish the upgrade, or use --mode replace if the rows are whole records",
-				client.GetResultError(result))
-		}
-		switch failure.GetCode() {
-		case client.InvalidArgument, client.NotFound:
-			sent.rejectionCause = failure.GetMessage()
-		case client.Unavailable, client.OutcomeUnknown:
-			retried, lastFailure = append(retried, sent), client.GetResultError(result)
-		case client.Overloaded, client.VersionConflict:
-			retried = append(retried, sent)
-		default:
-			return updates, client.GetResultError(result)
-		}
-	}
-	if len(retried) < len(updates) {
-		return retried, nil
-	}
-	return retried, lastFailure
+	slices.SortFunc(b.rejections, func(a, b Rejection) int { return cmp.Compare(a.Position, b.Position) })
+	return abandonedCount
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,28 @@ type checkpointFile struct {
 	path     string
 	format   safefile.Format
 	lastSave time.Time
+}
+
+// acquireLock keeps other processes from using the checkpoint until unlock is called or this process ends.
+func (f *checkpointFile) acquireLock() (unlock func(), err error) {
+	if f.path == "" {
+		return func() {}, nil
+	}
+	file, err := os.OpenFile(f.path+".lock", os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock the checkpoint: %w", err)
+	}
+	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	// The previous owner may have removed the file since it was opened.
+	opened, _ := file.Stat()
+	if current, _ := os.Stat(file.Name()); errors.Is(err, syscall.EWOULDBLOCK) || !os.SameFile(opened, current) {
+		err = errors.New("another import is using it; give each its own --checkpoint")
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock the checkpoint %s: %w", f.path, err), file.Close())
+	}
+	// A lock file that stays does no harm.
+	return func() { _, _ = os.Remove(file.Name()), file.Close() }, nil
 }
 
 func (f *checkpointFile) isDue() bool { return time.Since(f.lastSave) >= checkpointInterval }

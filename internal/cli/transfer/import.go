@@ -2,29 +2,22 @@ package transfer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/safefile"
 )
 
-const (
-	// maxUnsavedIDCount bounds importer.unsavedIDs.
-	maxUnsavedIDCount = 200_000
-	sampleIDCount     = 16
-)
+// stopTimeout is how long an import that stops early waits for the outcomes of its writes.
+const stopTimeout = 2 * time.Second
 
-var importCheckpointFormat = safefile.Format{Name: "import-checkpoint", Version: 1}
-
-// ImportConfig configures Import. The callbacks are required, and run on the caller's goroutine.
+// ImportConfig configures Import. The callbacks, of which only OnComplete may be nil, run on the caller's goroutine.
 type ImportConfig struct {
 	Cluster Cluster
 	Schema  *record.Schema
@@ -38,11 +31,15 @@ type ImportConfig struct {
 	// Concurrency is the number of batches in flight, at least 1.
 	Concurrency int
 	// MaxRejections stops the run after the batch that exceeds it. 0 applies no limit.
-	MaxRejections int64
+	MaxRejections   int64
+	UncertainPolicy UncertainPolicy
 	// OnRejection receives rejected rows in input order.
 	OnRejection func(Rejection)
 	// OnProgress receives the rows finished so far, and their share of the input or 0.
 	OnProgress func(rowCount int64, fraction float64)
+	// OnComplete reports the summary after the last row. Unless it succeeds and no row was
+	// rejected, the checkpoint stays, so that a resumed run repeats no row.
+	OnComplete func(ImportSummary) error
 }
 
 // ImportSummary accounts for every row up to LastPosition, including those of resumed runs.
@@ -58,17 +55,6 @@ type ImportSummary struct {
 	IsComplete bool `json:"complete"`
 }
 
-// importState is the content of a checkpoint.
-type importState struct {
-	// RunID prefixes the idempotency keys, so that a repeated batch is not applied twice.
-	RunID         string    `json:"run_id"`
-	InputIdentity string    `json:"input_identity"`
-	Finished      inputMark `json:"finished"`
-	RejectedCount int64     `json:"rejected_count"`
-	// SampleIDs are recently imported ids, by which a resumed run recognizes the cluster.
-	SampleIDs []string `json:"sample_ids"`
-}
-
 // importer maintains one invariant: the rows that were sent and that the saved
 // checkpoint does not cover have distinct ids. So concurrent batches cannot reorder
 // the rows of an id, and a resumed run never repeats a row that a later one replaced.
@@ -81,6 +67,9 @@ type importer struct {
 	inFlight []*batch
 	// unsavedIDs maps the ids of those rows to their batch's end.RowCount.
 	unsavedIDs map[string]int64
+	writer     batchWriter
+	// invalidCount counts the rows that this run has rejected, except by RejectUncertain.
+	invalidCount int64
 }
 
 // Import applies every valid row of the input, as elastic writes. Rows with one id
@@ -91,78 +80,80 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 	}
 	i := &importer{ImportConfig: config, unsavedIDs: map[string]int64{}}
 	i.checkpoint = checkpointFile{path: config.CheckpointPath, format: importCheckpointFormat}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	i.writer = batchWriter{cluster: config.Cluster, policy: config.UncertainPolicy}
+	unlock, err := i.checkpoint.acquireLock()
+	if err != nil {
+		return ImportSummary{}, err
+	}
+	defer unlock()
 	if err := i.loadState(ctx); err != nil {
 		return ImportSummary{}, err
 	}
-	err := i.importBatches(ctx)
-	if err != nil && (ctx.Err() != nil || len(i.inFlight) > 0 && i.inFlight[0].isFailed()) {
-		cancel()
+	err = i.importRows(ctx)
+	summary := ImportSummary{
+		ImportedCount: i.state.Finished.RowCount - i.state.RejectedCount, RejectedCount: i.state.RejectedCount,
+		ResumedCount: i.resumed.Finished.RowCount, LastPosition: i.state.Finished.Position, IsComplete: err == nil,
 	}
-	var summary ImportSummary
-	if finishErr := i.finishBatches(0); err == nil {
-		err = finishErr
-	}
-	cancel()
 	for _, unfinished := range i.inFlight {
-		<-unfinished.done
+		i.state.recordOutcomes(unfinished, false)
 		summary.UncertainCount += unfinished.rowCount
 	}
-	summary.ImportedCount, summary.RejectedCount = i.state.Finished.RowCount-i.state.RejectedCount, i.state.RejectedCount
-	summary.ResumedCount, summary.LastPosition, summary.IsComplete = i.resumed.Finished.RowCount, i.state.Finished.Position, err == nil
-	if err != nil {
-		return summary, errors.Join(err, i.saveState())
+	for _, sent := range i.state.Sent {
+		summary.UncertainCount = max(summary.UncertainCount, sent.End.RowCount-i.state.Finished.RowCount)
+	}
+	i.state.IsComplete = i.state.IsComplete || err == nil
+	if err = errors.Join(err, i.saveState()); err == nil && config.OnComplete != nil {
+		err = config.OnComplete(summary)
+	}
+	if err != nil || summary.RejectedCount > 0 {
+		return summary, err
 	}
 	return summary, i.checkpoint.removeState()
 }
 
-func (i *importer) loadState(ctx context.Context) error {
-	found, err := i.checkpoint.loadState(&i.state)
-	switch {
-	case err != nil:
-		return err
-	case !found || !i.Resume:
-		i.state = importState{RunID: rand.Text(), InputIdentity: i.Input.identity}
-		return i.saveState()
-	case i.state.InputIdentity != i.Input.identity:
-		return fmt.Errorf("%w: the input has changed from %s to %s", ErrNotResumable, cmp.Or(i.state.InputIdentity, "a stream"), cmp.Or(i.Input.identity, "a stream"))
+// importRows returns once no write is in progress. The batches that did not finish stay in i.inFlight.
+func (i *importer) importRows(ctx context.Context) error {
+	writeContext, cancelWrites := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelWrites()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(ctx, func() {
+		i.writer.isStopping.Store(true)
+		concurrent.Sleep(writeContext, stopTimeout)
+		cancelWrites()
+	})
+	err := i.importBatches(ctx, writeContext)
+	if err != nil && len(i.inFlight) > 0 && i.inFlight[0].isFailed() {
+		stop()
 	}
-	if i.resumed = i.state; len(i.state.SampleIDs) == 0 {
-		return nil
+	if finishErr := i.finishBatches(0); err == nil {
+		err = finishErr
 	}
-	response, err := i.Cluster.Read(ctx, &lagboundv1.ReadRequest{Ids: i.state.SampleIDs})
-	if err == nil && !slices.ContainsFunc(response.GetRecords(), func(result *lagboundv1.ReadResult) bool { return result.GetRecord() != nil }) {
-		return fmt.Errorf("%w: this cluster has none of the last imported records, such as %q", ErrNotResumable, i.state.SampleIDs[0])
+	stop()
+	for _, unfinished := range i.inFlight {
+		<-unfinished.done
 	}
 	return err
 }
 
-func (i *importer) saveState() error {
-	if err := i.checkpoint.saveState(i.state); err != nil {
-		return err
-	}
-	for id, endRowCount := range i.unsavedIDs {
-		if endRowCount <= i.state.Finished.RowCount {
-			delete(i.unsavedIDs, id)
-		}
-	}
-	return nil
-}
-
 // importBatches returns nil once it has started the last batch.
-func (i *importer) importBatches(ctx context.Context) error {
+func (i *importer) importBatches(ctx, writeContext context.Context) error {
 	reader := &batchReader{input: i.Input, schema: i.Schema}
 	batches := reader.streamBatches(ctx)
 	skipped := i.resumed.Finished
-	changedError := fmt.Errorf("%w: the first %d rows differ from those that were imported, "+
-		"or the schema, --mode or other flags do", ErrNotResumable, skipped.RowCount)
+	changedError := newChangedRowsError(skipped.RowCount)
 	for isSkipping := skipped.RowCount > 0; ; {
 		var next *batch
 		select {
 		case next = <-batches:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if next != nil && next.countEarlierRows() == 0 {
+			if err := i.checkFirstBatch(ctx, next); err != nil {
+				return err
+			}
+			isSkipping = i.resumed.Finished.RowCount > 0
 		}
 		switch {
 		case next == nil && !errors.Is(reader.err, io.EOF):
@@ -172,7 +163,7 @@ func (i *importer) importBatches(ctx context.Context) error {
 		case next == nil:
 			return nil
 		case !isSkipping:
-			if err := i.startBatch(ctx, next); err != nil {
+			if err := i.startBatch(ctx, writeContext, next); err != nil {
 				return err
 			}
 		case next.end.RowCount < skipped.RowCount:
@@ -185,7 +176,7 @@ func (i *importer) importBatches(ctx context.Context) error {
 	}
 }
 
-func (i *importer) startBatch(ctx context.Context, next *batch) error {
+func (i *importer) startBatch(ctx, writeContext context.Context, next *batch) error {
 	// lastConflict is the end of the latest unsaved batch that shares an id with next.
 	var lastConflict int64
 	for _, pending := range next.updates {
@@ -198,13 +189,14 @@ func (i *importer) startBatch(ctx context.Context, next *batch) error {
 	if err := i.finishBatches(remainingCount); err != nil {
 		return err
 	}
-	if count := i.state.RejectedCount - i.resumed.RejectedCount; i.MaxRejections > 0 && count > i.MaxRejections {
-		return fmt.Errorf("%d rows were rejected, above the limit of %d that --max-errors sets", count, i.MaxRejections)
+	if i.MaxRejections > 0 && i.invalidCount > i.MaxRejections {
+		return fmt.Errorf("%d rows were rejected, above the limit of %d that --max-errors sets", i.invalidCount, i.MaxRejections)
 	}
-	if lastConflict > 0 || i.checkpoint.isDue() || len(i.unsavedIDs) >= maxUnsavedIDCount {
-		if err := i.saveState(); err != nil {
-			return err
-		}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := i.saveBeforeSending(ctx, next); err != nil {
+		return err
 	}
 	failpoint.Reach("import/before-batch")
 	for _, pending := range next.updates {
@@ -216,7 +208,7 @@ func (i *importer) startBatch(ctx context.Context, next *batch) error {
 	go func() {
 		defer close(next.done)
 		if !i.DryRun {
-			next.err = next.writeUpdates(ctx, i.Cluster, idempotencyKey)
+			next.err = i.writer.writeBatch(writeContext, next, idempotencyKey)
 		}
 	}()
 	return nil
@@ -230,11 +222,13 @@ func (i *importer) finishBatches(remainingCount int) error {
 			return oldest.err
 		}
 		i.inFlight = slices.Delete(i.inFlight, 0, 1)
-		slices.SortFunc(oldest.rejections, func(a, b Rejection) int { return cmp.Compare(a.Position, b.Position) })
+		abandonedCount := oldest.collectRejections()
+		i.invalidCount += int64(len(oldest.rejections)) - abandonedCount
 		for _, rejection := range oldest.rejections {
 			i.OnRejection(rejection)
 		}
 		i.state.Finished = oldest.end
+		delete(i.state.Sent, oldest.countEarlierRows())
 		i.state.RejectedCount += int64(len(oldest.rejections))
 		if len(oldest.updates) >= sampleIDCount || len(i.state.SampleIDs) == 0 {
 			i.state.SampleIDs = listIDs(oldest.updates[:min(len(oldest.updates), sampleIDCount)])

@@ -104,8 +104,23 @@ func mergePayload(stored, changes string) (string, error) {
 // and makes those operations conditional on the versions that it read.
 func mergeStoredPayloads(ctx context.Context, cluster Cluster, updates []*update) error {
 	updates = slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.payloadMembers == "" })
+	return readRecords(ctx, cluster, updates, false, func(pending *update, stored *lagboundv1.Record) {
+		payload, err := mergePayload(stored.GetPayload(), pending.payloadMembers)
+		if err != nil {
+			pending.rejectionCause = err.Error()
+			return
+		}
+		operation := pending.operation
+		operation.Payload, operation.ClearPayload, operation.IfVersion = payload, payload == "", new(stored.GetVersion())
+	})
+}
+
+// readRecords calls visit with each update and its record, which is nil if it is absent.
+func readRecords(
+	ctx context.Context, cluster Cluster, updates []*update, withEmbedding bool, visit func(*update, *lagboundv1.Record),
+) error {
 	for chunk := range slices.Chunk(updates, payloadReadCount) {
-		response, err := cluster.Read(ctx, &lagboundv1.ReadRequest{Ids: listIDs(chunk)})
+		response, err := cluster.Read(ctx, &lagboundv1.ReadRequest{Ids: listIDs(chunk), WithEmbedding: withEmbedding})
 		if err != nil {
 			return err
 		}
@@ -113,13 +128,7 @@ func mergeStoredPayloads(ctx context.Context, cluster Cluster, updates []*update
 			return fmt.Errorf("a read of %d ids returned %d results", len(chunk), len(response.GetRecords()))
 		}
 		for index, pending := range chunk {
-			stored, operation := response.Records[index].GetRecord(), pending.operation
-			payload, err := mergePayload(stored.GetPayload(), pending.payloadMembers)
-			if err != nil {
-				pending.rejectionCause = err.Error()
-				continue
-			}
-			operation.Payload, operation.ClearPayload, operation.IfVersion = payload, payload == "", new(stored.GetVersion())
+			visit(pending, response.Records[index].GetRecord())
 		}
 	}
 	return nil

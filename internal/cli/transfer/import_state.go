@@ -1,0 +1,178 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+)
+
+const (
+	sampleIDCount = 16
+	// version1UnsavedRowCount is how many rows with distinct ids may have followed a checkpoint of version 1.
+	version1UnsavedRowCount = 201_000
+)
+
+var importCheckpointFormat = safefile.Format{Name: "import-checkpoint", Version: 2, OldestVersion: 1}
+
+// importState is the content of a checkpoint.
+type importState struct {
+	// RunID prefixes the idempotency keys, so that a repeated batch is not applied twice.
+	RunID         string    `json:"run_id"`
+	InputIdentity string    `json:"input_identity"`
+	Finished      inputMark `json:"finished"`
+	RejectedCount int64     `json:"rejected_count"`
+	// SampleIDs are recently imported ids, by which a resumed run recognizes the cluster.
+	SampleIDs []string `json:"sample_ids"`
+
+	// Sent holds the batches after Finished that may have had an effect, by the number of rows
+	// before each. A batch is saved here before it is sent. It is nil only in version 1.
+	Sent map[int64]sentBatch `json:"sent"`
+	// The run that wrote a checkpoint of version 1 may have sent the first UnlistedRowCount rows since UnlistedSentAt.
+	UnlistedRowCount int64     `json:"unlisted_row_count,omitempty"`
+	UnlistedSentAt   time.Time `json:"unlisted_sent_at,omitzero"`
+	// FirstDigest is that of the first batch, and IsComplete says that no row follows Finished.
+	FirstDigest []byte `json:"first_digest"`
+	IsComplete  bool   `json:"complete"`
+}
+
+// sentBatch is what is known about an unfinished batch.
+type sentBatch struct {
+	End inputMark `json:"end"`
+	// SentAt precedes every attempt whose outcome is unknown.
+	SentAt time.Time `json:"sent_at"`
+	// Outcomes has one updateOutcome for each update.
+	Outcomes string `json:"outcomes"`
+}
+
+func (i *importer) startNewRun() error {
+	i.state = importState{RunID: rand.Text(), InputIdentity: i.Input.identity, Sent: map[int64]sentBatch{}}
+	i.resumed = importState{}
+	return i.saveState()
+}
+
+func (i *importer) loadState(ctx context.Context) error {
+	found, err := i.checkpoint.loadState(&i.state)
+	isSameInput := i.state.InputIdentity == i.Input.identity
+	switch {
+	case err != nil:
+		return err
+	case !found || !i.Resume || i.state.IsComplete && !isSameInput:
+		return i.startNewRun()
+	case !isSameInput:
+		return fmt.Errorf("%w: the input has changed from %s to %s",
+			ErrNotResumable, cmp.Or(i.state.InputIdentity, "a stream"), cmp.Or(i.Input.identity, "a stream"))
+	case i.state.Sent == nil:
+		info, err := os.Stat(i.checkpoint.path)
+		if err != nil {
+			return err
+		}
+		i.state.Sent = map[int64]sentBatch{}
+		i.state.UnlistedRowCount, i.state.UnlistedSentAt = i.state.Finished.RowCount+version1UnsavedRowCount, info.ModTime()
+	}
+	i.resumed = i.state
+	if i.state.IsComplete {
+		return nil // checkFirstBatch checks the cluster if the input is the same.
+	}
+	return i.checkSameCluster(ctx)
+}
+
+// checkFirstBatch starts a new run if the checkpoint is that of a complete import of other rows.
+func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
+	if i.state.IsComplete && bytes.Equal(i.state.FirstDigest, first.end.Digest) {
+		return i.checkSameCluster(ctx)
+	}
+	if i.state.IsComplete {
+		err = i.startNewRun()
+	}
+	i.state.FirstDigest = first.end.Digest
+	return err
+}
+
+func (i *importer) checkSameCluster(ctx context.Context) error {
+	if len(i.state.SampleIDs) == 0 {
+		return nil
+	}
+	response, err := i.Cluster.Read(ctx, &lagboundv1.ReadRequest{Ids: i.state.SampleIDs})
+	hasRecord := func(result *lagboundv1.ReadResult) bool { return result.GetRecord() != nil }
+	if err == nil && !slices.ContainsFunc(response.GetRecords(), hasRecord) {
+		return fmt.Errorf("%w: this cluster has none of the last imported records, such as %q", ErrNotResumable, i.state.SampleIDs[0])
+	}
+	return err
+}
+
+func (i *importer) saveState() error {
+	if err := i.checkpoint.saveState(i.state); err != nil {
+		return err
+	}
+	maps.DeleteFunc(i.unsavedIDs, func(_ string, endRowCount int64) bool { return endRowCount <= i.state.Finished.RowCount })
+	return nil
+}
+
+// saveBeforeSending gives next the outcomes of earlier runs, and saves it as in flight.
+func (i *importer) saveBeforeSending(ctx context.Context, next *batch) error {
+	if err := i.state.restoreOutcomes(next); err != nil {
+		return err
+	}
+	if isKeyExpired(next.sentAt) {
+		if err := resolveUnknown(ctx, i.Cluster, next.updates, i.UncertainPolicy); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(next.updates, (*update).isUnknown) {
+		next.sentAt = readWallClock()
+	}
+	i.state.recordOutcomes(next, true)
+	i.state.IsComplete = false
+	return i.saveState()
+}
+
+// restoreOutcomes tells next what earlier runs did with it.
+func (s *importState) restoreOutcomes(next *batch) error {
+	sent, isListed := s.Sent[next.countEarlierRows()]
+	switch {
+	case !isListed && next.countEarlierRows() < s.UnlistedRowCount:
+		sent.SentAt, sent.Outcomes = s.UnlistedSentAt, strings.Repeat(string(outcomeUnknown), len(next.updates))
+	case isListed && (!bytes.Equal(sent.End.Digest, next.end.Digest) || len(sent.Outcomes) != len(next.updates)):
+		return newChangedRowsError(next.end.RowCount)
+	}
+	for index := range len(sent.Outcomes) {
+		next.updates[index].outcome = updateOutcome(sent.Outcomes[index])
+	}
+	next.sentAt = sent.SentAt
+	return nil
+}
+
+// recordOutcomes lists b in s.Sent. With isInFlight, every update may be applied at any time.
+func (s *importState) recordOutcomes(b *batch, isInFlight bool) {
+	outcomes, hasEffect := make([]byte, len(b.updates)), false
+	for index, listed := range b.updates {
+		outcome := listed.outcome
+		if outcome == outcomeApplied && len(s.SampleIDs) < sampleIDCount {
+			s.SampleIDs = append(s.SampleIDs, listed.operation.Id)
+		}
+		if isInFlight && outcome == outcomeNotApplied {
+			outcome = outcomeUnknown
+		}
+		outcomes[index], hasEffect = byte(outcome), hasEffect || outcome != outcomeNotApplied
+	}
+	if hasEffect {
+		s.Sent[b.countEarlierRows()] = sentBatch{b.end, b.sentAt, string(outcomes)}
+	} else {
+		delete(s.Sent, b.countEarlierRows())
+	}
+}
+
+func newChangedRowsError(rowCount int64) error {
+	return fmt.Errorf("%w: the first %d rows differ from those that were imported, "+
+		"or the schema, --mode or other flags do", ErrNotResumable, rowCount)
+}
