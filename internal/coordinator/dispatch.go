@@ -96,7 +96,7 @@ func (b *shardBatch) encodeChunk(idempotencyKey []byte) *peerpb.ShardWrite {
 		}
 		b.chunkSize++
 		size += len(pending.encoded)
-		hasOrdinals = hasOrdinals || pending.ordinal > 0
+		hasOrdinals = hasOrdinals || pending.ordinal > 0 || pending.hasSuccessor
 	}
 	write := &peerpb.ShardWrite{IdempotencyKey: idempotencyKey, Operations: b.operations[0].encoded}
 	if b.chunkSize > 1 {
@@ -106,9 +106,9 @@ func (b *shardBatch) encodeChunk(idempotencyKey []byte) *peerpb.ShardWrite {
 		}
 	}
 	if hasOrdinals {
-		write.Ordinals = make([]uint32, b.chunkSize)
+		write.Ordinals, write.HasSuccessors = make([]uint32, b.chunkSize), make([]bool, b.chunkSize)
 		for i := range write.Ordinals {
-			write.Ordinals[i] = b.operations[i].ordinal
+			write.Ordinals[i], write.HasSuccessors[i] = b.operations[i].ordinal, b.operations[i].hasSuccessor
 		}
 	}
 	return write

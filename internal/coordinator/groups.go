@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -196,11 +197,12 @@ func (c *collector) isGroupFinal(end rank) bool {
 }
 
 // encodeNextSearchCursor returns "" unless page is full.
-func encodeNextSearchCursor(search *request.Search, page []hit) string {
+func (c *Coordinator) encodeNextSearchCursor(search *request.Search, page []hit) string {
 	if len(page) < search.K {
 		return ""
 	}
-	return search.EncodeCursor(func(yield func(record.Key, record.Group) bool) {
+	isUpgraded := c.router.GetTable().State.IsUpgraded(statemachine.Version4)
+	return search.EncodeCursor(isUpgraded, func(yield func(record.Key, record.Group) bool) {
 		for i := range page {
 			if !yield(page[i].Key, page[i].group) {
 				return

@@ -16,8 +16,9 @@ type operation struct {
 	encoded []byte
 	// previous is the request's preceding operation on the same id, and ordinal is
 	// the number of those.
-	previous *operation
-	ordinal  uint32
+	previous     *operation
+	ordinal      uint32
+	hasSuccessor bool
 	// mayBeApplied is set once an attempt ends with an unknown outcome.
 	mayBeApplied bool
 
@@ -63,7 +64,7 @@ func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, s
 		current, key := &operations[i], record.NewKey(message.GetId())
 		current.hash = key.Hash()
 		if current.previous = latest[key]; current.previous != nil {
-			current.ordinal = current.previous.ordinal + 1
+			current.ordinal, current.previous.hasSuccessor = current.previous.ordinal+1, true
 		}
 		latest[key] = current
 		encoded, err := encoder.Append(buffer, schema, key, message)

@@ -156,7 +156,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	if err != nil {
 		return nil, err
 	}
-	response.NextCursor = encodeNextSearchCursor(ranking.Search, collector.hits)
+	response.NextCursor = c.encodeNextSearchCursor(ranking.Search, collector.hits)
 	if response.Records, err = collector.convertHits(ctx); err != nil {
 		return nil, err
 	}

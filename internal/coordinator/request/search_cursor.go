@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,14 +22,23 @@ const (
 // SearchCursor lists the records of a search's earlier pages. No position could replace the list, because
 // an edit moves a record, and an approximate search finds some records late. It is nil on the first page.
 //
-// Its token holds the search's fingerprint, and for each record the hash of its key and, with group_by, its group.
+// Its token holds the search's fingerprint, and for each record its key and, with group_by, its group.
 type SearchCursor struct {
 	// encodedRecords is the end of the token's content.
 	encodedRecords []byte
-	// keyHashes is sorted.
-	keyHashes   []uint64
+	format         byte
+	// keys is sorted. The bytes that format omits are 0.
+	keys        []record.Key
 	groupCounts map[record.Group]int
 	groupLimit  int
+}
+
+// getKeyBytes returns how many bytes of each key a search cursor of format holds.
+func getKeyBytes(format byte) int {
+	if format == hashSearchCursorFormat {
+		return 8
+	}
+	return record.KeySize
 }
 
 // GetDepth returns the number of records.
@@ -36,7 +46,7 @@ func (c *SearchCursor) GetDepth() int {
 	if c == nil {
 		return 0
 	}
-	return len(c.keyHashes)
+	return len(c.keys)
 }
 
 // CountRecords returns the number of records in ranges, which are disjoint.
@@ -45,8 +55,8 @@ func (c *SearchCursor) CountRecords(ranges []record.Range) (count int) {
 		return 0
 	}
 	for _, keyRange := range ranges {
-		start, _ := slices.BinarySearch(c.keyHashes, keyRange.First)
-		for ; start < len(c.keyHashes) && c.keyHashes[start] <= keyRange.Last; start++ {
+		start := sort.Search(len(c.keys), func(i int) bool { return c.keys[i].Hash() >= keyRange.First })
+		for ; start < len(c.keys) && c.keys[start].Hash() <= keyRange.Last; start++ {
 			count++
 		}
 	}
@@ -66,7 +76,8 @@ func (c *SearchCursor) Excludes(key record.Key, group record.Group) bool {
 	if c == nil {
 		return false
 	}
-	_, isReturned := slices.BinarySearch(c.keyHashes, key.Hash())
+	clear(key[getKeyBytes(c.format):])
+	_, isReturned := slices.BinarySearchFunc(c.keys, key, record.Key.Compare)
 	return isReturned || group != record.NoGroup && c.groupCounts[group] >= c.groupLimit
 }
 
@@ -99,22 +110,26 @@ func (s *Search) computeFingerprint() uint64 {
 }
 
 // EncodeCursor returns the text that continues s after a full page, or "" at the maximum depth.
-func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
+// isUpgraded says that every node reads whole keys. The first page decides the format.
+func (s *Search) EncodeCursor(isUpgraded bool, page iter.Seq2[record.Key, record.Group]) string {
 	depth := s.Cursor.GetDepth() + s.K
 	if depth >= maxSearchDepth {
 		return ""
 	}
 	content := binary.BigEndian.AppendUint64(make([]byte, 0, 8+16*depth), s.fingerprint)
+	format := byte(hashSearchCursorFormat)
 	if s.Cursor != nil {
-		content = append(content, s.Cursor.encodedRecords...)
+		format, content = s.Cursor.format, append(content, s.Cursor.encodedRecords...)
+	} else if isUpgraded {
+		format = keySearchCursorFormat
 	}
 	for key, group := range page {
-		content = binary.BigEndian.AppendUint64(content, key.Hash())
+		content = append(content, key[:getKeyBytes(format)]...)
 		if s.Grouping != nil {
 			content = binary.BigEndian.AppendUint64(content, uint64(group))
 		}
 	}
-	return encodeToken(searchCursorFormat, s.clusterID, content)
+	return encodeToken(format, s.clusterID, content)
 }
 
 func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
@@ -122,8 +137,11 @@ func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
 		return nil, newTooLargeError("cursor", len(text), maxSearchCursorBytes)
 	}
 	var fingerprint uint64
-	cursor := &SearchCursor{}
-	err := decodeToken(searchCursorFormat, s.clusterID, text, func(decoder *wire.Decoder) {
+	cursor := &SearchCursor{format: keySearchCursorFormat}
+	if data, ok := decodeWithChecksum(text); ok && data[0] == hashSearchCursorFormat {
+		cursor.format = hashSearchCursorFormat
+	}
+	err := decodeToken(cursor.format, s.clusterID, text, func(decoder *wire.Decoder) {
 		fingerprint = decoder.ReadUint64()
 		cursor.encodedRecords = decoder.ReadFixed(uint64(len(decoder.Remaining())))
 	})
@@ -139,14 +157,16 @@ func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
 	}
 	decoder := wire.NewDecoder(cursor.encodedRecords)
 	for decoder.HasMore() {
-		cursor.keyHashes = append(cursor.keyHashes, decoder.ReadUint64())
+		var key record.Key
+		copy(key[:], decoder.ReadFixed(uint64(getKeyBytes(cursor.format))))
+		cursor.keys = append(cursor.keys, key)
 		if s.Grouping != nil {
 			cursor.groupCounts[record.Group(decoder.ReadUint64())]++
 		}
 	}
-	if decoder.Err() != nil || len(cursor.keyHashes) >= maxSearchDepth {
+	if decoder.Err() != nil || len(cursor.keys) >= maxSearchDepth {
 		return nil, newMalformedCursorError(text)
 	}
-	slices.Sort(cursor.keyHashes)
+	slices.SortFunc(cursor.keys, record.Key.Compare)
 	return cursor, nil
 }

@@ -13,7 +13,9 @@ import (
 const (
 	backupCursorFormat = 0x81
 	changeCursorFormat = 0x82
-	searchCursorFormat = 0x83
+	// A search cursor has whole keys, or their hashes while a node cannot read those.
+	hashSearchCursorFormat = 0x83
+	keySearchCursorFormat  = 0x84
 )
 
 func encodeToken(format byte, clusterID uint64, content []byte) string {

@@ -306,11 +306,11 @@ type ShardWrite struct {
 	Ordinals []uint32 `protobuf:"varint,3,rep,packed,name=ordinals,proto3" json:"ordinals,omitempty"`
 	// Elastic writes use only the capacity that other writes leave.
 	Elastic bool `protobuf:"varint,4,opt,name=elastic,proto3" json:"elastic,omitempty"`
-	// For each operation, how many later operations of the client's request have
-	// the same id. Empty if all are 0.
-	SuccessorCounts []uint32 `protobuf:"varint,5,rep,packed,name=successor_counts,json=successorCounts,proto3" json:"successor_counts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For each operation, whether a later operation of the client's request has
+	// the same id. Empty if none has.
+	HasSuccessors []bool `protobuf:"varint,5,rep,packed,name=has_successors,json=hasSuccessors,proto3" json:"has_successors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardWrite) Reset() {
@@ -371,9 +371,9 @@ func (x *ShardWrite) GetElastic() bool {
 	return false
 }
 
-func (x *ShardWrite) GetSuccessorCounts() []uint32 {
+func (x *ShardWrite) GetHasSuccessors() []bool {
 	if x != nil {
-		return x.SuccessorCounts
+		return x.HasSuccessors
 	}
 	return nil
 }
@@ -2730,7 +2730,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\aRefusal\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lagbound.v1.ErrorR\x05error\x123\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1b.lagbound.peer.v1.ShardInfoR\x06shards\"\xb6\x01\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1b.lagbound.peer.v1.ShardInfoR\x06shards\"\xb2\x01\n" +
 	"\n" +
 	"ShardWrite\x12\x1e\n" +
 	"\n" +
@@ -2738,8 +2738,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"operations\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x1a\n" +
 	"\bordinals\x18\x03 \x03(\rR\bordinals\x12\x18\n" +
-	"\aelastic\x18\x04 \x01(\bR\aelastic\x12)\n" +
-	"\x10successor_counts\x18\x05 \x03(\rR\x0fsuccessorCounts\"H\n" +
+	"\aelastic\x18\x04 \x01(\bR\aelastic\x12%\n" +
+	"\x0ehas_successors\x18\x05 \x03(\bR\rhasSuccessors\"H\n" +
 	"\bDeadline\x12\x1f\n" +
 	"\vstart_token\x18\x01 \x01(\fR\n" +
 	"startToken\x12\x1b\n" +

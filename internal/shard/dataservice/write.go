@@ -21,6 +21,10 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		if err != nil {
 			return nil, newMalformedError("operations", err)
 		}
+		data := s.data.Load()
+		if len(write.GetIdempotencyKey()) > 0 && data != nil && data.GetEntryVersionLimit() >= statemachine.Version4 {
+			writes[i].EnableFullResults(write.GetHasSuccessors())
+		}
 	}
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))

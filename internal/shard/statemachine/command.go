@@ -32,6 +32,7 @@ const (
 	checksumKind
 	restoreKind
 	recoveryKind
+	fullResultsWriteKind
 )
 
 // Header carries the leader's observations, so that all replicas decide alike.
@@ -136,6 +137,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 		switch decoder.ReadUint8() {
 		case writeKind:
 			commands = append(commands, readWrite(&decoder))
+		case fullResultsWriteKind:
+			commands = append(commands, readFullResultsWrite(&decoder))
 		case purgeKind:
 			commands = append(commands, readPurge(&decoder))
 		case restoreKind:

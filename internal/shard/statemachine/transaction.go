@@ -51,6 +51,8 @@ type transactionBuffers struct {
 	arena   []byte
 	changes store.ChangeWriter
 	results map[resultKey][]byte
+	// resultBytes sums the capacities of the values in results.
+	resultBytes int
 }
 
 func (t *transaction) begin() {
@@ -63,7 +65,7 @@ func (t *transaction) releaseBuffers() {
 	clear(t.rows)
 	clear(t.rowIndexes)
 	clear(t.results)
-	t.rows, t.arena = t.rows[:0], t.arena[:0]
+	t.rows, t.arena, t.resultBytes = t.rows[:0], t.arena[:0], 0
 	t.changes.Reset()
 	if cap(t.arena) <= 2*maxTransactionBytes {
 		buffersPool.Put(t.transactionBuffers)
@@ -73,7 +75,7 @@ func (t *transaction) releaseBuffers() {
 
 func (t *transaction) getBufferedBytes() int {
 	const rowBytes = 450
-	return t.batch.GetSize() + len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows)
+	return t.batch.GetSize() + len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows) + t.resultBytes
 }
 
 // getView returns a view of the store as of the previous commit.

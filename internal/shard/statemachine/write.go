@@ -3,6 +3,7 @@ package statemachine
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -10,6 +11,10 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+var errTermChanged = apierror.New(apierror.Unavailable, "the leader changed while the write was on its way to the log")
 
 // Write is a client's operations on one shard.
 type Write struct {
@@ -24,6 +29,9 @@ type Write struct {
 	ends                      []int
 	weight                    uint64
 	hasPatchOptions, hasLists bool
+	// EnableFullResults sets these.
+	savesFullResults bool
+	hasSuccessors    []bool
 }
 
 // NewWrite decodes concatenated operations, and retains its arguments. See
@@ -56,6 +64,30 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 	return write, nil
 }
 
+// EnableFullResults makes a write with an idempotency key save the full form of results, failures included,
+// which requires Version4. See peerpb.ShardWrite for hasSuccessors.
+func (w *Write) EnableFullResults(hasSuccessors []bool) {
+	w.savesFullResults, w.hasSuccessors = true, hasSuccessors
+}
+
+func (w *Write) hasSuccessor(i int) bool { return i < len(w.hasSuccessors) && w.hasSuccessors[i] }
+
+func (w *Write) getOperationID(i int) operationID {
+	id := operationID{key: w.operations[i].Key}
+	if len(w.ordinals) > 0 {
+		id.ordinal = w.ordinals[i]
+	}
+	return id
+}
+
+func (w *Write) computeFingerprint(i int) uint32 {
+	start := 0
+	if i > 0 {
+		start = w.ends[i-1]
+	}
+	return crc32.Checksum(w.encoded[start:w.ends[i]], castagnoli)
+}
+
 // GetRange returns the smallest range that contains all the keys.
 func (w *Write) GetRange() record.Range {
 	first := w.operations[0].Key.Hash()
@@ -71,7 +103,7 @@ func (w *Write) GetRange() record.Range {
 func (w *Write) GetWeight() uint64 { return w.weight }
 
 // GetSize implements Command.
-func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + 32 }
+func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + len(w.hasSuccessors) + 32 }
 
 // PatchOptionsVersion is the first entry version that can hold upsert and replace_fields.
 const PatchOptionsVersion = 3
@@ -80,6 +112,9 @@ const PatchOptionsVersion = 3
 const ListsVersion = 3
 
 func (w *Write) getRequiredVersion() uint8 {
+	if w.savesFullResults {
+		return Version4
+	}
 	if w.hasLists {
 		return ListsVersion
 	}
@@ -90,7 +125,18 @@ func (w *Write) getRequiredVersion() uint8 {
 }
 
 func (w *Write) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, writeKind), w.encoded), w.idempotencyKey)
+	if !w.savesFullResults {
+		return w.appendOperations(append(buffer, writeKind))
+	}
+	buffer = binary.AppendUvarint(w.appendOperations(append(buffer, fullResultsWriteKind)), uint64(len(w.hasSuccessors)))
+	for _, hasSuccessor := range w.hasSuccessors {
+		buffer = wire.AppendBool(buffer, hasSuccessor)
+	}
+	return buffer
+}
+
+func (w *Write) appendOperations(buffer []byte) []byte {
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, w.encoded), w.idempotencyKey)
 	buffer = binary.AppendUvarint(buffer, uint64(len(w.ordinals)))
 	for _, ordinal := range w.ordinals {
 		buffer = binary.AppendUvarint(buffer, uint64(ordinal))
@@ -111,6 +157,18 @@ func readWrite(decoder *wire.Decoder) *Write {
 	return write
 }
 
+func readFullResultsWrite(decoder *wire.Decoder) *Write {
+	write := readWrite(decoder)
+	hasSuccessors := make([]bool, decoder.ReadCount())
+	for i := range hasSuccessors {
+		hasSuccessors[i] = decoder.ReadBool()
+	}
+	if write != nil {
+		write.EnableFullResults(hasSuccessors)
+	}
+	return write
+}
+
 func (w *Write) applyTo(t *transaction) (Result, error) {
 	if !t.state.Range.Covers(w.GetRange()) {
 		return Result{OutOfRange: true}, nil
@@ -120,26 +178,22 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 		return Result{}, err
 	}
 	result := Result{Versions: make([]uint64, len(w.operations)), Found: make([]bool, len(w.operations))}
-	var failures map[record.Key]*apierror.Error
+	// Another leader may have expired the saved results since this one checked Deadline.
+	isOutdated := w.savesFullResults && t.entryTerm > t.header.Term+1
 	for i := range w.operations {
 		operation := &w.operations[i]
 		if t.isEntryFull() {
 			result.Errors = append(result.Errors, OperationError{Index: i, Error: errDeferred})
 			continue
 		}
+		if isOutdated {
+			result.Errors = append(result.Errors, OperationError{Index: i, Error: errTermChanged})
+			continue
+		}
 		if err := t.accessRow(operation.Key); err != nil {
 			return Result{}, err
 		}
-		var applied outcome
-		var failure *apierror.Error
-		if earlier := failures[operation.Key]; earlier != nil {
-			failure = apierror.New(earlier.Code, "an earlier operation on id %q in this batch failed: %s", operation.ID, earlier.Message)
-		} else if applied, failure = history.applyOnce(t, i); failure != nil {
-			if failures == nil {
-				failures = map[record.Key]*apierror.Error{}
-			}
-			failures[operation.Key] = failure
-		}
+		applied, failure := history.applyOnce(t, i)
 		if failure != nil {
 			result.Errors = append(result.Errors, OperationError{Index: i, Error: failure})
 		}

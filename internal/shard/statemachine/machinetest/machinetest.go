@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,6 +57,17 @@ func NewWrite(t testing.TB, idempotencyKey string, operations ...record.Operatio
 	}
 	write, err := statemachine.NewWrite(encoded, hashedKey, ordinals)
 	require.NoError(t, err)
+	return write
+}
+
+// NewVersion4Write is NewWrite in an upgraded cluster.
+func NewVersion4Write(t testing.TB, idempotencyKey string, operations ...record.Operation) *statemachine.Write {
+	hasSuccessors, isSeen := make([]bool, len(operations)), map[record.Key]bool{}
+	for i, operation := range slices.Backward(operations) {
+		hasSuccessors[i], isSeen[operation.Key] = isSeen[operation.Key], true
+	}
+	write := NewWrite(t, idempotencyKey, operations...)
+	write.EnableFullResults(hasSuccessors)
 	return write
 }
 

@@ -1,0 +1,201 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+// fullValueBytes bounds the work of a write, since any number of requests may share
+// a key. It is part of the format: all replicas must store results alike.
+const fullValueBytes = 32 << 10
+
+type resultKey struct {
+	generation store.Generation
+	key        record.Key
+}
+
+// history holds the results that a write's idempotency key has already had. Once a key's value
+// in a generation has fullValueBytes, each further result is a value of its own.
+type history struct {
+	write *Write
+	saved savedResults
+	// encoded is the value in the open generation, which ends at lastVersion.
+	encoded     []byte
+	lastVersion uint64
+	isChanged   bool
+	isFull      bool
+	// failures holds the first failure of each id in the write.
+	failures map[record.Key]idFailure
+}
+
+type idFailure struct {
+	cause       *apierror.Error
+	isReusedKey bool
+}
+
+func (t *transaction) loadHistory(write *Write) (*history, error) {
+	h := &history{write: write}
+	if len(write.idempotencyKey) == 0 {
+		return h, nil
+	}
+	var value []byte
+	for _, generation := range t.state.Generations {
+		var err error
+		if value, err = h.loadValue(t, resultKey{generation, record.Key(write.idempotencyKey)}); err != nil {
+			return nil, err
+		}
+		h.isFull = len(value) >= fullValueBytes
+		for i := 0; h.isFull && i < len(write.operations); i++ {
+			if err := h.loadOverflow(t, generation, write.getOperationID(i)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if !h.isFull {
+		const resultBytes = 23
+		h.encoded = append(make([]byte, 0, len(value)+resultBytes*len(write.operations)+8), value...)
+	}
+	return h, nil
+}
+
+// loadValue adds the results under key to saved. The value is valid until the next call.
+func (h *history) loadValue(t *transaction, key resultKey) (value []byte, err error) {
+	if value = t.results[key]; value == nil {
+		if value, err = t.getView().GetResults(key.generation, key.key); err != nil {
+			return nil, err
+		}
+	}
+	if h.lastVersion, err = h.saved.decodeValue(value, key.generation == getOpenGeneration(t.state)); err != nil {
+		return nil, fmt.Errorf("%w: saved results %x: %w", store.ErrCorrupt, key.key, err)
+	}
+	return value, nil
+}
+
+// loadOverflow adds the results of id and its predecessor in a full generation.
+func (h *history) loadOverflow(t *transaction, generation store.Generation, id operationID) error {
+	keys := append(make([]record.Key, 0, 3), h.getOverflowKey(id, false), h.getOverflowKey(id, true))
+	if id.ordinal > 0 {
+		keys = append(keys, h.getOverflowKey(operationID{id.key, id.ordinal - 1}, true))
+	}
+	for _, key := range keys {
+		if _, err := h.loadValue(t, resultKey{generation, key}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getOverflowKey returns the key of an operation's result in a full generation.
+func (h *history) getOverflowKey(id operationID, isFullForm bool) record.Key {
+	key := record.Key(h.write.idempotencyKey)
+	binary.BigEndian.PutUint64(key[8:], binary.BigEndian.Uint64(key[8:])^id.getShortID())
+	if isFullForm {
+		binary.BigEndian.PutUint64(key[:], key.Hash()^binary.BigEndian.Uint64(id.key[8:]))
+	}
+	return key
+}
+
+// applyOnce applies operation i of the write, unless its result is saved.
+func (h *history) applyOnce(t *transaction, i int) (outcome, *apierror.Error) {
+	write, operation := h.write, &h.write.operations[i]
+	earlier := h.failures[operation.Key]
+	if len(write.idempotencyKey) == 0 || earlier.isReusedKey {
+		return h.applyInOrder(t, operation)
+	}
+	id := write.getOperationID(i)
+	result, isSaved := h.saved.findResult(id)
+	if isSaved && earlier.cause != nil {
+		return h.applyInOrder(t, operation)
+	}
+	if failure := h.checkReuse(i); failure != nil {
+		h.recordFailure(operation.Key, idFailure{cause: failure, isReusedKey: true})
+		return outcome{}, failure
+	}
+	if result.version != 0 {
+		// Every abandoned attempt was sent before this one succeeded, so the retention starts again.
+		if write.savesFullResults && !result.isInOpenGeneration {
+			h.addResult(t, id, result)
+		}
+		return result.outcome, nil
+	}
+	if !isSaved {
+		result = savedResult{fingerprint: write.computeFingerprint(i), hasSuccessor: write.hasSuccessor(i)}
+	}
+	var failure *apierror.Error
+	result.outcome, failure = h.applyInOrder(t, operation)
+	// A retry evaluates a failed operation again. It is saved only so that no other can take its position.
+	if failure == nil || write.savesFullResults && !result.isInOpenGeneration && !t.header.DiskFull {
+		h.addResult(t, id, result)
+	}
+	return result.outcome, failure
+}
+
+// checkReuse returns an error if the key's first request did not have operation i at its position.
+func (h *history) checkReuse(i int) *apierror.Error {
+	id, message := h.write.getOperationID(i), ""
+	saved, isSaved := h.saved.findResult(id)
+	switch {
+	case isSaved && saved.fingerprint == h.write.computeFingerprint(i):
+	case isSaved && saved.version != 0:
+		message = record.ReusedKeyMessage
+	case isSaved:
+		message = record.ReusedFailedKeyMessage
+	case id.ordinal > 0:
+		if previous, exists := h.saved.findResult(operationID{id.key, id.ordinal - 1}); exists && !previous.hasSuccessor {
+			message = "the idempotency key was already used for fewer operations"
+		}
+	}
+	if message == "" {
+		return nil
+	}
+	return apierror.New(apierror.InvalidArgument, "%s on id %q", message, h.write.operations[i].ID)
+}
+
+// applyInOrder applies operation, unless an earlier one on its id has failed.
+func (h *history) applyInOrder(t *transaction, operation *record.Operation) (outcome, *apierror.Error) {
+	if cause := h.failures[operation.Key].cause; cause != nil {
+		return outcome{}, apierror.New(cause.Code,
+			"an earlier operation on id %q in this batch failed: %s", operation.ID, cause.Message)
+	}
+	applied, failure := t.applyOperation(operation)
+	if failure != nil {
+		h.recordFailure(operation.Key, idFailure{cause: failure})
+	}
+	return applied, failure
+}
+
+func (h *history) recordFailure(key record.Key, failure idFailure) {
+	if h.failures == nil {
+		h.failures = map[record.Key]idFailure{}
+	}
+	h.failures[key] = failure
+}
+
+func (h *history) addResult(t *transaction, id operationID, result savedResult) {
+	appendResult := savedResult.appendShortForm
+	if h.write.savesFullResults {
+		appendResult = savedResult.appendFullForm
+	}
+	if h.isFull {
+		t.setResults(h.getOverflowKey(id, h.write.savesFullResults), appendResult(result, nil, id, 0))
+	} else {
+		h.encoded, h.lastVersion, h.isChanged = appendResult(result, h.encoded, id, h.lastVersion), result.version, true
+	}
+}
+
+func (h *history) save(t *transaction) {
+	if h.isChanged {
+		t.setResults(record.Key(h.write.idempotencyKey), h.encoded)
+	}
+}
+
+// setResults buffers the value of key in the open generation.
+func (t *transaction) setResults(key record.Key, value []byte) {
+	openKey := resultKey{getOpenGeneration(t.state), key}
+	t.resultBytes += cap(value) - cap(t.results[openKey])
+	t.results[openKey] = value
+}
