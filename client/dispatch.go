@@ -107,7 +107,8 @@ func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint,
 			w.client.router.getTable(minRouteAge)
 			target = pool.selectEndpoint(mutationCall, target)
 		}
-		if groups = remaining; len(groups) == 0 || !retries.waitForRetry(ctx, retryAfter) {
+		groups = remaining
+		if len(groups) == 0 || !retries.waitForRetry(ctx, retryAfter) || time.Since(w.startedAt) > MaxWriteTimeout {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
@@ -52,6 +53,7 @@ func (c *Client) writeOperations(ctx context.Context, operations []*lagboundv1.O
 	defer cancel()
 
 	write := &writeCall{client: c, isElastic: isElastic, operations: make([]operationState, len(operations))}
+	write.startedAt = time.Now().Round(0)
 	for stageIndex, stage := range write.planStages(operations) {
 		write.runStage(ctx, deriveStageKey(key, stageIndex), stage)
 	}
@@ -99,8 +101,10 @@ func (g *idGroup) findFailure() *Error {
 
 // writeCall is the state of one call to Write.
 type writeCall struct {
-	client     *Client
-	isElastic  bool
+	client    *Client
+	isElastic bool
+	// startedAt is on the wall clock, which unlike a context's deadline counts a suspend of the machine.
+	startedAt  time.Time
 	operations []operationState
 }
 

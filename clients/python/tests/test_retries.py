@@ -80,6 +80,25 @@ def test_lost_response_is_settled_by_retry(client: Client, proxy: FaultProxy) ->
     assert proxy.faults == ["forward"]
 
 
+def test_repeated_call_may_omit_and_reorder_ids(client: Client) -> None:
+    ids = [f"m{index}" for index in range(1500)] + ["m0", "m1499", "m0"]
+    operations = [lagbound.Put(id, fields={"price": index}) for index, id in enumerate(ids)]
+    expected = [result.version for result in client.write(operations, idempotency_key="job")]
+    for indexes in (range(1000, 1499), range(1498, 0, -1), [1499, 0, 1500, 1501, 1502]):
+        results = client.write([operations[index] for index in indexes], idempotency_key="job")
+        assert [result.version for result in results] == [expected[index] for index in indexes]
+    assert client.get("m0").fields == {"price": 1502}
+
+
+def test_write_is_not_retried_after_suspend(
+    proxy: FaultProxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    proxy.faults = ["drop_response", "forward"]
+    monkeypatch.setattr("time.time", lambda: 3600.0 * len(proxy.client_ports))
+    with Client(proxy.address) as proxied, pytest.raises(lagbound.OutcomeUnknownError):
+        proxied.put("a")
+
+
 def test_refusal_after_lost_response_stays_unknown(proxy: FaultProxy) -> None:
     proxy.faults = ["drop_response", "overload"]
     with Client(proxy.address, timeout=1) as proxied:

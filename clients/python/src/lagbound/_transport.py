@@ -202,7 +202,7 @@ class RetrySchedule:
         self.retry_after = 0.0
 
     def __iter__(self) -> Iterator[float]:
-        start = time.monotonic()
+        start, wall_start = time.monotonic(), time.time()
         attempt_timeout, backoff = self._transport.timeouts.attempt, _MIN_BACKOFF
         for attempt_count in itertools.count(1):
             attempt_start = time.monotonic()
@@ -220,5 +220,6 @@ class RetrySchedule:
             time.sleep(delay)
             backoff = min(2 * backoff, _MAX_BACKOFF)
             # The process may have been suspended, and an idempotency key may have expired.
-            if time.monotonic() - start >= self._timeout:
+            # Only the wall clock counts a suspend of the machine.
+            if max(time.monotonic() - start, time.time() - wall_start) >= self._timeout:
                 return

@@ -2,7 +2,7 @@
 
 import hashlib
 import secrets
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -40,8 +40,9 @@ class _Entry:
 
 @dataclass(slots=True)
 class _Batch:
-    key: str
-    entries: list[_Entry] = field(default_factory=list)
+    """Consecutive operations, which take one request for each index of an idempotency key."""
+
+    entries_by_key_index: dict[int, list[_Entry]] = field(default_factory=dict)
     ids: set[str] = field(default_factory=set)
 
 
@@ -53,6 +54,7 @@ class Writer:
         # A digest is a valid header value whatever the caller's key is.
         key = idempotency_key or secrets.token_hex(16)
         self._key = hashlib.sha256(key.encode()).hexdigest()
+        self._is_repeatable = bool(idempotency_key)
         self._prefix = b'{"elastic":true,"operations":[' if elastic else b'{"operations":['
         self._results: list[WriteResult] = []
         self._errors_by_id: dict[str, LagboundError] = {}
@@ -79,27 +81,40 @@ class Writer:
         return self._results
 
     def _split_batches(self, operations: Iterable[Operation]) -> Iterator[_Batch]:
-        """The batches depend only on `operations`, so a repeated call repeats their keys."""
-        batch, byte_count = _Batch(f"{self._key}/0"), 0
-        for operation in operations:
-            if len(batch.entries) == MAX_BATCH_SIZE or byte_count >= _MAX_BATCH_BYTES:
+        """Give the operations on one id another key index in each request.
+
+        A repeated call may omit or reorder ids, so there the index counts the earlier operations
+        on the id. Otherwise a batch has one index, and is one request.
+        """
+        batch, start, byte_count = _Batch(), 0, 0
+        counts_by_id: Counter[str] = Counter()
+        for index, operation in enumerate(operations):
+            if index - start == MAX_BATCH_SIZE or byte_count >= _MAX_BATCH_BYTES:
                 yield batch
-                batch, byte_count = _Batch(f"{self._key}/{len(self._results)}"), 0
+                batch, start, byte_count = _Batch(), index, 0
             entry = _Entry(WriteResult(operation.id))
             try:
                 entry.encoded = encode_operation(operation)
             except InvalidArgumentError as error:
                 entry.result.error = error
             self._results.append(entry.result)
-            batch.entries.append(entry)
+            key_index = start
+            if self._is_repeatable:
+                key_index = counts_by_id[operation.id]
+                counts_by_id[operation.id] += 1
+            batch.entries_by_key_index.setdefault(key_index, []).append(entry)
             batch.ids.add(operation.id)
             byte_count += len(entry.encoded)
-        if batch.entries:
+        if batch.ids:
             yield batch
 
     def _send_batch(self, batch: _Batch) -> None:
+        for key_index, entries in sorted(batch.entries_by_key_index.items()):
+            self._send_unless_blocked(f"{self._key}/{key_index}", entries)
+
+    def _send_unless_blocked(self, key: str, entries: list[_Entry]) -> None:
         sendable = []
-        for entry in batch.entries:
+        for entry in entries:
             result = entry.result
             if result.error is not None:
                 self._errors_by_id.setdefault(result.id, result.error)
@@ -110,7 +125,7 @@ class Writer:
             else:
                 sendable.append(entry)
         if sendable:
-            self._send_entries(batch.key, sendable)
+            self._send_entries(key, sendable)
         for entry in sendable:
             result = entry.result
             if result.error is not None:
