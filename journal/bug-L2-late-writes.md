@@ -14,7 +14,10 @@ and a command in a leader's queue.
 1. `inflight.NewListener` polls its accept queue and notices pauses of the process. If a connection was unread for more than 15 s, both servers
    refuse its writes and administrative requests, and close it. Reads are still served.
 2. The coordinator gives a write with a key 30 s. It states that deadline on the leader's clock, as an offset from a reading in an earlier response,
-   so a wait anywhere between the two counts. The leader checks it after it has taken the time of the entry.
+   so a wait anywhere between the two counts. The leader checks it after it has taken the time of the entry,
+   and replicas refuse an entry that was logged after another leader's term.
+3. A retry that finds a result in an older generation saves it again. Every abandoned attempt was sent before that retry succeeded, so a delay in the
+   network has the whole retention, however long the client retried. This part needs shard log entry version 4.
 
 Rejected: an expiry time from the client, which plain HTTP clients do not send and a wrong wall clock breaks; and a longer retention, which only needs a longer pause.
 
@@ -22,7 +25,8 @@ Rejected: an expiry time from the client, which plain HTTP clients do not send a
 Only keys that are never forgotten could tell them apart. A suspend that stops the monotonic clock is outside the fault model.
 
 **Tests.** `TestWritesThatWaitedInTheSocketsOfAPausedNodeAreNotApplied`, `TestConnectionThatWaitedThroughASlowStartIsOutdated`,
-`TestPeerCallAfterItsDeadlineIsNotApplied` and `TestAdmittedWriteAfterItsDeadlineIsNotLogged`.
+`TestPeerCallAfterItsDeadlineIsNotApplied`, `TestAdmittedWriteAfterItsDeadlineIsNotLogged`,
+`TestWriteThatIsLoggedInALaterTermIsRefused` and `TestResultLastsTenMinutesFromTheLastSuccessfulAttempt`.
 
 **Cost.** After a pause of more than 15 s, the first write on each older connection fails with a retryable error. A coordinator's first write
 with a key to each leader process takes a second call, as does the first after about 12 idle minutes. Operations with a key that have not reached

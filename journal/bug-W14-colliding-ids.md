@@ -1,0 +1,16 @@
+# W14: retries and search cursors took two ids with one 64-bit hash for one
+
+**Found by** a model tester of contracts, who computed such a pair in 30 s.
+
+**How it showed.** The retry of a batch with both ids got `INVALID_ARGUMENT` for an applied write. The pages of an exact search returned one of the two records.
+
+**Cause.** Saved results and search cursors held only the first half of a record's 128-bit key.
+
+**Fix.** Both hold the whole key, as the store does. A seeded 64-bit hash would be smaller, but a client chooses the idempotency key too, and could compute another pair.
+The two forms of saved results share their values, so results from before an upgrade are found without a further lookup. A cursor keeps the format of its first page.
+The buffered size of a transaction now counts its saved results.
+
+**Tests.** `TestRetryTellsIDsWithOneHashApart`, `TestRetryFindsResultsInEitherForm` and `TestSearchPagesTellIDsWithOneHashApart`.
+
+**Cost.** A saved result takes 23 bytes instead of 13, and a search cursor 22 characters for each record instead of 11.
+Shard log entry version 4 and search cursor version 2, which need every node upgraded.
