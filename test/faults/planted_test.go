@@ -32,7 +32,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)", "make([]shard.BarrierResult, len(owners))"},
 		}},
 		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
-			{"internal/shard/statemachine/idempotency.go", "h.saved[identity]; exists {", "h.saved[identity]; exists && false {"},
+			{"internal/shard/statemachine/history.go", "if result.version != 0 {", "if false {"},
 		}},
 		{checker.P1, "patch-creates-a-record", findFault(t, "kill-minority"), []patch{
 			{"internal/shard/statemachine/operation.go", "!operation.Upsert && !target.exists:", "false:"},
