@@ -47,6 +47,11 @@ func formatRecovery(response *lagboundv1.RecoverResponse, lostNames string) stri
 			"expiry, purges and members that reached only %s may be lost.\n",
 			escapeText(source), lostNames)
 	}
+	fmt.Fprintln(&text, "A recovery cancels the running purges.")
+	if names := response.GetRecoveredFields(); len(names) > 0 {
+		fmt.Fprintf(&text, "The names of some fields were lost. Their values are now in %s, without an index.\n",
+			escapeText(strings.Join(names, ", ")))
+	}
 	if response.GetRecovered() {
 		fmt.Fprintf(&text, "Recovered. To restore redundancy, start %s on empty directories.\n", lostNames)
 	} else {

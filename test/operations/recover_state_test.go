@@ -2,12 +2,16 @@ package operations
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/backup"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 func TestRestoreLoadsTheMissingRecordsAfterARecovery(t *testing.T) {
@@ -33,4 +37,35 @@ func TestRestoreLoadsTheMissingRecordsAfterARecovery(t *testing.T) {
 
 	require.Contains(t, requireSuccess(t, "restore", directory, "--endpoints", survivor.GRPCAddress), "Restored the backup.")
 	c.requireHealthy(1000)
+}
+
+func TestRecoverDeclaresTheFieldsOfLostSchemaChanges(t *testing.T) {
+	t.Parallel()
+	c := startClusterToAlter(t)
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	// The schema has the field IDs 0 to 3. The survivor has missed two declarations, but not the values of the second.
+	alterRecords(t, survivor, func(batch *store.Batch, _ *store.ShardState, key record.Key, stored *record.Record) {
+		stored.Fields = slices.Clone(stored.Fields).Append(5, record.NewKeyword("acme"))
+		batch.SetRecord(key, stored)
+	})
+	c.Kill()
+	restartNodes(t, survivor)
+	output := requireSuccess(t, buildRecoverArguments(survivor, lost, "--accept-data-loss")...)
+
+	requireReadable := func() {
+		response, err := c.client.Get(newContext(t), &lagboundv1.GetRequest{Id: "a0"})
+		require.NoError(t, err)
+		require.Len(t, response.Record.Fields, 2)
+		require.Equal(t, "acme", response.Record.Fields["recovered_field_5"].GetKeyword())
+	}
+	c.putRecords("b", 100)
+	requireReadable()
+	require.Contains(t, output, "recovered_field_4, recovered_field_5")
+	requireSuccess(t, "backup", t.TempDir(), "--endpoints", survivor.GRPCAddress)
+	c.replaceDisks(lost...)
+	c.requireHealthy(alteredRecordCount + 100)
+	for _, name := range []string{"color", "material"} {
+		requireSuccess(t, "index", "add", name, "keyword", "--endpoints", survivor.GRPCAddress)
+	}
+	requireReadable()
 }

@@ -74,6 +74,15 @@ func (f Fields) All() iter.Seq2[FieldID, Value] {
 	}
 }
 
+// CollectTypes adds the FieldType of each value but Null to types, under its FieldID.
+func (f Fields) CollectTypes(types map[uint32]uint32) {
+	for id, value := range f.All() {
+		if value.Type != Null {
+			types[uint32(id)] = uint32(value.Type)
+		}
+	}
+}
+
 // Get returns the value of field id, or Null if it is absent.
 func (f Fields) Get(id FieldID) Value {
 	for fieldID, value := range f.All() {

@@ -155,6 +155,9 @@ func (s *State) admitNode(node Node, deadID transport.NodeID, downIDs []transpor
 		return nil
 	case namesake.ID != deadID:
 		return apierror.New(apierror.Unavailable, "another node has just joined under the name %s", node.Name)
+	case s.isBeingRecovered(namesake.ID):
+		return apierror.New(apierror.Unavailable,
+			"an empty node cannot replace %s yet: %s", node.Name, s.describeUnfinishedRecovery(s.isBeingRecovered))
 	}
 	s.replaceNode(namesake, node)
 	for _, shard := range s.listGroups() {

@@ -28,6 +28,8 @@ type recovery struct {
 	manager         *Manager
 	state           *State
 	lost, survivors []transport.NodeID
+	// inspections holds the survivors' responses to the last inspection.
+	inspections map[transport.NodeID]*peerpb.InspectSurvivorResponse
 }
 
 // Recover continues every group that has no majority without the nodes in request, from its most
@@ -42,7 +44,8 @@ func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverReques
 	if err != nil {
 		return nil, err
 	}
-	if len(plan.shardIDs) == 0 && !plan.isMetadataLost && !plan.isResumed {
+	isResumed := plan.isResumed || slices.ContainsFunc(r.lost, plan.state.isBeingRecovered)
+	if len(plan.shardIDs) == 0 && !plan.isMetadataLost && !isResumed {
 		return nil, apierror.New(apierror.InvalidArgument,
 			"every shard and the metadata have a live majority, so there is nothing to recover; replace or decommission %s",
 			strings.Join(r.state.listNames(r.lost), ", "))
@@ -113,10 +116,15 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 			return nil, newNotLostError(r.state.listNames(convertIDs[transport.NodeID](response.ResponsiveNodes))...)
 		}
 	}
-	return newRecoveryPlan(responses, r.lost)
+	r.inspections = responses
+	plan, err := newRecoveryPlan(responses, r.lost)
+	if err == nil && plan.isMetadataLost {
+		err = r.checkFieldSupport()
+	}
+	return plan, err
 }
 
-// recoverGroups changes the metadata last, so that the names in a repeated request
+// recoverGroups retires the lost nodes last, so that the names in a repeated request
 // mean the same node IDs until everything else is done.
 func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.RecoverResponse) error {
 	ban := func(ctx context.Context, node transport.NodeID) (*peerpb.BanNodesResponse, error) {
@@ -136,7 +144,10 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 		plan.describeIn(response)
 		if len(plan.shardIDs) == 0 {
 			failpoint.Reach("recover/before-metadata")
-			return r.updateMetadata(ctx, plan)
+			return r.updateMetadata(ctx, plan, response)
+		}
+		if err := r.recordBeginning(ctx, plan); err != nil {
+			return err
 		}
 		force := func(ctx context.Context, id uint64) (*peerpb.ForceMembershipResponse, error) {
 			return r.forceMembership(ctx, plan, id, command)
@@ -166,17 +177,38 @@ func (r *recovery) forceMembership(
 	return r.getClient(source.node).ForceMembership(ctx, request)
 }
 
-func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan) error {
+// recordBeginning has nothing to do for metadata without a majority, which takes no update before updateMetadata.
+func (r *recovery) recordBeginning(ctx context.Context, plan *recoveryPlan) error {
+	if plan.isMetadataLost {
+		return nil
+	}
+	return r.updateState(ctx, func(state *State) { state.beginRecovery(r.lost) })
+}
+
+func (r *recovery) updateState(ctx context.Context, mutate func(*State)) error {
 	ctx, cancel := context.WithTimeout(ctx, forceTimeout)
 	defer cancel()
+	_, err := r.manager.Update(ctx, func(state *State) error {
+		mutate(state)
+		return nil
+	})
+	return err
+}
+
+func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, response *lagboundv1.RecoverResponse) error {
 	if !plan.isMetadataLost {
-		_, err := r.manager.Update(ctx, func(state *State) error {
-			state.recordRecovery(r.lost, plan.replicas)
-			return nil
-		})
+		return r.updateState(ctx, func(state *State) { state.recordRecovery(r.lost, plan.replicas) })
+	}
+	fieldTypes, err := r.collectFieldTypes(ctx)
+	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, forceTimeout)
+	defer cancel()
 	next := plan.state.Clone()
+	if response.RecoveredFields, err = declareLostFields(next.Schema, fieldTypes); err != nil {
+		return err
+	}
 	next.recordRecovery(r.lost, plan.replicas)
 	next.Version += recoveryVersionGap
 	next.RecoveredVersion = next.Version

@@ -205,10 +205,8 @@ func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]su
 			vacant.ID, vacant.EntryVersion = transport.NodeID(rand.Uint64()|1), statemachine.EntryVersion
 			s.replaceNode(node, vacant)
 		}
-		if !slices.Contains(s.LostNodes, id) {
-			s.LostNodes = append(s.LostNodes, id)
-		}
 	}
+	s.beginRecovery(lost)
 }
 
 // canReplace reports whether s, as a command of the metadata group, replaces current.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,10 @@ func (m *Manager) serveInspectSurvivor(
 	}
 	unbanned := slices.DeleteFunc(convertIDs[transport.NodeID](request.LostNodes), m.host.IsBanned)
 	responsive := slices.Collect(maps.Keys(m.pollNodes(ctx, unbanned, false)))
-	response := &peerpb.InspectSurvivorResponse{ResponsiveNodes: convertIDs[uint64](responsive), HasBanned: len(unbanned) == 0}
+	response := &peerpb.InspectSurvivorResponse{
+		ResponsiveNodes: convertIDs[uint64](responsive), HasBanned: len(unbanned) == 0,
+		LoggedFieldTypes: map[uint32]uint32{}, ListsFields: true,
+	}
 	if err := m.inspectMetadata(response); err != nil {
 		return nil, err
 	}
@@ -89,7 +93,7 @@ func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reporte
 		if newShardID != 0 {
 			keyRange, pendingIDs = remaining, append(pendingIDs, newShardID)
 		}
-		return err
+		return cmp.Or(err, statemachine.CollectFieldTypes(command, response.LoggedFieldTypes))
 	})
 	if survivor != nil {
 		survivor.Shard.Range, survivor.PendingShardIds = peerpb.NewRange(keyRange), pendingIDs

@@ -65,6 +65,10 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 		warnings = append(warnings, fmt.Sprintf(
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
 	}
+	isLost := func(id transport.NodeID) bool { return state.isBeingRecovered(id) || m.host.IsBanned(id) }
+	if warning := state.describeUnfinishedRecovery(isLost); warning != "" {
+		warnings = append(warnings, warning)
+	}
 	if err := state.CheckWritable(); err != nil {
 		warnings = append(warnings, apierror.From(err, apierror.Unavailable).Message)
 	}

@@ -36,3 +36,18 @@ func PredictSplit(entry []byte, keyRange record.Range) (remaining record.Range, 
 	}
 	return keyRange, 0, err
 }
+
+// CollectFieldTypes calls record.Fields.CollectTypes for each operation in entry.
+func CollectFieldTypes(entry []byte, types map[uint32]uint32) error {
+	_, commands, err := decodeEntry(entry)
+	for _, command := range commands {
+		write, _ := command.(*Write)
+		if restore, isRestore := command.(*Restore); isRestore {
+			write = restore.Records
+		}
+		for i := 0; write != nil && i < len(write.operations); i++ {
+			write.operations[i].Fields.CollectTypes(types)
+		}
+	}
+	return err
+}

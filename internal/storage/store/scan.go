@@ -99,3 +99,14 @@ func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit func(r
 		return visit(stored.key, &decoded, embedding)
 	})
 }
+
+// ScanFields visits the fields of every record in the store, until visit returns an error.
+func (v *View) ScanFields(visit func(record.Fields) error) error {
+	return v.scanItems(record.FullRange, Parts{}, func(stored *item) (bool, error) {
+		decoded, err := v.store.decodeRecord(stored)
+		if err != nil {
+			return false, err
+		}
+		return true, visit(decoded.Fields)
+	})
+}

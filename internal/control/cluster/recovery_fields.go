@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// fieldScanTimeout bounds a read of all of a node's records, if the request has no earlier deadline.
+const fieldScanTimeout = 6 * time.Hour
+
+// checkFieldSupport returns an error if a survivor cannot take part in collectFieldTypes.
+func (r *recovery) checkFieldSupport() error {
+	outdated := slices.DeleteFunc(slices.Clone(r.survivors), func(id transport.NodeID) bool { return r.inspections[id].ListsFields })
+	if len(outdated) == 0 {
+		return nil
+	}
+	return apierror.New(apierror.InvalidArgument,
+		"a recovery of the metadata needs a release after 0.4.0 on every surviving node; upgrade %s",
+		strings.Join(r.state.listNames(outdated), ", "))
+}
+
+// collectFieldTypes returns the record.FieldType of each record.FieldID in the survivors' logs and records.
+// The logs were inspected first, so an entry that is applied meanwhile is not missed.
+func (r *recovery) collectFieldTypes(ctx context.Context) (map[uint32]uint32, error) {
+	listFields := func(ctx context.Context, node transport.NodeID) (*peerpb.ListStoredFieldsResponse, error) {
+		client := peerpb.NewBackfillClient(r.manager.config.Transport.GetConnection(node))
+		return client.ListStoredFields(ctx, &peerpb.ListStoredFieldsRequest{})
+	}
+	responses, err := callInParallel(ctx, fieldScanTimeout, r.survivors, listFields)
+	types := map[uint32]uint32{}
+	for _, node := range r.survivors {
+		maps.Copy(types, r.inspections[node].GetLoggedFieldTypes())
+		maps.Copy(types, responses[node].GetFieldTypes())
+	}
+	return types, err
+}
+
+// declareLostFields declares, without an index, every field ID in types that schema lacks, and returns
+// the names. Their values stay readable, and no later field takes such an ID.
+func declareLostFields(schema *record.Schema, types map[uint32]uint32) (names []string, err error) {
+	fieldCount := 0
+	for id := range types {
+		if id < record.MaxFieldCount {
+			fieldCount = max(fieldCount, int(id)+1)
+		}
+	}
+	for id := len(schema.Fields); id < fieldCount; id++ {
+		name := fmt.Sprint("recovered_field_", id)
+		for slices.ContainsFunc(schema.Fields, func(field record.Field) bool { return field.Name == name }) {
+			name += "_"
+		}
+		// A field without values may have any type.
+		if err := schema.AddField(name, cmp.Or(record.FieldType(types[uint32(id)]), record.Int64).String()); err != nil {
+			return nil, err
+		}
+		schema.Dropped |= record.NewFieldSet(record.FieldID(id))
+		schema.Version++
+		names = append(names, name)
+	}
+	return names, nil
+}
