@@ -46,14 +46,6 @@ func visitParts(ctx context.Context, config Config, manifest *Manifest, visit fu
 	return group.Wait()
 }
 
-// Verify reads every part of a backup and compares its digest with the manifest's.
-func Verify(ctx context.Context, config Config, manifest *Manifest) error {
-	return visitParts(ctx, config, manifest, func(_ context.Context, counter *progress, part Part, _ []byte) error {
-		counter.add(int64(part.RecordCount))
-		return nil
-	})
-}
-
 // Restore loads a backup into an initialized, empty cluster, or completes an
 // interrupted restore of the same backup. It does nothing and returns false if
 // the cluster has completed that restore, and has had no write since.

@@ -33,6 +33,8 @@ type OperationEncoder struct {
 	fields    record.Fields
 	embedding record.Embedding
 	payload   []byte
+	// extraFieldsBytes is added to record.MaxFieldsBytes.
+	extraFieldsBytes int
 }
 
 // Append appends the encoding of message, whose id has the given key, to buffer.
@@ -77,8 +79,8 @@ func (e *OperationEncoder) setContent(operation *record.Operation, schema *recor
 	if err := e.encodeFields(schema, message.Fields, isPatch); err != nil {
 		return err
 	}
-	if len(e.fields) > record.MaxFieldsBytes {
-		return newTooLargeError("fields", len(e.fields), record.MaxFieldsBytes)
+	if limit := record.MaxFieldsBytes + e.extraFieldsBytes; len(e.fields) > limit {
+		return newTooLargeError("fields", len(e.fields), limit)
 	}
 	operation.Fields = e.fields
 	operation.ClearEmbedding = isPatch && message.ClearEmbedding

@@ -8,6 +8,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
+// maxRenumberingBytes bounds the growth of a record's fields under other field IDs, of which those from 32 take one more byte.
+const maxRenumberingBytes = record.MaxFieldCount - 32
+
 // RestoredRecord is an encoded put whose IfVersion is the record's version.
 type RestoredRecord struct {
 	Hash    uint64
@@ -22,7 +25,7 @@ func ParseRestoredRecords(
 	if err := ValidateBatchSize("records", len(messages)); err != nil {
 		return nil, err
 	}
-	var encoder OperationEncoder
+	encoder := OperationEncoder{extraFieldsBytes: maxRenumberingBytes}
 	records, size := make([]RestoredRecord, len(messages)), 0
 	for i, message := range messages {
 		if version := message.GetVersion(); version == 0 || version > maxVersion {
