@@ -18,17 +18,19 @@ import (
 // markInterval bounds the age of a copy that a restore can hide by skipping unchanged files.
 const markInterval = 10 * time.Second
 
+var errStartCanceled = errors.New("a shutdown was requested during the start")
+
 var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 1}
 
 // checkForCopy sets n.directory.isCopy, and fails if the original node is running.
 // It precedes every message to a peer, and every write to the Raft log.
-func (n *node) checkForCopy(peerAddress string, listener net.Listener) error {
+func (n *node) checkForCopy(ctx context.Context, peerAddress string, listener net.Listener) error {
 	d := n.directory
 	raftDirectory := copycheck.Directory{FS: d.fs, Path: d.getPath(raftName)}
 	if err := d.detectCopy(raftDirectory); err != nil {
 		return err
 	}
-	if err := n.refuseDuplicate(peerAddress, listener); err != nil {
+	if err := n.refuseDuplicate(ctx, peerAddress, listener); err != nil {
 		return err
 	}
 	if err := raftDirectory.Mark(); err != nil {
@@ -86,22 +88,45 @@ func (n *node) confirmCopy() error {
 
 // refuseDuplicate fails if this node's ID answers at its recorded address. This
 // process does not serve yet, so the answer is another's.
-func (n *node) refuseDuplicate(peerAddress string, listener net.Listener) error {
+func (n *node) refuseDuplicate(ctx context.Context, peerAddress string, listener net.Listener) error {
 	state, err := n.directory.readClusterState()
 	if state == nil {
 		return err
 	}
 	recorded := state.FindNode(n.transport.NodeID())
-	if recorded == nil || recorded.PeerAddress == listener.Addr().String() {
+	if recorded == nil || recorded.PeerAddress == "" || recorded.PeerAddress == listener.Addr().String() {
 		return nil
 	}
-	mayBeDuplicate := n.directory.isCopy || recorded.PeerAddress != peerAddress
-	if mayBeDuplicate && n.transport.ProbeAddress(context.Background(), recorded.ID, recorded.PeerAddress) == transport.Running {
+	if !n.directory.isCopy && recorded.PeerAddress == peerAddress {
+		return nil
+	}
+	switch presence := n.probeOriginal(ctx, recorded); {
+	case ctx.Err() != nil:
+		return errStartCanceled
+	case presence == transport.Running:
 		return fmt.Errorf("%w: --data-dir %s is a copy of the directory of node %s, which is running at %s; "+
 			"stop that node to move it, or restore a backup to create a second cluster",
 			cluster.ErrJoinRefused, n.directory.root, recorded.Name, recorded.PeerAddress)
 	}
 	return nil
+}
+
+// probeOriginal waits, if a process holds the recorded address, until that process has answered or ended.
+func (n *node) probeOriginal(ctx context.Context, recorded *cluster.Node) transport.Presence {
+	presence := n.transport.ProbeAddress(ctx, recorded.ID, recorded.PeerAddress)
+	if presence != transport.Silent {
+		return presence
+	}
+	n.transport.StartAccepting() // The address may lead to this process.
+	for {
+		// A paused process becomes unreachable once its queue of connections is full.
+		presence = n.transport.ProbeAddress(ctx, recorded.ID, recorded.PeerAddress)
+		if presence == transport.Running || presence == transport.Absent || ctx.Err() != nil {
+			return presence
+		}
+		n.config.Logger.Warn("a process holds this node's recorded address without answering, and may be its original; "+
+			"end that process, or turn off its machine and restart this node", "address", recorded.PeerAddress)
+	}
 }
 
 // checkCopyIsConfirmed returns an error that names the voters which a copied directory awaits.

@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 // hasStarted is false if the start itself returned the error.
 func (n *node) serveUntilStopped(ctx context.Context, sockets listeners) (hasStarted bool, err error) {
 	started := make(chan error, 1)
-	go func() { started <- n.start(sockets) }()
+	go func() { started <- n.start(ctx, sockets) }()
 	select {
 	case err = <-started:
 		if err != nil {
@@ -120,7 +120,7 @@ func (n *node) serveUntilStopped(ctx context.Context, sockets listeners) (hasSta
 func (n *node) handleFailure(err error, hasStarted bool) error {
 	logger := n.config.Logger
 	switch {
-	case err == nil:
+	case err == nil, errors.Is(err, errStartCanceled):
 		return nil
 	case errors.Is(err, cluster.ErrDecommissioned):
 		logger.Info("the node was decommissioned, and stops")

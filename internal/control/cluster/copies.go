@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // inspection describes the node at an address.
@@ -44,7 +43,7 @@ func (m *Manager) checkNotDuplicated(ctx context.Context, state *State, running 
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if m.config.Transport.ProbeAddress(ctx, running.ID, recorded.PeerAddress) == transport.Absent {
+	if !m.config.Transport.ProbeAddress(ctx, running.ID, recorded.PeerAddress).HasProcess() {
 		return nil
 	}
 	// Both addresses may lead to one process, which advertises only one of them.

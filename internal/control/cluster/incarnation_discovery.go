@@ -81,7 +81,7 @@ func (m *Manager) findOriginal(ctx context.Context, state *State, moved Node) (e
 			return fmt.Sprintf("node %s at %s lacks part of its log that this node has seen", moved.Name, moved.PeerAddress), nil
 		}
 	}
-	if m.config.Transport.ProbeAddress(ctx, original.ID, original.PeerAddress) != transport.Absent {
+	if m.config.Transport.ProbeAddress(ctx, original.ID, original.PeerAddress).HasProcess() {
 		return fmt.Sprintf("node %s is at %s, and a process remains at %s", moved.Name, moved.PeerAddress, original.PeerAddress), nil
 	}
 	return "", err

@@ -52,18 +52,32 @@ func (c replayingConnection) Close() error {
 
 // Serve blocks while it accepts calls, and returns nil after Close.
 func (t *Transport) Serve() error {
-	listener := grpcListener{t.config.Listener, t.ctx, make(chan net.Conn)}
 	t.tasks.Start(func(context.Context) {
-		_ = t.server.Serve(listener) // Fails only once the transport is closed.
+		_ = t.server.Serve(t.grpcListener) // Fails only once the transport is closed.
 	})
+	t.isServing.Store(true)
+	t.StartAccepting()
+	return <-t.acceptResult
+}
+
+// StartAccepting makes the transport close each connection until Serve, so that a probe of its address is not Silent.
+func (t *Transport) StartAccepting() {
+	t.acceptLoopOnce.Do(func() {
+		go func() { t.acceptResult <- t.runAcceptLoop() }()
+	})
+}
+
+func (t *Transport) runAcceptLoop() error {
 	var unidentified unidentifiedSet
 	maxCount := min(cmp.Or(t.config.MaxUnidentifiedCount, maxUnidentifiedCount), maxUnidentifiedCount)
 	for {
 		connection, err := t.config.Listener.Accept()
 		switch {
+		case err == nil && !t.isServing.Load():
+			_ = connection.Close() // Nothing was sent on it.
 		case err == nil:
 			onPreface := unidentified.add(connection, maxCount)
-			if !t.tasks.Start(func(context.Context) { t.serveConnection(connection, listener, onPreface) }) {
+			if !t.tasks.Start(func(context.Context) { t.serveConnection(connection, onPreface) }) {
 				_ = connection.Close() // Nothing was sent on it.
 			}
 		case t.isClosed():
@@ -77,7 +91,7 @@ func (t *Transport) Serve() error {
 	}
 }
 
-func (t *Transport) serveConnection(connection net.Conn, listener grpcListener, onPreface func()) {
+func (t *Transport) serveConnection(connection net.Conn, onPreface func()) {
 	closeConnection := func() { _ = connection.Close() } // Fails only if already closed.
 	// This also covers a gRPC connection, since Server.Stop would wait for its handshake.
 	ctx, cancel := context.WithCancel(t.ctx)
@@ -93,7 +107,7 @@ func (t *Transport) serveConnection(connection net.Conn, listener grpcListener, 
 		err = t.serveStream(newSocket(connection), timeout)
 	default:
 		select {
-		case listener.connections <- replayingConnection{connection, io.MultiReader(bytes.NewReader(preface), connection), cancel}:
+		case t.grpcListener.connections <- replayingConnection{connection, io.MultiReader(bytes.NewReader(preface), connection), cancel}:
 			return
 		case <-t.ctx.Done():
 		}

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -32,13 +33,18 @@ func (t *Transport) ProbeIfSilent(node NodeID, timeout time.Duration) bool {
 type Presence int
 
 const (
-	// Absent means that the address is unreachable, or refuses the node's identity.
+	// Absent means that the address refuses the connection or the node's identity, or leads nowhere.
 	Absent Presence = iota
+	// Unreachable means that the attempt to connect has timed out.
+	Unreachable
 	// Silent means that a process holds the address without answering, as a paused node does.
 	Silent
 	// Running means that the node has answered.
 	Running
 )
+
+// HasProcess reports whether the probe has reached a process that is, or may be, the node.
+func (p Presence) HasProcess() bool { return p == Silent || p == Running }
 
 // ProbeAddress looks for node at address, in this node's cluster if it has one. The probe names
 // no sender, so its recipient learns no address from it.
@@ -50,6 +56,8 @@ func (t *Transport) ProbeAddress(ctx context.Context, node NodeID, address strin
 		return Running
 	case errors.Is(err, errNoReply):
 		return Silent
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):
+		return Unreachable
 	}
 	return Absent
 }

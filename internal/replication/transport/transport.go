@@ -81,6 +81,12 @@ type Transport struct {
 	methods        map[string]unaryMethod
 	streamHandlers map[string]StreamHandler
 
+	// Until isServing, the accept loop closes each connection.
+	isServing      atomic.Bool
+	acceptLoopOnce sync.Once
+	acceptResult   chan error
+	grpcListener   grpcListener
+
 	// ctx is that of tasks, and ends at Close.
 	ctx   context.Context
 	tasks *concurrent.Group
@@ -117,6 +123,7 @@ func New(config Config) *Transport {
 	}
 	t.tasks = concurrent.NewGroup()
 	t.ctx = t.tasks.Context()
+	t.acceptResult, t.grpcListener = make(chan error, 1), grpcListener{config.Listener, t.ctx, make(chan net.Conn)}
 	t.workers = concurrent.NewPool(t.ctx)
 	t.streamHandlers = map[string]StreamHandler{callStreamName: t.serveCalls}
 	t.server = grpc.NewServer(
