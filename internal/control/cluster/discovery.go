@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -156,13 +157,7 @@ func (m *Manager) newDiscoverRequest(state *State, address string) *peerpb.Disco
 		return request
 	}
 	request.StateVersion, request.IncarnationId = state.Version, state.getIncarnationID()
-	// A member's former address may now belong to an unrelated empty node.
-	if !slices.Contains(m.listSeeds(), address) {
-		request.InvitedName = m.config.Self.Name
-		if member := findElement(state.Nodes, func(node *Node) bool { return node.PeerAddress == address }); member != nil {
-			request.InvitedName = member.Name
-		}
-	}
+	request.InvitedName = m.selectInvitedName(state, address)
 	return request
 }
 
@@ -264,13 +259,13 @@ func (m *Manager) runDiscoveryLoop() {
 
 func (m *Manager) seekCluster(round int) error {
 	member := m.addresses.swapMember("")
-	if inviter := m.addresses.inviter.Swap(nil); inviter != nil {
-		member = *inviter
+	if member == "" {
+		member = m.takeInvitation()
 	}
 	if member == "" {
 		hasAnswer := false
 		for _, response := range m.discoverNodes(m.lifetime, m.selectSeeds(round)) {
-			hasAnswer = hasAnswer || transport.NodeID(response.Node.Id) != m.config.Self.ID
+			hasAnswer = hasAnswer || transport.NodeID(response.GetNode().GetId()) != m.config.Self.ID
 		}
 		// Contacting learned addresses only now keeps a large cluster that awaits
 		// init from opening a connection between every pair of nodes.
@@ -328,10 +323,13 @@ func sampleAddresses(addresses []string) []string {
 }
 
 // collectReachableNodes returns every node that can be reached through the known addresses,
-// this one included, or stops at the first that is in a cluster.
-func (m *Manager) collectReachableNodes(ctx context.Context) (nodes []Node, hasFoundCluster bool) {
+// this one included, and the addresses that answered. It stops at the first that is in a cluster.
+func (m *Manager) collectReachableNodes(
+	ctx context.Context,
+) (nodes []Node, hasAnswered map[string]bool, hasFoundCluster bool) {
 	nodes = []Node{newNode(newDescriptor(m.config.Self))}
 	visited := map[string]bool{m.config.Self.PeerAddress: true}
+	hasAnswered = maps.Clone(visited)
 	for pending := slices.Concat(m.listSeeds(), m.addresses.listAddresses()); len(pending) > 0; {
 		var unvisited []string
 		for _, address := range pending {
@@ -340,9 +338,10 @@ func (m *Manager) collectReachableNodes(ctx context.Context) (nodes []Node, hasF
 			}
 		}
 		pending = nil
-		for _, response := range m.discoverNodes(ctx, unvisited) {
-			if response.ClusterId != 0 {
-				return nil, true
+		for address, response := range m.discoverNodes(ctx, unvisited) {
+			hasAnswered[address] = true
+			if response == nil || response.ClusterId != 0 {
+				return nil, nil, true
 			}
 			if node := newNode(response.Node); !slices.ContainsFunc(nodes, func(other Node) bool { return other.ID == node.ID }) {
 				nodes = append(nodes, node)
@@ -350,5 +349,5 @@ func (m *Manager) collectReachableNodes(ctx context.Context) (nodes []Node, hasF
 			pending = append(pending, response.PeerAddresses...)
 		}
 	}
-	return nodes, false
+	return nodes, hasAnswered, false
 }
