@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -13,7 +14,7 @@ import (
 // discoverOtherIncarnation is the only contact between incarnations. It lets a member that has
 // missed a move of its cluster follow it. peer is the node at address.
 func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, address string, peer inspection) error {
-	if state.descendsFrom(peer.state.State) && state.expectsNode(peer.node) {
+	if state.descendsFrom(peer.state.State) && (state.expectsNode(peer.node) || state.HasDeparted(peer.node.ID)) {
 		// Only the peer can tell whether its own incarnation has continued, so this call just invites it.
 		_, err := m.getAnonymousClient(address).Discover(ctx, m.newDiscoverRequest(state, address))
 		return err
@@ -37,21 +38,25 @@ func (s *State) expectsNode(node Node) bool {
 // checkMayFollow returns an error unless this node, which has state, belongs in the incarnation of peer.
 func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspection) error {
 	next := peer.state.State
+	// Following makes a departed node set its data aside, so it needs a stamp by which to recognize a copy.
+	hasDeparted := next.HasDeparted(m.config.Self.ID) && slices.ContainsFunc(next.Nodes, func(node Node) bool {
+		return node.PeerAddress != "" && m.host.GetWitness().GetWitnessedStamp(uint64(node.ID)) != lineage.Stamp{}
+	})
 	switch {
 	case !next.descendsFrom(state):
 		return fmt.Errorf("it is in incarnation %016x, and this node is in %016x",
 			next.getIncarnationID(), state.getIncarnationID())
-	case !next.expectsNode(m.config.Self):
+	case !next.expectsNode(m.config.Self) && !hasDeparted:
 		return fmt.Errorf("its cluster has continued without this directory of node %s, which can join it only on an empty one",
 			m.config.Self.Name)
-	case m.isDetached() || next.hasRecordedAddress(m.config.Self):
+	case m.isDetached() && !hasDeparted || next.hasRecordedAddress(m.config.Self):
 		return nil
 	case m.hasLeaderContact() || state.Version >= next.Incarnations[len(state.Incarnations)].FirstVersion:
 		return errors.New("both have a metadata group")
 	case !next.hasRecordedAddress(peer.node):
 		return errors.New("it has not recorded its address yet")
 	}
-	// This node has kept its address, so it may be an original. Then the other originals have run since the copy.
+	// This node may be an original. Then the other originals have run since the copy.
 	check := func(ctx context.Context, moved Node) (evidence string, err error) {
 		return m.findOriginal(ctx, state, moved)
 	}

@@ -83,11 +83,7 @@ func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutIncarnations(t, func(t *testing.T, original, staging *testCluster) {
 		survivor, lost := staging.nodes[0], original.nodes[2].self
-		state, err := survivor.Update(staging.newContext(), func(state *State) error {
-			state.recordRecovery([]transport.NodeID{lost.ID}, nil)
-			return nil
-		})
-		require.NoError(t, err)
+		state := survivor.recordLoss(lost)
 		require.Empty(t, survivor.config.Transport.GetAddress(state.FindNodeByName(lost.Name).ID))
 		require.NotContains(t, survivor.listMemberAddresses(), lost.PeerAddress)
 	})
@@ -114,10 +110,20 @@ func TestClusterAndItsCopyRefuseEachOtherWhileTheCounterpartsAreDown(t *testing.
 	require.ErrorContains(t, added.start().waitForFailure(), "--join names both a cluster and a copy of it")
 }
 
+// recordLoss retires the ID of lost, as a recovery does.
+func (n *testNode) recordLoss(lost Node) *State {
+	state, err := n.Update(n.cluster.newContext(), func(state *State) error {
+		state.recordRecovery([]transport.NodeID{lost.ID}, nil)
+		return nil
+	})
+	require.NoError(n.cluster.t, err)
+	return state
+}
+
 func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
 	t.Parallel()
 	c := startClusterOfVersion(t, statemachine.Version4)
-	c.startCopy(2)
+	staging := c.startCopy(2)
 	// With n2 down, the read makes n3 a witness of the log of n1.
 	c.nodes[1].crash()
 	uncopied := c.nodes[2]
@@ -126,10 +132,26 @@ func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
 	c.nodes[0].crash()
 	uncopied.crash()
 	uncopied.start()
-	for _, address := range []string{"n1:2", "n2:2"} {
+	for _, address := range []string{"n2:2", "n1:2"} {
 		_, err = uncopied.discoverNode(c.newContext(), address)
 		require.ErrorContains(t, err, "is in a copy of the cluster")
+		staging.nodes[0].recordLoss(uncopied.self)
 	}
+}
+
+func TestLostNodeLearnsOfARecoveryAfterAMove(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfVersion(t, statemachine.Version4)
+	c.crashAll()
+	for _, node := range c.nodes[:2] {
+		node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
+		node.start()
+	}
+	c.waitUntilRecorded()
+	lost := c.nodes[2]
+	c.nodes[0].recordLoss(lost.self)
+	lost.join = []string{"n1:2"}
+	require.ErrorContains(t, lost.start().waitForFailure(), "is retired")
 }
 
 func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
