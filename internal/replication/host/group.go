@@ -39,6 +39,7 @@ type Group struct {
 	applier   applier
 	barriers  barrierState
 	transfers transferSet
+	removal   removalCheck
 
 	syncMeter, applyMeter slowness.Meter
 }
@@ -144,6 +145,9 @@ func (g *Group) performEffects(effects *replica.Effects, reservedBytes int64) {
 	if effects.IsRemoved {
 		g.isRemoved.Store(true)
 		g.applier.wake()
+	}
+	if effects.RemovalReporter != 0 {
+		g.beginRemovalLocked(effects.RemovalReporter)
 	}
 	results := g.sendMessages(effects.Messages)
 	g.appendWrites(effects.Writes, reservedBytes)

@@ -25,6 +25,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
@@ -111,6 +112,7 @@ func Open(config Config) (*Host, error) {
 	h.ctx = h.tasks.Context()
 	h.closeOnce = sync.OnceValue(h.close)
 	h.snapshots = snapshot.NewService(config.Transport, h.tasks, snapshotRecipient{h}, config.SnapshotBytesPerSecond)
+	peerpb.RegisterHistoryServer(config.Transport, historyService{host: h})
 	config.Transport.RegisterStream(messageStreamName, h.serveMessageStream)
 	return h, nil
 }
@@ -177,15 +179,15 @@ func (h *Host) listGroups() []*Group {
 	return slices.Collect(maps.Values(h.groups))
 }
 
-// RemoveGroup stops the local replica if its replica ID is below
-// belowReplicaID, and destroys it in the background. The caller must know that
-// the group has removed that replica.
+// RemoveGroup destroys the local replica in the background if its replica ID is below
+// belowReplicaID, once a majority of the group has its committed entries. The caller
+// must know that the group has removed that replica.
 func (h *Host) RemoveGroup(id membership.GroupID, belowReplicaID uint64) error {
 	if h.ctx.Err() != nil {
 		return replica.ErrStopped
 	}
 	if g := h.findGroup(id); g != nil && g.replicaID < belowReplicaID {
-		g.step(replica.Remove{})
+		g.beginRemoval()
 	}
 	return nil
 }

@@ -46,6 +46,6 @@ func (h *Host) answerForAbsentReplica(sender transport.NodeID, incoming message,
 		h.send(sender, message{reply, incoming.group}, false)
 	case other.replicaID < m.GetTo():
 		// A node has one replica per group, so the old one has been removed.
-		other.step(replica.Remove{})
+		other.beginRemoval(sender)
 	}
 }

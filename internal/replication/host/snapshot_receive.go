@@ -17,8 +17,18 @@ import (
 // state, so it is accepted from a deposed leader too.
 type snapshotRecipient struct{ host *Host }
 
+// Check fences the local replica if the snapshot would replace committed entries that it lacks.
 func (r snapshotRecipient) Check(sender transport.NodeID, header snapshot.Header) error {
-	return cmp.Or(r.host.checkNotBanned(sender), r.host.checkSnapshot(header))
+	if err := cmp.Or(r.host.checkNotBanned(sender), r.host.checkSnapshot(header)); err != nil {
+		return err
+	}
+	if g := r.host.findGroup(header.Group); g != nil {
+		g.step(replica.CompareHistory{Node: sender, History: header.History})
+		if g.GetStatus().IsFenced {
+			return replica.ErrFenced
+		}
+	}
+	return nil
 }
 
 func (r snapshotRecipient) Stage(header snapshot.Header, stream io.Reader) (snapshot.Staged, error) {
@@ -35,7 +45,10 @@ type receivedSnapshot struct {
 
 func (s receivedSnapshot) Deliver() error {
 	failpoint.Reach("host/after-stage")
-	return s.host.deliverSnapshot(s.header, s.StagedSnapshot)
+	if err := s.host.deliverSnapshot(s.header, s.StagedSnapshot); err != nil {
+		return err
+	}
+	return s.host.log.GetGroup(uint64(s.header.Group)).ExtendHistory(s.header.History)
 }
 
 func (h *Host) checkSnapshot(header snapshot.Header) error {

@@ -78,7 +78,10 @@ func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, recipien
 	header := snapshot.Header{
 		Group: g.id, ReplicaID: recipient.ReplicaID, State: source.GetState(), SenderTerm: g.log.GetState().Term,
 	}
-	header.IsForMissingReplica = recipient.IsMissing
+	header.IsForMissingReplica, header.History = recipient.IsMissing, g.getHistory()
+	if header.History == nil {
+		return 0, errors.New("the replica has stopped, or is installing a snapshot")
+	}
 	if header.State.FindReplica(recipient.ReplicaID).ReplicaID == 0 {
 		machine.RequestFlush()
 		return 0, fmt.Errorf("the snapshot at index %d predates replica %d", header.State.Index, recipient.ReplicaID)

@@ -33,6 +33,8 @@ type Effects struct {
 	Stopped error
 	// IsRemoved means that the replica's log and data must be destroyed.
 	IsRemoved bool
+	// RemovalReporter, if not zero, is a node which says that the group has removed the replica.
+	RemovalReporter transport.NodeID
 	// Failure must stop all replicas of the node.
 	Failure error
 

@@ -189,7 +189,13 @@ type (
 		event
 		State membership.AppliedState
 	}
-	// Remove says that the group has removed the replica.
+	// CompareHistory fences the replica if its committed entries conflict with those of Node's replica.
+	CompareHistory struct {
+		event
+		Node    transport.NodeID
+		History wal.History
+	}
+	// Remove says that the group has removed the replica, and has its committed entries.
 	Remove struct{ event }
 	// Stop ends the replica. It then refuses requests, and ignores other events.
 	Stop struct{ event }

@@ -54,6 +54,17 @@ func (l *memoryLog) Term(index uint64) (uint64, error) {
 	return l.entries[index-l.base.Index-1].GetTerm(), nil
 }
 
+func (l *memoryLog) GetHistory(index uint64) wal.History {
+	history := wal.History{l.base}
+	for _, entry := range l.entries[:index-l.base.Index] {
+		if history.GetLast().Term == entry.GetTerm() {
+			history = history[:len(history)-1]
+		}
+		history = append(history, getEntryID(entry))
+	}
+	return history
+}
+
 func (l *memoryLog) PeekEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= l.base.Index {
 		return nil, raft.ErrCompacted

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 const maxRouteCount = 64
@@ -17,7 +18,7 @@ func (r *Replica) handleReceived(e Received) {
 	switch kind := e.Message.Kind; {
 	case r.isUnconfirmedCopy():
 	case kind == KindRemoved:
-		r.remove()
+		r.effects.RemovalReporter = e.Sender
 	case !r.admitSender(membership.Member{ReplicaID: m.GetFrom(), Node: e.Sender}):
 	case kind == KindResignation:
 		if m.GetTerm() == r.hardState.Term && m.GetFrom() == r.softState.Lead {
@@ -116,11 +117,7 @@ func (r *Replica) admitAppend(m *raftpb.Message, isOverBudget bool) bool {
 		return false
 	}
 	if m.GetTerm() >= r.hardState.Term && r.contradictsCommittedLog(m) {
-		r.config.Logger.Error("fenced the replica: the leader lacks committed entries, so a majority of the group has lost data",
-			"leader", r.findRoute(m.GetFrom()), "term", m.GetTerm(), "commit_index", r.hardState.Commit)
-		r.stop(ErrFenced)
-		r.hardState.IsFenced = true
-		r.outbox.beginWrite(Write{State: r.hardState}, r.environment.Tick)
+		r.fence(r.findRoute(m.GetFrom()))
 		return false
 	}
 	return len(m.GetEntries()) == 0 || (!isOverBudget && r.hardState.Commit-r.applied.Index <= maxUnappliedEntries)
@@ -129,10 +126,7 @@ func (r *Replica) admitAppend(m *raftpb.Message, isOverBudget bool) bool {
 // contradictsCommittedLog reports whether an append names another term for a
 // committed index. Raft would acknowledge such an append without comparing.
 func (r *Replica) contradictsCommittedLog(m *raftpb.Message) bool {
-	limit := r.hardState.Commit
-	if r.outbox.isWriting() {
-		limit = max(r.applied.Index, r.config.Log.GetState().Commit) // A pending write may replace stored entries above it.
-	}
+	limit := r.getStoredCommitIndex()
 	// By the log matching property, only the last overlapping entry matters.
 	last := getLogPosition(m)
 	if last.Index > limit {
@@ -142,5 +136,8 @@ func (r *Replica) contradictsCommittedLog(m *raftpb.Message) bool {
 		last = getEntryID(m.GetEntries()[count-1])
 	}
 	term, err := r.config.Log.Term(last.Index)
-	return err == nil && term != last.Term
+	if err != nil {
+		return last.Term != 0 && r.GetHistory().ConflictsWith(wal.History{last})
+	}
+	return term != last.Term
 }

@@ -164,6 +164,8 @@ func (r *Replica) handleWhileRunning(input Event) {
 		r.scheduleFirstCampaign()
 	case HandOver:
 		r.effects.IsHandingOver = r.handOverLeadership()
+	case CompareHistory:
+		r.compareHistory(e)
 	case Import:
 		r.handleImport(e)
 	case Force:

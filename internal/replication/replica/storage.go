@@ -13,6 +13,7 @@ const maxReadBytes = 4 * maxAppendBytes
 type Log interface {
 	GetState() wal.State
 	GetBounds() (base, last wal.EntryID)
+	GetHistory(index uint64) wal.History
 	FirstIndex() (uint64, error)
 	LastIndex() (uint64, error)
 	Term(index uint64) (uint64, error)

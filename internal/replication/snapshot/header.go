@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 // Header describes a transfer.
@@ -21,6 +22,8 @@ type Header struct {
 	State     membership.AppliedState
 	// SenderTerm is not encoded: it is sent as senderTermHeader.
 	SenderTerm uint64
+	// History is the sender's, covers State.Index, and is sent as historyHeader. Releases up to 0.4.0 send none.
+	History wal.History
 	// IsForMissingReplica lets a recipient that has the replica refuse the snapshot. The legacy method omits it.
 	IsForMissingReplica bool
 }
@@ -73,4 +76,24 @@ func readSenderTerm(ctx context.Context) (uint64, error) {
 			senderTermHeader, values, uint64(membership.MaxRaftValue))
 	}
 	return term, nil
+}
+
+// historyHeader is the gRPC metadata key of a snapshot's wal.History.
+const historyHeader = "lagbound-raft-history-v1-bin"
+
+func appendHistory(ctx context.Context, history wal.History) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, historyHeader, string(history.AppendTo(nil)))
+}
+
+func readHistory(ctx context.Context) (wal.History, error) {
+	values := metadata.ValueFromIncomingContext(ctx, historyHeader)
+	if len(values) == 0 {
+		return nil, nil
+	}
+	reader := wire.NewDecoder([]byte(values[0]))
+	history := wal.ReadHistory(&reader)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode header %s: %w", historyHeader, err)
+	}
+	return history, nil
 }

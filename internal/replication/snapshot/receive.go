@@ -98,6 +98,10 @@ func (r streamReader) readRequest() (received request, err error) {
 	if err != nil {
 		return received, err
 	}
+	received.header.History, err = readHistory(r.stream.Context())
+	if err != nil {
+		return received, err
+	}
 	decode := received.decode
 	if r.isLegacy {
 		decode = received.header.decode

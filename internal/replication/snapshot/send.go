@@ -161,7 +161,8 @@ func (t *outgoingTransfer) canResume(err error) bool {
 
 func (t *outgoingTransfer) openStream() (err error) {
 	t.closeStream()
-	ctx, cancel := context.WithCancel(appendSenderTerm(t.ctx, t.request.header.SenderTerm))
+	header := &t.request.header
+	ctx, cancel := context.WithCancel(appendHistory(appendSenderTerm(t.ctx, header.SenderTerm), header.History))
 	t.cancelStream, t.timeout = cancel, time.AfterFunc(stallTimeout, cancel)
 	method, firstMessage := methodName, t.request.encode()
 	if t.isLegacy {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,9 +17,13 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
-var testHeader = Header{Group: 1, ReplicaID: 2, State: membership.AppliedState{
+// largestHistory checks the limit on the size of gRPC metadata.
+var largestHistory = slices.Repeat(wal.History{{Index: membership.MaxRaftValue, Term: membership.MaxRaftValue}}, 2048)
+
+var testHeader = Header{Group: 1, ReplicaID: 2, History: largestHistory, State: membership.AppliedState{
 	Index: 5, Term: 1, NextReplicaID: 3, Members: []membership.Member{{ReplicaID: 1, Node: 1}, {ReplicaID: 2, Node: 2}},
 }}
 

@@ -50,6 +50,8 @@ type GroupLog struct {
 	positions []position
 	// termStarts holds the first entry of each term that differs from base's.
 	termStarts []EntryID
+	// earlierTerms is the history of the terms before base's.
+	earlierTerms History
 	// cache is sorted by index and may have gaps.
 	cache []*raftpb.Entry
 }
@@ -223,6 +225,7 @@ func (g *GroupLog) Truncate(index uint64) {
 	if len(g.positions) <= max(discardedCount, retainedSegmentCount*maxSegmentEntries) {
 		g.positions = slices.Clone(g.positions)
 	}
+	g.earlierTerms = g.appendTermEnds(g.earlierTerms, index).dropExcessTerms()
 	g.base = EntryID{index, g.getTerm(index)}
 	g.termStarts = slices.DeleteFunc(g.termStarts, func(start EntryID) bool { return start.Index <= index })
 	g.evictRange(0, g.searchCache(index+1))
@@ -250,8 +253,10 @@ func (g *GroupLog) applyRecord(next record) error {
 	switch next.kind {
 	case recordState:
 		g.state = next.state
+	case recordHistory:
+		g.prependHistory(next.history)
 	case recordBase:
-		g.base, g.positions, g.termStarts = next.id, nil, nil
+		g.base, g.positions, g.termStarts, g.earlierTerms = next.id, nil, nil, nil
 		g.evictRange(0, len(g.cache))
 	case recordEntry:
 		index := next.id.Index

@@ -65,6 +65,8 @@ type Write struct {
 
 	// base, if set, discards the group's entries and restarts its log there.
 	base *EntryID
+	// history is the argument of ExtendHistory.
+	history History
 }
 
 // Log is safe for concurrent use.

@@ -13,10 +13,11 @@ import (
 
 // A record starts with its kind and a group or node ID.
 const (
-	recordEntry = iota + 1 // index, term, type, data, CRC-32C of the record
-	recordState            // State
-	recordBase             // index, term
-	recordStamp            // Stamp
+	recordEntry   = iota + 1 // index, term, type, data, CRC-32C of the record
+	recordState              // State
+	recordBase               // index, term
+	recordStamp              // Stamp
+	recordHistory            // History
 )
 
 const (
@@ -43,6 +44,9 @@ func NewEntry(id EntryID, kind raftpb.EntryType, data []byte) *raftpb.Entry {
 func appendWrite(frame []byte, write *Write) []byte {
 	if write.base != nil {
 		frame = wire.AppendUvarints(frame, recordBase, write.Group.id, write.base.Index, write.base.Term)
+	}
+	if len(write.history) > 0 {
+		frame = write.history.AppendTo(wire.AppendUvarints(frame, recordHistory, write.Group.id))
 	}
 	for _, entry := range write.Entries {
 		start := len(frame)
@@ -82,6 +86,7 @@ type record struct {
 	data        []byte
 	state       State
 	stamp       Stamp
+	history     History
 	position    position
 }
 
@@ -115,6 +120,8 @@ func readRecord(reader *wire.Decoder) (record, error) {
 		next.state = readState(reader)
 	case recordBase:
 		next.id = EntryID{reader.ReadUvarint(), reader.ReadUvarint()}
+	case recordHistory:
+		next.history = ReadHistory(reader)
 	case recordStamp:
 		next.stamp = lineage.ReadStamp(reader)
 	default:

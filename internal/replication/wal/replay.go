@@ -102,7 +102,7 @@ func (l *Log) loadCheckpoint(payload []byte, number uint32) error {
 			return err
 		}
 	}
-	if reader.Finish() != nil || storedNumber != uint64(number) || len(l.stamps.epochs) == 0 {
+	if reader.Err() != nil || storedNumber != uint64(number) || len(l.stamps.epochs) == 0 {
 		return fmt.Errorf("%w: segment %d has an invalid checkpoint", ErrCorrupt, number)
 	}
 	for group, expected := range entryCounts {
@@ -110,7 +110,8 @@ func (l *Log) loadCheckpoint(payload []byte, number uint32) error {
 			return fmt.Errorf("%w: group %d has %d entries before segment %d, expected %d", ErrCorrupt, group.id, len(group.positions), number, expected)
 		}
 	}
-	return nil
+	// From version 2 on, records of the groups' histories follow.
+	return l.applyRecords(reader.Remaining(), number, int64(segmentHeaderBytes+frameHeaderBytes+len(payload)-len(reader.Remaining())))
 }
 
 // locateEntries fills the position tables from a segment that precedes the

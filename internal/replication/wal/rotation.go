@@ -114,6 +114,9 @@ func (l *Log) appendCheckpoint(frame []byte, number uint32) ([]byte, []*segment)
 	for _, segment := range needed {
 		frame = wire.AppendUvarints(frame, uint64(segment.number), uint64(segment.size))
 	}
+	for _, group := range groups {
+		frame = appendWrite(frame, &Write{Group: group, history: group.getDiscardedHistory()})
+	}
 	return frame, needed
 }
 

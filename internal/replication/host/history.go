@@ -1,0 +1,71 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+// peerHistory describes the committed entries of another replica.
+type peerHistory struct {
+	wal.History
+	voters []transport.NodeID
+	// isUnsupported means that the node runs a release up to 0.4.0, which reports nothing.
+	isUnsupported bool
+}
+
+type historyService struct {
+	peerpb.UnimplementedHistoryServer
+	host *Host
+}
+
+func (s historyService) GetHistory(_ context.Context, request *peerpb.GetHistoryRequest) (*peerpb.GetHistoryResponse, error) {
+	response := &peerpb.GetHistoryResponse{LastIndexByTerm: map[uint64]uint64{}}
+	if g := s.host.GetGroup(membership.GroupID(request.GetGroup())); g != nil {
+		for _, end := range g.getHistory() {
+			response.LastIndexByTerm[end.Term] = end.Index
+		}
+		for _, member := range g.GetStatus().Members {
+			if member.IsVoter() {
+				response.Voters = append(response.Voters, uint64(member.Node))
+			}
+		}
+	}
+	if len(response.LastIndexByTerm) == 0 {
+		return nil, status.Errorf(codes.NotFound, "the node has no running replica of group %d", request.GetGroup())
+	}
+	return response, nil
+}
+
+func (g *Group) getHistory() wal.History {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.replica.GetHistory()
+}
+
+func (h *Host) fetchHistory(ctx context.Context, node transport.NodeID, id membership.GroupID) (peerHistory, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	client := peerpb.NewHistoryClient(h.config.Transport.GetConnection(node))
+	response, err := client.GetHistory(ctx, &peerpb.GetHistoryRequest{Group: uint64(id)})
+	fetched := peerHistory{isUnsupported: status.Code(err) == codes.Unimplemented}
+	if err != nil && !fetched.isUnsupported {
+		return fetched, fmt.Errorf("fetch the history of group %d from node %s: %w", id, node, err)
+	}
+	for _, term := range slices.Sorted(maps.Keys(response.GetLastIndexByTerm())) {
+		fetched.History = append(fetched.History, wal.EntryID{Index: response.GetLastIndexByTerm()[term], Term: term})
+	}
+	for _, voter := range response.GetVoters() {
+		fetched.voters = append(fetched.voters, transport.NodeID(voter))
+	}
+	return fetched, nil
+}

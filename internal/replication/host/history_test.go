@@ -1,0 +1,73 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// continueWithoutWitness runs nodes 2 and 3 without the value "majority", which only the stopped node 1 has.
+// Node 3 never reaches node 1, which would stop it.
+func continueWithoutWitness(t *testing.T) *cluster {
+	c, backup := writeAfterBackup(t)
+	c.waitUntilCommitIsStored(1)
+	c.crash(1, 3)
+	c.disks[3] = backup
+	c.block(3, 1)
+	c.start(2, 3)
+	c.moveLeader(2)
+	c.write("diverged")
+	return c
+}
+
+func (c *cluster) requireWitnessKeepsItsData() {
+	p, g := c.getProcess(1), c.getProcess(1).host.findGroup(testGroup)
+	require.NotNil(c.t, g)
+	c.waitUntil("node 1 is fenced or gives up its data", func() bool {
+		return g.GetStatus().IsFenced || g.isRemoved.Load() || p.installCount.Load() > 0
+	})
+	require.True(c.t, g.GetStatus().IsFenced)
+	require.Contains(c.t, p.getMachine().getData().Values, "majority")
+}
+
+func TestWitnessIsFencedAfterTheLogIsTruncated(t *testing.T) {
+	c := continueWithoutWitness(t)
+	c.writeUntilTruncated()
+	c.start(1)
+	c.requireWitnessKeepsItsData()
+}
+
+func TestWitnessIsFencedByANoticeOfItsRemoval(t *testing.T) {
+	c := continueWithoutWitness(t)
+	c.start(4)
+	c.moveGroup([]nodeID{2, 3, 4}, nil)
+	c.start(1)
+	c.requireWitnessKeepsItsData()
+}
+
+func TestWitnessIsFencedAfterEveryReplicaHasMovedAndRestarted(t *testing.T) {
+	c, successors := continueWithoutWitness(t), []nodeID{4, 5, 6}
+	c.start(successors...)
+	c.moveGroup(successors, nil)
+	c.crash(2, 3, 4, 5, 6)
+	c.start(1)
+	c.setTarget(successors, nil, 0)
+	require.NoError(t, c.getProcess(1).host.RemoveGroup(testGroup, 7))
+	c.start(successors...)
+	c.requireWitnessKeepsItsData()
+}
+
+func TestRemovedReplicaKeepsItsDataUntilAMajorityHasIt(t *testing.T) {
+	c := startCluster(t, 1, 2, 3, 4)
+	c.requireAgreement([]nodeID{1, 2, 3, 4})
+	c.crash(4)
+	c.moveGroup(threeNodes, nil)
+	c.crash(2, 3)
+	c.start(4)
+	host := c.getProcess(4).host
+	require.NoError(t, host.RemoveGroup(testGroup, 5))
+	c.waitForProbeTimeout(4)
+	require.NotNil(t, c.getGroup(4))
+	c.start(2)
+	c.waitUntilDestroyed(4)
+}
