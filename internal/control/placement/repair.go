@@ -73,17 +73,35 @@ func (p *planner) drainNodes() (blocked []*Shard) {
 	for i := range p.Shards {
 		shard := &p.Shards[i]
 		source := p.findLeavingNode(shard, true)
-		if source == 0 || !shard.isSettled(source) {
+		if source == 0 {
 			continue
 		}
+		stalled := p.findStalledNode(shard)
+		if stalled == 0 && !shard.isSettled(source) {
+			continue
+		}
+		source = cmp.Or(stalled, source)
 		switch destination := p.findReplacement(shard, source); {
 		case destination == nil:
 			blocked = append(blocked, shard)
-		case p.canStartMove(shard, destination):
+		case p.canStartMove(shard, destination),
+			stalled != 0 && !p.hasMoved[shard] && p.usage[destination.ID].transferCount < maxMovesPerNode:
 			p.moveReplica(shard, source, destination)
 		}
 	}
 	return blocked
+}
+
+// findStalledNode returns a node of shard's Target that is no voter yet, and has no room for its replica, or 0.
+// A drain replaces that node as a repair does, because it may never receive its replica.
+func (p *planner) findStalledNode(shard *Shard) NodeID {
+	for _, id := range shard.Target {
+		if node := p.nodesByID[id]; node.isLive() && !slices.Contains(shard.Voters, id) &&
+			(node.Full || node.HasDiskReport && node.SpareDiskBytes < shard.LiveBytes) {
+			return id
+		}
+	}
+	return 0
 }
 
 // findReplacement returns the best node with room for source's replica, or nil.

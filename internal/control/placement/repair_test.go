@@ -118,3 +118,22 @@ func TestMovesRespectDiskSpace(t *testing.T) {
 	s.Plan()
 	require.Equal(t, 1, newPlanner(&s.Cluster).usage[destination.ID].transferCount, "a pending transfer takes space")
 }
+
+func TestDecommissionDoesNotWaitForAReplicaOnAFullNode(t *testing.T) {
+	for name, leaving := range map[string]NodeID{"the full node leaves": 3, "another node leaves": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1, nil, 3, 3).initialize(6, 1000)
+			s.addNodes(2, nil)
+			s.findNode(3).Full, s.findNode(leaving).Decommissioning = true, true
+			for range 20 {
+				for i := range s.Shards {
+					shard := &s.Shards[i]
+					shard.Voters, shard.Serving = excludeNode(shard.Target, 3), excludeNode(shard.Target, 3)
+					shard.Learners = listMatches(shard.Target, func(id NodeID) bool { return id == 3 })
+				}
+				s.Plan()
+			}
+			require.False(t, slices.ContainsFunc(s.Shards, func(shard Shard) bool { return shard.hasReplica(leaving) }))
+		})
+	}
+}
