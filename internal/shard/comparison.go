@@ -23,7 +23,13 @@ type replicaKey struct{ shardID, replicaID uint64 }
 
 func (s *Set) runComparisons() {
 	for concurrent.WaitForTick(s.ctx, comparisonInterval) {
-		s.compareDigests(s.List()...)
+		replicas := s.List()
+		for _, replica := range replicas {
+			if group := replica.getGroup(); group != nil {
+				group.SetServing(replica.GetIndexStatus().Serving)
+			}
+		}
+		s.compareDigests(replicas...)
 	}
 }
 

@@ -56,6 +56,7 @@ func listReverts() []revert {
 			replaceText("replication/host/group.go", "raft.ErrUnavailable)", "raft.ErrUnavailable) && g.isRemoved.Load()"))},
 		{"apply-before-term", replaceText(ready, "r.outbox.releaseAfterTerm(m)", "r.outbox.release(m)")},
 		{"uncommitted-snapshot", returnEarly(install, "storeCommit(index uint64) error", "nil")},
+		{"commit-hint", returnEarly("replication/replica/commit_hint.go", "readCommitHint(m *raftpb.Message)", "")},
 		{"sender-term", returnEarly(install, "senderTerm uint64) error", "nil")},
 		{"install-after-fence", replaceText(install, "if g.GetStatus().IsFenced {", "if false {")},
 	}

@@ -25,7 +25,7 @@ type Group struct {
 	log       *wal.GroupLog
 	logger    *slog.Logger
 
-	isRemoved, isDiverged atomic.Bool
+	isRemoved, isDiverged, isServing atomic.Bool
 
 	statusMutex sync.Mutex
 	// status is written under both mutexes.
@@ -115,19 +115,20 @@ func (g *Group) getEnvironment() replica.Environment {
 	h := g.host
 	lacksDiskSpace := h.config.LacksDiskSpace(g.id)
 	return replica.Environment{
-		Now:              h.readClock(),
-		Tick:             h.tick.Load(),
-		IsIdle:           h.isIdle.Load(),
-		IsDraining:       h.isDraining.Load(),
-		IsDiverged:       g.isDiverged.Load(),
-		IsRecovering:     h.isRecovering.Load(),
-		IsUnreachable:    h.isUnreachable(),
-		IsSlow:           h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
-		LacksDiskSpace:   lacksDiskSpace,
-		LongestSyncTicks: h.slowness.longestSyncTicks.Load(),
-		IsLogNew:         h.startup.isLogNew,
-		IsLogCopy:        h.startup.isUnconfirmedCopy.Load(),
-		ConfirmedBy:      h.startup.getConfirmations(),
+		Now:                h.readClock(),
+		Tick:               h.tick.Load(),
+		IsIdle:             h.isIdle.Load(),
+		IsDraining:         h.isDraining.Load(),
+		IsDiverged:         g.isDiverged.Load(),
+		IsIndexUnavailable: !g.isServing.Load(),
+		IsRecovering:       h.isRecovering.Load(),
+		IsUnreachable:      h.isUnreachable(),
+		IsSlow:             h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
+		LacksDiskSpace:     lacksDiskSpace,
+		LongestSyncTicks:   h.slowness.longestSyncTicks.Load(),
+		IsLogNew:           h.startup.isLogNew,
+		IsLogCopy:          h.startup.isUnconfirmedCopy.Load(),
+		ConfirmedBy:        h.startup.getConfirmations(),
 	}
 }
 

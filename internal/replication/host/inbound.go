@@ -43,6 +43,9 @@ func (h *Host) answerForAbsentReplica(sender transport.NodeID, incoming message,
 			replica.ErrStaleDisk, m.GetTo(), incoming.group, m.GetCommit(), sender))
 	case other == nil:
 		reply := replica.Message{Kind: replica.KindNoReplica, Raft: &raftpb.Message{To: m.From, From: m.To}}
+		if replica.IsTombstoned(h.log.GetState(uint64(incoming.group)), m.GetTo()) {
+			reply.Flags = replica.FlagTombstoned
+		}
 		h.send(sender, message{reply, incoming.group}, false)
 	case other.replicaID < m.GetTo():
 		// A node has one replica per group, so the old one has been removed.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 func (c *cluster) waitUntilDestroyed(node nodeID) {
@@ -101,4 +102,15 @@ func TestLateLogReadOfARemovedReplicaDoesNotStopTheHost(t *testing.T) {
 	c.waitUntil("the replica is destroyed", func() bool { return g.host.findGroup(testGroup) == nil })
 	g.readLog(replica.Read{Low: last.Index, High: last.Index + 1, MaxBytes: 1 << 10, Term: g.GetStatus().Term})
 	require.NoError(t, g.host.ctx.Err())
+}
+
+// A recovery from a lagging replica forgets the replica IDs that the lost majority has used.
+func TestLearnerSkipsTheReplicaIDsThatItsNodeHasUsed(t *testing.T) {
+	c := startCluster(t, 1)
+	c.start(2)
+	c.write("value")
+	log := c.getProcess(2).host.log.GetGroup(uint64(testGroup))
+	require.NoError(t, log.Reset(wal.State{ReplicaID: 3, IsRemoved: true}, wal.EntryID{}))
+	c.moveGroup([]nodeID{1, 2}, nil)
+	c.requireAgreement([]nodeID{1, 2}, "value")
 }

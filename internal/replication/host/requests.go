@@ -70,3 +70,6 @@ func (g *Group) SetDiverged(isDiverged bool) { g.isDiverged.Store(isDiverged) }
 func (g *Group) ReplaceReplicas(replicaIDs []uint64) {
 	g.step(replica.ReplaceReplicas{ReplicaIDs: replicaIDs})
 }
+
+// SetServing says whether the replica answers index queries. A move never demotes the only voter that does.
+func (g *Group) SetServing(isServing bool) { g.isServing.Store(isServing) }

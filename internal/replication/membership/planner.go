@@ -30,6 +30,8 @@ type Health int
 const (
 	Unresponsive Health = iota
 	Lagging
+	// Trailing keeps up with the log, at a bounded delay.
+	Trailing
 	// Slow is caught up, on a node that should not lead.
 	Slow
 	CaughtUp
@@ -52,6 +54,8 @@ type Planner struct {
 	// Leader is a replica ID.
 	Leader    uint64
 	GetHealth func(Member) Health
+	// IsServing reports whether a member answers index queries.
+	IsServing func(Member) bool
 }
 
 // PlanStep returns the zero Step if the target is reached, or no step is safe yet.
@@ -67,7 +71,7 @@ func (p Planner) PlanStep() Step {
 		return Step{}
 	}
 	health := p.GetHealth(successor)
-	if (mustLeave && health >= Slow) || (successor.Node == p.Target.PreferredLeader && health == CaughtUp) {
+	if (mustLeave && health >= Trailing) || (successor.Node == p.Target.PreferredLeader && health == CaughtUp) {
 		return Step{Transferee: successor.ReplicaID}
 	}
 	return Step{}
@@ -78,7 +82,7 @@ func (p Planner) planChange() *raftpb.ConfChange {
 		switch isIncluded := p.Target.includes(member.Node); {
 		case member.Learner && !isIncluded && p.canRemove(member):
 			return NewChange(raftpb.ConfChangeRemoveNode, member)
-		case member.Learner && isIncluded && p.GetHealth(member) >= Slow:
+		case member.Learner && isIncluded && p.GetHealth(member) >= Trailing:
 			return NewChange(raftpb.ConfChangeAddNode, member)
 		case !member.Learner && slices.Contains(p.Target.Retired, member.Node) && p.canDemote(member):
 			return NewChange(raftpb.ConfChangeAddLearnerNode, member)
@@ -91,7 +95,7 @@ func (p Planner) planChange() *raftpb.ConfChange {
 	}
 	var leaving Member
 	for _, member := range p.State.Members {
-		if !member.Learner && !p.Target.includes(member.Node) && p.canDemote(member) &&
+		if !member.Learner && !p.Target.includes(member.Node) && p.canDemote(member) && !p.isOnlyServingVoter(member) &&
 			(leaving.ReplicaID == 0 || p.GetHealth(member) < p.GetHealth(leaving)) {
 			leaving = member
 		}
@@ -100,6 +104,12 @@ func (p Planner) planChange() *raftpb.ConfChange {
 		return NewChange(raftpb.ConfChangeAddLearnerNode, leaving)
 	}
 	return nil
+}
+
+func (p Planner) isOnlyServingVoter(voter Member) bool {
+	return p.IsServing(voter) && !slices.ContainsFunc(p.State.Members, func(other Member) bool {
+		return other != voter && other.IsVoter() && p.IsServing(other)
+	})
 }
 
 func (p Planner) hasSurplusVoter() bool { return p.State.CountVoters() > len(p.Target.Nodes) }
@@ -121,7 +131,7 @@ func (p Planner) canRemove(learner Member) bool {
 func (p Planner) countHealthyVoters(excluded Member) (healthyCount int) {
 	for _, member := range p.State.Members {
 		if !member.Learner && member != excluded && !slices.Contains(p.Target.Retired, member.Node) &&
-			p.GetHealth(member) >= Slow {
+			p.GetHealth(member) >= Trailing {
 			healthyCount++
 		}
 	}

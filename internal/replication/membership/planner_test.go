@@ -27,6 +27,7 @@ func TestPlannerReachesTargetWithoutLosingItsMajority(t *testing.T) {
 				p.Target.Retired = []transport.NodeID{deadNode}
 			}
 		}
+		p.IsServing = func(member Member) bool { return member.Node != deadNode }
 		p.GetHealth = func(member Member) Health {
 			if member.Node == deadNode {
 				return Unresponsive

@@ -74,11 +74,15 @@ func (r *Replica) handleStreamClosed(node transport.NodeID) {
 	}
 }
 
-// suspectLeader lets this replica vote at once, and schedules its own campaign.
-func (r *Replica) suspectLeader() {
+func (r *Replica) forgetLeader() {
 	if err := r.node.ForgetLeader(); err != nil {
 		r.config.Logger.Debug("could not forget the leader", "error", err)
 	}
+}
+
+// suspectLeader lets this replica vote at once, and schedules its own campaign.
+func (r *Replica) suspectLeader() {
+	r.forgetLeader()
 	r.scheduleCampaign(1 + r.getVoterRank(r.softState.Lead)*campaignStaggerTicks)
 }
 

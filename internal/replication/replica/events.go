@@ -29,6 +29,8 @@ type Environment struct {
 	IsSlow bool
 	// LacksDiskSpace means that the replica accepts no entries.
 	LacksDiskSpace bool
+	// IsIndexUnavailable means that the replica answers no index query.
+	IsIndexUnavailable bool
 	// LongestSyncTicks is how long a log write now takes on the slowest of the node and its peers.
 	LongestSyncTicks int64
 	// IsLogNew means that this process created the log. IsLogCopy means that the

@@ -10,6 +10,9 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
+// maxTrailingTicks bounds the delay of a follower that is membership.Trailing.
+const maxTrailingTicks = 6 * ElectionTicks
+
 // follower is what a replica knows about another member. It outlives a term, because a snapshot transfer does.
 type follower struct {
 	// match and next mirror Raft's progress as of the last refreshProgress.
@@ -20,6 +23,9 @@ type follower struct {
 	flags         Flags
 	// behindTick is when the follower last sent FlagApplyBehind.
 	behindTick int64
+	// watchedIndex was committed at watchedTick. The follower last took over maxTrailingTicks for such an entry at overdueTick.
+	watchedIndex             uint64
+	watchedTick, overdueTick int64
 	// The node answered KindNoReplica from firstMissingTick to lastMissingTick.
 	firstMissingTick, lastMissingTick int64
 	transfer                          transferState
@@ -65,6 +71,26 @@ func (r *Replica) refreshProgress() {
 	maps.DeleteFunc(r.followers, func(id uint64, _ *follower) bool { return r.applied.FindReplica(id).ReplicaID == 0 })
 }
 
+func (r *Replica) measureFollowerDelays() {
+	for _, f := range r.followers {
+		if r.countTicksSince(f.watchedTick) > maxTrailingTicks {
+			f.overdueTick = r.environment.Tick
+		}
+		if f.match >= f.watchedIndex {
+			f.watchedIndex, f.watchedTick = r.hardState.Commit, r.environment.Tick
+		}
+	}
+}
+
+func (r *Replica) isServing(member membership.Member) bool {
+	if member.ReplicaID == r.id {
+		return !r.environment.IsIndexUnavailable
+	}
+	f := r.followers[member.ReplicaID]
+	return f != nil && r.isResponsive(f) && !f.flags.Has(FlagIndexUnavailable)
+}
+
+// getHealth counts a follower as lagging until it has the last membership change, and so all that a demoted voter has acknowledged.
 func (r *Replica) getHealth(member membership.Member) membership.Health {
 	f := r.followers[member.ReplicaID]
 	switch {
@@ -74,8 +100,12 @@ func (r *Replica) getHealth(member membership.Member) membership.Health {
 		return membership.CaughtUp
 	case f == nil || f.flags.Has(FlagDraining) || !r.isResponsive(f):
 		return membership.Unresponsive
-	case f.flags.Has(FlagUnreachable | FlagLacksDiskSpace), r.countTicksSince(f.behindTick) <= 2*applyBehindTicks,
-		f.match < max(r.leadership.earlierCommits[0], r.leadership.firstIndex):
+	case f.flags.Has(FlagUnreachable | FlagLacksDiskSpace), f.match < r.leadership.membershipIndex:
+		return membership.Lagging
+	case r.countTicksSince(f.behindTick) <= 2*applyBehindTicks, f.match < r.leadership.earlierCommits[0]:
+		if r.countTicksSince(f.overdueTick) > 2*maxTrailingTicks {
+			return membership.Trailing
+		}
 		return membership.Lagging
 	case f.flags.Has(FlagSlow):
 		return membership.Slow

@@ -48,23 +48,24 @@ func (r *Replica) handleForce(e Force) {
 		next.Index++
 	}
 	entries = append(entries, wal.NewEntry(next, raftpb.EntryNormal, e.Command))
-	r.appendWithoutLeader(wal.EntryID{Index: e.Tail.Index, Term: e.Tail.Term}, entries, next.Index)
+	r.appendWithoutLeader(next.Term, wal.EntryID{Index: e.Tail.Index, Term: e.Tail.Term}, entries, next.Index)
 	if r.hardState.Commit == next.Index {
 		r.effects.ForcedIndex, r.restored.isForced = next.Index, true
 	}
 }
 
 func (r *Replica) handleImport(e Import) {
-	r.appendWithoutLeader(e.Previous, e.Entries, r.hardState.Commit)
+	r.appendWithoutLeader(e.Entries[len(e.Entries)-1].GetTerm(), e.Previous, e.Entries, r.hardState.Commit)
 }
 
-// appendWithoutLeader makes Raft take entries from a leader that does not exist.
-func (r *Replica) appendWithoutLeader(previous wal.EntryID, entries []*raftpb.Entry, commitIndex uint64) {
-	term := max(r.hardState.Term, entries[len(entries)-1].GetTerm())
+// appendWithoutLeader makes Raft take entries from a leader that does not exist, of at least minTerm.
+func (r *Replica) appendWithoutLeader(minTerm uint64, previous wal.EntryID, entries []*raftpb.Entry, commitIndex uint64) {
+	term := max(r.node.BasicStatus().GetTerm(), minTerm)
 	r.stepRaft(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(uint64(membership.MaxRaftValue)), To: &r.id, Term: &term,
 		Index: &previous.Index, LogTerm: &previous.Term, Commit: &commitIndex, Entries: entries,
 	})
+	r.forgetLeader()
 	r.collectReady()
 	r.suspectLeader()
 }

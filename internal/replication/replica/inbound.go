@@ -55,6 +55,7 @@ func (r *Replica) handleRaftMessage(e Received) {
 	if (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp) && m.GetTerm() >= r.hardState.Term {
 		r.election.leaderTick = r.environment.Tick
 	}
+	r.readCommitHint(m)
 	if !r.admitMessage(m, e.IsOverBudget) {
 		return
 	}

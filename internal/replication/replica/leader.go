@@ -51,6 +51,7 @@ func (r *Replica) tickLeader(e Tick) {
 		return
 	}
 	r.refreshProgress()
+	r.measureFollowerDelays()
 	r.updateRetention()
 	r.requestTransfers()
 	switch next := r.chooseStep(e.IsMembershipFrozen); {
@@ -101,15 +102,17 @@ func (r *Replica) chooseStep(isMembershipFrozen bool) membership.Step {
 	return r.newPlanner().PlanStep()
 }
 
-// newPlanner counts a node as retired while its replica is one of replacedIDs.
+// newPlanner counts a node as retired while its replica is one of replacedIDs, or a learner whose ID the
+// node has used before. That follows a recovery, which forgets the IDs that the lost majority has assigned.
 func (r *Replica) newPlanner() membership.Planner {
 	target := r.leadership.target
 	for _, member := range r.applied.Members {
-		if slices.Contains(r.leadership.replacedIDs, member.ReplicaID) {
+		hasUsedID := member.Learner && r.getFollower(member.ReplicaID).flags.Has(FlagTombstoned)
+		if hasUsedID || slices.Contains(r.leadership.replacedIDs, member.ReplicaID) {
 			target.Retired = append(slices.Clip(target.Retired), member.Node)
 		}
 	}
-	return membership.Planner{State: r.applied, Target: target, Leader: r.id, GetHealth: r.getHealth}
+	return membership.Planner{State: r.applied, Target: target, Leader: r.id, GetHealth: r.getHealth, IsServing: r.isServing}
 }
 
 func (r *Replica) takeStep(next membership.Step) {

@@ -44,11 +44,11 @@ func (r *Replica) releaseOutcomes() {
 	})
 }
 
-// countCopies returns how many members have stored the leader's applied entry at index.
+// countCopies returns how many voters have stored the leader's applied entry at index.
 func (r *Replica) countCopies(index uint64) int {
 	copyCount := 1
-	for _, f := range r.followers {
-		if f.match >= index {
+	for id, f := range r.followers {
+		if f.match >= index && r.applied.FindReplica(id).IsVoter() {
 			copyCount++
 		}
 	}

@@ -39,6 +39,10 @@ const (
 	FlagSlow
 	// FlagLacksDiskSpace means Environment.LacksDiskSpace.
 	FlagLacksDiskSpace
+	// FlagIndexUnavailable means Environment.IsIndexUnavailable.
+	FlagIndexUnavailable
+	// FlagTombstoned accompanies KindNoReplica if the node can never create the addressed replica.
+	FlagTombstoned
 )
 
 // Has reports whether flag is set.

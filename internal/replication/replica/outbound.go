@@ -12,6 +12,7 @@ import (
 // sendMessage adapts one of Raft's messages for a peer. Only routeMessage calls it.
 func (r *Replica) sendMessage(m *raftpb.Message) {
 	outgoing := Outgoing{Message: Message{Kind: KindRaft, Flags: r.getFlags(), Raft: m}, Node: r.findRoute(m.GetTo())}
+	r.addCommitHint(m)
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		if len(m.GetEntries()) == 0 && r.cause == causeAcknowledgment {
@@ -61,6 +62,9 @@ func (r *Replica) getFlags() (flags Flags) {
 	}
 	if r.environment.LacksDiskSpace {
 		flags |= FlagLacksDiskSpace
+	}
+	if r.environment.IsIndexUnavailable {
+		flags |= FlagIndexUnavailable
 	}
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind

@@ -36,6 +36,12 @@ func (l logChecker) Write(record []byte) (int, error) {
 	if !l.isExpected(line) {
 		l.cluster.failf("%s logged %s", l.machine, line)
 	}
+	if _, attributes, isStart := strings.Cut(line, " node_id="); isStart {
+		l.nodeID, _, _ = strings.Cut(attributes, " ")
+	}
+	if l.cluster.observeLogLine != nil {
+		l.cluster.observeLogLine(l.machine, line)
+	}
 	return len(record), nil
 }
 

@@ -33,6 +33,8 @@ type machine struct {
 	host    *network.Host
 	disk    *disk.Disk
 	client  *checker.Client
+	// nodeID is from the log line of the last start.
+	nodeID string
 	// operator reaches the node from cluster.operatorHost.
 	operator lagboundv1.LagboundClient
 	// process is nil while the node does not run.

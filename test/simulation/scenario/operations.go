@@ -27,10 +27,13 @@ var operationCatalog = []func(*cluster){
 	(*cluster).rebuildIndex,
 	(*cluster).failNodesInTurn,
 	(*cluster).divergeNode,
+	(*cluster).failLeaderDuringMove,
 }
 
 // membershipOperations change the replicas that a group can count on.
-var membershipOperations = []func(*cluster){(*cluster).decommissionNode, (*cluster).replaceDisk, (*cluster).failNodesInTurn}
+var membershipOperations = []func(*cluster){
+	(*cluster).decommissionNode, (*cluster).replaceDisk, (*cluster).failNodesInTurn, (*cluster).failLeaderDuringMove,
+}
 
 // failNodesInTurn requires that a node which has just returned makes up for one that stays down.
 func (c *cluster) failNodesInTurn() {
@@ -56,12 +59,18 @@ func (c *cluster) joinNode() {
 	}
 }
 
-func (c *cluster) decommissionNode() {
+func (c *cluster) decommissionNode() { c.removeMachine(c.chooseLeavingMachine()) }
+
+// chooseLeavingMachine first adds a node if none could leave.
+func (c *cluster) chooseLeavingMachine() *machine {
 	if len(c.listMembers()) == c.replicaCount {
 		c.joinNode()
 	}
 	c.WaitUntilRepaired()
-	m := chooseOne(c.listMembers()...)
+	return chooseOne(c.listMembers()...)
+}
+
+func (c *cluster) removeMachine(m *machine) {
 	c.logEvent("OPERATION decommission %s", m)
 	m.isLeaving = true
 	c.WaitUntil(m.name+" is decommissioned", func(ctx context.Context) error {

@@ -47,6 +47,8 @@ type cluster struct {
 	isOutsideFaultModel bool
 	// result receives the first failure, or nil at the end of the run.
 	result chan error
+	// observeLogLine, if not nil, is called for each line that a node logs.
+	observeLogLine func(m *machine, line string)
 }
 
 // Run simulates one seed, writes its log to output, and returns why it failed.
