@@ -216,18 +216,22 @@ func (x *Index) needsCells() bool {
 		budget.Used()+x.estimateCellBytes(rowCount) <= budget.Limit()
 }
 
-func (x *Index) createCells() error {
-	var sample []uint32
+// sampleRows returns about cellSampleSize rows with distinct embeddings.
+func (x *Index) sampleRows() (sample []uint32) {
 	stats := x.graph.GetStats()
 	for slot, liveIndex := uint32(0), 0; int(slot) < stats.SlotCount; slot++ {
 		if row := x.links.getFirstRow(slot); row != noRow {
-			if liveIndex%(stats.LiveCount/cellSampleSize) == 0 {
+			if liveIndex%max(1, stats.LiveCount/cellSampleSize) == 0 {
 				sample = append(sample, row)
 			}
 			liveIndex++
 		}
 	}
-	partition, err := cells.New(x.getCellConfig(), sample)
+	return sample
+}
+
+func (x *Index) createCells() error {
+	partition, err := cells.New(x.getCellConfig(), x.sampleRows())
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,8 @@ func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte) error
 		return err
 	}
 	x.saved.cells = partition.GetLogs()
-	if !x.hasRoomForCells(x.table.GetRowCount(), x.getCellMarginBytes()) {
+	sample := x.sampleRows()
+	if !x.hasRoomForCells(x.table.GetRowCount(), x.getCellMarginBytes()) || len(sample) > 0 && partition.IsOriginDistant(sample) {
 		partition.Close()
 		return nil
 	}

@@ -26,12 +26,15 @@ func ComputeDistance(metric Metric, a, b []float32) float32 {
 	return float32(max(0, 1-product/math.Sqrt(squaredNormA*squaredNormB)))
 }
 
-func computeNorm(values []float32) float64 {
+// ComputeProduct returns the dot product of a and b, which may be outside the range of float32.
+func ComputeProduct(a, b []float32) float64 {
 	var sums productSums
-	done := addProductsSIMD(values, values, &sums)
-	addProducts(values[done:], values[done:], &sums)
-	return math.Sqrt(sums.aa.computeTotal())
+	done := addProductsSIMD(a, b[:len(a)], &sums)
+	addProducts(a[done:], b[done:], &sums)
+	return sums.ab.computeTotal()
 }
+
+func computeNorm(values []float32) float64 { return math.Sqrt(ComputeProduct(values, values)) }
 
 // IsNearTie reports whether the approximate distance farther exceeds nearer by so
 // little that quantization may well have reversed their order.

@@ -63,13 +63,13 @@ func (c *Config) EstimateCursorBytes(rowCount int) int {
 }
 
 // NewCursor starts a search among the rows that conditions admit. query has unit length for the cosine metric.
-// It returns nil if query is too far from the rows to be represented.
+// It returns nil if the space cannot represent query, or the rows near it.
 func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
 	c := cursors.Get().(*Cursor)
 	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
 	c.setQuery(query)
-	if c.query.isOutOfRange {
+	if c.query.isOutOfRange || 2*computeRoot(c.query.squaredNorm) > maxMagnitude || p.space.unit <= minUnit {
 		c.Release()
 		return nil
 	}
@@ -99,13 +99,13 @@ func (c *Cursor) setQuery(query []float32) {
 	}
 	// A product does not depend on the query's length, and the origin adds the same to all of them.
 	clear(c.query.values)
-	length := max(float64(vector.ComputeDistance(vector.L2, query, c.query.values)), math.SmallestNonzeroFloat32)
+	length := max(math.Sqrt(vector.ComputeProduct(query, query)), math.SmallestNonzeroFloat32)
 	for i, value := range query {
 		c.query.values[i] = float32(float64(value) * unit / length)
 	}
 	s.rotate(c.query.values)
 	c.query.quantize()
-	c.scoreFactor, c.distanceOrigin = 1/(unit*length), float64(vector.ComputeDistance(vector.Dot, query, s.origin))
+	c.scoreFactor, c.distanceOrigin = 1/(unit*length), -vector.ComputeProduct(query, s.origin)
 }
 
 // getSquaredRoundingError returns the expected squared distance from the query to its int8 approximation.
@@ -114,7 +114,11 @@ func (c *Cursor) getSquaredRoundingError() float32 {
 }
 
 // computeMaxScore converts a distance of the partition's metric, and allows for the rounding of the query.
+// Distances saturate at math.MaxFloat32, so that value excludes no row.
 func (c *Cursor) computeMaxScore(maxDistance float32) float32 {
+	if maxDistance == math.MaxFloat32 {
+		return float32(math.Inf(1))
+	}
 	excess := float64(maxDistance) - c.distanceOrigin
 	switch c.partition.space.metric {
 	case vector.Cosine:
@@ -193,7 +197,8 @@ func (c *Cursor) examineScore(selected *cell, score float32) float32 {
 	margin := c.query.step * computeRoot(selected.squaredNorm)
 	c.lowestScore = min(c.lowestScore, score)
 	c.progress.IsUnresolved = score < c.lowestScore+3*margin
-	return score - c.ranking.computePenalty(selected) - margin
+	// A large penalty has absorbed the score of the centroid in its rounding error.
+	return score - (1-1e-6)*c.ranking.computePenalty(selected) - margin
 }
 
 // listPositions converts the step's masks.

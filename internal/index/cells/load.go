@@ -184,8 +184,7 @@ func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age
 	for id := range p.cells {
 		c := &p.cells[id]
 		for i := range c.rowCount {
-			scale := p.records.getScale(c.getPosition(i))
-			c.scaleSum += float64(scale)
+			c.scales.addScale(p.records.getScale(c.getPosition(i)), 1)
 		}
 	}
 	return err

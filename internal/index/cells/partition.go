@@ -65,8 +65,7 @@ type cell struct {
 	// blocks holds the cell's rows without gaps.
 	blocks   []uint32
 	rowCount int32
-	// scaleSum adds the scales of the rows' codes.
-	scaleSum float64
+	scales   scaleSummary
 	// removedCount and staleTagCount are the rows and the tags that have left since the centroid
 	// and the tag summaries were computed.
 	removedCount, staleTagCount int32
@@ -142,12 +141,7 @@ func (c *Config) EstimateBytes(rowCount, cellLimit int, columns []Column) int64 
 
 // New returns an empty partition without columns. sampleRows, which is not empty, gives it an origin and a unit.
 func New(config Config, sampleRows []uint32) (*Partition, error) {
-	sample := make([][]float32, len(sampleRows))
-	for i, row := range sampleRows {
-		sample[i] = make([]float32, config.Dimensions)
-		config.Host.DecodeEmbedding(row, sample[i])
-	}
-	return newInSpace(config, fitSpace(config.Metric, sample))
+	return newInSpace(config, fitSpace(config.Metric, config.decodeSample(sampleRows)))
 }
 
 func newInSpace(config Config, space *space) (*Partition, error) {
@@ -315,9 +309,9 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 		p.enqueue(id)
 	}
 	position := c.getPosition(c.rowCount)
-	_, scale := readFactors(record[len(record)-factorBytes:])
-	c.rowCount, c.scaleSum, p.rowCount = c.rowCount+1, c.scaleSum+float64(scale), p.rowCount+1
+	c.rowCount, p.rowCount = c.rowCount+1, p.rowCount+1
 	p.records.setRecord(position, record)
+	c.scales.addScale(p.records.getScale(position), 1)
 	p.setRow(position, row)
 	p.changedRows.Add(row)
 	return nil
@@ -345,8 +339,8 @@ func (p *Partition) Remove(row uint32) bool {
 	}
 	id := p.owners.Items[position/blockRows]
 	c := &p.cells[id]
-	scale := p.records.getScale(position)
-	c.rowCount, c.scaleSum, p.rowCount = c.rowCount-1, max(0, c.scaleSum-float64(scale)), p.rowCount-1
+	c.rowCount, p.rowCount = c.rowCount-1, p.rowCount-1
+	c.scales.addScale(p.records.getScale(position), -1)
 	last := c.getPosition(c.rowCount)
 	if last != position {
 		p.copyPosition(last, position)

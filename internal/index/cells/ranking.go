@@ -102,14 +102,32 @@ func (r *ranking) measureCells(p *Partition, ids []uint32, visit func(entry)) {
 	}
 }
 
+// scaleSummary describes the scales of the codes in a cell.
+type scaleSummary struct {
+	// bitSum adds their float32 bit patterns, which are about linear in their logarithms.
+	sum, bitSum float64
+}
+
+// addScale takes a weight of 1 for a new row, and of -1 for a removed one.
+func (s *scaleSummary) addScale(scale float32, weight float64) {
+	s.sum = max(0, s.sum+weight*float64(scale))
+	s.bitSum += weight * float64(math.Float32bits(scale))
+}
+
+func (s *scaleSummary) estimateGeometricMean(rowCount int32) float32 {
+	return math.Float32frombits(uint32(s.bitSum / float64(max(1, rowCount))))
+}
+
 // computePenalty is added to the score of a cell's centroid. In many dimensions, the centroid of a diffuse cell is
 // nearer to every query than its rows are. The largest product, however, is some deviations above the centroid's.
 func (r *ranking) computePenalty(c *cell) float32 {
 	const squaredRadiusWeight, productDeviations = 0.35, 2.5
-	deviation := lengthPerScale * float32(c.scaleSum) / float32(c.rowCount+1)
+	deviation := lengthPerScale * float32(c.scales.sum) / float32(c.rowCount+1)
 	if r.isProduct {
 		return -productDeviations * deviation
 	}
+	// A few distant rows must not delay the visit to the others.
+	deviation = min(deviation, c.scales.estimateGeometricMean(c.rowCount))
 	return squaredRadiusWeight * deviation * deviation * float32(len(r.query.values))
 }
 

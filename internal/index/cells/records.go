@@ -2,6 +2,7 @@ package cells
 
 import (
 	"errors"
+	"math"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -69,8 +70,12 @@ func (t *recordTable) getTail(position uint32) []byte {
 	return t.tails.Items[int(position)*t.tailBytes:][:t.tailBytes]
 }
 
+// getScale returns maxMagnitude for a row that is out of range, so that a search by dot product visits its cell first.
 func (t *recordTable) getScale(position uint32) float32 {
-	_, scale := readFactors(t.getHead(position)[t.headBytes-factorBytes:])
+	offset, scale := readFactors(t.getHead(position)[t.headBytes-factorBytes:])
+	if math.IsInf(float64(offset), -1) {
+		return maxMagnitude
+	}
 	return scale
 }
 

@@ -17,6 +17,8 @@ const (
 	rotationRounds = 3
 	// maxMagnitude keeps the squares and products of a point's components finite.
 	maxMagnitude = 1e12
+	// minUnit and maxUnit keep the factors of the rotation within the range of float32.
+	minUnit, maxUnit = 1e-30, 1e30
 )
 
 // space maps embeddings to points: it subtracts an origin, rotates, and divides by a unit of length. The rotation
@@ -52,26 +54,6 @@ func newSpace(metric vector.Metric, origin []float32, unit float32) *space {
 
 // getWindowLength returns the number of components that a round of the rotation transforms.
 func getWindowLength(length int) int { return 1 << (bits.Len(uint(length)) - 1) }
-
-// fitSpace returns a space with the mean of sample as its origin, and the deviation as its unit.
-func fitSpace(metric vector.Metric, sample [][]float32) *space {
-	origin := make([]float32, len(sample[0]))
-	var variance float64
-	for i := range origin {
-		var sum float64
-		for _, embedding := range sample {
-			sum += float64(embedding[i])
-		}
-		origin[i] = float32(sum / float64(len(sample)))
-	}
-	for _, embedding := range sample {
-		variance += math.Pow(float64(vector.ComputeDistance(vector.L2, embedding, origin)), 2) / float64(len(sample))
-	}
-	if variance == 0 {
-		variance = 1
-	}
-	return newSpace(metric, origin, float32(min(max(math.Sqrt(variance), 1e-30), 1e30)))
-}
 
 func (s *space) getLength() int { return len(s.origin) }
 
