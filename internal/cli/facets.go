@@ -31,7 +31,7 @@ func (c *facetsCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	streams.warnIfPartial(response.GetMissingShards())
 	for _, name := range response.GetIncompleteFacets() {
-		fmt.Fprintf(streams.stderr, "lagbound: the facet %q is incomplete: an omitted value may have a higher count\n", name)
+		fmt.Fprintf(streams.stderr, "lagbound: the facet %q is incomplete: an omitted value may rank higher\n", name)
 	}
 	return c.printResponse(streams, response, formatFacets(response))
 }

@@ -16,15 +16,20 @@ type valueTally struct {
 	count, maxCount uint64
 }
 
+// compareTallies is the order of a result.
+func compareTallies(a, b valueTally) int {
+	return cmp.Or(cmp.Compare(b.count, a.count), strings.Compare(a.value, b.value))
+}
+
 // facetTally merges the replies of several nodes to one facet.
 type facetTally struct {
 	request.Facet
 	rangeCounts []uint64
 	// values is in the order of the result.
 	values []valueTally
-	// maxUnlistedCount bounds the count of each keyword that is not in values.
-	maxUnlistedCount uint64
-	replyCount       int
+	// No keyword that is not in values ranks before bestUnlisted.
+	bestUnlisted valueTally
+	replyCount   int
 }
 
 // newRequest asks for at least one value beyond the limit, whose count bounds those of the omitted ones.
@@ -46,9 +51,7 @@ func (t *facetTally) addReplies(facet *peerpb.Facet, replies []*peerpb.FacetCoun
 	default:
 		t.setExactCounts(facet.Values, sumCounts(replies, len(facet.Values)))
 	}
-	slices.SortFunc(t.values, func(a, b valueTally) int {
-		return cmp.Or(cmp.Compare(b.count, a.count), strings.Compare(a.value, b.value))
-	})
+	slices.SortFunc(t.values, compareTallies)
 }
 
 func sumCounts(replies []*peerpb.FacetCounts, length int) []uint64 {
@@ -68,9 +71,13 @@ func (t *facetTally) mergeValues(replies []*peerpb.FacetCounts, limit int) {
 		}
 		return uint64(reply.Counts[limit-1])
 	}
-	t.values, t.maxUnlistedCount, t.replyCount = nil, 0, len(replies)
+	t.values, t.bestUnlisted, t.replyCount = nil, valueTally{}, len(replies)
 	for _, reply := range replies {
-		t.maxUnlistedCount += getMaxOmittedCount(reply)
+		// A keyword with the sum of these counts ties with the last value of each reply, and so sorts after them all.
+		if count := getMaxOmittedCount(reply); count > 0 {
+			t.bestUnlisted.count += count
+			t.bestUnlisted.value = max(t.bestUnlisted.value, reply.Values[limit-1])
+		}
 	}
 	indexes := map[string]int{}
 	for _, reply := range replies {
@@ -78,7 +85,7 @@ func (t *facetTally) mergeValues(replies []*peerpb.FacetCounts, limit int) {
 			index, exists := indexes[value]
 			if !exists {
 				index, indexes[value] = len(t.values), len(t.values)
-				t.values = append(t.values, valueTally{value: value, maxCount: t.maxUnlistedCount})
+				t.values = append(t.values, valueTally{value: value, maxCount: t.bestUnlisted.count})
 			}
 			t.values[index].count += uint64(reply.Counts[i])
 			t.values[index].maxCount += uint64(reply.Counts[i]) - getMaxOmittedCount(reply)
@@ -98,7 +105,9 @@ func (t *facetTally) setExactCounts(values []string, counts []uint64) {
 			tally.count, tally.maxCount = count, count
 		}
 		if tally.count < tally.maxCount {
-			t.maxUnlistedCount = max(t.maxUnlistedCount, tally.maxCount)
+			if bound := (valueTally{value: tally.value, count: tally.maxCount}); compareTallies(bound, t.bestUnlisted) < 0 {
+				t.bestUnlisted = bound
+			}
 		} else if tally.count > 0 {
 			kept = append(kept, tally)
 		}
@@ -116,7 +125,7 @@ func (t *facetTally) getLastCount() uint64 {
 
 // needsMoreValues reports whether a keyword that no node has listed may belong in the result.
 func (t *facetTally) needsMoreValues() bool {
-	return t.replyCount > 1 && t.maxUnlistedCount >= max(1, t.getLastCount())
+	return t.replyCount > 1 && t.bestUnlisted.count >= max(1, t.getLastCount())
 }
 
 // listInexactValues returns the keywords that may belong in the result and lack an exact count, likeliest first.
@@ -129,8 +138,10 @@ func (t *facetTally) listInexactValues() (values []string) {
 	return values
 }
 
-// isProven reports, after the last round, whether no omitted keyword can have a higher count than a returned one.
-func (t *facetTally) isProven() bool { return t.maxUnlistedCount <= t.getLastCount() }
+// isProven reports, after the last round, whether no omitted keyword can rank before a returned one.
+func (t *facetTally) isProven() bool {
+	return t.bestUnlisted.count == 0 || t.getLastCount() > 0 && compareTallies(t.values[t.Limit-1], t.bestUnlisted) <= 0
+}
 
 func (t *facetTally) listBuckets() (buckets []*lagboundv1.FacetBucket) {
 	for _, tally := range t.values[:min(len(t.values), t.Limit)] {

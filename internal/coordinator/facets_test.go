@@ -78,6 +78,22 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 	}
 }
 
+func TestFacetIsIncompleteIfAnOmittedValueMayWinATie(t *testing.T) {
+	// Both nodes may also have one record with the value "d".
+	for value, expected := range map[string]bool{"ab": true, "z": false} {
+		tally := &facetTally{}
+		tally.Limit = 1
+		tally.addReplies(tally.newRequest(1), []*peerpb.FacetCounts{
+			{Values: []string{value, "a"}, Counts: []uint32{2, 1}}, {Values: []string{"b", "c"}, Counts: []uint32{1, 1}},
+		})
+		tally.addReplies(&peerpb.Facet{Values: tally.listInexactValues()}, []*peerpb.FacetCounts{
+			{Counts: []uint32{2, 1, 0, 0}}, {Counts: []uint32{0, 0, 1, 1}},
+		})
+		require.Equal(t, value, tally.listBuckets()[0].GetValue())
+		require.Equal(t, expected, tally.isProven(), value)
+	}
+}
+
 // The nodes' counts are unrelated, and the replies are far shorter than in a cluster.
 func TestFacetTallyClaimsOnlyWhatIsTrue(t *testing.T) {
 	random, provenCount := rand.New(rand.NewPCG(3, 4)), 0
@@ -119,8 +135,10 @@ func TestFacetTallyClaimsOnlyWhatIsTrue(t *testing.T) {
 		require.True(t, tally.isProven() || len(nodes) > 1)
 		if tally.isProven() {
 			provenCount++
-			for _, count := range totals {
-				require.LessOrEqual(t, count, buckets[len(buckets)-1].Count)
+			for value, count := range totals {
+				last := buckets[len(buckets)-1]
+				require.True(t, count < last.Count || count == last.Count && value > last.GetValue(),
+					"the omitted value %q with count %d ranks before %v", value, count, last)
 			}
 		}
 	}

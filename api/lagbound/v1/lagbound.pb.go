@@ -2405,7 +2405,7 @@ type FacetsResponse struct {
 	// The number of matches.
 	Count  uint64                   `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	Facets map[string]*FacetBuckets `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The fields for which an omitted value may have a higher count than a returned one.
+	// The fields for which an omitted value may rank before a returned one.
 	IncompleteFacets []string `protobuf:"bytes,3,rep,name=incomplete_facets,json=incompleteFacets,proto3" json:"incomplete_facets,omitempty"`
 	MissingShards    []uint64 `protobuf:"varint,4,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	unknownFields    protoimpl.UnknownFields

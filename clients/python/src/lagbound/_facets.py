@@ -25,7 +25,7 @@ class Facets:
     """The number of matches, and their counts by field.
 
     `values` has the keyword fields, each ordered by falling count. `ranges` has the int64 fields.
-    For a field in `incomplete_facets`, an omitted value may have a higher count than a listed one.
+    For a field in `incomplete_facets`, an omitted value may rank before a listed one.
     """
 
     count: int
