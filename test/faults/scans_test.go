@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -79,7 +80,7 @@ func (c *testCluster) startScanClients() (waitForAnswers func()) {
 	w.StartClient(nil, 20*time.Millisecond, func(ctx context.Context, random driver.Generator, node *testNode) {
 		// The relisted ids exchange their rows with filler records, and so move throughout the table.
 		firstFiller := checker.Embedding(1 + random.IntN(fillerCount-relistedCount))
-		puts := append(generateRelistedPuts(random)[:relistedCount/2], generatePuts(firstFiller, relistedCount/2)...)
+		puts := slices.Concat(generateRelistedPuts(random)[:relistedCount/2], generatePuts(firstFiller, relistedCount/2))
 		random.Shuffle(len(puts), func(i, j int) { puts[i], puts[j] = puts[j], puts[i] })
 		for _, writes := range [][]*checker.Write{generateDeletes(listWriteIDs(puts)...), puts} {
 			w.SendBatch(ctx, random, node, driver.Batch{Key: driver.GenerateToken(), Writes: writes})
