@@ -113,6 +113,21 @@ func (o *ReadOptions) resolveColumn(name string) (column, error) {
 		name, strings.Join(names, ", "))
 }
 
+// checkIgnoredColumns fails if one name in --ignore-columns would drop two different columns.
+func (o *ReadOptions) checkIgnoredColumns(names []string) error {
+	for _, name := range names {
+		if len(names) < 2 || slices.Contains(o.IgnoredColumns, name) {
+			continue
+		}
+		for _, other := range names {
+			if other != name && findColumn([]string{other}, name) == 0 && findColumn(o.IgnoredColumns, name) >= 0 {
+				return fmt.Errorf("columns %q and %q both match --ignore-columns: rename one, or list both", other, name)
+			}
+		}
+	}
+	return nil
+}
+
 // resolveHeader resolves the columns of a table.
 func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
 	columns := make([]column, len(names))
@@ -134,7 +149,7 @@ func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
 			return nil, fmt.Errorf("--payload-columns names %q, expected one of %.64q", name, names)
 		}
 	}
-	return columns, nil
+	return columns, o.checkIgnoredColumns(names)
 }
 
 // getColumnName returns the name under which resolveColumn finds field.

@@ -1,28 +1,10 @@
 package rowformat
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 )
-
-// skipMarkBeforeQuote removes the byte order mark of an appended file, which would make its quoted header invalid.
-func (r *csvReader) skipMarkBeforeQuote() {
-	const markAndQuote = "\uFEFF\""
-	for length := 1; ; length++ {
-		start, err := r.input.Peek(length)
-		rest := string(bytes.TrimLeft(start, "\r\n"))
-		if err != nil || !strings.HasPrefix(markAndQuote, rest) {
-			return // The decoder of the text repeats its error at the next read.
-		}
-		if rest == markAndQuote {
-			r.headerLine += int64(bytes.Count(start, []byte("\n")))
-			_, _ = r.input.Discard(length - 1) // The bytes are buffered.
-			return
-		}
-	}
-}
 
 // isHeader recognizes the header of a file that was appended to the first. It has the cell id,
 // and either that is in the id column, or most cells name columns.

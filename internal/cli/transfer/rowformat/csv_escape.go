@@ -9,6 +9,9 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+// replacementCharacter is what a decoder substitutes for invalid text, so that different texts become equal.
+const replacementCharacter = "\uFFFD"
+
 const monthExpression = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)`
 
 var (
@@ -53,7 +56,8 @@ func needsApostrophe(text string) bool {
 func escapeCell(text string) string {
 	hasSplitFormula := strings.Contains(text, ";") && splitFormulaPattern.MatchString(text)
 	switch {
-	case hasSplitFormula || strings.HasPrefix(text, "'") || text != strings.TrimSpace(text) || strings.ContainsFunc(text, unicode.IsControl):
+	case hasSplitFormula || strings.HasPrefix(text, "'") || text != strings.TrimSpace(text) || strings.ContainsFunc(text, unicode.IsControl),
+		strings.Contains(text, replacementCharacter):
 		return "'" + strings.ReplaceAll(string(appendQuoted(nil, text)), ";", `\u003b`)
 	case needsApostrophe(text):
 		return "'" + text

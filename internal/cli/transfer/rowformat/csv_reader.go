@@ -16,9 +16,8 @@ const csvDelimiters = ",;\t|"
 var bareDelimiterPattern = regexp.MustCompile(`[,;]\S`)
 
 type csvReader struct {
-	rows *csv.Reader
-	// input is the buffer of rows.
-	input   *bufio.Reader
+	rows    *csv.Reader
+	lines   csvLineReader
 	options ReadOptions
 	// limit bounds the bytes that rows may read for one row.
 	limit *io.LimitedReader
@@ -38,7 +37,7 @@ type csvReader struct {
 func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	r := &csvReader{options: options, limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
 	buffered := bufio.NewReaderSize(r.limit, 256<<10)
-	r.input = buffered
+	r.lines.input = buffered
 	line, err := r.readHeaderLine(buffered)
 	if err != nil {
 		return nil, err
@@ -46,7 +45,7 @@ func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	for _, delimiter := range csvDelimiters {
 		// A wrong delimiter may well make the header invalid.
 		if header, err := newCSVParser(strings.NewReader(line), delimiter).Read(); err == nil && findName(header, "id") >= 0 {
-			r.rows, r.header, r.lastLine = newCSVParser(buffered, delimiter), header, r.headerLine
+			r.rows, r.header, r.lastLine = newCSVParser(&r.lines, delimiter), header, r.headerLine
 			if err := r.resolveHeader(options); err != nil {
 				return nil, fmt.Errorf("line %d: %w", r.headerLine, err)
 			}
@@ -119,7 +118,6 @@ func trimCells(cells []string) (isBlank bool) {
 func (r *csvReader) ReadRow() (Row, error) {
 	for {
 		r.limit.N = maxRowBytes
-		r.skipMarkBeforeQuote()
 		cells, err := r.rows.Read()
 		if r.limit.N <= 0 {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
@@ -175,6 +173,9 @@ func (r *csvReader) convertSyntaxError(syntax *csv.ParseError) (Row, error) {
 	if syntax.Line != syntax.StartLine {
 		return Row{}, fmt.Errorf("line %d starts a quoted cell that is still unclosed or malformed at line %d: %w", r.lastLine, r.headerLine+int64(syntax.Line), syntax.Err)
 	}
+	if r.lines.err == nil && r.lines.hasOpenCell(r.rows.Comma) {
+		return Row{}, fmt.Errorf("line %d has a stray quote and a quoted cell that it does not close: %w", r.lastLine, syntax.Err)
+	}
 	return Row{Position: r.lastLine, Err: fmt.Errorf(`%w at byte %d: enclose the cell in quotes and write each " in it as ""`, syntax.Err, syntax.Column)}, nil
 }
 
@@ -193,6 +194,9 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case r.columns[index].role.isText() && isWidenedInteger(text):
 			builder.setError(fmt.Errorf("%s is %q, which may be an integer that pandas stored as a float: "+
 				"give the column the type Int64 there, or write the cell as '%[2]s", r.columns[index].name, text))
+		case r.columns[index].role.isText() && strings.Contains(text, replacementCharacter) && unescapeCell(text) == text:
+			builder.setError(fmt.Errorf("%s is %.64q, whose U+FFFD suggests damaged text: repair it, or write the cell as %.70s",
+				r.columns[index].name, text, escapeCell(text)))
 		case r.unnamed[index]:
 			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))
 		default:

@@ -167,3 +167,33 @@ func TestParquetInt32WithWrappedDeltas(t *testing.T) {
 		require.Equal(t, []float32{float32(expected.ExpiresAt), -1}, records[i].Embedding)
 	}
 }
+
+func TestLinesOfAMalformedRowAreNeverRows(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	records, err := readRecords(CSV, "id,seller,category\na,27\" monitors,\"see\nm2, m7, m9\ntoo\"", options)
+	require.ErrorContains(t, err, "line 2 has a stray quote and a quoted cell")
+	require.Empty(t, records)
+
+	records, err = readRecords(CSV, "id,seller,category\na,27\" monitors,\"x\"\nb,\"new\" shop,y\nc,s1,z", options)
+	require.ErrorContains(t, err, "3: extraneous")
+	require.Len(t, records, 1)
+}
+
+func TestDamagedTextIsRejected(t *testing.T) {
+	// The id ends with an unpaired surrogate of UTF-16.
+	records, err := readRecords(CSV, "\xff\xfei\x00d\x00\n\x00a\x00\x3d\xd8\n\x00b\x00", newOptions(t, nil))
+	require.ErrorContains(t, err, "U+FFFD")
+	require.Len(t, records, 1)
+}
+
+func TestIgnoredNameMatchesOneColumn(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	for format, data := range map[Format]string{CSV: "id,Price,price\na,1.5,150", JSONLines: `{"id":"a","Price":1.5,"price":150}`} {
+		options.IgnoredColumns = []string{"Price"}
+		_, err := readRecords(format, data, options)
+		require.ErrorContains(t, err, `"Price" and "price" both match`)
+		options.IgnoredColumns = []string{"Price", "price"}
+		_, err = readRecords(format, data, options)
+		require.NoError(t, err)
+	}
+}

@@ -37,6 +37,8 @@ type jsonLinesReader struct {
 	// columns caches resolved keys, and filled holds the current row's.
 	columns map[string]column
 	filled  []column
+	// ignoredKeys are those of the current row, and checkedKeys the last ones that passed checkIgnoredColumns.
+	ignoredKeys, checkedKeys []string
 }
 
 // NewJSONLinesReader reads one object from each line. Fields are members of that
@@ -115,7 +117,7 @@ func newBinaryError(lineNumber int64) error {
 }
 
 func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
-	r.members, r.filled = r.members[:0], r.filled[:0]
+	r.members, r.filled, r.ignoredKeys = r.members[:0], r.filled[:0], r.ignoredKeys[:0]
 	// Payloads may have duplicate keys. setCell reports invalid UTF-8 with its column.
 	r.tokens.Reset(bytes.NewBuffer(line), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	isNested, err := r.readObject("")
@@ -133,6 +135,12 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 		if err := r.setMember(member, builder); err != nil {
 			return err
 		}
+	}
+	if !slices.Equal(r.ignoredKeys, r.checkedKeys) {
+		if err := r.options.checkIgnoredColumns(r.ignoredKeys); err != nil {
+			return err
+		}
+		r.checkedKeys = slices.Clone(r.ignoredKeys)
 	}
 	return nil
 }
@@ -181,6 +189,7 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 		}
 	}
 	if destination.role == ignoredRole {
+		r.ignoredKeys = append(r.ignoredKeys, member.key)
 		return nil
 	}
 	if slices.Contains(r.filled, destination) {
