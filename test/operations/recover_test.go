@@ -15,7 +15,7 @@ import (
 )
 
 func buildRecoverArguments(survivor *localcluster.Node, lost []*localcluster.Node, flags ...string) []string {
-	arguments := append([]string{"recover", "--endpoints", survivor.GRPCAddress}, flags...)
+	arguments := append([]string{"recover", "--connect-timeout=1m", "--endpoints", survivor.GRPCAddress}, flags...)
 	for _, node := range lost {
 		arguments = append(arguments, node.Name)
 	}
