@@ -30,6 +30,12 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	if message.MaxVersion > maxRestoredVersion {
 		return nil, apierror.New(apierror.InvalidArgument, "max_version is %d, expected at most %d", message.MaxVersion, uint64(maxRestoredVersion))
 	}
+	// A failed `lagbound restore` may have left an abort unfinished.
+	if c.cluster.GetState().Restore.Aborting {
+		if _, err := c.updateRestore(ctx, func(state *cluster.State) error { return c.advanceAbort(ctx, state) }); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, cluster.ReservationTimeout)
 	defer cancel()
 	restore, err := c.updateRestore(ctx, func(state *cluster.State) error { return c.reserveCluster(ctx, state, message) })

@@ -142,3 +142,13 @@ func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
 	require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
 	require.Equal(t, expected, state.Restore)
 }
+
+func TestBeginRestoreCompletesAnInterruptedAbort(t *testing.T) {
+	f := newRestoreFixture(t, statemachine.Version4)
+	f.backups.onSeal.Store(new(failSeal))
+	_, err := f.AbortRestore(t.Context(), &lagboundv1.AbortRestoreRequest{BackupId: "b1", IfEmpty: true})
+	require.ErrorContains(t, err, "injected")
+	f.backups.onSeal.Store(nil)
+	f.requireBegin(false, false, "b1")
+	require.Greater(t, f.metadata.state.Load().Restore.VersionFloor, uint64(testVersionLimit))
+}
