@@ -192,3 +192,27 @@ func TestMovesOfSingleNodesKeepTheIncarnation(t *testing.T) {
 		require.Equal(t, firstID, node.GetPublicID())
 	}
 }
+
+func TestOlderCopyNeverDialsAnOriginalThatJoinedLater(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfVersion(t, statemachine.Version4)
+	c.crashAll()
+	older := c.nodes[0]
+	older.self.PeerAddress, older.join = "n1:2", nil
+	older.start()
+
+	// This is the state of a more recent copy of n2, which has recorded its own address.
+	state, joined := older.GetState().Clone(), Node{ID: 7, Name: "n4", PeerAddress: "n4:1"}
+	state.Version, state.Nodes = state.Version+10, append(state.Nodes, joined)
+	state.Nodes[1].PeerAddress = "n2:2"
+	encoded, err := encodeState(state)
+	require.NoError(t, err)
+	require.NoError(t, older.adoptState(encoded))
+	for range 2 {
+		older.config.Transport.SetAddress(state.Nodes[1].ID, "n2:2")
+		assert.Equal(t, []string{"n3", "n4"}, older.reviewFormerAddresses())
+		assert.Empty(t, older.config.Transport.GetAddress(joined.ID))
+		older.crash()
+		older.start()
+	}
+}

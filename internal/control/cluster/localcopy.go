@@ -153,7 +153,10 @@ func (m *Manager) adoptState(state *encodedState) error {
 	case state.FindNode(m.config.Self.ID) == nil && m.getDepartureError(state.State) == nil:
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
-	err := m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: local.file.Bootstrapped})
+	err := m.extendFormerAddresses(state.State)
+	if err == nil {
+		err = m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: local.file.Bootstrapped})
+	}
 	if err == nil && previous != nil && state.descendsFrom(previous) {
 		err = m.enterIncarnationLocked(state.State)
 	}
@@ -216,7 +219,6 @@ func (m *Manager) bootstrapReplicasLocked(state *encodedState) error {
 // because the transport may have learned newer ones from the nodes themselves.
 func (m *Manager) updateTransport(previous, state *State) {
 	m.config.Transport.SetClusterID(state.getIncarnationID())
-	m.inheritFormerAddresses(state)
 	previousAddresses := map[transport.NodeID]string{}
 	if previous != nil {
 		for _, node := range previous.Nodes {

@@ -23,26 +23,28 @@ type formerAddresses map[transport.NodeID]string
 // loadFormerAddresses precedes the first use of the addresses in the stored state.
 func (m *Manager) loadFormerAddresses(state *State) error {
 	self, former := m.config.Self, formerAddresses{}
-	if recorded := state.FindNode(self.ID); recorded != nil && recorded.PeerAddress != self.PeerAddress {
+	content, err := safefile.ReadBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat)
+	if err == nil {
+		err = json.Unmarshal(content, &former)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	recorded := state.FindNode(self.ID)
+	switch {
+	// After a restart during one move, state may hold the new addresses of other copies.
+	case recorded != nil && recorded.PeerAddress != self.PeerAddress &&
+		(len(former) == 0 || former[self.ID] != recorded.PeerAddress):
+		former = formerAddresses{}
 		for _, node := range state.Nodes {
 			former[node.ID] = node.PeerAddress
 		}
 		return m.storeFormerAddresses(former)
-	}
-	content, err := safefile.ReadBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(content, &former); err != nil {
-		return err
-	}
-	if former[self.ID] == self.PeerAddress {
+	case former[self.ID] == self.PeerAddress:
 		return m.storeFormerAddresses(formerAddresses{})
 	}
 	m.formerAddresses.Store(&former)
-	return nil
+	return m.extendFormerAddresses(state)
 }
 
 func (m *Manager) storeFormerAddresses(former formerAddresses) error {
@@ -66,19 +68,25 @@ func (m *Manager) isDetached() bool {
 	return former != nil && len(*former) > 0
 }
 
-// inheritFormerAddresses covers the vacant members to which a recovery has given the addresses of lost nodes.
-func (m *Manager) inheritFormerAddresses(state *State) {
+// extendFormerAddresses adds the new members of state whose addresses may be an original's: those
+// that joined before this node recorded its move, and those that a recovery has put in place of lost nodes.
+func (m *Manager) extendFormerAddresses(state *State) error {
 	if !m.isDetached() {
-		return
+		return nil
 	}
-	former := maps.Clone(*m.formerAddresses.Load())
+	previous := *m.formerAddresses.Load()
+	former, isMoveRecorded := maps.Clone(previous), state.hasRecordedAddress(m.config.Self)
 	for _, node := range state.Nodes {
-		hadAddress := func(lost transport.NodeID) bool { return former[lost] == node.PeerAddress }
-		if _, isKnown := former[node.ID]; !isKnown && slices.ContainsFunc(state.LostNodes, hadAddress) {
+		hadAddress := func(lost transport.NodeID) bool { return previous[lost] == node.PeerAddress }
+		_, isKnown := previous[node.ID]
+		if !isKnown && (!isMoveRecorded || slices.ContainsFunc(state.LostNodes, hadAddress)) {
 			former[node.ID] = node.PeerAddress
 		}
 	}
-	m.formerAddresses.Store(&former)
+	if len(former) == len(previous) {
+		return nil
+	}
+	return m.storeFormerAddresses(former)
 }
 
 // clearFormerAddresses removes them from state, before it goes to a new node that would dial them.
