@@ -15,3 +15,5 @@ edited since, so the import stops, and `--uncertain-rows` decides. A checkpoint 
 **Tests.** `TestLateResumeUndoesNoEditUnlessAsked`, `TestLateResumeFromAVersion1CheckpointUndoesNoEdit` and `TestLateResumeAfterAFullClusterSendsOnlyTheRefusedRows`.
 
 **Cost.** Import checkpoint version 2, which is synced once for each batch instead of once a second. A late resume after a crash may need `--uncertain-rows`.
+Importing 1,000,000 rows of an id and a price into three nodes on one 32-core AMD EPYC took 5.56 to 5.94 s, against 4.98 to 5.21 s in 0.4.0, in three alternating runs.
+That includes the other fixes up to 843285c, such as larger saved results. On a machine with a load average near 200, 500,000 rows took 16, 16 and 54 s against 8, 14 and 15 s.

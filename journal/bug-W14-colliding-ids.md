@@ -10,7 +10,10 @@
 The two forms of saved results share their values, so results from before an upgrade are found without a further lookup. A cursor keeps the format of its first page.
 The buffered size of a transaction now counts its saved results.
 
-**Tests.** `TestRetryTellsIDsWithOneHashApart`, `TestRetryFindsResultsInEitherForm` and `TestSearchPagesTellIDsWithOneHashApart`.
+`group_by` had the same mistake: it identified a value by its xxHash, and an exact search returned only one of two sellers that were computed to collide.
+A group is now 64 bits of SHA-256 under a seed that the node draws for each search, and that the cursor carries. A pair of values collides in one of 2^64 searches, whoever chose them.
 
-**Cost.** A saved result takes 23 bytes instead of 13, and a search cursor 22 characters for each record instead of 11.
+**Tests.** `TestValuesWithOneFixedHashAreSeparateGroups`, `TestRetryTellsIDsWithOneHashApart`, `TestRetryFindsResultsInEitherForm` and `TestSearchPagesTellIDsWithOneHashApart`.
+
+**Cost.** A saved result takes 23 bytes instead of 13, and a search cursor 22 characters for each record instead of 11. A grouped search computes a slower hash.
 Shard log entry version 4 and search cursor version 2, which need every node upgraded.

@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -96,7 +95,7 @@ func (r *searchRanking) newGrouping(plan scan) *peerpb.Grouping {
 		spareLimit++
 	}
 	return &peerpb.Grouping{
-		Field: uint32(r.Grouping.Field), Limit: uint32(r.Grouping.Limit),
+		Field: uint32(r.Grouping.Field), Limit: uint32(r.Grouping.Limit), Seed: r.Grouping.Seed,
 		SpareLimit: uint32(min(spareLimit<<plan.spareShift, peerpb.MaxCandidateCount)),
 	}
 }
@@ -197,12 +196,11 @@ func (c *collector) isGroupFinal(end rank) bool {
 }
 
 // encodeNextSearchCursor returns "" unless page is full.
-func (c *Coordinator) encodeNextSearchCursor(search *request.Search, page []hit) string {
+func encodeNextSearchCursor(search *request.Search, page []hit) string {
 	if len(page) < search.K {
 		return ""
 	}
-	isUpgraded := c.router.GetTable().State.IsUpgraded(statemachine.Version4)
-	return search.EncodeCursor(isUpgraded, func(yield func(record.Key, record.Group) bool) {
+	return search.EncodeCursor(func(yield func(record.Key, record.Group) bool) {
 		for i := range page {
 			if !yield(page[i].Key, page[i].group) {
 				return

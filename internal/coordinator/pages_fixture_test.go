@@ -87,7 +87,9 @@ func (s *fakeServer) searchGroups(message *peerpb.SearchRequest, response *peerp
 	request := index.SearchRequest{
 		Embedding: record.Embedding(message.Embedding).Decode(nil), Limit: int(message.Limit), Exact: message.Exact,
 		Grouping: &index.Grouping{
-			Grouping:   record.Grouping{Field: record.FieldID(message.Grouping.Field), Limit: int(message.Grouping.Limit)},
+			Grouping: record.Grouping{
+				Field: record.FieldID(message.Grouping.Field), Limit: int(message.Grouping.Limit), Seed: message.Grouping.Seed,
+			},
 			SpareLimit: int(message.Grouping.SpareLimit), MaxCandidateCount: peerpb.MaxCandidateCount,
 		},
 	}

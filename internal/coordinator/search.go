@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/index/planner"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -106,6 +107,9 @@ func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.Sear
 	if err != nil {
 		return nil, err
 	}
+	if search.Cursor == nil && s.router.GetTable().State.IsUpgraded(statemachine.Version4) {
+		search.EnableCursorVersion2()
+	}
 	ranking := &searchRanking{Search: search, rerankCount: search.K + max(4, search.K/4)}
 	if search.LikeID == "" {
 		return ranking, nil
@@ -156,7 +160,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	if err != nil {
 		return nil, err
 	}
-	response.NextCursor = c.encodeNextSearchCursor(ranking.Search, collector.hits)
+	response.NextCursor = encodeNextSearchCursor(ranking.Search, collector.hits)
 	if response.Records, err = collector.convertHits(ctx); err != nil {
 		return nil, err
 	}

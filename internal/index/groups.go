@@ -62,7 +62,7 @@ func (s *search) startGrouping() error {
 	if grouping.Limit < 1 || grouping.SpareLimit < 0 || s.request.After != nil {
 		return fmt.Errorf("grouping is %+v, expected a limit of at least 1, a spare limit of at least 0, and no After", *grouping)
 	}
-	reader, err := s.matcher.NewGroupReader(grouping.Field)
+	reader, err := s.matcher.NewGroupReader(grouping.Field, grouping.Seed)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,8 +13,8 @@ type Group uint64
 // NoGroup is the Group of a record without a value. Such records are not limited.
 const NoGroup Group = 0
 
-// NewGroup returns the group of a keyword, an integer or Null.
-func NewGroup(value Value) Group {
+// NewGroup returns the group of a keyword, an integer or Null. See Grouping for seed.
+func NewGroup(value Value, seed uint64) Group {
 	if value.Type == Null {
 		return NoGroup
 	}
@@ -21,13 +22,20 @@ func NewGroup(value Value) Group {
 	if value.Type == Int64 {
 		data = binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(value.Int64))
 	}
-	return max(1, Group(xxhash.Sum64(data)))
+	if seed == 0 {
+		return max(1, Group(xxhash.Sum64(data)))
+	}
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+MaxKeywordBytes), seed), data...))
+	return max(1, Group(binary.BigEndian.Uint64(digest[:])))
 }
 
 // Grouping allows at most Limit results for each value of Field.
 type Grouping struct {
 	Field FieldID
 	Limit int
+	// Seed is random for each search, so that nobody can choose two values with one Group.
+	// 0 selects the fixed hash of release 0.4.0.
+	Seed uint64
 }
 
 // FindGroup returns the group of a record with fields, or NoGroup if g is nil.
@@ -35,5 +43,5 @@ func (g *Grouping) FindGroup(fields Fields) Group {
 	if g == nil {
 		return NoGroup
 	}
-	return NewGroup(fields.Get(g.Field))
+	return NewGroup(fields.Get(g.Field), g.Seed)
 }

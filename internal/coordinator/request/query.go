@@ -112,11 +112,12 @@ type Search struct {
 	Cursor   *SearchCursor
 	// clusterID and fingerprint tie a cursor to its search.
 	clusterID, fingerprint uint64
+	cursorFormat           byte
 }
 
 // ParseSearch validates message.
 func ParseSearch(schema *record.Schema, clusterID uint64, message *lagboundv1.SearchRequest) (*Search, error) {
-	search := &Search{LikeID: message.LikeId, Exact: message.Exact, clusterID: clusterID}
+	search := &Search{LikeID: message.LikeId, Exact: message.Exact, clusterID: clusterID, cursorFormat: hashSearchCursorFormat}
 	var err error
 	switch hasEmbedding := len(message.Embedding) > 0; {
 	case hasEmbedding && message.LikeId != "":

@@ -3,6 +3,7 @@ package request
 import (
 	"encoding/binary"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sort"
 
@@ -22,7 +23,7 @@ const (
 // SearchCursor lists the records of a search's earlier pages. No position could replace the list, because
 // an edit moves a record, and an approximate search finds some records late. It is nil on the first page.
 //
-// Its token holds the search's fingerprint, and for each record its key and, with group_by, its group.
+// Its token holds the search's fingerprint and each record's key. With group_by, it also holds the seed and each record's group.
 type SearchCursor struct {
 	// encodedRecords is the end of the token's content.
 	encodedRecords []byte
@@ -109,27 +110,35 @@ func (s *Search) computeFingerprint() uint64 {
 	return xxhash.Sum64(header)
 }
 
+// EnableCursorVersion2 makes a first page, and so all later ones, use whole keys and seeded groups.
+func (s *Search) EnableCursorVersion2() {
+	if s.cursorFormat = keySearchCursorFormat; s.hasSeed() {
+		s.Grouping.Seed = rand.Uint64() | 1
+	}
+}
+
+func (s *Search) hasSeed() bool { return s.Grouping != nil && s.cursorFormat == keySearchCursorFormat }
+
 // EncodeCursor returns the text that continues s after a full page, or "" at the maximum depth.
-// isUpgraded says that every node reads whole keys. The first page decides the format.
-func (s *Search) EncodeCursor(isUpgraded bool, page iter.Seq2[record.Key, record.Group]) string {
+func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
 	depth := s.Cursor.GetDepth() + s.K
 	if depth >= maxSearchDepth {
 		return ""
 	}
 	content := binary.BigEndian.AppendUint64(make([]byte, 0, 8+16*depth), s.fingerprint)
-	format := byte(hashSearchCursorFormat)
+	if s.hasSeed() {
+		content = binary.BigEndian.AppendUint64(content, s.Grouping.Seed)
+	}
 	if s.Cursor != nil {
-		format, content = s.Cursor.format, append(content, s.Cursor.encodedRecords...)
-	} else if isUpgraded {
-		format = keySearchCursorFormat
+		content = append(content, s.Cursor.encodedRecords...)
 	}
 	for key, group := range page {
-		content = append(content, key[:getKeyBytes(format)]...)
+		content = append(content, key[:getKeyBytes(s.cursorFormat)]...)
 		if s.Grouping != nil {
 			content = binary.BigEndian.AppendUint64(content, uint64(group))
 		}
 	}
-	return encodeToken(format, s.clusterID, content)
+	return encodeToken(s.cursorFormat, s.clusterID, content)
 }
 
 func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
@@ -141,8 +150,12 @@ func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
 	if data, ok := decodeWithChecksum(text); ok && data[0] == hashSearchCursorFormat {
 		cursor.format = hashSearchCursorFormat
 	}
+	s.cursorFormat = cursor.format
 	err := decodeToken(cursor.format, s.clusterID, text, func(decoder *wire.Decoder) {
 		fingerprint = decoder.ReadUint64()
+		if s.hasSeed() {
+			s.Grouping.Seed = decoder.ReadUint64()
+		}
 		cursor.encodedRecords = decoder.ReadFixed(uint64(len(decoder.Remaining())))
 	})
 	if err != nil {

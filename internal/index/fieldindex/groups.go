@@ -11,6 +11,7 @@ const groupCacheBits = 8
 // GroupReader returns the groups of rows. It is valid for as long as its Matcher.
 type GroupReader struct {
 	column *column
+	seed   uint64
 	// cache holds the groups of recent nonzero codes, as of dictionaryEpoch.
 	cache [1 << groupCacheBits]struct {
 		code  uint64
@@ -23,12 +24,12 @@ type GroupReader struct {
 }
 
 // NewGroupReader returns a reader for a keyword or int64 field.
-func (m *Matcher) NewGroupReader(field record.FieldID) (*GroupReader, error) {
+func (m *Matcher) NewGroupReader(field record.FieldID, seed uint64) (*GroupReader, error) {
 	c, err := m.requireSingleValues(field)
 	if err != nil {
 		return nil, err
 	}
-	r := &GroupReader{column: c, maxGroupCount: math.MaxInt}
+	r := &GroupReader{column: c, seed: seed, maxGroupCount: math.MaxInt}
 	if d := c.dictionary; d != nil && c.index.entryCount == c.index.table.GetRowCount() {
 		r.maxGroupCount, r.dictionaryEpoch = d.keywordCount, d.epoch
 	}
@@ -47,7 +48,7 @@ func (r *GroupReader) AppendGroups(groups []record.Group, rows []uint32) []recor
 		for i, code := range r.codes[:len(batch)] {
 			cached := &r.cache[code*goldenRatio64>>(64-groupCacheBits)]
 			if cached.code != code || code == 0 {
-				cached.code, cached.group = code, record.NewGroup(r.column.getValue(batch[i], &r.buffer))
+				cached.code, cached.group = code, record.NewGroup(r.column.getValue(batch[i], &r.buffer), r.seed)
 			}
 			groups = append(groups, cached.group)
 		}

@@ -1104,7 +1104,9 @@ type Grouping struct {
 	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// A group may have this many further candidates, which do not count toward
 	// SearchRequest.limit. A response still ends at 32,768 candidates.
-	SpareLimit    uint32 `protobuf:"varint,3,opt,name=spare_limit,json=spareLimit,proto3" json:"spare_limit,omitempty"`
+	SpareLimit uint32 `protobuf:"varint,3,opt,name=spare_limit,json=spareLimit,proto3" json:"spare_limit,omitempty"`
+	// record.Grouping.Seed. It is 0 until every node has entry version 4.
+	Seed          uint64 `protobuf:"fixed64,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1158,13 @@ func (x *Grouping) GetLimit() uint32 {
 func (x *Grouping) GetSpareLimit() uint32 {
 	if x != nil {
 		return x.SpareLimit
+	}
+	return 0
+}
+
+func (x *Grouping) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
 	}
 	return 0
 }
@@ -2790,12 +2799,13 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\tafter_key\x18\a \x01(\fR\bafterKey\x12\x1b\n" +
 	"\tclient_ef\x18\b \x01(\rR\bclientEf\x126\n" +
 	"\bgrouping\x18\x14 \x01(\v2\x1a.lagbound.peer.v1.GroupingR\bgrouping\x12#\n" +
-	"\rskipped_share\x18\x15 \x01(\x02R\fskippedShareJ\x04\b\x04\x10\x05\"W\n" +
+	"\rskipped_share\x18\x15 \x01(\x02R\fskippedShareJ\x04\b\x04\x10\x05\"k\n" +
 	"\bGrouping\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\rR\x05field\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vspare_limit\x18\x03 \x01(\rR\n" +
-	"spareLimit\"\xb2\x01\n" +
+	"spareLimit\x12\x12\n" +
+	"\x04seed\x18\x04 \x01(\x06R\x04seed\"\xb2\x01\n" +
 	"\x0eSearchResponse\x12\x16\n" +
 	"\x06groups\x18\x14 \x03(\x06R\x06groups\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x1c\n" +

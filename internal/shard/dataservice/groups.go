@@ -13,7 +13,7 @@ func decodeGrouping(message *peerpb.Grouping) *index.Grouping {
 		return nil
 	}
 	return &index.Grouping{
-		Grouping:   record.Grouping{Field: record.FieldID(message.GetField()), Limit: int(message.GetLimit())},
+		Grouping:   record.Grouping{Field: record.FieldID(message.GetField()), Limit: int(message.GetLimit()), Seed: message.GetSeed()},
 		SpareLimit: int(message.GetSpareLimit()), MaxCandidateCount: peerpb.MaxCandidateCount,
 	}
 }
