@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -24,8 +25,7 @@ type Rejection struct {
 	Cause    string
 }
 
-// batch is a run of consecutive rows. Its boundaries depend only on the input, so
-// a resumed import builds the same batches.
+// batch is a run of consecutive rows. A resumed import builds the batches that its checkpoint lists again.
 type batch struct {
 	// updates has one element for each id.
 	updates    []*update
@@ -33,6 +33,10 @@ type batch struct {
 	rowCount   int64
 	end        inputMark
 	fraction   float64
+	// mayBeTruncated is that of the batch's only row.
+	mayBeTruncated bool
+	// firstDigest is that of the input's first row. Only the first batch has it.
+	firstDigest []byte
 	// sentAt precedes every attempt, of any run, whose outcome is unknown.
 	sentAt time.Time
 
@@ -56,6 +60,9 @@ type batchReader struct {
 	encoded  []byte
 	digest   hash.Hash
 	rowCount int64
+	// boundaries holds the row counts at which a batch must end.
+	boundaries map[int64]bool
+	queuedRows []inputRow
 	// err is set once the input has ended, and is io.EOF after its last row.
 	err error
 }
@@ -85,10 +92,15 @@ func (r *batchReader) readBatch() *batch {
 	result := &batch{done: make(chan struct{})}
 	updatesByID := make(map[string]*update, record.MaxBatchSize)
 	for byteCount := 0; result.rowCount < record.MaxBatchSize && byteCount < maxBatchBytes; byteCount += len(r.encoded) {
-		row, err := r.input.rows.ReadRow()
-		if r.err = err; err != nil {
+		if result.rowCount > 0 && r.boundaries[r.rowCount+result.rowCount] {
 			break
 		}
+		row := r.peekRow()
+		if r.err = row.readError; r.err != nil || row.mayBeTruncated && result.rowCount > 0 {
+			break
+		}
+		r.queuedRows = slices.Delete(r.queuedRows, 0, 1)
+		result.mayBeTruncated = row.mayBeTruncated
 		result.rowCount++
 		result.end.Position = row.Position
 		r.encoded = binary.AppendVarint(r.encoded[:0], row.Position)
@@ -96,6 +108,9 @@ func (r *batchReader) readBatch() *batch {
 			r.encoded, row.Err = r.encoder.Append(r.encoded, r.schema, record.Key{}, row.Operation)
 		}
 		r.digest.Write(r.encoded)
+		if r.rowCount+result.rowCount == 1 {
+			result.firstDigest = r.digest.Sum(nil)
+		}
 		if row.Err != nil {
 			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})
 		} else if earlier := updatesByID[row.Operation.Id]; earlier != nil {

@@ -37,8 +37,8 @@ type ImportConfig struct {
 	OnRejection func(Rejection)
 	// OnProgress receives the rows finished so far, and their share of the input or 0.
 	OnProgress func(rowCount int64, fraction float64)
-	// OnComplete reports the summary after the last row. Unless it succeeds and no row was
-	// rejected, the checkpoint stays, so that a resumed run repeats no row.
+	// OnComplete reports the summary after the last row. Unless it succeeds, no row was rejected
+	// and the input is no stream, the checkpoint stays, so that a resumed run repeats no row.
 	OnComplete func(ImportSummary) error
 }
 
@@ -70,6 +70,9 @@ type importer struct {
 	writer     batchWriter
 	// invalidCount counts the rows that this run has rejected, except by RejectUncertain.
 	invalidCount int64
+	// truncated is the finished batch whose row may be truncated, or nil. It stays in
+	// state.Sent, so that a resumed run can import the whole row.
+	truncated *batch
 }
 
 // Import applies every valid row of the input, as elastic writes. Rows with one id
@@ -94,18 +97,24 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 		ImportedCount: i.state.Finished.RowCount - i.state.RejectedCount, RejectedCount: i.state.RejectedCount,
 		ResumedCount: i.resumed.Finished.RowCount, LastPosition: i.state.Finished.Position, IsComplete: err == nil,
 	}
+	if last := i.truncated; last != nil {
+		summary.ImportedCount += int64(len(last.updates))
+		summary.RejectedCount += int64(len(last.rejections))
+		summary.LastPosition = last.end.Position
+	}
 	for _, unfinished := range i.inFlight {
 		i.state.recordOutcomes(unfinished, false)
 		summary.UncertainCount += unfinished.rowCount
 	}
 	for _, sent := range i.state.Sent {
-		summary.UncertainCount = max(summary.UncertainCount, sent.End.RowCount-i.state.Finished.RowCount)
+		summary.UncertainCount = max(summary.UncertainCount, sent.End.RowCount-summary.ImportedCount-summary.RejectedCount)
 	}
 	i.state.IsComplete = i.state.IsComplete || err == nil
 	if err = errors.Join(err, i.saveState()); err == nil && config.OnComplete != nil {
 		err = config.OnComplete(summary)
 	}
-	if err != nil || summary.RejectedCount > 0 {
+	// A stream also ends if its producer fails.
+	if err != nil || summary.RejectedCount > 0 || i.Input.stream != nil {
 		return summary, err
 	}
 	return summary, i.checkpoint.removeState()
@@ -138,16 +147,13 @@ func (i *importer) importRows(ctx context.Context) error {
 
 // importBatches returns nil once it has started the last batch.
 func (i *importer) importBatches(ctx, writeContext context.Context) error {
-	reader := &batchReader{input: i.Input, schema: i.Schema}
+	reader := &batchReader{input: i.Input, schema: i.Schema, boundaries: i.state.listBoundaries()}
 	batches := reader.streamBatches(ctx)
 	skipped := i.resumed.Finished
-	changedError := newChangedRowsError(skipped.RowCount)
 	for isSkipping := skipped.RowCount > 0; ; {
-		var next *batch
-		select {
-		case next = <-batches:
-		case <-ctx.Done():
-			return ctx.Err()
+		next, err := i.receiveBatch(ctx, batches)
+		if err != nil {
+			return err
 		}
 		if next != nil && next.countEarlierRows() == 0 {
 			if err := i.checkFirstBatch(ctx, next); err != nil {
@@ -159,7 +165,7 @@ func (i *importer) importBatches(ctx, writeContext context.Context) error {
 		case next == nil && !errors.Is(reader.err, io.EOF):
 			return reader.err
 		case next == nil && isSkipping:
-			return changedError
+			return fmt.Errorf("%w: the input ended before row %d, which an earlier run reached", ErrNotResumable, skipped.RowCount)
 		case next == nil:
 			return nil
 		case !isSkipping:
@@ -171,7 +177,30 @@ func (i *importer) importBatches(ctx, writeContext context.Context) error {
 		case bytes.Equal(next.end.Digest, skipped.Digest):
 			isSkipping = false
 		default:
-			return changedError
+			return newChangedRowsError(skipped.RowCount)
+		}
+	}
+}
+
+// receiveBatch returns the next batch, or nil after the last. While it waits, it saves the batches that finish.
+func (i *importer) receiveBatch(ctx context.Context, batches <-chan *batch) (*batch, error) {
+	for {
+		var oldestDone <-chan struct{}
+		if len(i.inFlight) > 0 && len(batches) == 0 {
+			oldestDone = i.inFlight[0].done
+		}
+		select {
+		case next := <-batches:
+			return next, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-oldestDone:
+		}
+		if err := i.finishBatches(len(i.inFlight) - 1); err != nil {
+			return nil, err
+		}
+		if err := i.saveState(); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -222,10 +251,17 @@ func (i *importer) finishBatches(remainingCount int) error {
 			return oldest.err
 		}
 		i.inFlight = slices.Delete(i.inFlight, 0, 1)
+		if oldest.mayBeTruncated {
+			i.truncated = oldest
+			i.state.recordOutcomes(oldest, false)
+		}
 		abandonedCount := oldest.collectRejections()
 		i.invalidCount += int64(len(oldest.rejections)) - abandonedCount
 		for _, rejection := range oldest.rejections {
 			i.OnRejection(rejection)
+		}
+		if oldest.mayBeTruncated {
+			continue
 		}
 		i.state.Finished = oldest.end
 		delete(i.state.Sent, oldest.countEarlierRows())

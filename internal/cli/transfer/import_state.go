@@ -40,7 +40,7 @@ type importState struct {
 	// The run that wrote a checkpoint of version 1 may have sent the first UnlistedRowCount rows since UnlistedSentAt.
 	UnlistedRowCount int64     `json:"unlisted_row_count,omitempty"`
 	UnlistedSentAt   time.Time `json:"unlisted_sent_at,omitzero"`
-	// FirstDigest is that of the first batch, and IsComplete says that no row follows Finished.
+	// FirstDigest is that of the first row, and IsComplete says that no row follows Finished.
 	FirstDigest []byte `json:"first_digest"`
 	IsComplete  bool   `json:"complete"`
 }
@@ -52,6 +52,17 @@ type sentBatch struct {
 	SentAt time.Time `json:"sent_at"`
 	// Outcomes has one updateOutcome for each update.
 	Outcomes string `json:"outcomes"`
+	// MayBeTruncated lets a resumed run find another row here.
+	MayBeTruncated bool `json:"may_be_truncated,omitempty"`
+}
+
+// listBoundaries returns the row counts at which the batches of earlier runs start or end.
+func (s *importState) listBoundaries() map[int64]bool {
+	boundaries := map[int64]bool{s.Finished.RowCount: true}
+	for start, sent := range s.Sent {
+		boundaries[start], boundaries[sent.End.RowCount] = true, true
+	}
+	return boundaries
 }
 
 func (i *importer) startNewRun() error {
@@ -86,15 +97,18 @@ func (i *importer) loadState(ctx context.Context) error {
 	return i.checkSameCluster(ctx)
 }
 
-// checkFirstBatch starts a new run if the checkpoint is that of a complete import of other rows.
+// checkFirstBatch starts a new run if the checkpoint is that of a complete import with another first row.
 func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
-	if i.state.IsComplete && bytes.Equal(i.state.FirstDigest, first.end.Digest) {
+	isFragment := first.mayBeTruncated && len(first.updates) == 0
+	if i.state.IsComplete && (isFragment || bytes.Equal(i.state.FirstDigest, first.firstDigest)) {
 		return i.checkSameCluster(ctx)
 	}
 	if i.state.IsComplete {
 		err = i.startNewRun()
 	}
-	i.state.FirstDigest = first.end.Digest
+	if i.state.Finished.RowCount == 0 || i.state.FirstDigest == nil {
+		i.state.FirstDigest = first.firstDigest
+	}
 	return err
 }
 
@@ -142,6 +156,8 @@ func (s *importState) restoreOutcomes(next *batch) error {
 	switch {
 	case !isListed && next.countEarlierRows() < s.UnlistedRowCount:
 		sent.SentAt, sent.Outcomes = s.UnlistedSentAt, strings.Repeat(string(outcomeUnknown), len(next.updates))
+	case sent.MayBeTruncated && !bytes.Equal(sent.End.Digest, next.end.Digest):
+		return nil
 	case isListed && (!bytes.Equal(sent.End.Digest, next.end.Digest) || len(sent.Outcomes) != len(next.updates)):
 		return newChangedRowsError(next.end.RowCount)
 	}
@@ -166,7 +182,7 @@ func (s *importState) recordOutcomes(b *batch, isInFlight bool) {
 		outcomes[index], hasEffect = byte(outcome), hasEffect || outcome != outcomeNotApplied
 	}
 	if hasEffect {
-		s.Sent[b.countEarlierRows()] = sentBatch{b.end, b.sentAt, string(outcomes)}
+		s.Sent[b.countEarlierRows()] = sentBatch{b.end, b.sentAt, string(outcomes), b.mayBeTruncated}
 	} else {
 		delete(s.Sent, b.countEarlierRows())
 	}

@@ -21,17 +21,30 @@ type Input struct {
 	closer io.Closer
 	// parts is empty unless the source is a directory.
 	parts []partFile
+	// stream is nil unless the source is a stream.
+	stream *countingReader
 }
 
 type countingReader struct {
 	io.Reader
 	byteCount int64
+	lastByte  byte
+	hasEnded  bool
 }
 
 func (r *countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	r.byteCount += int64(count)
+	if count > 0 {
+		r.lastByte = buffer[count-1]
+	}
+	r.hasEnded = errors.Is(err, io.EOF)
 	return count, err
+}
+
+// hasEndedInsideLine reports whether the source is a stream that has ended without a line feed.
+func (i *Input) hasEndedInsideLine() bool {
+	return i.stream != nil && i.stream.hasEnded && i.stream.lastByte != '\n'
 }
 
 // OpenInput reads the header of source, which stays open after Close. A Parquet
@@ -51,6 +64,9 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 			input.identity = describeFile(info)
 			input.getFraction = func(int64) float64 { return float64(counter.byteCount) / float64(max(size, 1)) }
 		}
+	}
+	if !isFile {
+		input.stream = counter
 	}
 	var err error
 	switch {

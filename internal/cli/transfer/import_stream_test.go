@@ -1,0 +1,74 @@
+package transfer
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
+)
+
+func TestResumeAfterAFailedProducerUndoesNoEdit(t *testing.T) {
+	// Each run's stream ends after one of these texts.
+	for name, ends := range map[string][]string{
+		"between batches":    {"m1999,100\n"},
+		"between rows":       {"m9,100\n", "m1499,100\n", "m3210,100\n"},
+		"inside a value":     {"m9,1", "m9,10", "m2500,1"},
+		"inside an id":       {"\nm250", "\nm2500"},
+		"before a line end":  {"m2500,100", "m2500,100"},
+		"earlier on a retry": {"m2500,100\n", "price\n", "\nm", "m9,100\n", "m1500,1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newResumeFixture(t)
+			allRows := f.rows
+			for _, end := range ends {
+				before, _, found := strings.Cut(allRows, end)
+				require.True(t, found)
+				f.rows = before + end
+				if _, err := f.runImport(); err != nil {
+					require.ErrorContains(t, err, "the input ended before row 2501")
+				}
+				for id, price := range f.prices {
+					if price == importedPrice {
+						f.prices[id] = 2 * importedPrice
+					}
+				}
+			}
+			f.rows = allRows
+			summary, err := f.runImport()
+			require.NoError(t, err)
+			require.Zero(t, f.regressionCount)
+			require.EqualValues(t, resumedRowCount, summary.ImportedCount)
+			require.Zero(t, summary.RejectedCount)
+			require.Len(t, f.prices, resumedRowCount)
+			for id, price := range f.prices {
+				require.GreaterOrEqual(t, price, int64(importedPrice), id)
+			}
+		})
+	}
+}
+
+func TestCheckpointCoversWrittenBatchesWhileTheStreamStalls(t *testing.T) {
+	f := newResumeFixture(t)
+	reader, writer := io.Pipe()
+	var err error
+	f.Input, err = OpenInput(io.MultiReader(strings.NewReader(f.rows), reader), rowformat.CSV, rowformat.ReadOptions{Schema: f.Schema})
+	require.NoError(t, err)
+	done := make(chan error)
+	go func() {
+		_, err := Import(t.Context(), f.ImportConfig)
+		done <- err
+	}()
+	defer func() {
+		require.NoError(t, writer.Close())
+		require.NoError(t, <-done)
+	}()
+	require.Eventually(t, func() bool {
+		var state importState
+		_, err := (&checkpointFile{path: f.CheckpointPath, format: importCheckpointFormat}).loadState(&state)
+		return err == nil && state.Finished.RowCount == resumedRowCount && len(state.Sent) == 0
+	}, 30*time.Second, 10*time.Millisecond)
+}
