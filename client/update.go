@@ -11,12 +11,12 @@ import (
 // embedding if modified has none, and a payload that ReadChanges omitted.
 // It fails with VersionConflict or NotFound if the record has changed since the read.
 func NewUpdateOperation(modified *lagboundv1.Record) *lagboundv1.Operation {
-	keepsPayload := modified.GetPayloadOmitted() || isUnreadPayload(modified.GetPayload())
-	return &lagboundv1.Operation{
+	patch := &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: modified.GetId(), IfVersion: new(modified.GetVersion()),
 		Fields: modified.GetFields(), ReplaceFields: true, Embedding: modified.GetEmbedding(),
-		Payload: modified.GetPayload(), ClearPayload: modified.GetPayload() == "" && !keepsPayload,
+		Payload: modified.GetPayload(), ClearPayload: modified.GetPayload() == "" && !modified.GetPayloadOmitted(),
 	}
+	return patch.KeepUnreadParts()
 }
 
 // Update applies NewUpdateOperation(modified). It is retried like a Write.

@@ -116,7 +116,7 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 	lastGroups := make(map[string]*idGroup, len(operations))
 	for index, operation := range operations {
 		state := &w.operations[index]
-		operation = guardLists(keepUnreadParts(operation))
+		operation = guardLists(operation.KeepUnreadParts())
 		byteCount := proto.Size(operation) + operationFramingBytes
 		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
 		group := lastGroups[operation.GetId()]
@@ -218,8 +218,9 @@ func (c *Client) writeOne(ctx context.Context, operation *lagboundv1.Operation, 
 }
 
 // Put creates or replaces a whole record. It is retried like a Write. If Embedding or
-// Payload is assigned from a record that was read without it, the stored value is kept.
-// So it is for a put in Write or a Batcher. Write back a cloned or serialized record with Update.
+// Payload comes from a record that was read without it, the stored value is kept.
+// So it is for a put in Write or a Batcher. With IfVersion, an empty Embedding is
+// InvalidArgument if the record has one.
 func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: request.Id, IfVersion: request.IfVersion,

@@ -113,6 +113,9 @@ func (c *changesCommand) formatChanges(changes []*lagboundv1.Change) []byte {
 		changed := change.GetRecord()
 		switch {
 		case c.JSON:
+			if change.GetSuperseded() {
+				changed.Payload = "" // As in the API's response.
+			}
 			// JSON has line breaks only as whitespace, which a payload may contain.
 			line := jsonapi.AppendChange(nil, change)
 			lines = append(lines, bytes.ReplaceAll(bytes.ReplaceAll(line, []byte("\n"), []byte(" ")), []byte("\r"), []byte(" "))...)
@@ -131,10 +134,10 @@ func formatChangedContent(changed *lagboundv1.Record) string {
 	for _, name := range slices.Sorted(maps.Keys(changed.GetFields())) {
 		fmt.Fprintf(&text, " %s=%s", name, formatValue(changed.GetFields()[name]))
 	}
-	if len(changed.GetEmbedding()) > 0 {
+	if changed.HasEmbedding() {
 		text.WriteString(" embedding " + formatEmbedding(changed.GetEmbedding()))
 	}
-	if changed.GetPayload() != "" {
+	if changed.HasPayload() {
 		text.WriteString(" payload " + changed.GetPayload())
 	}
 	return escapeText(text.String())

@@ -22,7 +22,7 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 		for name := range record.GetFields() {
 			fieldNames[name] = true
 		}
-		hasEmbedding = hasEmbedding || len(record.GetEmbedding()) > 0
+		hasEmbedding = hasEmbedding || record.HasEmbedding()
 		hasPayload = hasPayload || record.GetPayload() != ""
 	}
 	columns := []recordColumn{{"ID", func(r *lagboundv1.Record) any { return r.GetId() }}}

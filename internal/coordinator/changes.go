@@ -207,6 +207,9 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 		if err != nil {
 			return err
 		}
+		if !r.request.WithPayload && !logged.Deleted {
+			message.Payload = lagboundv1.UnreadPayload
+		}
 		r.changes = append(r.changes, &lagboundv1.Change{
 			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
 		})

@@ -67,7 +67,7 @@ func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, s
 			current.ordinal, current.previous.hasSuccessor = current.previous.ordinal+1, true
 		}
 		latest[key] = current
-		encoded, err := encoder.Append(buffer, schema, key, message)
+		encoded, err := encoder.Append(buffer, schema, key, message.KeepUnreadParts())
 		if err != nil {
 			current.fail(apierror.From(err, apierror.InvalidArgument))
 			continue

@@ -55,6 +55,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		return nil, err
 	}
 	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)
+	c.failOmittedEmbeddings(ctx, messages, operations)
 	pending := make([]*operation, 0, len(operations))
 	for i := range operations {
 		if operations[i].err == nil {

@@ -42,7 +42,7 @@ func (w *Write) encode() *lagboundv1.Operation {
 		}
 	}
 	operation.Embedding, operation.Payload = content.Embedding.GenerateVector(), content.Payload
-	operation.ClearEmbedding = w.Parts&EmbeddingPart != 0 && content.Embedding == 0
+	operation.ClearEmbedding = (w.Kind == Put || w.Parts&EmbeddingPart != 0) && content.Embedding == 0
 	operation.ClearPayload = w.Parts&PayloadPart != 0 && content.Payload == ""
 	return operation
 }

@@ -1,6 +1,7 @@
 package features_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,6 +62,14 @@ func TestGoClientKeepsUnreadPartsOnWriteBack(t *testing.T) {
 		_, err = c.client.Update(ctx, &decoded)
 		require.NoError(t, err)
 		requireStored(expected, "a serialized clone from "+source)
+
+		encoded, err = json.Marshal(&lagboundv1.Record{Embedding: decoded.Embedding, Payload: decoded.Payload})
+		require.NoError(t, err)
+		request := &lagboundv1.PutRequest{Id: "a", Fields: record.Fields}
+		require.NoError(t, json.Unmarshal(encoded, request))
+		_, err = c.client.Put(ctx, request)
+		require.NoError(t, err)
+		requireStored(expected, "a put of a serialized clone from "+source)
 	}
 
 	unread := bare.Changes[0].Record

@@ -66,7 +66,7 @@ func AppendRecord(buffer []byte, record *lagboundv1.Record) []byte {
 	buffer = appendString(append(buffer, `{"id":`...), record.Id)
 	buffer = strconv.AppendUint(append(buffer, `,"version":`...), record.Version, 10)
 	buffer = appendFields(append(buffer, `,"fields":`...), record.Fields)
-	if len(record.Embedding) > 0 {
+	if record.HasEmbedding() {
 		buffer = append(buffer, `,"embedding":[`...)
 		for _, value := range record.Embedding {
 			buffer = append(appendFloat32(buffer, value), ',')

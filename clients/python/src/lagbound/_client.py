@@ -31,10 +31,10 @@ from lagbound._values import (
     Filter,
     Ids,
     Unchanged,
-    UnreadEmbedding,
     convert_embeddings,
     convert_ids,
     encode_members,
+    is_unread_embedding,
     reject_table,
 )
 from lagbound._writer import MAX_BATCH_SIZE, Writer
@@ -140,7 +140,7 @@ class Client(Administration):
         """Put one record for each id and row of `embeddings`, and return the versions."""
         id_list = convert_ids(ids)
         has_unread = isinstance(embeddings, list | tuple) and any(
-            isinstance(row, UnreadEmbedding) for row in embeddings
+            is_unread_embedding(row) for row in embeddings
         )
         matrix: Any = embeddings
         if embeddings is not None and not has_unread:

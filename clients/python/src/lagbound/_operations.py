@@ -11,10 +11,10 @@ from lagbound._values import (
     UNCHANGED,
     Fields,
     Unchanged,
-    UnreadEmbedding,
     convert_embeddings,
     convert_fields,
     encode_json,
+    is_unread_embedding,
 )
 
 # A larger value would make the cluster refuse the whole request.
@@ -65,13 +65,19 @@ class Delete:
 Operation: TypeAlias = Put | Patch | Delete
 
 
+def _has_unread_embedding(operation: Put | Patch) -> bool:
+    # JSON turns an unread embedding into []. Outside a write-back, that is more likely a mistake.
+    is_empty_list = isinstance(operation.embedding, list) and not operation.embedding
+    return bool(operation.if_version) if is_empty_list else is_unread_embedding(operation.embedding)
+
+
 def _convert_content(operation: Put | Patch) -> dict[str, object]:
     content: dict[str, object] = {"op": "patch"}
     if operation.fields is not None:
         content["fields"] = convert_fields(operation.fields)
     if operation.embedding is None:
         content["embedding"] = None
-    elif not isinstance(operation.embedding, (Unchanged, UnreadEmbedding)):
+    elif not isinstance(operation.embedding, Unchanged) and not _has_unread_embedding(operation):
         content["embedding"] = convert_embeddings("embedding", operation.embedding, 1)
     if operation.payload is not UNCHANGED:
         content["payload"] = operation.payload

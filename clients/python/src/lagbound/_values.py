@@ -45,23 +45,26 @@ def _parse_float(text: str) -> float:
 _DECODER = json.JSONDecoder(parse_int=lambda digits: int(Decimal(digits)), parse_float=_parse_float)
 
 
-class Unchanged(enum.Enum):
-    """The type of `UNCHANGED`, which a patch distinguishes from None."""
+class Unchanged(enum.StrEnum):
+    """The type of `UNCHANGED`, which a patch distinguishes from None.
 
-    UNCHANGED = enum.auto()
+    Its value is the API's mark of an unread payload, so it survives serialization.
+    """
+
+    UNCHANGED = "$lagbound:unread"
 
 
 UNCHANGED: Final = Unchanged.UNCHANGED
 
-
-class UnreadEmbedding(np.ndarray[Any, np.dtype[np.float32]]):
-    """The empty embedding of a record that was read without `with_embedding`.
-
-    A put or a patch that is given it keeps the stored embedding.
-    """
+# The embedding of a record that was read without `with_embedding`.
+UNREAD_EMBEDDING: Final = np.empty(0, np.float32)
 
 
-UNREAD_EMBEDDING: Final = UnreadEmbedding(0, np.float32)
+def is_unread_embedding(embedding: object) -> bool:
+    """Report whether `embedding` equals UNREAD_EMBEDDING, with which a write keeps the part."""
+    if not isinstance(embedding, np.ndarray):
+        return False
+    return bool(embedding.shape == (0,) and embedding.dtype == np.float32)
 
 
 def _convert_unsupported(value: object) -> object:

@@ -1,0 +1,49 @@
+package lagboundv1
+
+import "google.golang.org/protobuf/proto"
+
+// UnreadPayload is the JSON text that stands for a payload that was not read. A write with it keeps the stored payload.
+const UnreadPayload = `"$lagbound:unread"`
+
+// unreadEmbeddingElement is finite, so that every serialization keeps it.
+const unreadEmbeddingElement = -7.401e37
+
+// NewUnreadEmbedding returns the value that stands for an embedding that was not read.
+// A write with it keeps the stored embedding.
+func NewUnreadEmbedding() []float32 { return []float32{unreadEmbeddingElement} }
+
+// IsUnreadEmbedding reports whether embedding equals NewUnreadEmbedding().
+func IsUnreadEmbedding(embedding []float32) bool {
+	return len(embedding) == 1 && embedding[0] == unreadEmbeddingElement
+}
+
+// HasEmbedding reports whether r holds an embedding, as opposed to none or an unread one.
+func (r *Record) HasEmbedding() bool {
+	return len(r.GetEmbedding()) > 0 && !IsUnreadEmbedding(r.Embedding)
+}
+
+// HasPayload reports whether r holds a payload, as opposed to none or UnreadPayload.
+func (r *Record) HasPayload() bool { return r.GetPayload() != "" && r.Payload != UnreadPayload }
+
+// KeepUnreadParts converts a put or patch that has an unread part to a patch of all its other parts.
+// It returns any other operation as it is.
+func (o *Operation) KeepUnreadParts() *Operation {
+	keepsEmbedding, keepsPayload := IsUnreadEmbedding(o.GetEmbedding()), o.GetPayload() == UnreadPayload
+	isPut := o.GetOp() == OperationKind_OPERATION_KIND_PUT
+	if !keepsEmbedding && !keepsPayload || !isPut && o.Op != OperationKind_OPERATION_KIND_PATCH {
+		return o
+	}
+	patch := proto.CloneOf(o)
+	if isPut {
+		patch.Op, patch.Upsert, patch.ReplaceFields = OperationKind_OPERATION_KIND_PATCH, true, true
+		patch.ClearEmbedding = o.ClearEmbedding || len(o.Embedding) == 0
+		patch.ClearPayload = o.ClearPayload || o.Payload == ""
+	}
+	if keepsEmbedding {
+		patch.Embedding = nil
+	}
+	if keepsPayload {
+		patch.Payload = ""
+	}
+	return patch
+}

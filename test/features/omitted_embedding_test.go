@@ -1,0 +1,87 @@
+package features_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+)
+
+func (c *testCluster) newStub() lagboundv1.LagboundClient {
+	connection, err := grpc.NewClient(c.GetEndpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, connection.Close()) })
+	return lagboundv1.NewLagboundClient(connection)
+}
+
+func TestConditionalPutCannotOmitAStoredEmbedding(t *testing.T) {
+	t.Parallel()
+	const put = lagboundv1.OperationKind_OPERATION_KIND_PUT
+	c, embedding := startCluster(t, localcluster.Config{NodeCount: 1}, 2), []float32{1, 2, 3, 4}
+	versions := c.write([]*lagboundv1.Operation{
+		{Op: put, Id: "m0", Embedding: embedding}, {Op: put, Id: "m1"},
+		{Op: put, Id: "m2", Embedding: embedding}, {Op: put, Id: "m3", Embedding: embedding},
+	})
+	for _, format := range []string{`{"if_version": %d}`, `{"if_version": %d, "embedding": null}`} {
+		status, body := c.sendHTTP("PUT", "/v1/records/m0", fmt.Sprintf(format, versions[0]))
+		require.Equal(t, http.StatusBadRequest, status, body)
+		require.Contains(t, body, "would erase")
+	}
+	request := &lagboundv1.WriteRequest{IdempotencyKey: "key", Operations: []*lagboundv1.Operation{
+		{Op: put, Id: "m0", IfVersion: &versions[0]},
+		{Op: put, Id: "m0"},
+		{Op: put, Id: "m1", IfVersion: &versions[1]},
+		{Op: put, Id: "m1", Embedding: embedding},
+		{Op: put, Id: "m2", IfVersion: new(versions[2] + 100)},
+		{Op: put, Id: "m3", IfVersion: &versions[3], ClearEmbedding: true},
+	}}
+	stub := c.newStub()
+	for range 2 {
+		response, err := stub.Write(t.Context(), request)
+		require.NoError(t, err)
+		for i, expected := range []lagboundv1.ErrorCode{
+			client.InvalidArgument, client.InvalidArgument, 0, 0, client.VersionConflict, 0,
+		} {
+			require.Equal(t, expected, response.Results[i].GetError().GetCode(), "operation %d", i)
+		}
+	}
+	records := c.readListings(4)
+	require.Equal(t, embedding, records[0].Embedding)
+	require.Empty(t, records[3].Embedding)
+}
+
+func TestPlainPutKeepsThePayloadThatTheFeedOmitted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	stub := c.newStub()
+	start, err := stub.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{})
+	require.NoError(t, err)
+	c.requireSuccess(`put a -f price=1 --payload {"n":1}`)
+
+	page, err := stub.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{Cursor: start.Cursor})
+	require.NoError(t, err)
+	_, err = stub.Put(t.Context(), &lagboundv1.PutRequest{Id: "a", Payload: page.Changes[0].Record.Payload})
+	require.NoError(t, err)
+	require.Contains(t, c.requireSuccess("get a --json"), `"fields":{},"payload":{"n":1}`)
+
+	var decoded struct {
+		Changes []struct{ Record map[string]any }
+	}
+	_, body := c.sendHTTP("POST", "/v1/changes", fmt.Sprintf(`{"cursor": %q}`, start.Cursor))
+	require.NoError(t, json.Unmarshal([]byte(body), &decoded))
+	encoded, err := json.Marshal(map[string]any{"payload": decoded.Changes[0].Record["payload"]})
+	require.NoError(t, err)
+	for _, method := range []string{"PUT", "PATCH"} {
+		status, body := c.sendHTTP(method, "/v1/records/a", string(encoded))
+		require.Equal(t, http.StatusOK, status, body)
+		require.Contains(t, c.requireSuccess("get a --json"), `"payload":{"n":1}`)
+	}
+}
