@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -64,9 +63,9 @@ type collector struct {
 	// seen holds the keys of the hits and those taken in the sources' ranges, so a rescan yields no duplicate.
 	seen       map[record.Key]struct{}
 	takenCount int
-	// takenDistances holds the index's distance for each key of the current batch.
-	takenDistances []float32
-	distanceErrors lowestErrors
+	// takenCandidates holds the candidate of each key of the current batch.
+	takenCandidates []rank
+	distanceErrors  distanceErrors
 	// hits are sorted, and at most resultLimit.
 	hits []hit
 	// matchCount counts all hits, including those displaced by better ones.
@@ -78,7 +77,7 @@ type collector struct {
 // collect fills hits with the best records in the assigned ranges.
 func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) error {
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
-	c.distanceErrors = lowestErrors{math.Inf(1), math.Inf(1)}
+	c.distanceErrors = newDistanceErrors()
 	c.firstSourceCount, c.takenCount = len(assignments), 0
 	c.deferredScans, c.isDivided, c.hasDroppedCandidates = nil, false, false
 	c.groups.resetCounts()
@@ -106,11 +105,15 @@ func (c *collector) collect(ctx context.Context, assignments []routing.Assignmen
 // advanceSources runs the scans that depend on the validated candidates, or reports that the result is final.
 func (c *collector) advanceSources(ctx context.Context) (isDone bool, _ error) {
 	best, frontier := c.findFrontier()
-	if best != nil && (len(c.hits) < c.resultLimit || !c.isResultFinal(frontier)) {
-		if best.needsDivision() {
+	if best != nil {
+		switch isFinal, err := c.isResultFinal(frontier); {
+		case err != nil:
+			return false, err
+		case !isFinal && best.needsDivision():
 			return false, c.divideSources(ctx)
+		case !isFinal:
+			return false, nil
 		}
-		return false, nil
 	}
 	if hasAsked, err := c.fetchMissingSpares(ctx); hasAsked || err != nil {
 		return false, err
@@ -121,11 +124,14 @@ func (c *collector) advanceSources(ctx context.Context) (isDone bool, _ error) {
 	return false, c.runDeferredScans(ctx)
 }
 
-func (c *collector) isResultFinal(frontier rank) bool {
+func (c *collector) isResultFinal(frontier rank) (bool, error) {
+	if len(c.hits) < c.resultLimit {
+		return false, nil
+	}
 	last := c.hits[len(c.hits)-1].rank
 	// After a division, candidates are not taken in order of rank, so their number says nothing about the others.
 	if c.isDivided && c.ranking.compareRanks(last, frontier) > 0 {
-		return false
+		return false, nil
 	}
 	progress := readProgress{readCount: c.takenCount, matchCount: c.matchCount, distanceErrors: c.distanceErrors}
 	for i := 0; c.hits[i].distance < last.distance; i++ {
@@ -161,7 +167,7 @@ func (c *collector) findFrontier() (best *source, frontier rank) {
 // takeCandidates returns the keys of the best candidates not yet taken, at most count.
 func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key, error) {
 	keys := make([]record.Key, 0, count)
-	c.takenDistances = slices.Grow(c.takenDistances[:0], count)
+	c.takenCandidates = slices.Grow(c.takenCandidates[:0], count)
 	for len(keys) < count {
 		best, candidate := c.findFrontier()
 		if best == nil || best.needsDivision() {
@@ -173,7 +179,7 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 			}
 			continue
 		}
-		if c.readsOnlyNearTies && c.takenCount == len(keys) && len(keys) >= c.resultLimit && !vector.IsNearTie(c.takenDistances[c.resultLimit-1], candidate.distance) {
+		if c.readsOnlyNearTies && c.takenCount == len(keys) && len(keys) >= c.resultLimit && !c.isNearTie(candidate) {
 			break
 		}
 		if c.groups.countCandidate(candidate.group) && count < maxBatchSize {
@@ -182,9 +188,16 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 		best.next++
 		c.takenCount++
 		c.seen[candidate.Key] = struct{}{}
-		keys, c.takenDistances = append(keys, candidate.Key), append(c.takenDistances, candidate.distance)
+		keys, c.takenCandidates = append(keys, candidate.Key), append(c.takenCandidates, candidate)
 	}
 	return keys, c.memory.charge(len(keys) * c.groups.getBytesPerKey())
+}
+
+// isNearTie reports whether the first batch should include candidate, which follows its first resultLimit.
+func (c *collector) isNearTie(candidate rank) bool {
+	last := c.takenCandidates[c.resultLimit-1]
+	return vector.IsNearTie(last.distance, candidate.distance) ||
+		c.distanceErrors.isWithinMargin(last, candidate, firstBatchMarginFactor)
 }
 
 // validateCandidates reads keys from the nodes that proposed them, and keeps the
@@ -198,7 +211,7 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 	}
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {
-			c.distanceErrors.add(float64(current.distance) - float64(c.takenDistances[index]))
+			c.distanceErrors.addRecord(c.takenCandidates[index], current.distance)
 			return c.insertHit(ctx, hit{rank: current, candidateIndex: c.takenCount - len(keys) + index}, base, stored)
 		}
 		return nil

@@ -44,10 +44,12 @@ type fakeCall struct {
 type fakeData struct {
 	// distanceNoise is the largest error of a graph search's distances.
 	distanceNoise float32
-	mutex         sync.Mutex
-	shards        []*fakeShard
-	rows          map[record.Key]fakeRow
-	version       uint64
+	// errorMargin is that of each approximate scan.
+	errorMargin float32
+	mutex       sync.Mutex
+	shards      []*fakeShard
+	rows        map[record.Key]fakeRow
+	version     uint64
 	// results holds the version for each idempotency key, id and ordinal.
 	results map[string]uint64
 	calls   []fakeCall

@@ -78,6 +78,9 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 			return
 		}
 		var candidates []rank
+		if !message.Exact {
+			response.ErrorMargin = s.data.errorMargin
+		}
 		compareRanks := new(searchRanking).compareRanks
 		_, response.Refusals = s.scanIndex(message.Scope, func(key record.Key, row fakeRow) {
 			if !row.base.HasEmbedding {

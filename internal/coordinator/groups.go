@@ -186,6 +186,9 @@ func (c *collector) isGroupMisordered(end rank) bool {
 // isGroupFinal reports whether no record of a group that follows its candidate end can be a hit.
 func (c *collector) isGroupFinal(end rank) bool {
 	index, isFull := c.findLastOfFullGroup(end.group)
+	if isFull && index >= 0 && c.distanceErrors.isWithinMargin(c.hits[index].rank, end, 1) {
+		return false
+	}
 	if isFull && index < 0 || !c.groups.isExact && c.groups.outranked[end.Key] == end.group {
 		return true
 	}

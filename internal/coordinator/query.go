@@ -61,8 +61,8 @@ func (r queryRanking) rankRecord(key record.Key, base record.Record, _ *peerpb.S
 
 // isResultFinal keeps a record that moved beyond the frontier from ending a page:
 // its position would become a cursor that skips the unread candidates.
-func (r queryRanking) isResultFinal(last, frontier rank, _ readProgress) bool {
-	return r.compareRanks(last, frontier) <= 0
+func (r queryRanking) isResultFinal(last, frontier rank, _ readProgress) (bool, error) {
+	return r.compareRanks(last, frontier) <= 0, nil
 }
 
 // Query returns one page of the records that match a filter.

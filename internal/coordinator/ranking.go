@@ -11,7 +11,9 @@ import (
 type rank struct {
 	record.Position
 	distance float32
-	group    record.Group
+	// errorMargin is peerpb.SearchResponse.ErrorMargin for a candidate.
+	errorMargin float32
+	group       record.Group
 }
 
 // scan is what one node is asked for.
@@ -52,8 +54,8 @@ type ranking interface {
 	// rankRecord ranks the current version of a record, or rejects it.
 	rankRecord(record.Key, record.Record, *peerpb.StoredRecord) (rank, bool)
 	// isResultFinal reports whether a full result that ends with last is final, given
-	// that unread candidates rank at or after frontier.
-	isResultFinal(last, frontier rank, progress readProgress) bool
+	// that unread candidates rank at or after frontier. The only error is errUnranked.
+	isResultFinal(last, frontier rank, progress readProgress) (bool, error)
 }
 
 // readProgress describes the candidates that a collector has read.
@@ -64,10 +66,5 @@ type readProgress struct {
 	// usefulCount is the length of the shortest prefix of the candidates that holds
 	// every hit nearer than the last.
 	usefulCount    int
-	distanceErrors lowestErrors
+	distanceErrors distanceErrors
 }
-
-// lowestErrors holds the two lowest values of exact minus approximate distance.
-type lowestErrors [2]float64
-
-func (e *lowestErrors) add(value float64) { e[0], e[1] = min(e[0], value), min(e[1], max(e[0], value)) }

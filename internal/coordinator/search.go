@@ -3,12 +3,13 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"math"
+	"errors"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/index/planner"
@@ -16,23 +17,16 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-const (
-	// exactSearchTimeout bounds one scan of a node's rows.
-	exactSearchTimeout = time.Minute
-	// distanceTolerance is the relative error that approximate distances are allowed
-	// before a search suspects stale embeddings and reads on.
-	distanceTolerance = 0.1
-	// maxRerankFactor bounds that extra reading, as a multiple of the first batch.
-	maxRerankFactor = 8
-	// maxReadsPerEf bounds the further reading among candidates that their codes do not resolve.
-	maxReadsPerEf = 32
-)
+// exactSearchTimeout bounds one scan of a node's rows.
+const exactSearchTimeout = time.Minute
 
 // searchRanking ranks records by distance. It is immutable during a search.
 type searchRanking struct {
 	*request.Search
 	likeKey     record.Key
 	rerankCount int
+	metric      vector.Metric
+	dimensions  int
 }
 
 func (r *searchRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[scanReply] {
@@ -58,6 +52,7 @@ func (s scan) decodeSearchResponse(message *peerpb.SearchRequest, response *peer
 	reply := scanReply{scan: s, startToken: response.StartToken, candidates: make([]rank, len(distances))}
 	for i, distance := range distances {
 		reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), distance
+		reply.candidates[i].errorMargin = response.ErrorMargin
 	}
 	err := reply.assignGroups(message.Grouping, response.Groups[:min(len(response.Groups), s.maxLength)])
 	return reply, err
@@ -75,32 +70,6 @@ func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *p
 	return rank{Position: record.Position{Key: key}, distance: stored.Distance, group: r.Grouping.FindGroup(base.Fields)}, matches
 }
 
-// isResultFinal reads on while the errors seen so far could put an unread candidate
-// before last, as among near-duplicates. The lowest may be a stale embedding's.
-func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress) bool {
-	if r.Exact {
-		return r.compareRanks(last, frontier) <= 0
-	}
-	maxReadCount := maxRerankFactor * r.rerankCount
-	excess, lowError := float64(last.distance)-float64(frontier.distance), progress.distanceErrors[1]
-	// The candidates with the lowest errors come last, so a large error needs a margin.
-	isUnresolved := last.distance > 0 && lowError < -distanceTolerance*float64(last.distance) && excess > 2*lowError
-	if isUnresolved || r.isStillImproving(progress) {
-		return progress.readCount >= maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf)
-	}
-	return excess <= min(lowError, distanceTolerance*math.Abs(float64(frontier.distance))) ||
-		progress.readCount >= maxReadCount
-}
-
-// isStillImproving reports whether a hit came so late that the codes cannot have
-// ordered the candidates. From the last two of the first batch on, each candidate up
-// to that hit requires two further reads without one.
-func (r *searchRanking) isStillImproving(progress readProgress) bool {
-	rejectedCount := progress.readCount - progress.matchCount
-	lateCount := progress.usefulCount - rejectedCount - r.rerankCount + 2
-	return progress.readCount-progress.usefulCount < 2*lateCount
-}
-
 // newSearchRanking validates message, and looks up the embedding of like_id.
 func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.SearchRequest) (*searchRanking, error) {
 	search, err := request.ParseSearch(s.schema, s.clusterID, message)
@@ -110,7 +79,9 @@ func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.Sear
 	if search.Cursor == nil && s.router.GetTable().State.IsUpgraded(statemachine.Version4) {
 		search.EnableCursorVersion2()
 	}
-	ranking := &searchRanking{Search: search, rerankCount: search.K + max(4, search.K/4)}
+	ranking := &searchRanking{
+		Search: search, rerankCount: search.K + max(4, search.K/4), metric: s.schema.Metric, dimensions: s.schema.Dimensions,
+	}
 	if search.LikeID == "" {
 		return ranking, nil
 	}
@@ -127,6 +98,30 @@ func (s *session) newSearchRanking(ctx context.Context, message *lagboundv1.Sear
 	return ranking, nil
 }
 
+// copyAsExact returns the ranking of the same search with exact set.
+func (r *searchRanking) copyAsExact() *searchRanking {
+	exact, search := *r, *r.Search
+	exact.Search, search.Exact = &search, true
+	return &exact
+}
+
+func (s *session) newSearchCollector(ranking *searchRanking, withEmbedding bool) *collector {
+	collector := &collector{
+		session: s, ranking: ranking, callTimeout: s.indexTimeout,
+		read:        baseRead{withEmbedding: withEmbedding, distanceFrom: ranking.Embedding},
+		resultLimit: ranking.K, firstBatchSize: ranking.rerankCount, firstScanLimit: ranking.rerankCount,
+		earlier: ranking.Cursor, groups: newGroupLimiter(ranking.Search),
+	}
+	if ranking.Exact {
+		// A longer list costs little beside a second scan of every row.
+		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
+	} else {
+		// With like_id, the nearest candidate is always rejected.
+		collector.readsOnlyNearTies = ranking.Ef <= planner.DefaultEf && ranking.LikeID == "" && ranking.Grouping == nil
+	}
+	return collector
+}
+
 // Search returns the records nearest to an embedding.
 func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
 	ctx = peerpb.WithStartTime(ctx, time.Now())
@@ -139,22 +134,16 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	if err != nil {
 		return nil, err
 	}
-	collector := &collector{
-		session: session, ranking: ranking, callTimeout: session.indexTimeout,
-		read:        baseRead{withEmbedding: message.WithEmbedding, distanceFrom: ranking.Embedding},
-		resultLimit: ranking.K, firstBatchSize: ranking.rerankCount, firstScanLimit: ranking.rerankCount,
-		earlier: ranking.Cursor, groups: newGroupLimiter(ranking.Search),
-	}
-	if ranking.Exact {
-		// A longer list costs little beside a second scan of every row.
-		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
-	} else {
-		// With like_id, the nearest candidate is always rejected.
-		collector.readsOnlyNearTies = ranking.Ef <= planner.DefaultEf && ranking.LikeID == "" && ranking.Grouping == nil
-	}
+	collector := session.newSearchCollector(ranking, message.WithEmbedding)
 	response := &lagboundv1.SearchResponse{}
 	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection,
 		func(ctx context.Context, assignments []routing.Assignment) error {
+			usedBytes := session.memory.usedBytes
+			if err := collector.collect(ctx, assignments); !errors.Is(err, errUnranked) {
+				return err
+			}
+			session.memory.uncharge(int(session.memory.usedBytes - usedBytes))
+			collector = session.newSearchCollector(ranking.copyAsExact(), message.WithEmbedding)
 			return collector.collect(ctx, assignments)
 		})
 	if err != nil {

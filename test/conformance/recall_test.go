@@ -155,22 +155,28 @@ func (d distribution) generateEmbedding(random *rand.Rand, progress float64) []f
 	return embedding
 }
 
+// loadCluster starts a cluster with records of d, whose price is their index modulo 100.
+func (d distribution) loadCluster(t *testing.T) (*testClient, [][]float32) {
+	schema := &v1.Schema{Dimensions: uint32(d.dimensions), Metric: d.metric.String()}
+	c := startCluster(t, localcluster.Config{NodeCount: *recallNodeCount}, &v1.InitRequest{Schema: schema, Replicas: 1})
+	random := rand.New(rand.NewPCG(1, 2))
+	embeddings, puts := make([][]float32, *recallRecordCount), make([]object, *recallRecordCount)
+	for i := range embeddings {
+		embeddings[i] = d.generateEmbedding(random, float64(i)/float64(len(embeddings)))
+		puts[i] = object{"op": "put", "id": fmt.Sprint(i), "fields": object{"price": i % 100}, "embedding": embeddings[i]}
+	}
+	for batch := range slices.Chunk(puts, 250) {
+		c.write(batch...)
+	}
+	c.requireConsistent(len(puts))
+	return c, embeddings
+}
+
 func TestRecallWithUnequalDimensions(t *testing.T) {
 	for _, d := range distributions {
 		t.Run(fmt.Sprint(d.name, "_", d.metric, "_", d.dimensions), func(t *testing.T) {
 			t.Parallel()
-			schema := &v1.Schema{Dimensions: uint32(d.dimensions), Metric: d.metric.String()}
-			c := startCluster(t, localcluster.Config{NodeCount: *recallNodeCount}, &v1.InitRequest{Schema: schema, Replicas: 1})
-			random := rand.New(rand.NewPCG(1, 2))
-			embeddings, puts := make([][]float32, *recallRecordCount), make([]object, *recallRecordCount)
-			for i := range embeddings {
-				embeddings[i] = d.generateEmbedding(random, float64(i)/float64(len(embeddings)))
-				puts[i] = object{"op": "put", "id": fmt.Sprint(i), "fields": object{"price": i % 100}, "embedding": embeddings[i]}
-			}
-			for batch := range slices.Chunk(puts, 250) {
-				c.write(batch...)
-			}
-			c.requireConsistent(len(puts))
+			c, embeddings := d.loadCluster(t)
 			for _, percent := range []int{100, 50, 5} {
 				recall := c.measureRecall(d, embeddings, percent, false)
 				t.Logf("recall@10 is %.3f with %d%% of the records matching", recall, percent)
@@ -183,7 +189,17 @@ func TestRecallWithUnequalDimensions(t *testing.T) {
 
 // measureRecall searches among the records whose index modulo 100 is less than percent.
 func (c *testClient) measureRecall(d distribution, embeddings [][]float32, percent int, isExact bool) float64 {
-	const queryCount, k = 100, 10
+	return c.measureClassRecall(d, embeddings, searchClass{k: 10, percent: percent, isExact: isExact}, 100)
+}
+
+// searchClass describes searches for k of the records whose index modulo 100 is less than percent.
+type searchClass struct {
+	k, percent int
+	isExact    bool
+}
+
+func (c *testClient) measureClassRecall(d distribution, embeddings [][]float32, class searchClass, queryCount int) float64 {
+	k, percent := class.k, class.percent
 	random, foundCount := rand.New(rand.NewPCG(3, 4)), 0
 	for range queryCount {
 		query := d.generateEmbedding(random, random.Float64())
@@ -194,7 +210,7 @@ func (c *testClient) measureRecall(d distribution, embeddings [][]float32, perce
 			}
 		}
 		slices.Sort(distances)
-		request := object{"embedding": query, "k": k, "exact": isExact, "consistency": "strong"}
+		request := object{"embedding": query, "k": k, "exact": class.isExact, "consistency": "strong"}
 		if percent < 100 {
 			request["filter"] = object{"price": object{"lt": percent}}
 		}
@@ -204,5 +220,5 @@ func (c *testClient) measureRecall(d distribution, embeddings [][]float32, perce
 			}
 		}
 	}
-	return float64(foundCount) / (queryCount * k)
+	return float64(foundCount) / float64(queryCount*k)
 }

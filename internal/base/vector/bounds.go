@@ -19,6 +19,12 @@ type Query struct {
 	absoluteSum   float64 // sum of the embedding's magnitudes
 	// isNearCenter means that plain codes cannot resolve the query's neighbors.
 	isNearCenter bool
+	// isCoarse means that Code has lost most components, so distances are computed from embedding.
+	isCoarse bool
+	// lowersDistances means that the query's neighbors may have codes of very unequal steps.
+	lowersDistances bool
+	// embeddingSquaredNorm is set for Dot.
+	embeddingSquaredNorm float64
 }
 
 // EncodeQuery quantizes embedding into query, reusing the buffer of query.
@@ -29,6 +35,12 @@ func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 		return err
 	}
 	query.isNearCenter = t.findCenter(&query.Code, embedding) != originID
+	query.isCoarse = t.isCodeCoarse(&query.Code, embedding)
+	// An embedding that preceded its center has a plain code. Under Dot, one of any length may be a neighbor.
+	query.lowersDistances = query.isNearCenter || t.metric == Dot && t.steps.isUnequal()
+	if t.metric == Dot {
+		query.embeddingSquaredNorm = ComputeProduct(embedding, embedding)
+	}
 	return nil
 }
 
@@ -58,7 +70,7 @@ func (t *CodeTable) computeErrorTerms(query *Query) {
 // exact distance from the query to any embedding with that slot's code.
 func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
 	t.computePlainBounds(query, slots, bounds)
-	t.measureExtendedSlots(slots, bounds, func(slot uint32, values []float32) float32 {
+	t.measureDecodedSlots(slots, false, bounds, func(slot uint32, values []float32) float32 {
 		return t.computeDecodedBound(query, values, float64(t.GetStep(slot)))
 	})
 }
@@ -94,34 +106,6 @@ func (t *CodeTable) computePlainBounds(query *Query, slots []uint32, bounds []fl
 			bound = -scale / maxComponent * (product*queryScale/maxComponent + maxComponentError*query.absoluteSum)
 		}
 		bounds[i] = clampToFloat32(bound)
-	}
-}
-
-// subtractRoundingErrors lowers the results of computePlainDistances by their mean error, and by errorCount standard
-// deviations. A lower bound assumes aligned errors, so in many dimensions it would prefer far plain codes.
-func (t *CodeTable) subtractRoundingErrors(query *Query, slots []uint32, distances []float32) {
-	const errorCount = 2
-	if !query.hasErrorTerms {
-		t.computeErrorTerms(query)
-	}
-	dimensions, queryStep := float64(t.dimensions), float64(t.getStep(&query.Code))
-	queryVariance := query.errorNorm * query.errorNorm * queryStep * queryStep / dimensions
-	for i, slot := range slots {
-		step, distance := float64(t.GetStep(slot)), float64(distances[i])
-		variance := queryVariance + step*step/12
-		lowerSquare := func(squared float64) float64 {
-			return max(0, squared-dimensions*variance-2*errorCount*math.Sqrt(squared*variance))
-		}
-		switch t.metric {
-		case Cosine:
-			distance = lowerSquare(2*distance) / 2
-		case L2:
-			distance = math.Sqrt(lowerSquare(distance * distance))
-		case Dot:
-			distance -= errorCount * step * math.Sqrt(queryVariance*float64(t.squaredNorms.Items[slot])+
-				queryStep*queryStep*float64(query.squaredNorm)/12)
-		}
-		distances[i] = clampToFloat32(distance)
 	}
 }
 

@@ -60,15 +60,17 @@ func (t *CodeTable) getStep(code *Code) float32 {
 	return min(code.scale, (1-roundingMargin)*math.MaxFloat32) / maxComponent
 }
 
-// measureExtendedSlots replaces the result of each of slots that has an extended
-// code with the value of measure for its decoded code.
-func (t *CodeTable) measureExtendedSlots(slots []uint32, results []float32, measure func(uint32, []float32) float32) {
-	if !t.hasExtendedCodes.Load() {
+// measureDecodedSlots replaces the result of each of slots with the value of measure for its decoded code.
+// Unless includesPlain, it skips plain codes.
+func (t *CodeTable) measureDecodedSlots(
+	slots []uint32, includesPlain bool, results []float32, measure func(uint32, []float32) float32,
+) {
+	if !includesPlain && !t.hasExtendedCodes.Load() {
 		return
 	}
 	var buffers *decodeBuffers
 	for i, slot := range slots {
-		if !t.isSlotExtended(slot) {
+		if !includesPlain && !t.isSlotExtended(slot) {
 			continue
 		}
 		if buffers == nil {

@@ -49,3 +49,11 @@ func clampToFloat32(value float64) float32 {
 	}
 	return float32(value)
 }
+
+// GetMinDistance returns the lowest result of ComputeDistance.
+func GetMinDistance(metric Metric) float32 {
+	if metric == Dot {
+		return -math.MaxFloat32
+	}
+	return 0
+}

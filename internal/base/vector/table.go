@@ -38,6 +38,7 @@ type CodeTable struct {
 	centers          *memory.Array[float32]
 	lastCenterID     atomic.Uint32
 	election         centerElection
+	steps            stepRange
 }
 
 // EstimateTableBytes returns the bytes that a table charges for slotCount codes.
@@ -134,6 +135,7 @@ func (t *CodeTable) SetCode(slot uint32, code *Code) {
 	if isExtended(code.components) && !t.hasExtendedCodes.Load() {
 		t.hasExtendedCodes.Store(true)
 	}
+	t.steps.addStep(t.getStep(code))
 	copy(t.components.Items[int(slot)*t.stride:], code.components)
 	t.scales.Items[slot] = code.scale
 	if t.metric != Cosine {
@@ -178,13 +180,12 @@ func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
 // in the units of ComputeDistance. Slots must be below the table's maxSlots.
 func (t *CodeTable) ComputeDistances(query *Query, slots []uint32, distances []float32) {
 	t.computePlainDistances(&query.Code, slots, distances)
-	if query.isNearCenter {
-		// An embedding that preceded its center has a plain code, whose error would rank it behind all later ones.
-		t.subtractRoundingErrors(query, slots, distances)
-	}
-	t.measureExtendedSlots(slots, distances, func(_ uint32, values []float32) float32 {
+	t.measureDecodedSlots(slots, query.isCoarse, distances, func(_ uint32, values []float32) float32 {
 		return ComputeDistance(t.metric, query.embedding, values)
 	})
+	if query.lowersDistances {
+		t.subtractRoundingErrors(query, slots, distances)
+	}
 }
 
 // computePlainDistances stores arbitrary values for the slots that have extended codes.

@@ -134,6 +134,11 @@ func (s *Searcher) ComputeLowerBounds(slots []uint32, bounds []float32) {
 	})
 }
 
+// EstimateErrorMargin returns by how much the exact distance to slot may plausibly be below the approximate distance.
+func (s *Searcher) EstimateErrorMargin(slot uint32, distance float32) float32 {
+	return s.traversal.graph.codes.EstimateErrorMargin(&s.query, slot, distance)
+}
+
 // scanSlots calls compute for each batch of slots while the next one loads.
 func (s *Searcher) scanSlots(slots []uint32, compute func(start, end int)) {
 	if len(slots) == 0 {

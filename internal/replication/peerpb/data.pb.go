@@ -1179,7 +1179,10 @@ type SearchResponse struct {
 	Distances []float32  `protobuf:"fixed32,2,rep,packed,name=distances,proto3" json:"distances,omitempty"`
 	Refusals  []*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// For ReadRequest.
-	StartToken    []byte `protobuf:"bytes,4,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	StartToken []byte `protobuf:"bytes,4,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	// Without exact, by how much exact distances may plausibly be below the
+	// approximate ones, from the last candidates on. Releases before 0.5.0 send 0.
+	ErrorMargin   float32 `protobuf:"fixed32,5,opt,name=error_margin,json=errorMargin,proto3" json:"error_margin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1250,13 @@ func (x *SearchResponse) GetStartToken() []byte {
 		return x.StartToken
 	}
 	return nil
+}
+
+func (x *SearchResponse) GetErrorMargin() float32 {
+	if x != nil {
+		return x.ErrorMargin
+	}
+	return 0
 }
 
 type QueryRequest struct {
@@ -2805,14 +2815,15 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vspare_limit\x18\x03 \x01(\rR\n" +
 	"spareLimit\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\x06R\x04seed\"\xb2\x01\n" +
+	"\x04seed\x18\x04 \x01(\x06R\x04seed\"\xd5\x01\n" +
 	"\x0eSearchResponse\x12\x16\n" +
 	"\x06groups\x18\x14 \x03(\x06R\x06groups\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x1c\n" +
 	"\tdistances\x18\x02 \x03(\x02R\tdistances\x125\n" +
 	"\brefusals\x18\x03 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\x12\x1f\n" +
 	"\vstart_token\x18\x04 \x01(\fR\n" +
-	"startToken\"\xbf\x01\n" +
+	"startToken\x12!\n" +
+	"\ferror_margin\x18\x05 \x01(\x02R\verrorMargin\"\xbf\x01\n" +
 	"\fQueryRequest\x12-\n" +
 	"\x05scope\x18\x01 \x01(\v2\x17.lagbound.peer.v1.ScopeR\x05scope\x12$\n" +
 	"\vorder_field\x18\x02 \x01(\rH\x00R\n" +

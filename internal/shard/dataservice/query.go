@@ -26,9 +26,13 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 		search.After = &index.Candidate{Key: record.Key(request.GetAfterKey()), Distance: request.GetAfterDistance()}
 	}
 	var candidates []index.Candidate
+	var errorMargin float32
 	outcome, err := s.scanIndex(ctx, request.GetScope(), request.GetScope().GetStrong(), nil, func(current *index.Index, scope index.Scope) (err error) {
 		search.Scope = scope
 		candidates, err = s.searchIndex(ctx, current, search)
+		if err == nil && !search.Exact {
+			errorMargin, err = current.EstimateErrorMargin(search.Embedding, candidates)
+		}
 		return err
 	})
 	if err != nil {
@@ -36,7 +40,7 @@ func (s *Service) Search(ctx context.Context, request *peerpb.SearchRequest) (*p
 	}
 	response := &peerpb.SearchResponse{
 		Keys: make([]byte, 0, len(candidates)*record.KeySize), Distances: make([]float32, len(candidates)), Refusals: outcome.refusals,
-		StartToken: startToken, Groups: encodeGroups(search.Grouping, candidates),
+		StartToken: startToken, Groups: encodeGroups(search.Grouping, candidates), ErrorMargin: errorMargin,
 	}
 	for i := range candidates {
 		response.Keys, response.Distances[i] = append(response.Keys, candidates[i].Key[:]...), candidates[i].Distance

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/planner"
+)
+
+const (
+	// distanceTolerance is the relative error that approximate distances are allowed
+	// before a search suspects stale embeddings and reads on.
+	distanceTolerance = 0.1
+	// maxRerankFactor bounds that extra reading, as a multiple of the first batch.
+	maxRerankFactor = 8
+	// maxReadsPerEf bounds the further reading among candidates that their codes do not resolve.
+	maxReadsPerEf = 32
+	// A node's error margin grows with the candidates read, up to maxMarginFactor: the more lie within it, the
+	// likelier is a larger error among those that follow.
+	maxMarginFactor = 2
+	// The first batch reaches this many margins beyond its last result, whose own distance is not yet exact.
+	firstBatchMarginFactor = 1.5
+	// After maxTieCount consecutive records at one exact distance, the following candidates count as their duplicates.
+	maxTieCount = 128
+)
+
+// errUnranked ends an approximate search whose codes cannot rank the records. An exact search follows.
+var errUnranked = errors.New("approximate distances do not rank the candidates")
+
+// distanceErrors summarizes exact minus approximate distance for the matching records that were read.
+type distanceErrors struct {
+	count                int
+	lowest, secondLowest float64
+	// highest omits the errors that are too large for rounding, which are those of stale embeddings.
+	highest float64
+	// The last tieCount records had the exact distance tiedDistance.
+	tieCount     int
+	tiedDistance float32
+}
+
+func newDistanceErrors() distanceErrors {
+	return distanceErrors{lowest: math.Inf(1), secondLowest: math.Inf(1), highest: math.Inf(-1)}
+}
+
+func (e *distanceErrors) addRecord(candidate rank, distance float32) {
+	const maxRoundingMargins = 4
+	value := float64(distance) - float64(candidate.distance)
+	e.count, e.lowest, e.secondLowest = e.count+1, min(e.lowest, value), min(e.secondLowest, max(e.lowest, value))
+	if value <= maxRoundingMargins*float64(candidate.errorMargin) {
+		e.highest = max(e.highest, value)
+	}
+	if distance != e.tiedDistance {
+		e.tieCount, e.tiedDistance = 0, distance
+	}
+	e.tieCount++
+}
+
+// isWithinMargin reports whether rounding may have put a record that is nearer than last behind the candidate next.
+func (e *distanceErrors) isWithinMargin(last, next rank, marginFactor float64) bool {
+	return e.tieCount < maxTieCount && next.errorMargin > 0 &&
+		float64(next.distance)-float64(last.distance) < marginFactor*float64(next.errorMargin)
+}
+
+// isResultFinal reads on while the node's error margin, or the errors seen so far, could put an unread candidate
+// before last, as among near-duplicates. The lowest may be a stale embedding's.
+func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress) (bool, error) {
+	if r.Exact {
+		return r.compareRanks(last, frontier) <= 0, nil
+	}
+	if last.distance <= vector.GetMinDistance(r.metric) {
+		return true, nil
+	}
+	maxReadCount, seen := maxRerankFactor*r.rerankCount, &progress.distanceErrors
+	excess, lowError := float64(last.distance)-float64(frontier.distance), seen.secondLowest
+	// The candidates with the lowest errors come last, so a large error needs a margin.
+	isUnresolved := last.distance > 0 && lowError < -distanceTolerance*float64(last.distance) && excess > 2*lowError
+	marginFactor := r.computeMarginFactor(last, frontier, seen)
+	switch {
+	case !isUnresolved && !r.isStillImproving(progress) && !seen.isWithinMargin(last, frontier, marginFactor):
+		return excess <= min(lowError, distanceTolerance*math.Abs(float64(frontier.distance))) ||
+			progress.readCount >= maxReadCount, nil
+	case seen.count < maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf):
+		return false, nil
+	case excess <= seen.lowest-max(0, seen.highest-seen.lowest):
+		// So many errors describe the codes better than the node's margin does.
+		return true, nil
+	default:
+		return false, errUnranked
+	}
+}
+
+// computeMarginFactor returns the multiple of the error margin by which frontier must follow last. The margin assumes
+// independent errors. They may be aligned instead, as when all components that matter are rounded to 0.
+func (r *searchRanking) computeMarginFactor(last, frontier rank, seen *distanceErrors) float64 {
+	margin := float64(frontier.errorMargin)
+	if margin > distanceTolerance*math.Abs(float64(last.distance)) || seen.lowest < -maxMarginFactor*margin {
+		return vector.ComputeAlignedMarginFactor(r.dimensions)
+	}
+	return min(maxMarginFactor, max(1, float64(seen.count)/float64(2*r.rerankCount)))
+}
+
+// isStillImproving reports whether a hit came so late that the codes cannot have
+// ordered the candidates. From the last two of the first batch on, each candidate up
+// to that hit requires two further reads without one.
+func (r *searchRanking) isStillImproving(progress readProgress) bool {
+	rejectedCount := progress.readCount - progress.matchCount
+	lateCount := progress.usefulCount - rejectedCount - r.rerankCount + 2
+	return progress.readCount-progress.usefulCount < 2*lateCount
+}

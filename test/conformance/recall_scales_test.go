@@ -1,0 +1,88 @@
+package conformance_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+type pointTransform = func(random *rand.Rand, progress float64, point []float64)
+
+func keepPoint(*rand.Rand, float64, []float64) {}
+
+// newScaling returns a transform that multiplies the first dimensionShare of the components by factor, in recordShare
+// of the points.
+func newScaling(factor, dimensionShare, recordShare float64) pointTransform {
+	return func(random *rand.Rand, _ float64, point []float64) {
+		if random.Float64() < recordShare {
+			for i := range int(dimensionShare * float64(len(point))) {
+				point[i] *= factor
+			}
+		}
+	}
+}
+
+// newFlag returns a transform that sets component 0 to value in recordShare of the points, and to 0 in the others.
+func newFlag(value, recordShare float64) pointTransform {
+	return func(random *rand.Rand, _ float64, point []float64) {
+		point[0] = 0
+		if random.Float64() < recordShare {
+			point[0] = value
+		}
+	}
+}
+
+func scaleFirstRecords(random *rand.Rand, progress float64, point []float64) {
+	if progress < 0.3 {
+		newScaling(5e37, 1, 1)(random, progress, point)
+	}
+}
+
+// In these cases, int8 codes lose what the query depends on, or some records are far larger than the query's neighbors.
+var scaleCases = []struct {
+	records        distribution
+	transformQuery pointTransform
+}{
+	{distribution{"weighted_flag", vector.Dot, 64, newFlag(1, 0.5)}, newFlag(1000, 1)},
+	{distribution{"dominant_flag", vector.Dot, 64, newFlag(1, 0.5)}, newFlag(1e5, 1)},
+	{distribution{"rare_small_flag", vector.Dot, 64, newFlag(0.005, 0.01)}, newFlag(1e4, 1)},
+	{distribution{"unused_dimension", vector.Dot, 64, newFlag(0, 0)}, newFlag(2025, 1)},
+	{distribution{"unused_dimension", vector.Cosine, 64, newFlag(0, 0)}, newFlag(2025, 1)},
+	{distribution{"unused_dimension", vector.L2, 64, newFlag(0, 0)}, newFlag(2025, 1)},
+	{distribution{"unused_half", vector.Dot, 64, newScaling(0, 0.5, 1)}, newScaling(300, 0.5, 1)},
+	{distribution{"large_half", vector.Dot, 64, newScaling(300, 0.5, 1)}, newScaling(0, 0.5, 1)},
+	{distribution{"large_half", vector.Cosine, 64, newScaling(300, 0.5, 1)}, newScaling(0, 0.5, 1)},
+	{distribution{"large_half", vector.Dot, 384, newScaling(300, 0.5, 1)}, newScaling(0, 0.5, 1)},
+	{distribution{"coarse_half", vector.Dot, 384, newScaling(150, 0.5, 1)}, newScaling(0, 0.5, 1)},
+	{distribution{"larger_half", vector.Dot, 64, newScaling(500, 0.5, 1)}, newScaling(0, 0.5, 1)},
+	{distribution{"some_large_halves", vector.Dot, 64, newScaling(300, 0.5, 0.3)}, newScaling(0, 0.5, 1)},
+	{distribution{"some_large_halves", vector.Dot, 384, newScaling(300, 0.5, 0.3)}, newScaling(0, 0.5, 1)},
+	{distribution{"some_large", vector.L2, 64, newScaling(1e6, 1, 0.005)}, keepPoint},
+	{distribution{"some_large", vector.Dot, 64, newScaling(1e6, 1, 0.005)}, keepPoint},
+	{distribution{"some_huge", vector.L2, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
+	{distribution{"some_huge", vector.Dot, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
+	{distribution{"first_huge", vector.L2, 64, scaleFirstRecords}, keepPoint},
+	{distribution{"huge_query", vector.Dot, 64, newScaling(1e-10, 1, 1)}, newScaling(5e37, 1, 1)},
+	{distribution{"tiny_query", vector.Dot, 64, keepPoint}, newScaling(1e-42, 1, 1)},
+	{distribution{"tiny", vector.L2, 64, newScaling(1e-43, 1, 1)}, newScaling(1e-43, 1, 1)},
+}
+
+func TestRecallWithUnequalScales(t *testing.T) {
+	for _, test := range scaleCases {
+		d, queries := test.records, test.records
+		queries.transform = test.transformQuery
+		t.Run(fmt.Sprint(d.name, "_", d.metric, "_", d.dimensions), func(t *testing.T) {
+			t.Parallel()
+			c, embeddings := d.loadCluster(t)
+			for _, class := range []searchClass{{k: 10, percent: 100}, {k: 10, percent: 30}, {k: 1, percent: 100}} {
+				recall := c.measureClassRecall(queries, embeddings, class, max(8, 20/class.k))
+				t.Logf("recall is %.3f for %+v", recall, class)
+				assert.GreaterOrEqual(t, recall, 0.95, "%+v", class)
+			}
+		})
+	}
+}
