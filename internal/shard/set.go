@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,12 +149,23 @@ func (s *Set) Get(id uint64) *Replica {
 // Find returns the replicas that overlap keyRange, in order.
 func (s *Set) Find(keyRange record.Range) []*Replica {
 	var found []*Replica
-	for _, replica := range s.List() {
+	for _, replica := range s.FindWithPredecessor(keyRange) {
 		if replica.GetState().Range.Overlaps(keyRange) {
 			found = append(found, replica)
 		}
 	}
 	return found
+}
+
+// FindWithPredecessor is like Find, but if no replica contains keyRange.First, it includes the one
+// before that key, whose range may reveal a split. The caller must not modify the result.
+func (s *Set) FindWithPredecessor(keyRange record.Range) []*Replica {
+	replicas := s.List()
+	countThrough := func(hash uint64) int {
+		return sort.Search(len(replicas), func(i int) bool { return replicas[i].GetState().Range.First > hash })
+	}
+	replicas = replicas[:countThrough(keyRange.Last)]
+	return replicas[max(countThrough(keyRange.First)-1, 0):]
 }
 
 // addReplica requires the mutex, except during Open.

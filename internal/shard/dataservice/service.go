@@ -116,9 +116,9 @@ func (s *Service) refuseRange(keyRange record.Range) *peerpb.Refusal {
 
 func (s *Service) refuse(keyRange record.Range, err error) *peerpb.Refusal {
 	refusal := &peerpb.Refusal{Range: peerpb.NewRange(keyRange), Error: apierror.From(err, apierror.Unavailable).ToProto()}
-	// The neighbors are included because they may be the other half of a split.
+	// A response may refuse every shard, so the size of a refusal must not depend on their number.
 	if data := s.data.Load(); data != nil {
-		for _, replica := range data.Replicas.List() {
+		for _, replica := range data.Replicas.FindWithPredecessor(keyRange) {
 			refusal.Shards = append(refusal.Shards, describeShard(replica))
 		}
 	}
