@@ -142,10 +142,22 @@ func (d *decoder) skipToken() error {
 
 // skipTo discards tokens until every value nested below depth has ended.
 func (d *decoder) skipTo(depth int) error {
+	// The tokenizer keeps the current name of each open object. That name is the token before a nested
+	// container. outerStackBytes holds the value of source.stackBytes outside each open container.
+	var outerStackBytes []int64
+	var previousTokenBytes int64
 	for d.fatalError == nil && d.tokens.StackDepth() > depth {
+		startOffset, startDepth := d.tokens.InputOffset(), d.tokens.StackDepth()
 		if err := d.skipToken(); err != nil {
 			return err
 		}
+		if last := len(outerStackBytes) - 1; d.tokens.StackDepth() > startDepth {
+			outerStackBytes = append(outerStackBytes, d.source.stackBytes)
+			d.source.stackBytes += stackLevelBytes + previousTokenBytes
+		} else if d.tokens.StackDepth() < startDepth && last >= 0 {
+			outerStackBytes, d.source.stackBytes = outerStackBytes[:last], outerStackBytes[last]
+		}
+		previousTokenBytes = d.tokens.InputOffset() - startOffset
 	}
 	return d.fatalError
 }
@@ -295,8 +307,9 @@ func (d *decoder) skipValue() error {
 	if d.fatalError != nil {
 		return d.fatalError
 	}
-	if err := d.tokens.SkipValue(); err != nil {
-		return d.abort(err)
+	depth := d.tokens.StackDepth()
+	if err := d.skipToken(); err != nil {
+		return err
 	}
-	return nil
+	return d.skipTo(depth)
 }

@@ -14,12 +14,14 @@ import (
 
 const (
 	// maxValueBytes bounds the text of one string, number, embedding or payload,
-	// which the tokenizer buffers whole. No valid value comes near it.
+	// which the tokenizer buffers whole, together with source.stackBytes. No valid value comes near it.
 	maxValueBytes = 1 << 20
 	// maxPooledValueBytes bounds the buffer that a pooled decoder keeps.
 	maxPooledValueBytes = 16 << 10
 	// The tokenizer's buffer and its predecessor take up to this multiple of a value.
 	bufferGrowthFactor = 3
+	// stackLevelBytes is the state of one open container, without its name.
+	stackLevelBytes = 24
 	// A run of whitespace longer than this cannot be inside a valid string.
 	maxWhitespaceRunBytes = 2 * record.MaxPayloadBytes
 
@@ -60,6 +62,8 @@ type source struct {
 	deliveredBytes     int64
 	peakBufferedBytes  int64
 	whitespaceRunBytes int
+	// stackBytes is what the tokenizer holds for the open containers of a value that is being skipped.
+	stackBytes int64
 }
 
 func (s *source) reset(decoder *decoder, reader io.Reader) {
@@ -102,16 +106,17 @@ func (s *source) Read(buffer []byte) (int, error) {
 	return 0, io.EOF
 }
 
-// chargeBuffer accounts for the tokenizer's buffer, which grows by doubling.
+// chargeBuffer accounts for the tokenizer's buffer and stack, which grow by doubling.
 func (s *source) chargeBuffer() error {
-	bufferedBytes := s.deliveredBytes - s.decoder.tokens.InputOffset()
+	bufferedBytes := s.deliveredBytes - s.decoder.tokens.InputOffset() + s.stackBytes
 	if bufferedBytes <= s.peakBufferedBytes {
 		return nil
 	}
 	growth := bufferedBytes - s.peakBufferedBytes
 	s.peakBufferedBytes = bufferedBytes
 	if bufferedBytes > maxValueBytes {
-		return s.decoder.abort(apierror.NewTooLarge("the JSON value after byte offset %d is longer than the limit of %d bytes",
+		return s.decoder.abort(apierror.NewTooLarge(
+			"the JSON value after byte offset %d, with the keys that enclose it, is longer than the limit of %d bytes",
 			s.decoder.tokens.InputOffset(), maxValueBytes))
 	}
 	return s.decoder.charge(bufferGrowthFactor * int(growth))
