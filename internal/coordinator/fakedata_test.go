@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -53,6 +55,9 @@ type fakeData struct {
 	// results holds the version for each idempotency key, id and ordinal.
 	results map[string]uint64
 	calls   []fakeCall
+	// purgeStepDelay is the duration of a purge's step. purgeStepCount counts those in progress.
+	purgeStepDelay, purgeStepCount atomic.Int64
+	peakPurgeStepCount             int
 
 	// frozenIndex, if set, is what index queries see instead of rows.
 	frozenIndex map[record.Key]fakeRow
@@ -254,7 +259,11 @@ func (s *fakeServer) StepPurge(ctx context.Context, message *peerpb.StepPurgeReq
 	if err != nil {
 		return nil, err
 	}
+	activeCount := int(s.data.purgeStepCount.Add(1))
+	defer s.data.purgeStepCount.Add(-1)
+	time.Sleep(time.Duration(s.data.purgeStepDelay.Load()))
 	return serveCall(ctx, s, message, func(response *peerpb.StepPurgeResponse) {
+		s.data.peakPurgeStepCount = max(s.data.peakPurgeStepCount, activeCount)
 		var shard *fakeShard
 		if shard, response.Refusal = s.checkShardRange(message.Range); response.Refusal != nil {
 			return

@@ -82,7 +82,7 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	data.Replicas, err = shard.Open(shard.Config{
 		NodeID: n.transport.NodeID(), Store: n.store, Builder: data.Builder, Host: n.host, LagBound: state.LagBound,
 		Transport: n.transport, CheckWritable: func() error { return n.appliedState.Load().CheckWritable() },
-		Disk:      n.disk,
+		Disk: n.disk, ApplyLimiter: statemachine.NewLimiter(n.plan.MaxTransactions),
 		Proposals: n.metrics.NewBudget("proposal", n.plan.Proposals), OnRefusal: n.metrics.CountRefusal, Logger: n.config.Logger,
 	})
 	if err != nil {

@@ -119,7 +119,7 @@ type durableIndex struct{ index, flushCount uint64 }
 
 func newRaftMachine(replica *Replica) *raftMachine {
 	config := statemachine.Config{
-		Store: replica.set.config.Store, IsMember: replica.set.isMember,
+		Store: replica.set.config.Store, Limiter: replica.set.config.ApplyLimiter, IsMember: replica.set.isMember,
 		OnAbandon: replica.narrowRange, OnCommit: replica.publishCommit,
 	}
 	return &raftMachine{replica: replica, machine: statemachine.New(config, replica.GetState())}

@@ -20,6 +20,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	LagBound  time.Duration
 	// Proposals holds writes from their submission until they are applied.
 	Proposals *memory.Budget
+	// ApplyLimiter, if not nil, bounds the memory in which all replicas apply their logs.
+	ApplyLimiter *statemachine.Limiter
 	// CheckWritable returns an error while the cluster refuses clients' writes.
 	CheckWritable func() error
 	Disk          *diskspace.Budget

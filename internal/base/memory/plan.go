@@ -14,6 +14,8 @@ const (
 	executableBytes = 36 * mebibyte
 	// A processor takes about 0.45 MiB of the runtime's memory outside any budget. See journal/memory-overshoot.md.
 	limitPerProcessor = 16 * mebibyte
+	// A transaction that applies log entries holds up to about 3 MiB, so all together take about a fifth of the runtime's memory.
+	runtimePerTransaction = 14 * mebibyte
 )
 
 // Plan divides a node's memory limit. All sizes are in bytes.
@@ -44,6 +46,8 @@ type Plan struct {
 	Scans int64
 	// MaxProcessors is a count, and bounds GOMAXPROCS.
 	MaxProcessors int
+	// MaxTransactions is the number of shards that may apply log entries at once.
+	MaxTransactions int
 }
 
 // NewPlan divides limit. The records get all that the fixed parts leave: three
@@ -71,7 +75,8 @@ func NewPlan(limit int64) (Plan, error) {
 		Unindexed:   min(runtime/20, 16*mebibyte),
 		Scans:       runtime / 10,
 
-		MaxProcessors: int(limit / limitPerProcessor),
+		MaxProcessors:   int(limit / limitPerProcessor),
+		MaxTransactions: int(runtime / runtimePerTransaction),
 	}
 	if isPebbleOffHeap {
 		// A third memtable is kept for reuse, and covers the allocator's overhead.

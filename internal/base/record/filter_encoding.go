@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
@@ -75,6 +76,18 @@ func appendValues(buffer Fields, values []Value) Fields {
 	return buffer
 }
 
+const (
+	// A value takes decodedValueBytes once decoded, and at least minEncodedValueBytes before.
+	decodedValueBytes, minEncodedValueBytes = 40, 2
+	// MaxDecodedFilterBytes is the largest result of EstimateDecodedFilterBytes.
+	MaxDecodedFilterBytes = MaxTotalFilterValues * decodedValueBytes
+)
+
+// EstimateDecodedFilterBytes returns an upper bound on the memory that DecodeFilter allocates for the values in data.
+func EstimateDecodedFilterBytes(data []byte) int64 {
+	return min(int64(len(data))/minEncodedValueBytes*decodedValueBytes, MaxDecodedFilterBytes)
+}
+
 // DecodeFilter decodes a filter whose keywords alias data.
 func DecodeFilter(data []byte) (Filter, error) { return decodeFilter(data, 0) }
 
@@ -116,7 +129,9 @@ func readCondition(decoder *wire.Decoder, depth int) Condition {
 }
 
 func readValues(decoder *wire.Decoder) (values []Value) {
-	for range decoder.ReadCount() {
+	count := decoder.ReadCount()
+	values = slices.Grow(values, min(count, MaxFilterValues))
+	for range count {
 		_, value := readField(decoder)
 		values = append(values, value)
 	}

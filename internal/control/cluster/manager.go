@@ -29,7 +29,7 @@ import (
 
 // MetadataGroup is the Raft group of the metadata. Data shards have IDs from 1,
 // and a shard's ID is its group's ID.
-const MetadataGroup membership.GroupID = 0
+const MetadataGroup = membership.MetadataGroup
 
 const (
 	defaultReplaceAfter = 15 * time.Minute

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -24,6 +26,8 @@ const (
 	maxFinishedJobs = 100
 	// maxFilterBytes bounds the filters of all active jobs, which are in the metadata.
 	maxFilterBytes = 512 << 10
+	// maxStepFilterBytes bounds the filters of all steps in progress. Each is copied into a call and into log entries.
+	maxStepFilterBytes = 2 * maxFilterBytes
 	// maxIDSpan is how many finished purges a shard remembers. A job may not fall
 	// further behind the newest, or shards would forget that they finished it.
 	maxIDSpan = 64
@@ -52,12 +56,15 @@ type Manager struct {
 	tasks   *concurrent.Group
 
 	countByFilter CountFunc
+	// stepFilterBytes has the size maxStepFilterBytes.
+	stepFilterBytes *semaphore.Weighted
 }
 
 // NewManager returns a manager that must be closed.
 func NewManager(metadata Cluster, router *routing.Router, countByFilter CountFunc, logger *slog.Logger) *Manager {
 	manager := &Manager{
 		cluster: metadata, router: router, countByFilter: countByFilter, logger: logger, tasks: concurrent.NewGroup(),
+		stepFilterBytes: semaphore.NewWeighted(maxStepFilterBytes),
 	}
 	manager.tasks.Start(manager.superviseJobs)
 	manager.tasks.Start(manager.superviseExpiry)

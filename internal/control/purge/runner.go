@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -126,7 +127,8 @@ func (m *Manager) stepShards(ctx context.Context, job cluster.Purge, counts *pro
 		}
 		return response.Done, nil, nil
 	}
-	return m.router.StepShards(ctx, record.FullRange, step, func(cause *apierror.Error) bool {
+	limit := routing.StepLimit{Semaphore: m.stepFilterBytes, Weight: min(int64(len(job.Filter)), maxStepFilterBytes)}
+	return m.router.StepShardsWithin(ctx, limit, record.FullRange, step, func(cause *apierror.Error) bool {
 		return cause.Code != apierror.InvalidArgument
 	})
 }

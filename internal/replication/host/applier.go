@@ -92,6 +92,11 @@ func (a *applier) performWork(work applierWork) error {
 	return nil
 }
 
+// computeLoadSlotCount lets loaded entries take about a quarter of budgetBytes.
+func computeLoadSlotCount(budgetBytes int64) int64 {
+	return max(budgetBytes/4/replica.MaxApplyingBytes, 2)
+}
+
 // applyEntries uses as few batches as possible. A membership entry is a batch of its own.
 func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
@@ -106,6 +111,11 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 		defer g.mutex.Unlock()
 		g.applyMeter.Finish(start, g.host.readClock())
 	}()
+	// No budget counts uncached entries, and after a restart every group has them.
+	if g.id != membership.MetadataGroup && wal.CountLoaded(entries) < len(entries) {
+		g.host.loadSlots <- struct{}{}
+		defer func() { <-g.host.loadSlots }()
+	}
 	if err := g.log.LoadEntries(entries); err != nil {
 		return err
 	}

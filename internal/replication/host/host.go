@@ -57,6 +57,8 @@ type Host struct {
 	cacheQuota, unsyncedQuota, sendQuota quota
 	// inboundFrames is shared by the large frames of all peers, while they are read.
 	inboundFrames *memory.Budget
+	// loadSlots has an element for each group that holds entries which it read from disk to apply them.
+	loadSlots chan struct{}
 
 	startup   startupCheck
 	slowness  slownessMonitor
@@ -86,6 +88,7 @@ func Open(config Config) (*Host, error) {
 		peers:         peerTable{outbound: map[transport.NodeID]*peer{}, inbound: map[transport.NodeID]*inboundStream{}},
 		creating:      map[membership.GroupID]chan struct{}{},
 		inboundFrames: memory.NewBudget("inbound Raft frames", budget.Limit()/2),
+		loadSlots:     make(chan struct{}, computeLoadSlotCount(budget.Limit())),
 		cacheQuota:    quota{budget: budget, limit: budget.Limit() / 4},
 		unsyncedQuota: quota{budget: budget, limit: budget.Limit() * 3 / 8},
 		sendQuota:     quota{budget: budget, limit: budget.Limit() * 3 / 8},

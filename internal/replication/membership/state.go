@@ -28,6 +28,9 @@ const (
 // GroupID identifies a Raft group.
 type GroupID uint64
 
+// MetadataGroup is the only group that is not a shard.
+const MetadataGroup GroupID = 0
+
 // Member is one replica of a group.
 type Member struct {
 	// ReplicaID is the Raft ID. A group never reuses one.

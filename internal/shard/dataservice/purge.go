@@ -22,7 +22,12 @@ const (
 
 // StepPurge implements peerpb.DataServer.
 func (s *Service) StepPurge(ctx context.Context, request *peerpb.StepPurgeRequest) (*peerpb.StepPurgeResponse, error) {
-	filter, err := record.DecodeFilter(request.GetFilter())
+	release, err := s.reserveFilter(ctx, request.GetFilter())
+	if err != nil {
+		return nil, err
+	}
+	filter, err := statemachine.NewPurgeFilter(request.GetFilter())
+	release()
 	if err != nil {
 		return nil, newMalformedError("filter", err)
 	}
@@ -47,7 +52,7 @@ type purgeStep struct {
 	service  *Service
 	request  *peerpb.StepPurgeRequest
 	replica  *shard.Replica
-	filter   record.Filter
+	filter   statemachine.PurgeFilter
 	deadline time.Time
 	// hasLocalBarrier means that the local index has reached a barrier in this
 	// step, so that no match is missed after a change of leader.

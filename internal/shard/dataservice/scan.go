@@ -158,7 +158,12 @@ func (p *scopePart) waitForIndex(ctx context.Context, unindexed *builder.Unindex
 
 // runScan decodes the filter only after its wait, because a decoded value is up to 20 times as large.
 func (s *Service) runScan(ctx context.Context, ranges []record.Range, encodedFilter []byte, scan func(*index.Index, index.Scope) error) error {
-	err := s.scans.runRead(ctx, func(onLongRead func() error) error {
+	release, err := s.reserveFilter(ctx, encodedFilter)
+	if err != nil {
+		return err
+	}
+	defer release()
+	err = s.scans.runRead(ctx, func(onLongRead func() error) error {
 		filter, err := record.DecodeFilter(encodedFilter)
 		if err != nil {
 			return newMalformedError("filter", err)

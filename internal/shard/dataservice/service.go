@@ -64,6 +64,8 @@ type Service struct {
 	unindexed      *builder.UnindexedCache
 	tasks          *concurrent.Group
 	schedulerDelay concurrent.SchedulerDelay
+	// filters holds large filters while they are decoded.
+	filters *memory.Budget
 	// verification admits one Verify at a time.
 	verification *semaphore.Weighted
 }
@@ -72,6 +74,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{config: config, scans: newScanQueue(runtime.GOMAXPROCS(0)), tasks: concurrent.NewGroup()}
 	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes))
+	s.filters = memory.NewBudget("filter memory", max(config.MemoryLimit/filterBudgetDivisor, record.MaxDecodedFilterBytes))
 	s.verification = semaphore.NewWeighted(1)
 	s.exchange = newReportExchange(s)
 	return s

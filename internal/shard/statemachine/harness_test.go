@@ -91,3 +91,9 @@ func withIfVersion(operation record.Operation, version uint64) record.Operation 
 	operation.HasIfVersion, operation.IfVersion = true, version
 	return operation
 }
+
+func newPurgeFilter(t *testing.T, filter record.Filter) statemachine.PurgeFilter {
+	encoded, err := statemachine.NewPurgeFilter(filter.Encode())
+	require.NoError(t, err)
+	return encoded
+}

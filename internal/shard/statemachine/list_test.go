@@ -33,10 +33,11 @@ func TestPurgeEvaluatesKeysAndListsInTheLog(t *testing.T) {
 	shard, keys := newTestShard(t), []record.Key{record.NewKey("named"), record.NewKey("listed"), record.NewKey("other")}
 	shard.write("", newListOperation(record.Put, "named"), newListOperation(record.Put, "listed", "41", "42"),
 		newListOperation(record.Put, "other", "41"))
-	shard.apply(&statemachine.Purge{ID: 1, Keys: keys, Filter: record.Filter{{Field: record.OrField, Alternatives: []record.Filter{
+	filter := newPurgeFilter(t, record.Filter{{Field: record.OrField, Alternatives: []record.Filter{
 		{{Field: record.KeyField, HasIn: true, In: []record.Value{record.NewKeyValue(keys[0])}}},
 		{{Field: 2, All: []record.Value{record.NewKeyword("42")}}},
-	}}}})
+	}}})
+	shard.apply(&statemachine.Purge{ID: 1, Keys: keys, Filter: filter})
 	require.EqualValues(t, 2, shard.state.GetPurge(1).DeletedCount)
 	stored, _ := shard.read("other")
 	require.NotNil(t, stored)
@@ -46,8 +47,8 @@ func TestListsAndNewFiltersRaiseTheEntryVersionAndTheWeight(t *testing.T) {
 	write := machinetest.NewWrite(t, "", newListOperation(record.Put, "a", slices.Repeat([]string{""}, record.MaxListLength)...))
 	require.Greater(t, write.GetWeight(), uint64(record.MaxListLength/2))
 	require.EqualValues(t, 3, statemachine.GetRequiredVersion(write))
-	require.EqualValues(t, 3, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: record.Filter{{HasExists: true}}}))
-	require.EqualValues(t, 1, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: record.Filter{{HasIn: true}}}))
+	require.EqualValues(t, 3, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: newPurgeFilter(t, record.Filter{{HasExists: true}})}))
+	require.EqualValues(t, 1, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: newPurgeFilter(t, record.Filter{{HasIn: true}})}))
 }
 
 func TestRemovedListElementsAddToTheWeight(t *testing.T) {

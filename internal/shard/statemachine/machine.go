@@ -54,6 +54,8 @@ type Commit struct {
 // Config configures New.
 type Config struct {
 	Store *store.Store
+	// Limiter is shared by the machines of a node. If it is nil, the machine has its own.
+	Limiter *Limiter
 	// IsMember reports whether this node is in the Raft state of a Split.
 	IsMember func(raftState []byte) bool
 	// OnAbandon, if set, is called with the remaining range before the commit of a split
@@ -70,6 +72,9 @@ type Machine struct {
 
 // New returns a machine that continues from state.
 func New(config Config, state *store.ShardState) *Machine {
+	if config.Limiter == nil {
+		config.Limiter = NewLimiter(1)
+	}
 	return &Machine{transaction: transaction{config: config, commit: Commit{State: state}}}
 }
 
@@ -78,6 +83,8 @@ func New(config Config, state *store.ShardState) *Machine {
 // After an error the machine is unusable.
 func (m *Machine) Apply(entries []Entry, raftState []byte) ([][]Result, error) {
 	t := &m.transaction
+	acquireWeight(t.config.Limiter.transactions, 1)
+	defer t.config.Limiter.transactions.Release(1)
 	t.begin()
 	defer t.closeView()
 	results := make([][]Result, len(entries))

@@ -14,11 +14,25 @@ import (
 // maxFinishedPurges is how many finished purges keep their deleted count.
 const maxFinishedPurges = 64
 
+// PurgeFilter is an encoded filter. Commands wait in that form, because the decoded one is up to 20 times as large.
+// The zero value matches every record.
+type PurgeFilter struct {
+	encoded []byte
+	// needsVersion2 is not logged.
+	needsVersion2 bool
+}
+
+// NewPurgeFilter validates encoded, and retains it.
+func NewPurgeFilter(encoded []byte) (PurgeFilter, error) {
+	filter, err := record.DecodeFilter(encoded)
+	return PurgeFilter{encoded, filter.NeedsVersion2()}, err
+}
+
 // Purge deletes those of Keys that still match Filter, and records the job's
 // progress. If its entry ends early, the Result has an error at the first key that is left.
 type Purge struct {
 	ID     uint64
-	Filter record.Filter
+	Filter PurgeFilter
 	// Keys are in ascending order.
 	Keys []record.Key
 	// Done ends the job in this shard. Later commands of the job do nothing.
@@ -31,17 +45,17 @@ func (p *Purge) GetWeight() uint64 {
 }
 
 // GetSize implements Command.
-func (p *Purge) GetSize() int { return len(p.Keys)*record.KeySize + len(p.Filter.Encode()) + 32 }
+func (p *Purge) GetSize() int { return len(p.Keys)*record.KeySize + len(p.Filter.encoded) + 32 }
 
 func (p *Purge) getRequiredVersion() uint8 {
-	if p.Filter.NeedsVersion2() {
+	if p.Filter.needsVersion2 {
 		return ListsVersion
 	}
 	return 1
 }
 
 func (p *Purge) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, purgeKind), p.ID), p.Filter.Encode())
+	buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, purgeKind), p.ID), p.Filter.encoded)
 	buffer = binary.AppendUvarint(wire.AppendBool(buffer, p.Done), uint64(len(p.Keys)))
 	for _, key := range p.Keys {
 		buffer = append(buffer, key[:]...)
@@ -50,12 +64,7 @@ func (p *Purge) appendTo(buffer []byte) []byte {
 }
 
 func readPurge(decoder *wire.Decoder) *Purge {
-	purge := &Purge{ID: decoder.ReadUvarint()}
-	var err error
-	if purge.Filter, err = record.DecodeFilter(decoder.ReadBytes()); err != nil {
-		decoder.Fail()
-	}
-	purge.Done = decoder.ReadBool()
+	purge := &Purge{ID: decoder.ReadUvarint(), Filter: PurgeFilter{encoded: decoder.ReadBytes()}, Done: decoder.ReadBool()}
 	for range decoder.ReadCount() {
 		purge.Keys = append(purge.Keys, record.ReadKey(decoder))
 	}
@@ -66,6 +75,13 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 	progress := t.state.GetPurge(p.ID)
 	if progress.Done {
 		return Result{}, nil
+	}
+	filterBytes := record.EstimateDecodedFilterBytes(p.Filter.encoded)
+	acquireWeight(t.config.Limiter.filterBytes, filterBytes)
+	defer t.config.Limiter.filterBytes.Release(filterBytes)
+	filter, err := record.DecodeFilter(p.Filter.encoded)
+	if err != nil {
+		return Result{}, err
 	}
 	for i, key := range p.Keys {
 		if !t.state.Range.Contains(key.Hash()) {
@@ -78,7 +94,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 		if err := t.accessRow(key); err != nil {
 			return Result{}, err
 		}
-		if target := t.getRow(key); target.exists && p.Filter.Matches(key, target.record.Fields) {
+		if target := t.getRow(key); target.exists && filter.Matches(key, target.record.Fields) {
 			t.state.Version++
 			t.deleteRow(target)
 			progress.DeletedCount++

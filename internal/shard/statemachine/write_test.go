@@ -156,8 +156,8 @@ func TestPurgeSparesARenewedRecord(t *testing.T) {
 	shard.write("", newPriceOperation(record.Put, "expired", 1), newPriceOperation(record.Put, "renewed", 1), newPriceOperation(record.Put, "late", 1))
 	shard.write("", newPriceOperation(record.Patch, "renewed", 900))
 	filter := record.Filter{{Field: 0, Upper: record.Bound{Value: record.NewInt64(50)}}}
-	shard.apply(&statemachine.Purge{ID: 7, Filter: filter, Keys: []record.Key{record.NewKey("expired"), record.NewKey("renewed")}, Done: true})
-	shard.apply(&statemachine.Purge{ID: 7, Filter: filter, Keys: []record.Key{record.NewKey("late")}})
+	shard.apply(&statemachine.Purge{ID: 7, Filter: newPurgeFilter(t, filter), Keys: []record.Key{record.NewKey("expired"), record.NewKey("renewed")}, Done: true})
+	shard.apply(&statemachine.Purge{ID: 7, Filter: newPurgeFilter(t, filter), Keys: []record.Key{record.NewKey("late")}})
 	for id, isExpected := range map[string]bool{"expired": false, "renewed": true, "late": true} {
 		stored, _ := shard.read(id)
 		require.Equal(t, isExpected, stored != nil, id)

@@ -1,0 +1,54 @@
+package host
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+)
+
+// blockingMachine counts its batches of commands, and applies none until unblocked is closed.
+type blockingMachine struct {
+	*listMachine
+	batchCount *atomic.Int64
+	unblocked  chan struct{}
+}
+
+func (m blockingMachine) Apply(commands []Entry, state membership.AppliedState) ([]any, error) {
+	if len(commands) > 0 {
+		m.batchCount.Add(1)
+		<-m.unblocked
+	}
+	return m.listMachine.Apply(commands, state)
+}
+
+func TestFewGroupsLoadTheirBacklogAtOnce(t *testing.T) {
+	const firstGroup, groupCount = testGroup + 1, 24
+	c := newCluster(t)
+	c.start(1)
+	for i := range membership.GroupID(groupCount) {
+		c.createGroup(firstGroup+i, 1)
+		c.waitUntil("the group has an entry", func() bool {
+			_, err := proposeAndWait(c.getProcess(1).host.GetGroup(firstGroup+i), "value")
+			return err == nil
+		})
+	}
+	c.crash(1)
+	c.start(1)
+	p, state := c.getProcess(1), membership.NewInitialState([]nodeID{1})
+	machine := blockingMachine{batchCount: new(atomic.Int64), unblocked: make(chan struct{})}
+	for i := range membership.GroupID(groupCount) {
+		machine.listMachine = p.addMachine(firstGroup+i, machineData{State: state})
+		group, err := p.host.StartGroup(firstGroup+i, machine, state)
+		require.NoError(t, err)
+		c.waitUntil("the entry is committed", func() bool { return group.GetStatus().CommitIndex >= state.Index+2 })
+	}
+	slotCount := computeLoadSlotCount(p.budget.Limit())
+	c.waitUntil("the slots are in use", func() bool { return machine.batchCount.Load() >= slotCount })
+	loadedCount := machine.batchCount.Load()
+	close(machine.unblocked)
+	require.Equal(t, slotCount, loadedCount)
+	c.waitUntil("every group applies its entry", func() bool { return machine.batchCount.Load() >= groupCount })
+}

@@ -1,0 +1,28 @@
+package dataservice
+
+import (
+	"context"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+const (
+	// filterBudgetDivisor sizes Service.filters as a fraction of the memory limit.
+	filterBudgetDivisor = 100
+	// Up to unchargedFilterBytes of decoded values, the slots of scanQueue are a sufficient bound.
+	// That includes a list of 1,000 ids, which therefore never waits behind a large filter.
+	unchargedFilterBytes = 384 << 10
+)
+
+// reserveFilter waits for the memory to decode a filter, or returns an Overloaded error.
+func (s *Service) reserveFilter(ctx context.Context, encoded []byte) (release func(), err error) {
+	size := record.EstimateDecodedFilterBytes(encoded)
+	if size <= unchargedFilterBytes {
+		return func() {}, nil
+	}
+	if err := s.filters.Reserve(ctx, size, scanQueueTimeout); err != nil {
+		return nil, apierror.NewOverloaded(overloadRetryDelay, "%v", err)
+	}
+	return func() { s.filters.Release(size) }, nil
+}
