@@ -97,8 +97,7 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 			return nil, apierror.New(apierror.InvalidArgument,
 				"the name %s belongs to the live node at %s; choose another --name", node.Name, namesake.PeerAddress)
 		}
-		reports := m.CollectReports(ctx)
-		deadID, downIDs = namesake.ID, slices.DeleteFunc(listNodeIDs(state.Nodes), func(id transport.NodeID) bool { return reports[id] != nil })
+		deadID, downIDs = namesake.ID, state.listUnavailablePeers(namesake.ID, m.CollectReports(ctx))
 	}
 	admit := func(state *State) error {
 		m.clearFormerAddresses(state)
@@ -108,6 +107,15 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		return nil, err
 	}
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().data}, nil
+}
+
+// listUnavailablePeers returns the nodes without a report, and those that are fenced in a group where node votes.
+func (s *State) listUnavailablePeers(node transport.NodeID, reports map[transport.NodeID]*peerpb.NodeReport) []transport.NodeID {
+	return slices.DeleteFunc(listNodeIDs(s.Nodes), func(peer transport.NodeID) bool {
+		return reports[peer] != nil && !slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
+			return isFenced(reports[peer], shard.ID) && slices.Contains(shard.Members, peer) && slices.Contains(shard.Members, node)
+		})
+	})
 }
 
 // probeNamesake reports whether namesake, which joiner would replace, answers.

@@ -46,6 +46,16 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 			modelShard.RecordCount = replicas[0].RecordCount
 			modelShard.LiveBytes = modelShard.RecordCount * reports[replicas[0].node].GetRecordBytes()
 		}
+		for _, voter := range shard.Members {
+			if isFenced(reports[voter], shard.ID) {
+				modelShard.Fenced = append(modelShard.Fenced, placement.NodeID(voter))
+			}
+		}
+		for _, replica := range replicas {
+			if replica.Diverged {
+				modelShard.Diverged = append(modelShard.Diverged, placement.NodeID(replica.node))
+			}
+		}
 		model.Shards = append(model.Shards, modelShard)
 	}
 	return model

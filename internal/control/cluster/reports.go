@@ -195,12 +195,17 @@ type reportedReplica struct {
 	*peerpb.ReplicaReport
 }
 
-// groupReplicas returns each shard's replicas, the most advanced first.
+func isFenced(report *peerpb.NodeReport, group uint64) bool {
+	return slices.Contains(report.GetFencedGroups(), group)
+}
+
+// groupReplicas returns each shard's replicas, the most advanced first. It
+// omits a fenced one, whose range and members may be of a history that was lost.
 func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][]reportedReplica {
 	replicasByShard := map[uint64][]reportedReplica{}
 	for node, report := range reports {
 		for _, replicaReport := range report.GetReplicas() {
-			if info := replicaReport.GetShard(); info != nil {
+			if info := replicaReport.GetShard(); info != nil && !isFenced(report, info.Id) {
 				replicasByShard[info.Id] = append(replicasByShard[info.Id], reportedReplica{node, replicaReport})
 			}
 		}
@@ -214,7 +219,7 @@ func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][
 // listMetadataReplicas returns the metadata group's replicas, the most advanced first.
 func listMetadataReplicas(responses map[transport.NodeID]*peerpb.PollResponse) (replicas []reportedReplica) {
 	for id, response := range responses {
-		if response.MetadataGroup != nil {
+		if response.MetadataGroup != nil && !isFenced(response.Report, uint64(MetadataGroup)) {
 			replicas = append(replicas, reportedReplica{id, &peerpb.ReplicaReport{Shard: response.MetadataGroup}})
 		}
 	}

@@ -24,7 +24,7 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 	for i := range c.Shards {
 		if shard := &c.Shards[i]; shard.hasReplica(id) && !p.hasQuorum(shard) {
 			return fmt.Errorf("%s cannot be decommissioned while shard %d has only %d of its %d replicas on live nodes",
-				name, shard.ID, p.countLive(shard.Voters), len(shard.Voters))
+				name, shard.ID, p.countLiveVoters(shard), len(shard.Voters))
 		}
 	}
 	isLeaving := func(other NodeID) bool { return p.nodesByID[other] != nil && p.nodesByID[other].Decommissioning }
@@ -70,7 +70,7 @@ func (c *Cluster) GetWarnings() []string {
 		switch {
 		case !p.hasQuorum(shard):
 			unavailable = append(unavailable, fmt.Sprint(shard.ID))
-		case p.countLive(shard.Voters) < c.ReplicaCount:
+		case p.countLiveVoters(shard, shard.Diverged...) < c.ReplicaCount:
 			underReplicated = append(underReplicated, fmt.Sprint(shard.ID))
 		case slices.ContainsFunc(shard.Target, func(id NodeID) bool {
 			return p.isEligible(id) && p.countInZone(shard.Target, p.nodesByID[id].Zone) > p.zoneLimit

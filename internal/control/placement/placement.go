@@ -67,6 +67,8 @@ type Shard struct {
 	// Voters and Learners are the observed configuration. Serving lists the
 	// nodes whose replica answers index queries.
 	Voters, Learners, Serving []NodeID
+	// The replicas on the Fenced nodes do not vote. Those on the Diverged nodes vote, but have wrong records.
+	Fenced, Diverged []NodeID
 	// IsLeaderless means that no live node claims to lead the shard.
 	IsLeaderless bool
 

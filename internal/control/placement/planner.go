@@ -100,8 +100,15 @@ func (p *planner) countLive(ids []NodeID) int {
 	return countMatches(ids, func(id NodeID) bool { return p.nodesByID[id].isLive() })
 }
 
+// countLiveVoters counts shard's voters on live nodes, other than the fenced ones and excluded.
+func (p *planner) countLiveVoters(shard *Shard, excluded ...NodeID) int {
+	return countMatches(shard.Voters, func(id NodeID) bool {
+		return p.nodesByID[id].isLive() && !slices.Contains(shard.Fenced, id) && !slices.Contains(excluded, id)
+	})
+}
+
 func (p *planner) hasQuorum(shard *Shard) bool {
-	return 2*p.countLive(shard.Voters) > len(shard.Voters)
+	return 2*p.countLiveVoters(shard) > len(shard.Voters)
 }
 
 func (p *planner) countInZone(ids []NodeID, zone string) int {

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// newReportedShard returns three nodes that report shard 1, which node 1 leads.
+func newReportedShard() (*State, map[transport.NodeID]*peerpb.NodeReport) {
+	ids := []transport.NodeID{1, 2, 3}
+	state := &State{ReplicaCount: 3, Shards: []Shard{{ID: 1, Members: ids, Target: ids}}}
+	reports := map[transport.NodeID]*peerpb.NodeReport{}
+	for _, id := range ids {
+		state.Nodes = append(state.Nodes, Node{ID: id, Name: id.String()})
+		reports[id] = &peerpb.NodeReport{Replicas: []*peerpb.ReplicaReport{{Shard: &peerpb.ShardInfo{Id: 1, Leader: 1}}}}
+	}
+	return state.Clone(), reports
+}
+
+func TestFencedAndDivergedReplicasAreNotLive(t *testing.T) {
+	state, reports := newReportedShard()
+	require.Empty(t, newModel(state, reports, nil).GetWarnings())
+	reports[3].Replicas[0].Diverged = true
+	require.Regexp(t, "under-replicated", newModel(state, reports, nil).GetWarnings())
+	reports[3].Replicas[0].Diverged, reports[3].FencedGroups = false, []uint64{1}
+	require.Regexp(t, "under-replicated", newModel(state, reports, nil).GetWarnings())
+	reports[2].FencedGroups = []uint64{1}
+	require.Regexp(t, "without a live majority", newModel(state, reports, nil).GetWarnings())
+}
+
+func TestMembershipOfAFencedReplicaIsNotRecorded(t *testing.T) {
+	state, reports := newReportedShard()
+	reports[3].FencedGroups = []uint64{1}
+	reports[3].Replicas[0].Shard = &peerpb.ShardInfo{Id: 1, AppliedIndex: 99, Members: []*peerpb.Member{{Node: 3}}}
+	state.observeReplicas(groupReplicas(reports))
+	require.Len(t, state.Shards[0].Members, 3)
+}
+
+func TestEmptyNodeDoesNotRelyOnAFencedReplica(t *testing.T) {
+	state, reports := newReportedShard()
+	delete(reports, 3)
+	reports[2].FencedGroups = []uint64{1}
+	err := state.admitNode(Node{ID: 13, Name: state.Nodes[2].Name}, 3, state.listUnavailablePeers(3, reports))
+	require.ErrorContains(t, err, "1 live replicas of 3")
+}
