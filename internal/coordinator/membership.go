@@ -18,7 +18,7 @@ func (c *Coordinator) Init(ctx context.Context, message *lagboundv1.InitRequest)
 
 // Decommission returns once the named node holds no replica.
 func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
-	ctx, err := c.newAdminContext(ctx, message)
+	ctx, err := c.newAdminContext(ctx, "node/"+message.Name, message)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 
 // AddIndex declares a field if it is new, and starts building its index.
 func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndexRequest) (*lagboundv1.AddIndexResponse, error) {
-	ctx, err := c.newAdminContext(ctx, message)
+	ctx, err := c.newAdminContext(ctx, "index/"+message.Field, message)
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +23,7 @@ func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndex
 
 // DropIndex frees a field's index.
 func (c *Coordinator) DropIndex(ctx context.Context, message *lagboundv1.DropIndexRequest) (*lagboundv1.DropIndexResponse, error) {
-	ctx, err := c.newAdminContext(ctx, message)
+	ctx, err := c.newAdminContext(ctx, "index/"+message.Field, message)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (c *Coordinator) DropIndex(ctx context.Context, message *lagboundv1.DropInd
 
 // SetExpiry replaces the expiry schedule.
 func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
-	ctx, err := c.newAdminContext(ctx, message)
+	ctx, err := c.newAdminContext(ctx, "expiry", message)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpi
 
 // ClearExpiry removes the expiry schedule.
 func (c *Coordinator) ClearExpiry(ctx context.Context, message *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
-	ctx, err := c.newAdminContext(ctx, message)
+	ctx, err := c.newAdminContext(ctx, "expiry", message)
 	if err != nil {
 		return nil, err
 	}

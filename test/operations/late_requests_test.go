@@ -60,6 +60,13 @@ func (s httpSocket) readStatus() int {
 	return response.StatusCode
 }
 
+func pauseAndWait(t *testing.T, node *localcluster.Node) {
+	require.NoError(t, node.Signal(syscall.SIGSTOP))
+	var status syscall.WaitStatus
+	_, err := syscall.Wait4(node.GetPID(), &status, syscall.WUNTRACED, nil)
+	require.True(t, status.Stopped(), err)
+}
+
 // To the cluster, a new idempotency key is the same as one that it has forgotten.
 func TestWritesThatWaitedInTheSocketsOfAPausedNodeAreNotApplied(t *testing.T) {
 	t.Parallel()
@@ -76,10 +83,7 @@ func TestWritesThatWaitedInTheSocketsOfAPausedNodeAreNotApplied(t *testing.T) {
 	}
 	require.NoError(t, putOverGRPC("second"))
 
-	require.NoError(t, node.Signal(syscall.SIGSTOP))
-	var status syscall.WaitStatus
-	_, err := syscall.Wait4(node.GetPID(), &status, syscall.WUNTRACED, nil)
-	require.True(t, status.Stopped(), err)
+	pauseAndWait(t, node)
 	queued, grpcResult := dialHTTP(t, node), make(chan error, 1)
 	queued.sendPut("queued")
 	established.sendPut("established")

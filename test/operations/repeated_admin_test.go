@@ -2,6 +2,7 @@ package operations
 
 import (
 	"net/http"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -55,4 +56,34 @@ func TestLateAttemptsOfAdministrativeRequestsUndoNothing(t *testing.T) {
 	sendRequest(http.MethodDelete, "/v1/indexes/seller", "drop-again", "")
 	sendRequest(http.MethodPut, "/v1/indexes/seller", "add", `{"type":"keyword"}`)
 	require.False(t, hasIndex())
+}
+
+func TestAbandonedRequestWithoutAKeyUndoesNoLaterRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	const schedule = `{"field":"expires_at","daily_at":"03:30","allow_expired_majority":true}`
+	sendRequest := func(node *localcluster.Node, method, body string) {
+		waitUntil(t, func(collect *assert.CollectT) {
+			socket := dialHTTP(t, node)
+			socket.sendRequest(method, "/v1/expiry", "", body)
+			require.Equal(collect, http.StatusOK, socket.readStatus())
+		})
+	}
+	getExpiry := func() *lagboundv1.Expiry {
+		status, err := c.client.Status(newContext(t), &lagboundv1.StatusRequest{Linearizable: true})
+		require.NoError(t, err)
+		return status.GetExpiry()
+	}
+
+	paused := c.nodes[0]
+	pauseAndWait(t, paused)
+	abandoned := dialHTTP(t, paused)
+	abandoned.sendRequest(http.MethodPut, "/v1/expiry", "", schedule)
+	sendRequest(c.nodes[1], http.MethodDelete, "")
+	require.NoError(t, paused.Signal(syscall.SIGCONT))
+	assert.Equal(t, http.StatusServiceUnavailable, abandoned.readStatus())
+	require.Nil(t, getExpiry())
+
+	sendRequest(paused, http.MethodPut, schedule)
+	require.NotNil(t, getExpiry())
 }

@@ -24,6 +24,8 @@ class FaultProxy(ThreadingHTTPServer):
         self.address = f"127.0.0.1:{self.server_port}"
         self.faults = ["forward"]
         self.client_ports: list[int] = []
+        self.idempotency_keys: list[str | None] = []
+        self.health_checks = threading.Semaphore(0)
         self.has_closed = threading.Event()
 
 
@@ -31,15 +33,33 @@ class FaultHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     server: FaultProxy
 
+    def do_GET(self) -> None:
+        if self.server.faults == ["silent"]:
+            self.rfile.read()
+            return
+        self.send_response(204)
+        self.end_headers()
+        self.server.health_checks.release()
+
+    def do_DELETE(self) -> None:
+        self.do_POST()
+
     def do_POST(self) -> None:
         faults = self.server.faults
         fault = faults.pop(0) if len(faults) > 1 else faults[0]
         self.server.client_ports.append(self.client_address[1])
-        body = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.idempotency_keys.append(self.headers["Idempotency-Key"])
+        body = self.rfile.read(int(self.headers["Content-Length"] or 0))
+        if fault == "silent":
+            self.connection.settimeout(30)
+            self.rfile.read()
+            return
+        if fault == "await_health_checks":
+            assert all(self.server.health_checks.acquire(timeout=30) for _ in range(2))
         status, data = 429, b'{"error":{"code":"OVERLOADED","message":"x","retry_after_ms":20}}'
         if fault != "overload":
             url = f"http://{self.server.target}{self.path}"
-            response = urllib3.request("POST", url, body=body, headers=dict(self.headers))
+            response = urllib3.request(self.command, url, body=body, headers=dict(self.headers))
             status, data = response.status, response.data
         if fault == "drop_response":
             self.close_connection = True
@@ -114,6 +134,30 @@ def test_purge_is_not_repeated_after_lost_response(proxy: FaultProxy) -> None:
     with Client(proxy.address) as proxied, pytest.raises(lagbound.OutcomeUnknownError):
         proxied.create_purge({"seller": "nobody"})
     assert len(proxy.client_ports) == 2
+
+
+def test_attempts_of_an_administrative_call_share_one_key(proxy: FaultProxy) -> None:
+    proxy.faults = ["drop_response", "forward"]
+    with Client(proxy.address) as proxied:
+        proxied.clear_expiry()
+        proxied.clear_expiry()
+    keys = proxy.idempotency_keys
+    assert keys[0] == keys[1] != keys[-1]
+
+
+def test_verify_ends_at_a_silent_endpoint(proxy: FaultProxy) -> None:
+    proxy.faults = ["silent"]
+    with (
+        Client(proxy.address, timeout=1, attempt_timeout=0.5) as proxied,
+        pytest.raises(lagbound.UnavailableError, match="no response to a health check"),
+    ):
+        proxied.verify()
+
+
+def test_verify_outlasts_the_timeout_at_a_responsive_endpoint(proxy: FaultProxy) -> None:
+    proxy.faults = ["await_health_checks"]
+    with Client(proxy.address, attempt_timeout=0.5) as proxied:
+        assert proxied.verify()
 
 
 def test_reads_are_retried_and_reuse_connection(proxy: FaultProxy) -> None:

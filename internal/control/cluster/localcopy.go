@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -30,6 +31,8 @@ type localCopy struct {
 	current atomic.Pointer[encodedState]
 	// changed is closed and replaced after each change of current.
 	changed atomic.Pointer[chan struct{}]
+	// requestLearnedAt is when the RequestIDs of current last changed.
+	requestLearnedAt atomic.Pointer[time.Time]
 
 	// mutex serializes changes, and guards the remaining fields.
 	mutex sync.Mutex
@@ -186,6 +189,9 @@ func (m *Manager) deliverStateLocked(state *encodedState) error {
 		if err := m.bootstrapReplicasLocked(state); err != nil {
 			return err
 		}
+	}
+	if previous := m.GetState(); previous == nil || !slices.Equal(previous.RequestIDs, state.RequestIDs) {
+		m.localCopy.requestLearnedAt.Store(new(time.Now()))
 	}
 	m.localCopy.current.Store(state)
 	close(*m.localCopy.changed.Swap(new(make(chan struct{}))))

@@ -2,14 +2,26 @@ package cluster
 
 import (
 	"context"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-// requestHistoryLength bounds State.RequestIDs.
-const requestHistoryLength = 256
+const (
+	// requestHistoryLength bounds State.RequestIDs.
+	requestHistoryLength = 256
+	// requestSubjectMask selects the bits of a request ID that identify what the request changes.
+	requestSubjectMask = 0xffff << 48
+)
+
+// NewRequestID returns the ID of a request with the given hash that changes subject, such as one index.
+func NewRequestID(subject string, hash uint64) uint64 {
+	return record.NewKey(subject).Hash()&requestSubjectMask | hash&^requestSubjectMask
+}
 
 type requestKey struct{}
 
@@ -18,12 +30,32 @@ type requestAttempt struct {
 	id uint64
 	// knownIDs is this node's State.RequestIDs when the attempt arrived.
 	knownIDs []uint64
+	// pausedAt is the start of a pause through which the attempt may have waited in its socket, or zero.
+	pausedAt time.Time
 }
 
 // WithRequestID returns a context for one Update, which does nothing if an update with
-// the same id has taken effect, at any node. current is this node's state.
+// the same id has taken effect, at any node. It is refused if it would undo a request for the same
+// subject that current, this node's state, lacks: its client may have abandoned it and sent that one.
 func WithRequestID(ctx context.Context, id uint64, current *State) context.Context {
-	return context.WithValue(ctx, requestKey{}, requestAttempt{id, current.RequestIDs})
+	return context.WithValue(ctx, requestKey{}, requestAttempt{id: id, knownIDs: current.RequestIDs})
+}
+
+// WithPause says that the request of WithRequestID may have waited unread since pausedAt.
+func WithPause(ctx context.Context, pausedAt time.Time) context.Context {
+	attempt, _ := ctx.Value(requestKey{}).(requestAttempt)
+	attempt.pausedAt = pausedAt
+	return context.WithValue(ctx, requestKey{}, attempt)
+}
+
+// discardUnorderedHistory clears the known IDs of the request of ctx, if this node may have learned one while it waited.
+func (m *Manager) discardUnorderedHistory(ctx context.Context) context.Context {
+	attempt, _ := ctx.Value(requestKey{}).(requestAttempt)
+	learnedAt := m.localCopy.requestLearnedAt.Load()
+	if attempt.pausedAt.IsZero() || learnedAt == nil || learnedAt.Before(attempt.pausedAt) {
+		return ctx
+	}
+	return context.WithValue(ctx, requestKey{}, requestAttempt{id: attempt.id})
 }
 
 // mutateOnce calls mutate and records the request of ctx, unless s has recorded it. A request that
@@ -40,8 +72,16 @@ func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error
 		return apierror.New(apierror.Unavailable,
 			"%d other administrative requests overtook this one, so it may be outdated; send it again", requestHistoryLength)
 	}
+	isOvertaken := slices.ContainsFunc(s.RequestIDs, func(id uint64) bool {
+		return (id^attempt.id)&requestSubjectMask == 0 && !slices.Contains(attempt.knownIDs, id)
+	})
 	s.RequestIDs = appendToHistory(s.RequestIDs, attempt.id, requestHistoryLength)
-	return mutate(s)
+	unchanged := s.Clone()
+	if err := mutate(s); err != nil || !isOvertaken || reflect.DeepEqual(s, unchanged) {
+		return err
+	}
+	return apierror.New(apierror.Unavailable,
+		"another request for the same schedule, index or node may be newer than this one; send it again if it still applies")
 }
 
 // appendToHistory returns a copy of the last maxLength elements of history followed by id.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,4 +34,28 @@ func TestRequestTakesEffectOnceAlsoBeyondTheHistory(t *testing.T) {
 	require.ErrorContains(t, apply(abandoned), "may be outdated")
 	require.Equal(t, 2+requestHistoryLength, mutationCount)
 	require.Len(t, state.RequestIDs, requestHistoryLength)
+}
+
+func TestOvertakenRequestIsRefusedOnlyIfItChangesTheSameSubject(t *testing.T) {
+	state, manager := newTestState(t, 3), &Manager{}
+	for i := range state.Nodes {
+		state.Nodes[i].EntryVersion = statemachine.Version4
+	}
+	newRequest := func(subject string, hash uint64) context.Context {
+		return WithRequestID(t.Context(), NewRequestID(subject, hash), state)
+	}
+	checkRequest := func(ctx context.Context) error {
+		return state.Clone().mutateOnce(manager.discardUnorderedHistory(ctx), incrementPurgeID)
+	}
+	overtaken, unrelated := newRequest("expiry", 1), newRequest("index/price", 2)
+	require.NoError(t, state.mutateOnce(newRequest("expiry", 3), incrementPurgeID))
+	require.ErrorContains(t, checkRequest(overtaken), "may be newer")
+	require.NoError(t, state.Clone().mutateOnce(overtaken, func(*State) error { return nil }))
+	require.NoError(t, checkRequest(unrelated))
+
+	later, learnedAt := newRequest("expiry", 4), time.Now()
+	manager.localCopy.requestLearnedAt.Store(&learnedAt)
+	require.NoError(t, checkRequest(later))
+	require.NoError(t, checkRequest(WithPause(later, learnedAt.Add(time.Second))))
+	require.ErrorContains(t, checkRequest(WithPause(later, learnedAt.Add(-time.Second))), "may be newer")
 }

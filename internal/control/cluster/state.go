@@ -68,7 +68,7 @@ type State struct {
 	Restore Restore `json:"restore,omitzero"`
 	Expiry  Expiry  `json:"expiry,omitzero"`
 
-	// RequestIDs identifies the newest administrative requests that had an idempotency key, oldest first.
+	// RequestIDs identifies the newest administrative requests, oldest first.
 	RequestIDs []uint64 `json:"request_ids,omitempty"`
 }
 

@@ -39,8 +39,9 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 // starting over after a conflict. The mutation takes effect at most once, and
 // not at all after an error other than OutcomeUnknown. Errors from mutate are
 // returned unchanged. The returned state may include later updates. A new schema
-// version or restore state is on every responsive node when Update returns.
+// version, restore state or request ID is on every responsive node when Update returns.
 func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
+	ctx = m.discardUnorderedHistory(ctx)
 	select {
 	case m.updateToken <- struct{}{}:
 		defer func() { <-m.updateToken }()
@@ -60,7 +61,8 @@ func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State
 			return base, nil
 		}
 		if result, isApplied, err := m.swapState(ctx, base, next); isApplied || err != nil {
-			if isApplied && (next.Schema.Version != base.Schema.Version || next.Restore != base.Restore) {
+			hasRequest := !slices.Equal(next.RequestIDs, base.RequestIDs)
+			if isApplied && (hasRequest || next.Schema.Version != base.Schema.Version || next.Restore != base.Restore) {
 				m.PublishAndWait(ctx)
 			}
 			return result, err

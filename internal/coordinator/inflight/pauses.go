@@ -8,21 +8,29 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
-const tickInterval = time.Second
+const (
+	tickInterval = time.Second
+	// minShortPause is how long an administrative request at another node waits for this one before it succeeds.
+	minShortPause = 500 * time.Millisecond
+	// backlogDuration is how long after a short pause a request may be one that waited through it.
+	backlogDuration = 2 * time.Second
+)
 
-// pauseDetector notices when the process has not run for more than maxSocketWait.
+// pauseDetector notices when the process has not run for more than maxSocketWait or minShortPause.
 type pauseDetector struct {
 	stop context.CancelFunc
 
 	mutex                sync.Mutex
 	runningAt, resumedAt time.Time
+	// shortPauseStart and shortPauseEnd enclose the last pauses of more than minShortPause.
+	shortPauseStart, shortPauseEnd time.Time
 }
 
 func startPauseDetector() *pauseDetector {
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &pauseDetector{stop: cancel, runningAt: time.Now()}
 	go func() {
-		for concurrent.WaitForTick(ctx, tickInterval) {
+		for concurrent.WaitForTick(ctx, minShortPause/2) {
 			d.recordRunning()
 		}
 	}()
@@ -37,8 +45,30 @@ func (d *pauseDetector) recordRunning() (resumedAt time.Time) {
 	if now.Sub(d.runningAt) > maxSocketWait {
 		d.resumedAt = now
 	}
+	if now.Sub(d.runningAt) > minShortPause {
+		if d.runningAt.Sub(d.shortPauseEnd) > backlogDuration {
+			d.shortPauseStart = d.runningAt
+		}
+		d.shortPauseEnd = now
+	}
 	d.runningAt = now
 	return d.resumedAt
+}
+
+// FindRecentPause returns the start of a pause through which the request of ctx may have waited, or the zero time.
+func FindRecentPause(ctx context.Context) time.Time {
+	socket, _ := ctx.Value(socketKey{}).(*acceptedSocket)
+	if socket == nil {
+		return time.Time{}
+	}
+	d := socket.pauses
+	d.recordRunning()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.shortPauseEnd.Before(socket.openedAfter) || d.runningAt.Sub(d.shortPauseEnd) > backlogDuration {
+		return time.Time{}
+	}
+	return d.shortPauseStart
 }
 
 // hasPausedSince is also right if the caller is the first goroutine to run after a pause.

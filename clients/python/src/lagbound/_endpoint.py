@@ -5,11 +5,13 @@ import ipaddress
 import math
 import os
 import selectors
+import socket
 import ssl
+import threading
 import time
 from collections import deque
-from collections.abc import Mapping
-from http.client import HTTPConnection, HTTPSConnection
+from collections.abc import Iterator, Mapping
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
 from lagbound._binding import CLUSTER_HEADER
@@ -67,6 +69,9 @@ class Endpoint:
             while _is_closed_by_peer(connection := self._idle.pop()):
                 connection.close()
             return connection
+        return self._open_connection(timeout)
+
+    def _open_connection(self, timeout: float) -> HTTPConnection:
         if self._tls is None:
             connection = HTTPConnection(self._host, self._port, timeout)
         else:
@@ -74,15 +79,52 @@ class Endpoint:
         connection.connect()
         return connection
 
+    def _is_silent(self, timeout: float) -> bool:
+        """Report whether a health check times out. A draining node refuses it instead."""
+        try:
+            with contextlib.closing(self._open_connection(timeout)) as connection:
+                connection.request("GET", "/healthz")
+                connection.getresponse().close()
+        except (OSError, HTTPException) as error:
+            return not isinstance(error, ConnectionError | HTTPException)
+        return False
+
+    @contextlib.contextmanager
+    def _monitor_health(self, request_socket: socket.socket, timeout: float) -> Iterator[None]:
+        """Check the node's health every `timeout`, and fail the block if the node is silent."""
+        has_ended, is_silent = threading.Event(), threading.Event()
+
+        def run_health_checks() -> None:
+            while not has_ended.wait(timeout):
+                if self._is_silent(timeout):
+                    is_silent.set()
+                    with contextlib.suppress(OSError):
+                        # SSLSocket.shutdown would discard the TLS state that the reader uses.
+                        socket.socket.shutdown(request_socket, socket.SHUT_RDWR)
+
+        request_socket.settimeout(None)
+        threading.Thread(target=run_health_checks, daemon=True).start()
+        try:
+            yield
+        except (OSError, HTTPException) as error:
+            if is_silent.is_set():
+                raise TimeoutError(f"no response to a health check in {timeout:.3g} s") from error
+            raise
+        finally:
+            has_ended.set()
+
     def send_request(
         self,
         connection: HTTPConnection,
         request: tuple[str, str, bytes | None, Mapping[str, str]],
-        timeout: float | None,
+        timeout: float,
+        *,
+        is_long_running: bool = False,
     ) -> tuple[int, bytes, str | None]:
         """Send (method, path, body, headers), and release `connection`.
 
-        Return the response's status, body and cluster ID.
+        Return the response's status, body and cluster ID. With `is_long_running`, `timeout`
+        applies to health checks instead of the request.
         """
         is_reusable = False
         try:
@@ -92,11 +134,13 @@ class Endpoint:
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(*request)
                 is_sent = True
-            with connection.getresponse() as response:
+            monitor = self._monitor_health(connection.sock, timeout) if is_long_running else None
+            with monitor or contextlib.nullcontext(), connection.getresponse() as response:
                 data = response.read()
             if response.getheader("Lagbound-Slow"):
                 self.failed_at = time.monotonic()
-            is_reusable = is_sent and not response.will_close
+            # A health check in progress may still shut the socket down.
+            is_reusable = is_sent and not response.will_close and not is_long_running
             return response.status, data, response.getheader(CLUSTER_HEADER)
         finally:
             if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:

@@ -5,6 +5,7 @@ import itertools
 import os
 import random
 import time
+import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from http.client import HTTPException
@@ -132,13 +133,14 @@ class Transport:
         """Make one attempt, and raise LagboundError if it fails."""
         endpoint = self._select_endpoint()
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
-        read_timeout = None if policy is Policy.LONG_RUNNING else timeout + wait
         all_headers = {**self._headers, **self._binding.headers, **(headers or {})}
         request = (method, path, body, all_headers)
         connection = None
         try:
             connection = endpoint.acquire_connection(timeout)
-            status, data, cluster_id = endpoint.send_request(connection, request, read_timeout)
+            status, data, cluster_id = endpoint.send_request(
+                connection, request, timeout + wait, is_long_running=policy is Policy.LONG_RUNNING
+            )
         except (OSError, HTTPException) as error:
             endpoint.failed_at = time.monotonic()
             is_unknown = is_mutation and connection is not None
@@ -171,12 +173,16 @@ class Transport:
         """
         schedule = RetrySchedule(self, self.timeouts.total + wait)
         may_be_applied = False
+        # The key keeps an abandoned attempt from undoing a later call.
+        headers = {"Idempotency-Key": uuid.uuid4().hex} if policy is Policy.IDEMPOTENT else None
         for timeout in schedule:
             try:
                 # An attempt that cannot be repeated gets all the time.
                 is_single = policy is Policy.AT_MOST_ONCE
                 limit = self.timeouts.total if is_single else timeout
-                return self.send_once(method, path, body, policy, limit, wait=wait, parse=parse)
+                return self.send_once(
+                    method, path, body, policy, limit, headers, wait=wait, parse=parse
+                )
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after
             may_be_applied = may_be_applied or isinstance(failure, OutcomeUnknownError)
