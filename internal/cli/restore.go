@@ -56,6 +56,9 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	defer config.Client.Close()
 	config.OnProgress = newRecordReporter(streams, "Restored")
 	if c.NoExpiry {
+		if err := backup.CheckExpiryNotRestored(ctx, config.Client, manifest); err != nil {
+			return err
+		}
 		manifest.Expiry = nil
 	}
 	isRestored, err := backup.Restore(ctx, config, manifest)

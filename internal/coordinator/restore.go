@@ -40,17 +40,22 @@ func (c *Coordinator) validateBackupID(backupID string) error {
 	return request.ValidateID("backup_id", backupID)
 }
 
-// updateRestore commits mutate, and returns the restore as mutate left it.
+// updateRestore commits mutate, and returns the restore as mutate left it. For a repeated
+// request of newAdminContext, it returns the current restore.
 func (c *Coordinator) updateRestore(ctx context.Context, mutate func(*cluster.State) error) (restore cluster.Restore, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	_, err = c.cluster.Update(ctx, func(state *cluster.State) error {
+	isRepeated := true
+	current, err := c.cluster.Update(ctx, func(state *cluster.State) error {
 		err := mutate(state)
-		restore = state.Restore
+		restore, isRepeated = state.Restore, false
 		return err
 	})
 	if err != nil {
 		return restore, apierror.From(err, apierror.OutcomeUnknown)
+	}
+	if isRepeated {
+		return current.Restore, nil
 	}
 	return restore, nil
 }

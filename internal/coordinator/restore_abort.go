@@ -19,11 +19,19 @@ func (c *Coordinator) AbortRestore(ctx context.Context, message *lagboundv1.Abor
 	if err := c.validateBackupID(message.BackupId); err != nil {
 		return nil, err
 	}
-	response := &lagboundv1.AbortRestoreResponse{}
-	restore, err := c.updateRestore(ctx, func(state *cluster.State) (err error) {
+	adminContext, err := c.newAdminContext(ctx, "restore", message)
+	if err != nil {
+		return nil, err
+	}
+	response, isRepeated := &lagboundv1.AbortRestoreResponse{}, true
+	restore, err := c.updateRestore(adminContext, func(state *cluster.State) (err error) {
+		isRepeated = false
 		response.Aborted, err = c.beginAbort(ctx, state, message)
 		return err
 	})
+	if isRepeated {
+		response.Aborted = restore.BackupID == "" || restore.BackupID == message.BackupId && restore.Aborting
+	}
 	for err == nil && response.Aborted && restore.Aborting {
 		restore, err = c.updateRestore(ctx, func(state *cluster.State) error { return c.advanceAbort(ctx, state) })
 		if restore.Aborting && !concurrent.Sleep(ctx, abortPollInterval) {

@@ -38,14 +38,32 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	}
 	ctx, cancel := context.WithTimeout(ctx, cluster.ReservationTimeout)
 	defer cancel()
-	restore, err := c.updateRestore(ctx, func(state *cluster.State) error { return c.reserveCluster(ctx, state, message) })
+	// The request is recorded with the confirmation, so that a retry can follow a released reservation.
+	adminContext, err := c.newAdminContext(ctx, "restore", message)
+	if err != nil {
+		return nil, err
+	}
+	restore, err := c.updateRestore(ctx, func(state *cluster.State) error {
+		switch {
+		case !state.HasRequest(adminContext):
+			return c.reserveCluster(ctx, state, message)
+		case state.Restore.BackupID != message.BackupId || state.Restore.Aborting:
+			return apierror.New(apierror.NotFound, "the restore of backup %s that this request began was aborted", message.BackupId)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	if restore.Done {
+		if _, err := c.updateRestore(adminContext, func(*cluster.State) error { return nil }); err != nil {
+			return nil, err
+		}
 		return &lagboundv1.BeginRestoreResponse{Done: true}, nil
 	}
-	restore, err = c.updateRestore(ctx, func(state *cluster.State) error { return c.confirmRestore(ctx, state, message.BackupId) })
+	restore, err = c.updateRestore(adminContext, func(state *cluster.State) error {
+		return c.confirmRestore(ctx, state, message.BackupId)
+	})
 	if err != nil {
 		// If this fails too, the metadata leader releases the reservation.
 		_, _ = c.updateRestore(context.WithoutCancel(ctx), func(state *cluster.State) error {
@@ -53,6 +71,9 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 			return nil
 		})
 		return nil, err
+	}
+	if restore.BackupID != message.BackupId || restore.Unconfirmed || restore.Aborting || restore.Done {
+		return nil, newConcurrentRestoreError(message.BackupId)
 	}
 	if restore.Compared {
 		if err := c.sealRestore(ctx, restore, restore.RecordCount); err != nil {

@@ -115,3 +115,46 @@ func TestRestoreKeepsTheIndexesOfAnExistingCluster(t *testing.T) {
 	require.Equal(t, "1\n", c.requireSuccess(`count --consistency strong --filter {"seller":"s1"}`))
 	require.Equal(t, "expires_at", c.getStatus().GetExpiry().GetField())
 }
+
+func TestNoExpiryRefusesTheScheduleOfAnInterruptedRestore(t *testing.T) {
+	t.Parallel()
+	c, directory := startCluster(t, localcluster.Config{NodeCount: 1}, 1), t.TempDir()
+	c.requireSuccess("expiry set expires_at --every 8760h")
+	manifest := c.backUpAndEmpty(directory, 1000)
+	c.requireSuccess("expiry clear")
+	// The restore fails in its last step, after it has set the schedule.
+	manifest.RecordCount++
+	_, err := backup.Restore(t.Context(), newBackupConfig(c, directory), manifest)
+	require.ErrorContains(t, err, "holds only 1000 records")
+
+	c.requireFailure("restore --no-expiry "+directory, "lagbound expiry clear")
+	c.requireSuccess("expiry clear")
+	c.requireSuccess("restore --no-expiry " + directory)
+	require.Nil(t, c.getStatus().Expiry)
+}
+
+func TestLateRepeatsChangeNoLaterRestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	bodies := map[string]string{
+		"begin": `{"backup_id": "b", "schema": {"dimensions": 4, "metric": "cosine"}}`, "abort": `{"backup_id": "b"}`,
+	}
+	for i, step := range []struct {
+		call, key        string
+		expectedStatus   int
+		expectedBackupID string
+	}{
+		{"begin", "k1", http.StatusOK, "b"}, {"begin", "k1", http.StatusOK, "b"}, {"abort", "k2", http.StatusOK, ""},
+		{"begin", "k1", http.StatusNotFound, ""}, {"begin", "k3", http.StatusOK, "b"}, {"abort", "k2", http.StatusOK, "b"},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+			c.GetNodes()[0].GetURL("/v1/restore/"+step.call), strings.NewReader(bodies[step.call]))
+		require.NoError(t, err)
+		request.Header.Set(lagboundv1.IdempotencyKeyHeader, step.key)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, step.expectedStatus, response.StatusCode, "step %d", i)
+		require.Equal(t, step.expectedBackupID, c.getStatus().RestoringBackupId, "step %d", i)
+	}
+}

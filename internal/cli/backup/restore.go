@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -96,6 +97,19 @@ func finishRestore(ctx context.Context, connection *client.Client, manifest *Man
 			finished.GetRecordCount(), manifest.RecordCount)
 	}
 	return err
+}
+
+// CheckExpiryNotRestored returns an error if an interrupted restore may have set the backup's schedule.
+func CheckExpiryNotRestored(ctx context.Context, connection *client.Client, manifest *Manifest) error {
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	if err != nil || manifest.Expiry == nil || status.GetRestoringBackupId() != manifest.BackupID {
+		return err
+	}
+	if current := newManifest(status).Expiry; current == nil || *current != *manifest.Expiry {
+		return nil
+	}
+	return errors.New("--no-expiry is given, but the cluster has the backup's schedule, which the interrupted restore may have set: " +
+		"run `lagbound expiry clear` first, or omit --no-expiry to keep it")
 }
 
 // restoreExpiry sets the backup's schedule, unless the cluster has one. A cluster checks

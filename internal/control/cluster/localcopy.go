@@ -154,6 +154,10 @@ func (m *Manager) adoptState(state *encodedState) error {
 	case local.isClosed:
 		return errClosed
 	case state.FindNode(m.config.Self.ID) == nil && m.getDepartureError(state.State) == nil:
+		if previous != nil && state.RecoveredVersion > previous.RecoveredVersion && !state.descendsFrom(previous) {
+			return m.fail(fmt.Errorf("%w: the cluster was recovered from metadata that precedes the join of node ID %016x",
+				replica.ErrStaleDisk, uint64(m.config.Self.ID)))
+		}
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
 	err := m.extendFormerAddresses(state.State)

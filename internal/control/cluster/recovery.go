@@ -72,7 +72,8 @@ func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
 	}
 	for _, name := range lostNames {
 		if r.state.FindNodeByName(name) == nil {
-			return nil, apierror.New(apierror.NotFound, "the cluster has no node called %.200q", name)
+			return nil, apierror.New(apierror.NotFound, "the cluster has no node called %.200q; "+
+				"omit a lost node that joined while this one was down, and it is lost with the others", name)
 		}
 		if name == m.config.Self.Name {
 			return nil, newNotLostError(name)

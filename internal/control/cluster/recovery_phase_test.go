@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
 func TestRecoveryCancelsRunningPurges(t *testing.T) {
@@ -11,4 +13,22 @@ func TestRecoveryCancelsRunningPurges(t *testing.T) {
 	state.Purges = []Purge{{ID: 1, State: PurgeDone}, {ID: 2, State: PurgeRunning}}
 	state.recordRecovery(listNodeIDs(state.Nodes[1:]), nil)
 	require.Equal(t, []Purge{{ID: 1, State: PurgeDone}, {ID: 2, State: PurgeCanceling}}, state.Purges)
+}
+
+func TestNodeThatRecoveredMetadataLacksIsRetired(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3).initialize()
+	recovered, joined := c.waitUntilSettled().Clone(), c.addNode().start()
+	c.waitUntilSettled()
+	recovered.Version += recoveryVersionGap
+	encoded, err := encodeState(recovered)
+	require.NoError(t, err)
+	require.ErrorContains(t, joined.adoptState(encoded), "does not list node")
+
+	recovered.RecoveredVersion = recovered.Version
+	encoded, err = encodeState(recovered)
+	require.NoError(t, err)
+	require.ErrorIs(t, joined.adoptState(encoded), replica.ErrStaleDisk)
+	require.ErrorIs(t, joined.waitForFailure(), replica.ErrStaleDisk)
+	require.False(t, recovered.WasReplaced(joined.self.ID), "its data must be kept")
 }

@@ -58,6 +58,12 @@ func (m *Manager) discardUnorderedHistory(ctx context.Context) context.Context {
 	return context.WithValue(ctx, requestKey{}, requestAttempt{id: attempt.id})
 }
 
+// HasRequest reports whether s has recorded the request that WithRequestID gave ctx.
+func (s *State) HasRequest(ctx context.Context) bool {
+	attempt, hasID := ctx.Value(requestKey{}).(requestAttempt)
+	return hasID && slices.Contains(s.RequestIDs, attempt.id)
+}
+
 // mutateOnce calls mutate and records the request of ctx, unless s has recorded it. A request that
 // changes nothing is recorded too, because a late attempt of it could undo a later request.
 func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error {
@@ -81,7 +87,7 @@ func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error
 		return err
 	}
 	return apierror.New(apierror.Unavailable,
-		"another request for the same schedule, index or node may be newer than this one; send it again if it still applies")
+		"another request for the same schedule, index, node or restore may be newer than this one; send it again if it still applies")
 }
 
 // appendToHistory returns a copy of the last maxLength elements of history followed by id.

@@ -44,9 +44,13 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Ex
 func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	now, err := m.readMajorityTime(ctx)
-	if err != nil {
-		return cluster.Expiry{}, err
+	// A removal needs no clocks, so that it works before a recovered cluster has the nodes to start a purge.
+	var now time.Time
+	if expiry.Field != "" {
+		var err error
+		if now, err = m.readMajorityTime(ctx); err != nil {
+			return cluster.Expiry{}, err
+		}
 	}
 	if expiry.Field != "" && !expiry.AllowExpiredMajority {
 		check, err := m.checkNewField(ctx, expiry.Field, now)

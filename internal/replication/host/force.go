@@ -41,7 +41,8 @@ func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err
 	tail.State, tail.FirstIndex, tail.CommitIndex = position.Applied, base.Index+1, position.CommitIndex
 	tail.LastIndexByTerm = map[uint64]uint64{tail.State.Term: tail.State.Index}
 	if position.LeaderTick != 0 {
-		tail.LeaderlessDuration = new(time.Duration(g.host.tick.Load()-position.LeaderTick) * g.host.config.TickInterval)
+		tail.LeaderlessDuration = new(
+			g.host.slowness.pauses.computeContactAge(position.LeaderTick, time.Now(), g.host.tick.Load(), g.host.config.TickInterval))
 	}
 	if err := g.host.log.Sync(); err != nil {
 		return tail, err

@@ -25,6 +25,8 @@ const (
 
 // slownessMonitor runs the node's slowness.Detector.
 type slownessMonitor struct {
+	pauses pauseHistory
+
 	mutex    sync.Mutex
 	detector *slowness.Detector
 

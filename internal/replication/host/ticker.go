@@ -31,6 +31,7 @@ func (h *Host) runTicker(ctx context.Context) {
 }
 
 func (h *Host) advanceTick() {
+	h.slowness.pauses.observeClock(time.Now(), h.tick.Load(), h.config.TickInterval)
 	tick := h.tick.Add(1)
 	if tick == replica.FirstTick+startupCheckTicks {
 		h.completeStartupCheck()

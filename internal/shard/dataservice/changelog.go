@@ -27,7 +27,7 @@ func NewChangeLogServer(service *Service) *ChangeLogServer { return &ChangeLogSe
 // ScanChanges implements peerpb.ChangeLogServer.
 func (c *ChangeLogServer) ScanChanges(ctx context.Context, request *peerpb.ScanChangesRequest) (*peerpb.ScanChangesResponse, error) {
 	s, keyRange := c.service, request.GetRange().ToRange()
-	replica, refusal := s.findExactReplica(keyRange)
+	replica, refusal := s.findReplica(keyRange)
 	if refusal != nil {
 		return &peerpb.ScanChangesResponse{Refusal: refusal}, nil
 	}
@@ -66,7 +66,12 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 	if err != nil {
 		return err
 	}
-	if state == nil || state.Range != c.request.GetRange().ToRange() {
+	keyRange := c.request.GetRange().ToRange()
+	// After the barrier, the replica has applied every split that a recovery has not undone.
+	if state != nil && state.Range != keyRange && state.Range.Covers(keyRange) && c.request.AfterSequence != nil {
+		return apierror.New(apierror.CursorExpired, "the cursor follows a split that a recovery has lost")
+	}
+	if state == nil || state.Range != keyRange {
 		return fmt.Errorf("the replica of shard %d was split or removed", shardID)
 	}
 	response, after, size := c.response, c.request.GetAfterSequence(), 0

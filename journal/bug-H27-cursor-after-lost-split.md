@@ -1,0 +1,13 @@
+# H27: after `recover` undid a split, a feed cursor was `UNAVAILABLE` without end
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** A consumer retried for ever instead of reading all records again.
+
+**Cause.** A replica refused a position that was narrower than its shard, as if it had yet to apply the split.
+
+**Fix.** After a read barrier it has applied every split that exists, so such a cursor is `CURSOR_EXPIRED`.
+
+**Test.** `TestCursorOfALostSplitHasExpired` failed before the fix.
+
+**Cost.** None measured.
