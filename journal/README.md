@@ -125,3 +125,81 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Model review of replication, reads and search](review-replication-and-search.md)
 - [Model review of lists, filters, facets, pages and groups](review-results-pages.md)
 - [Review of the storage code and of index compaction](review-storage.md)
+
+## Bugs
+
+- [L1: full disks made a shard destroy two of its three replicas](bug-L1-full-disks-destroy-replicas.md)
+- [L2: a node that resumed after 14 minutes applied completed writes again](bug-L2-late-writes.md)
+- [L3: a retried `expiry set` applied again after `expiry clear`](bug-L3-repeated-admin-requests.md)
+- [L4: a client acknowledged writes that it had sent to another cluster](bug-L4-client-writes-to-another-cluster.md)
+- [L5: `recover` on a copy of one node destroyed the original cluster](bug-L5-recover-on-a-copy.md)
+- [L6: a new node that joined a copy deleted records in the original cluster](bug-L6-new-node-in-a-copy.md)
+- [L7: a restore repeated after `recover` reported success with 6% of the records](bug-L7-restore-after-recover.md)
+- [L8: a create that raced with a restore replaced the backup's record](bug-L8-restore-raced-create.md)
+- [L9: commands acted on a partitioned node's metadata](bug-L9-stale-metadata.md)
+- [L10: `--ignore-columns` did not apply to a JSON Lines export](bug-L10-ignored-column-is-imported.md)
+- [L11: in Python, a retry of only the failed operations applied them twice](bug-L11-python-partial-retry.md)
+- [L12: the command line altered its arguments](bug-L12-invalid-utf8-arguments.md)
+- [L13: a write-back erased the parts that were not read](bug-L13-unread-parts.md)
+- [L15: a line of a payload was imported as a row](bug-L15-payload-line-imported-as-row.md)
+- [L16: import swapped columns and merged rows](bug-L16-import-misreads-csv.md)
+- [L17: `import --resume` after more than 10 minutes overwrote other clients' edits](bug-L17-late-import-resume.md)
+- [L18: `import --resume` after a failure at the end applied every row again](bug-L18-import-checkpoint-removed.md)
+- [L19: a flipped bit in the last synced Raft frame dropped acknowledged writes](bug-L19-damaged-last-frame.md)
+- [L20: a copy from just after `recover` confirmed itself](bug-L20-single-voter-copy.md)
+- [L21: a copy voted unconfirmed in a shard that it had gained later](bug-L21-copy-without-replica.md)
+- [L22: the metadata had fewer voters than `--replicas`](bug-L22-metadata-voter-count.md)
+- [L23: a backup of lists by the 0.3.0 command verified, but could not be restored](bug-L23-old-backup-of-lists.md)
+- [L24: the only replica with lost writes was erased if it returned late](bug-L24-late-witness-is-erased.md)
+- [L25: a node on a volume snapshot voted while its witness was down](bug-L25-volume-snapshot-votes.md)
+- [L26: after an interrupted `recover`, returning nodes deleted the last copies of lost writes](bug-L26-interrupted-recover.md)
+- [L27: a null `if_version` made a write unconditional](bug-L27-null-if-version.md)
+- [L28: importing a part of a table brought back deleted rows](bug-L28-table-import-restores-deleted-rows.md)
+- [L29: `changes --cursor-file` skipped changes after a power loss](bug-L29-changes-output-not-synced.md)
+- [L30: an export replaced a file that was created while it ran](bug-L30-export-replaces-new-file.md)
+- [L31: after `recover`, nodes that the survivor did not know kept serving](bug-L31-recover-unknown-members.md)
+- [L32: after the producer of a piped import failed, `--resume` applied every row again](bug-L32-failed-producer.md)
+- [L33: an import of a slow stream did not save its progress](bug-L33-slow-stream-progress.md)
+- [L34: after `recover`, a revived expiry schedule could not be cleared in time](bug-L34-expiry-clear-after-recover.md)
+- [L35: `restore --no-expiry` kept the schedule that an interrupted restore had set](bug-L35-restore-no-expiry.md)
+- [W1: a count included an id twice](bug-W1-count-twice.md)
+- [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
+- [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
+- [W4: reads succeeded on part of the data during a restore](bug-W4-reads-during-restore.md)
+- [W5: `recover` reused the ID of a lost field](bug-W5-recover-reuses-field-id.md)
+- [W6: nodes with one `--join` list formed two clusters](bug-W6-two-clusters-from-one-join-list.md)
+- [W7: one huge embedding made `dot` searches return no records](bug-W7-huge-embedding.md)
+- [W9: import stored wrong numbers from a DuckDB Parquet V2 file](bug-W9-parquet-int32-deltas.md)
+- [W10: import stored wrong keywords](bug-W10-import-corrupts-keywords.md)
+- [W11: the Python client stored missing values as data](bug-W11-python-stores-missing-values.md)
+- [W12: a read-modify-write in Python rounded the payload](bug-W12-python-rounds-payloads.md)
+- [W13: after `recover`, a canceled purge resumed, and ended as `done` with matches left](bug-W13-canceled-purge-after-recover.md)
+- [W14: retries and search cursors took two ids with one 64-bit hash for one](bug-W14-colliding-ids.md)
+- [W15: a reused idempotency key applied a different operation on the same id](bug-W15-reused-idempotency-key.md)
+- [W16: `missing_shards` omitted the children of splits](bug-W16-missing-child-shards.md)
+- [W20: the dry run of `recover` reported a paused survivor as current](bug-W20-dry-run-after-pause.md)
+- [W21: import misread three kinds of unusual files](bug-W21-import-misreads-text.md)
+- [B8: refusals took memory quadratic in the shard count](bug-B8-refusal-memory.md)
+- [B9: shards applied their logs without a common memory bound](bug-B9-apply-memory.md)
+- [B10: a purge held its decoded filter once for each shard](bug-B10-purge-filter-memory.md)
+- [B11: the keys of skipped JSON objects were in no budget](bug-B11-nested-json-memory.md)
+- [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
+- [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
+- [H2: a few seconds of stale DNS pinned peer calls to the wrong node](bug-H2-stale-dns-pins-peer-calls.md)
+- [H6: a failed restore left the cluster refusing all writes](bug-H6-failed-restore-blocks-writes.md)
+- [H7: the sole survivor of a recovery refused every request](bug-H7-sole-survivor-refuses-requests.md)
+- [H13: `decommission` of a running node with a full disk never returned](bug-H13-decommission-of-full-node.md)
+- [H14: a learner with slow syncs was never promoted](bug-H14-slow-learner.md)
+- [H17: a copy made a healthy original set its data aside](bug-H17-copy-displaces-original.md)
+- [H22: with `--replicas 1`, adding a node stopped queries and writes](bug-H22-single-replica-move.md)
+- [H25: Python's `verify()` ignored every timeout while its endpoint was paused](bug-H25-python-verify-hangs.md)
+- [H27: after `recover` undid a split, a feed cursor was `UNAVAILABLE` without end](bug-H27-cursor-after-lost-split.md)
+- [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
+- [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
+- [R6: an exact search with `group_by` got HTTP 413](bug-R6-grouped-search-413.md)
+- [R7: an exact search among duplicates got HTTP 413](bug-R7-exact-search-ties-413.md)
+- [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
+- [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
+- [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
+- [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
+- [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
