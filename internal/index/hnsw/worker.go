@@ -1,6 +1,7 @@
 package hnsw
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -68,10 +69,11 @@ func (w *worker) rankTargets(source uint32, edges []uint32) []candidate {
 
 // selectNeighbors appends to selected up to maxDegree of the sorted candidates,
 // skipping each one that is nearer to a selected slot than to the source, by more than the factor slack.
+// It also skips one at distance 0 from a selected slot.
 func (w *worker) selectNeighbors(selected []uint32, candidates []candidate, slack float32) []uint32 {
 	slots, limits := w.remaining[:len(candidates)], w.limits[:len(candidates)]
 	for i, item := range candidates {
-		slots[i], limits[i] = item.getSlot(), item.getDistance()/slack
+		slots[i], limits[i] = item.getSlot(), max(item.getDistance()/slack, math.SmallestNonzeroFloat32)
 	}
 	for len(slots) > 0 && len(selected) < maxDegree {
 		nearest := slots[0]
@@ -115,9 +117,10 @@ func (w *worker) addEdgeLocked(slot uint32, layer int, edge uint32) {
 			kept = append(kept, edge)
 		}
 	}
-	treeEdges := kept
+	// Equal distances prune nothing. The free quarter keeps each further edge from repeating this quadratic work.
+	treeEdges, maxCount := kept, row.getCapacity()*3/4
 	for _, target := range selected {
-		if len(kept) < row.getCapacity() && !slices.Contains(treeEdges, target|treeFlag) {
+		if len(kept) < maxCount && !slices.Contains(treeEdges, target|treeFlag) {
 			kept = append(kept, target)
 		}
 	}
