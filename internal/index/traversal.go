@@ -36,10 +36,35 @@ func (s *search) searchApproximately(step planner.Step) (complete bool, err erro
 			step = s.plan.PlanWithoutGraph()
 		}
 	}
+	complete = step.Method == planner.Done
 	if err == nil && step.Method == planner.ScanCells {
-		return s.searchCells(searcher, neighbors)
+		complete, err = s.searchCells(searcher, neighbors)
 	}
-	return step.Method == planner.Done, err
+	if err == nil && complete && searcher.IsNearCenter() {
+		return s.offerCoarseRows(searcher)
+	}
+	return complete, err
+}
+
+// offerCoarseRows offers the matches that were indexed before the query's center existed, which neither the graph nor
+// the cells hold near their neighbors. It reports false if they are too many.
+func (s *search) offerCoarseRows(searcher *hnsw.Searcher) (complete bool, err error) {
+	for isPending := true; isPending && err == nil; {
+		err = s.runSlice(func() {
+			coarse := searcher.ScanCoarseSlots()
+			isPending, complete = coarse.IsPending, !coarse.IsPending && !coarse.HasOverflowed
+			rows, remainingRows := (*s.rows)[:0], maxSharedRows
+			for _, slot := range coarse.Slots {
+				complete = complete && s.visitSharedRows(s.index.links.getFirstRow(slot), &remainingRows, func(row uint32) bool {
+					rows = append(rows, row)
+					return true
+				})
+			}
+			*s.rows = rows
+			s.measureRows(searcher, rows)
+		})
+	}
+	return complete, err
 }
 
 // examineBeam returns the next step, and offers the results if there is none.

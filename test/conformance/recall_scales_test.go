@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
@@ -36,6 +37,8 @@ func newFlag(value, recordShare float64) pointTransform {
 	}
 }
 
+func addTimestamp(_ *rand.Rand, progress float64, point []float64) { point[0] = 1.8e9 + 30_000*progress }
+
 func scaleFirstRecords(random *rand.Rand, progress float64, point []float64) {
 	if progress < 0.3 {
 		newScaling(5e37, 1, 1)(random, progress, point)
@@ -65,6 +68,8 @@ var scaleCases = []struct {
 	{distribution{"some_large", vector.Dot, 64, newScaling(1e6, 1, 0.005)}, keepPoint},
 	{distribution{"some_huge", vector.L2, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
 	{distribution{"some_huge", vector.Dot, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
+	{distribution{"timestamp", vector.Cosine, 64, addTimestamp}, addTimestamp},
+	{distribution{"timestamp", vector.L2, 64, addTimestamp}, addTimestamp},
 	{distribution{"first_huge", vector.L2, 64, scaleFirstRecords}, keepPoint},
 	{distribution{"huge_query", vector.Dot, 64, newScaling(1e-10, 1, 1)}, newScaling(5e37, 1, 1)},
 	{distribution{"tiny_query", vector.Dot, 64, keepPoint}, newScaling(1e-42, 1, 1)},
@@ -77,12 +82,36 @@ func TestRecallWithUnequalScales(t *testing.T) {
 		queries.transform = test.transformQuery
 		t.Run(fmt.Sprint(d.name, "_", d.metric, "_", d.dimensions), func(t *testing.T) {
 			t.Parallel()
-			c, embeddings := d.loadCluster(t)
+			c, embeddings := d.loadCluster(t, *recallRecordCount)
 			for _, class := range []searchClass{{k: 10, percent: 100}, {k: 10, percent: 30}, {k: 1, percent: 100}} {
 				recall := c.measureClassRecall(queries, embeddings, class, max(8, 20/class.k))
 				t.Logf("recall is %.3f for %+v", recall, class)
 				assert.GreaterOrEqual(t, recall, 0.95, "%+v", class)
 			}
+		})
+	}
+}
+
+// The first records of each group are indexed before it has a center.
+func TestSearchFindsRecordsThatPrecedeTheirCenter(t *testing.T) {
+	for _, d := range []distribution{
+		{"mixed_offsets", vector.L2, 64, newGroupOffsets(120)},
+		{"mixed_offsets", vector.Cosine, 64, newGroupOffsets(40)},
+	} {
+		t.Run(fmt.Sprint(d.name, "_", d.metric), func(t *testing.T) {
+			t.Parallel()
+			// A smaller index would measure every match.
+			c, embeddings := d.loadCluster(t, 30_000)
+			var missedIDs []int
+			for i, embedding := range embeddings[:200] {
+				for _, filter := range []object{{}, {"price": object{"gte": i%100 - 20, "lt": i%100 + 20}}} {
+					found := c.requireSuccess("POST /v1/search", object{"embedding": embedding, "filter": filter}).Records
+					if *found[0].Distance > 0 {
+						missedIDs = append(missedIDs, i)
+					}
+				}
+			}
+			require.Empty(t, missedIDs)
 		})
 	}
 }

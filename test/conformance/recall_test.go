@@ -156,11 +156,11 @@ func (d distribution) generateEmbedding(random *rand.Rand, progress float64) []f
 }
 
 // loadCluster starts a cluster with records of d, whose price is their index modulo 100.
-func (d distribution) loadCluster(t *testing.T) (*testClient, [][]float32) {
+func (d distribution) loadCluster(t *testing.T, recordCount int) (*testClient, [][]float32) {
 	schema := &v1.Schema{Dimensions: uint32(d.dimensions), Metric: d.metric.String()}
 	c := startCluster(t, localcluster.Config{NodeCount: *recallNodeCount}, &v1.InitRequest{Schema: schema, Replicas: 1})
 	random := rand.New(rand.NewPCG(1, 2))
-	embeddings, puts := make([][]float32, *recallRecordCount), make([]object, *recallRecordCount)
+	embeddings, puts := make([][]float32, recordCount), make([]object, recordCount)
 	for i := range embeddings {
 		embeddings[i] = d.generateEmbedding(random, float64(i)/float64(len(embeddings)))
 		puts[i] = object{"op": "put", "id": fmt.Sprint(i), "fields": object{"price": i % 100}, "embedding": embeddings[i]}
@@ -176,7 +176,7 @@ func TestRecallWithUnequalDimensions(t *testing.T) {
 	for _, d := range distributions {
 		t.Run(fmt.Sprint(d.name, "_", d.metric, "_", d.dimensions), func(t *testing.T) {
 			t.Parallel()
-			c, embeddings := d.loadCluster(t)
+			c, embeddings := d.loadCluster(t, *recallRecordCount)
 			for _, percent := range []int{100, 50, 5} {
 				recall := c.measureRecall(d, embeddings, percent, false)
 				t.Logf("recall@10 is %.3f with %d%% of the records matching", recall, percent)

@@ -17,8 +17,8 @@ type Query struct {
 	hasErrorTerms bool
 	errorNorm     float64 // Euclidean norm of the quantization error, in steps
 	absoluteSum   float64 // sum of the embedding's magnitudes
-	// isNearCenter means that plain codes cannot resolve the query's neighbors.
-	isNearCenter bool
+	// centerID is not originID if plain codes cannot resolve the query's neighbors.
+	centerID uint8
 	// isCoarse means that Code has lost most components, so distances are computed from embedding.
 	isCoarse bool
 	// lowersDistances means that the query's neighbors may have codes of very unequal steps.
@@ -27,6 +27,9 @@ type Query struct {
 	embeddingSquaredNorm float64
 }
 
+// GetCenterID returns the center that the query is near, or 0.
+func (q *Query) GetCenterID() uint8 { return q.centerID }
+
 // EncodeQuery quantizes embedding into query, reusing the buffer of query.
 // embedding must not change while query is in use.
 func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
@@ -34,10 +37,10 @@ func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 	if err := t.encodePlain(&query.Code, embedding); err != nil {
 		return err
 	}
-	query.isNearCenter = t.findCenter(&query.Code, embedding) != originID
+	query.centerID = t.findCenter(&query.Code, embedding)
 	query.isCoarse = t.isCodeCoarse(&query.Code, embedding)
 	// An embedding that preceded its center has a plain code. Under Dot, one of any length may be a neighbor.
-	query.lowersDistances = query.isNearCenter || t.metric == Dot && t.steps.isUnequal()
+	query.lowersDistances = query.centerID != originID || t.metric == Dot && t.steps.isUnequal()
 	if t.metric == Dot {
 		query.embeddingSquaredNorm = ComputeProduct(embedding, embedding)
 	}

@@ -94,6 +94,23 @@ func (t *CodeTable) findCenter(plain *Code, embedding []float32) uint8 {
 	return nearestID
 }
 
+// IsSlotCoarse reports whether slot has a plain code that does not resolve its difference from a center.
+func (t *CodeTable) IsSlotCoarse(slot uint32, centerID uint8) bool {
+	if t.isSlotExtended(slot) {
+		return false
+	}
+	// Unlike DecodeSlot with measureSteps, this reads only the first cache line of most codes.
+	row, step := t.getRow(slot), float64(t.GetStep(slot))
+	remaining := minResolvedSteps * minResolvedSteps * step * step * float64(t.dimensions)
+	for i, value := range t.getCenter(centerID) {
+		difference := step*float64(int8(row[i])) - float64(value)
+		if remaining -= difference * difference; remaining <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Encode is CodeTable.Encode, and also returns the argument of CountVote.
 func (v *Voter) Encode(code *Code, embedding []float32) (hasVoted bool, err error) {
 	t := v.table

@@ -23,6 +23,7 @@ func (g *Graph) CopyHighestSlots(slotLimit, maxCount int) (sources, copies []uin
 	}
 	if len(sources) > 0 {
 		g.publishNewSlots()
+		g.coarse.addCopies(sources, b.newSlots)
 	}
 	return sources, b.newSlots
 }

@@ -67,6 +67,7 @@ type Graph struct {
 
 	readers   readerEpochs
 	searchers sync.Pool
+	coarse    coarseLists
 
 	pool         *concurrent.WorkerPool
 	workers      []*worker
