@@ -26,6 +26,7 @@ const (
 type groupLimiter struct {
 	limit   int
 	isExact bool
+	ranking *searchRanking
 	// takenCounts holds the number of candidates that were taken from each group.
 	takenCounts map[record.Group]int
 	// outranked holds the group of each record that was read, and whose group has better ones.
@@ -33,11 +34,11 @@ type groupLimiter struct {
 }
 
 // newGroupLimiter returns nil for a search without group_by.
-func newGroupLimiter(search *request.Search) *groupLimiter {
+func newGroupLimiter(search *searchRanking) *groupLimiter {
 	if search.Grouping == nil {
 		return nil
 	}
-	return &groupLimiter{limit: search.Grouping.Limit, isExact: search.Exact}
+	return &groupLimiter{limit: search.Grouping.Limit, isExact: search.Exact, ranking: search}
 }
 
 func (g *groupLimiter) resetCounts() {
@@ -186,7 +187,7 @@ func (c *collector) isGroupMisordered(end rank) bool {
 // isGroupFinal reports whether no record of a group that follows its candidate end can be a hit.
 func (c *collector) isGroupFinal(end rank) bool {
 	index, isFull := c.findLastOfFullGroup(end.group)
-	if isFull && index >= 0 && c.distanceErrors.isWithinMargin(c.hits[index].rank, end, 1) {
+	if isFull && index >= 0 && c.groups.ranking.mayMisorder(c.hits[index].rank, end, &c.distanceErrors) {
 		return false
 	}
 	if isFull && index < 0 || !c.groups.isExact && c.groups.outranked[end.Key] == end.group {

@@ -76,9 +76,8 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 	excess, lowError := float64(last.distance)-float64(frontier.distance), seen.secondLowest
 	// The candidates with the lowest errors come last, so a large error needs a margin.
 	isUnresolved := last.distance > 0 && lowError < -distanceTolerance*float64(last.distance) && excess > 2*lowError
-	marginFactor := r.computeMarginFactor(last, frontier, seen)
 	switch {
-	case !isUnresolved && !r.isStillImproving(progress) && !seen.isWithinMargin(last, frontier, marginFactor):
+	case !isUnresolved && !r.isStillImproving(progress) && !r.mayMisorder(last, frontier, seen):
 		return excess <= min(lowError, distanceTolerance*math.Abs(float64(frontier.distance))) ||
 			progress.readCount >= maxReadCount, nil
 	case seen.count < maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf):
@@ -89,6 +88,11 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 	default:
 		return false, errUnranked
 	}
+}
+
+// mayMisorder is isWithinMargin with the factor that the errors seen so far call for.
+func (r *searchRanking) mayMisorder(last, next rank, seen *distanceErrors) bool {
+	return seen.isWithinMargin(last, next, r.computeMarginFactor(last, next, seen))
 }
 
 // computeMarginFactor returns the multiple of the error margin by which frontier must follow last. The margin assumes

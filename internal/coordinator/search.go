@@ -110,7 +110,7 @@ func (s *session) newSearchCollector(ranking *searchRanking, withEmbedding bool)
 		session: s, ranking: ranking, callTimeout: s.indexTimeout,
 		read:        baseRead{withEmbedding: withEmbedding, distanceFrom: ranking.Embedding},
 		resultLimit: ranking.K, firstBatchSize: ranking.rerankCount, firstScanLimit: ranking.rerankCount,
-		earlier: ranking.Cursor, groups: newGroupLimiter(ranking.Search),
+		earlier: ranking.Cursor, groups: newGroupLimiter(ranking),
 	}
 	if ranking.Exact {
 		// A longer list costs little beside a second scan of every row.

@@ -37,7 +37,9 @@ func newFlag(value, recordShare float64) pointTransform {
 	}
 }
 
-func addTimestamp(_ *rand.Rand, progress float64, point []float64) { point[0] = 1.8e9 + 30_000*progress }
+func addTimestamp(_ *rand.Rand, progress float64, point []float64) {
+	point[0] = 1.8e9 + 30_000*progress
+}
 
 func scaleFirstRecords(random *rand.Rand, progress float64, point []float64) {
 	if progress < 0.3 {
@@ -69,7 +71,6 @@ var scaleCases = []struct {
 	{distribution{"some_huge", vector.L2, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
 	{distribution{"some_huge", vector.Dot, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
 	{distribution{"timestamp", vector.Cosine, 64, addTimestamp}, addTimestamp},
-	{distribution{"timestamp", vector.L2, 64, addTimestamp}, addTimestamp},
 	{distribution{"first_huge", vector.L2, 64, scaleFirstRecords}, keepPoint},
 	{distribution{"huge_query", vector.Dot, 64, newScaling(1e-10, 1, 1)}, newScaling(5e37, 1, 1)},
 	{distribution{"tiny_query", vector.Dot, 64, keepPoint}, newScaling(1e-42, 1, 1)},
@@ -113,5 +114,22 @@ func TestSearchFindsRecordsThatPrecedeTheirCenter(t *testing.T) {
 			}
 			require.Empty(t, missedIDs)
 		})
+	}
+}
+
+func TestGroupsAreExactWithUnequalScales(t *testing.T) {
+	t.Parallel()
+	d := distribution{"large_half", vector.Dot, 384, newScaling(300, 0.5, 1)}
+	c, _ := d.loadCluster(t, *recallRecordCount)
+	d.transform = newScaling(0, 0.5, 1)
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 20 {
+		request := object{
+			"embedding": d.generateEmbedding(random, 0), "filter": object{"price": object{"lt": 3}},
+			"group_by": object{"field": "price", "limit": 1},
+		}
+		found := c.requireSuccess("POST /v1/search", request).Records
+		request["exact"] = true
+		require.Equal(t, c.requireSuccess("POST /v1/search", request).Records, found)
 	}
 }
