@@ -23,20 +23,24 @@ import (
 const changesWaitMs = 20_000
 
 type changesCommand struct {
-	Cursor        string `help:"Continue after this cursor (default: that of --cursor-file, or the present)."`
-	CursorFile    string `placeholder:"FILE" help:"Continue after the cursor in this file if it exists, and update it after each page."`
-	Follow        bool   `default:"true" negatable:"" help:"Wait for further changes. With --no-follow, exit after the last one."`
-	WithEmbedding bool   `help:"Include the embeddings that changed."`
-	WithPayload   bool   `help:"Include the payload of each change that is still its record's newest."`
+	Cursor        *string `help:"Continue after this cursor (default: that of --cursor-file, or the present)."`
+	CursorFile    string  `placeholder:"FILE" help:"Continue after the cursor in this file if it exists, and update it after each page."`
+	Follow        bool    `default:"true" negatable:"" help:"Wait for further changes. With --no-follow, exit after the last one."`
+	WithEmbedding bool    `help:"Include the embeddings that changed."`
+	WithPayload   bool    `help:"Include the payload of each change that is still its record's newest."`
 	clientFlags
 }
 
 func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
-	request := &lagboundv1.ReadChangesRequest{Cursor: c.Cursor, WithEmbedding: c.WithEmbedding, WithPayload: c.WithPayload}
+	request := &lagboundv1.ReadChangesRequest{WithEmbedding: c.WithEmbedding, WithPayload: c.WithPayload}
 	if c.Follow {
 		request.WaitMs = changesWaitMs
 	}
-	if c.Cursor == "" && c.CursorFile != "" {
+	if c.Cursor != nil {
+		if request.Cursor = *c.Cursor; request.Cursor == "" {
+			return newInvalidArgument("--cursor is empty, expected a cursor; omit the flag to start at the present")
+		}
+	} else if c.CursorFile != "" {
 		data, err := os.ReadFile(c.CursorFile)
 		if request.Cursor = strings.TrimSpace(string(data)); err == nil && request.Cursor == "" {
 			err = fmt.Errorf("%s is empty, expected a cursor or no file", c.CursorFile)

@@ -13,12 +13,13 @@ import (
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
 	// changeScanTimeout outlasts a read barrier that waits for an election.
 	changeScanTimeout = 2 * time.Second
+	// changePageTimeout is how long a call waits for the memory of a page.
+	changePageTimeout = 5 * time.Second
 	// A long poll asks the shards again after a delay that doubles between these.
 	minChangePollDelay = 10 * time.Millisecond
 	maxChangePollDelay = 160 * time.Millisecond
@@ -61,6 +62,10 @@ type changeReader struct {
 
 	changes   []*lagboundv1.Change
 	byteCount int
+	// memory is reserved only while a pass reads changes.
+	memory reservation
+	// asksEveryShard includes the shards that are in an outage, and hasSkipped says that the last pass omitted one.
+	asksEveryShard, hasSkipped bool
 	// missingShards did not answer in the last pass, and failure is why one did not.
 	missingShards []uint64
 	failure       error
@@ -70,6 +75,7 @@ type changeReader struct {
 // without changes is returned only if every shard answered.
 func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error {
 	c, isWaiting := r.coordinator, false
+	r.memory.budget = c.budget
 	for delay := minChangePollDelay; ; delay = min(2*delay, maxChangePollDelay) {
 		table := c.router.GetTable()
 		if err := r.readShards(ctx, table); err != nil || len(r.changes) > 0 {
@@ -78,7 +84,12 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 		if r.failure != nil && len(c.router.GetTable().Shards) > len(table.Shards) {
 			continue // A refusal revealed a split.
 		}
-		if r.request.Cursor == "" || !time.Now().Before(deadline) {
+		// Another node may reach the shards, so a call that reaches none does not wait.
+		isLast := r.request.Cursor == "" || !time.Now().Before(deadline) || len(r.missingShards) == len(table.Shards)
+		if r.asksEveryShard = isLast && r.hasSkipped; r.asksEveryShard {
+			continue // The outage may just have ended.
+		}
+		if isLast {
 			return r.failure
 		}
 		if !isWaiting {
@@ -110,21 +121,37 @@ func (r *changeReader) isFull() bool {
 	return len(r.changes) >= r.limit || r.byteCount >= changePageBytes
 }
 
-// readShards asks each shard at most once, in waves, until the page is full.
+// readShards reads each shard at most once, in waves, until the page is full.
 func (r *changeReader) readShards(ctx context.Context, table *routing.Table) error {
-	memory := reservation{budget: r.coordinator.budget}
-	defer memory.release()
-	if err := memory.reserveHeadroom(changePageMemory); err != nil {
-		return err
-	}
+	defer r.releasePage()
 	r.splitPositions(table)
-	r.missingShards, r.failure = nil, nil
+	r.missingShards, r.failure, r.hasSkipped = nil, nil, false
 	positions, first := r.cursor.Positions, r.cursor.Next
 	for start := 0; start < len(positions) && !r.isFull(); start += changeWaveSize {
 		count := min(changeWaveSize, len(positions)-start)
 		getIndex := func(i int) int { return (first + start + i) % len(positions) }
 		pages, failures := make([]*peerpb.ScanChangesResponse, count), make([]*apierror.Error, count)
-		concurrent.RunParallel(count, func(i int) { pages[i], failures[i] = r.scanShard(ctx, table, positions[getIndex(i)], count) })
+		for i := 0; i < count && !r.asksEveryShard; i++ {
+			failures[i] = r.coordinator.outages.findFailure(table.FindShard(positions[getIndex(i)].Range.First).ID)
+			r.hasSkipped = r.hasSkipped || failures[i] != nil
+		}
+		hasChanges := make([]bool, count)
+		concurrent.RunParallel(count, func(i int) {
+			if position := positions[getIndex(i)]; failures[i] == nil {
+				pages[i], failures[i] = r.coordinator.readLastSequence(ctx, table, position.Range)
+				hasChanges[i] = failures[i] == nil && r.request.Cursor != "" && pages[i].LastSequence != position.Sequence
+			}
+		})
+		if slices.Contains(hasChanges, true) {
+			if err := r.reservePage(ctx); err != nil {
+				return err
+			}
+			concurrent.RunParallel(count, func(i int) {
+				if hasChanges[i] {
+					pages[i], failures[i] = r.scanShard(ctx, table, positions[getIndex(i)], count)
+				}
+			})
+		}
 		for i := 0; i < count && !r.isFull(); i++ {
 			position := &positions[getIndex(i)]
 			shardID := table.FindShard(position.Range.First).ID
@@ -146,6 +173,28 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 	return nil
 }
 
+// reservePage waits for the memory of the page, unless the pass has it.
+func (r *changeReader) reservePage(ctx context.Context) error {
+	if r.memory.reservedBytes > 0 {
+		return nil
+	}
+	if !concurrent.AcquireWithin(ctx, r.coordinator.changePageSlots, 1, changePageTimeout) {
+		return apierror.NewOverloaded(overloadRetryDelay, "other consumers use all of this node's memory for the change feed")
+	}
+	err := r.memory.reserveHeadroom(changePageMemory)
+	if err != nil {
+		r.coordinator.changePageSlots.Release(1)
+	}
+	return err
+}
+
+func (r *changeReader) releasePage() {
+	if r.memory.reservedBytes > 0 {
+		r.memory.release()
+		r.coordinator.changePageSlots.Release(1)
+	}
+}
+
 // scanShard reads one of shareCount equal shares of what the page still takes.
 func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, position request.ChangePosition, shareCount int) (*peerpb.ScanChangesResponse, *apierror.Error) {
 	message := &peerpb.ScanChangesRequest{
@@ -155,44 +204,7 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 	if r.request.Cursor != "" {
 		message.AfterSequence = &position.Sequence
 	}
-	var page *peerpb.ScanChangesResponse
-	router := r.coordinator.router
-	shard, expiredVoterCount := table.FindShard(position.Range.First), 0
-	failures := router.CallAnyReplica(ctx, shard, changeScanTimeout,
-		func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
-			page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
-			if refusal := page.GetRefusal(); refusal != nil &&
-				isExpired(routing.GetRefusalError(refusal)) && slices.Contains(shard.Voters, node) {
-				expiredVoterCount++
-			}
-			return page.GetRefusal(), err
-		})
-	if failures == nil {
-		return page, nil
-	}
-	if expiredVoterCount > 0 && expiredVoterCount == len(shard.Voters) {
-		// The other nodes are only due to get a copy of a voter's changes, and may be down for good.
-		failures = slices.DeleteFunc(failures, func(failure *apierror.Error) bool { return !isExpired(failure) })
-	}
-	return nil, selectChangeFailure(failures)
-}
-
-func isExpired(failure *apierror.Error) bool { return failure.Code == apierror.CursorExpired }
-
-// selectChangeFailure returns CursorExpired only if every replica did.
-func selectChangeFailure(failures []*apierror.Error) *apierror.Error {
-	others := slices.DeleteFunc(slices.Clone(failures), isExpired)
-	switch len(others) {
-	case 0:
-		return apierror.New(apierror.CursorExpired,
-			"the changes after the cursor are past retention (--change-retention, --change-retention-size) "+
-				"on every replica, or precede a recovery: get a new cursor, then read all records again")
-	case len(failures):
-		return others[0]
-	default:
-		return apierror.New(apierror.Unavailable, "the cursor is past retention on %d of %d replicas, and another failed: %s",
-			len(failures)-len(others), len(failures), others[0].Message)
-	}
+	return r.coordinator.scanAnyReplica(ctx, table.FindShard(position.Range.First), message)
 }
 
 // addPage adds as many of page's changes as the limit allows, and advances position.

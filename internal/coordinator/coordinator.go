@@ -10,9 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/purge"
@@ -66,6 +69,9 @@ type Coordinator struct {
 	leaderClocks  leaderClocks
 	// longPollCount is the number of ReadChanges calls that are waiting.
 	longPollCount atomic.Int32
+	// changePageSlots limits the pages of the change feed to half of budget.
+	changePageSlots *semaphore.Weighted
+	outages         outageTracker
 	// lastRouteRefresh is when GetRoutes last collected reports.
 	lastRouteRefresh atomic.Pointer[time.Time]
 	shedder          admission.Shedder
@@ -78,7 +84,9 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{
 		fanOut:  fanOutLimiters{newFanOutLimiter(), newFanOutLimiter()},
 		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
-		schemaChanges: schemachange.NewManager(config.Cluster, router, config.Logger),
+		schemaChanges:   schemachange.NewManager(config.Cluster, router, config.Logger),
+		changePageSlots: semaphore.NewWeighted(max(1, config.Budget.Limit()/2/changePageMemory)),
+		outages:         outageTracker{probes: concurrent.NewGroup()},
 	}
 	c.purges = purge.NewManager(config.Cluster, router, c.countByFilter, config.Logger)
 	return c
@@ -86,6 +94,7 @@ func New(config Config) *Coordinator {
 
 // Close stops the coordinator's background work.
 func (c *Coordinator) Close() {
+	c.outages.probes.Stop()
 	c.purges.Close()
 	c.schemaChanges.Close()
 	c.router.Close()

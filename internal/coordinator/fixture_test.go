@@ -90,6 +90,7 @@ type fixture struct {
 	data       *fakeData
 	metadata   *fakeMetadata
 	backups    fakeBackupServer
+	changeLog  fakeChangeLog
 	transports map[transport.NodeID]*transport.Transport
 }
 
@@ -124,6 +125,7 @@ func (f *fixture) startTransports(nodes []cluster.Node) {
 		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listener})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
 		peerpb.RegisterBackupServer(peer, &f.backups)
+		peerpb.RegisterChangeLogServer(peer, &f.changeLog)
 		f.transports[node.ID], addresses[node.ID] = peer, listener.Addr().String()
 		nodes[i].PeerAddress = addresses[node.ID]
 		served := make(chan error, 1)

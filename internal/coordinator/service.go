@@ -70,7 +70,7 @@ func (s Service) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurg
 
 // ReadChanges implements lagboundv1.LagboundServer.
 func (s Service) ReadChanges(ctx context.Context, message *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
-	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).ReadChanges, message)
+	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).ReadChanges, message)
 }
 
 // ReadBackup implements lagboundv1.LagboundServer.

@@ -85,6 +85,7 @@ func (r *Replica) runBarriers() {
 		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
 		if !errors.Is(err, errNoGroup) {
 			r.freshness.isConnected.Store(err == nil)
+			r.feed.SetReadable(err == nil)
 		}
 		if err == nil && r.digest.needsComparison.Load() {
 			r.waitForVerdict()

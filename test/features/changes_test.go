@@ -10,7 +10,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,11 +139,14 @@ func TestFeedThroughCommandAndHTTP(t *testing.T) {
 
 	for body, expectedMessage := range map[string]string{
 		`{"cursor": "A` + page.Cursor + `"}`: "expected the unchanged cursor", `{"limit": 0}`: "limit is 0", `{"wait_ms": 30001}`: "wait_ms is 30001",
+		`{"cursor": null}`: "cursor is null", `{"cursor": ""}`: "cursor is empty",
 	} {
 		status, response := c.sendHTTP(http.MethodPost, "/v1/changes", body)
 		require.Equal(t, http.StatusBadRequest, status)
 		require.Contains(t, response, expectedMessage)
 	}
+	_, _, stderr := runCommand(c.addFlags("changes --no-follow --cursor="))
+	require.Contains(t, stderr, "--cursor is empty")
 	startCluster(t, localcluster.Config{NodeCount: 1}, 1).requireFailure("changes --cursor "+page.Cursor, "another cluster")
 }
 
@@ -170,6 +175,33 @@ func TestCursorExpiresOnlyPastRetention(t *testing.T) {
 	c.requireFailure("changes --cursor "+old.cursor, "CURSOR_EXPIRED")
 	// A cursor at the end of the log needs nothing that was truncated.
 	current.readToEnd(c, 1000)
+}
+
+func TestChangesDoNotExpireWhileTheirShardIsUnavailable(t *testing.T) {
+	t.Parallel()
+	const retention = 12 * time.Second
+	c := startCluster(t, localcluster.Config{NodeCount: 3}, 1)
+	delayed, nodes := startConsumer(c), c.GetNodes()
+	c.putListings(500)
+	// A graceful stop writes a checkpoint, after which only retention keeps the log.
+	c.requireConsistent()
+	for _, node := range nodes {
+		require.NoError(t, node.Stop(t.Context()))
+		node.Arguments = append(node.Arguments, "--change-retention", retention.String())
+	}
+	require.NoError(t, nodes[0].Start())
+	require.NoError(t, nodes[1].Start())
+	c.waitUntil("the shard is available", func() bool {
+		_, err := c.client.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{})
+		return err == nil
+	})
+	time.Sleep(2 * time.Second) // Each node dates its changes at its first check of retention.
+	require.NoError(t, nodes[1].Signal(syscall.SIGSTOP))
+	time.Sleep(retention)
+	require.NoError(t, nodes[1].Signal(syscall.SIGCONT))
+	time.Sleep(time.Second)
+	delayed.readToEnd(c, 1000)
+	require.Len(t, delayed.versions, 500)
 }
 
 func TestFollowingCommandEndsOnInterrupt(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
 var readChangesKeys = []string{"cursor", "limit", "wait_ms", "with_embedding", "with_payload"}
@@ -11,10 +12,17 @@ var readChangesKeys = []string{"cursor", "limit", "wait_ms", "with_embedding", "
 // DecodeReadChangesRequest decodes the body that reads the change feed.
 func DecodeReadChangesRequest(input Input) (*lagboundv1.ReadChangesRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.ReadChangesRequest) error {
-		return d.readOptions(readChangesKeys, func(key string) (err error) {
+		return d.readObject(readChangesKeys, func(key string) (err error) {
+			if isNull, err := d.skipNull(); isNull && err == nil && key == "cursor" {
+				return newEmptyCursorError("null")
+			} else if isNull {
+				return err
+			}
 			switch key {
 			case "cursor":
-				request.Cursor, err = d.readString()
+				if request.Cursor, err = d.readString(); err == nil && request.Cursor == "" {
+					return newEmptyCursorError("empty")
+				}
 			case "limit":
 				request.Limit, err = readOptionalUnsigned[uint32](d)
 			case "wait_ms":
@@ -27,6 +35,12 @@ func DecodeReadChangesRequest(input Input) (*lagboundv1.ReadChangesRequest, erro
 			return err
 		})
 	})
+}
+
+// newEmptyCursorError keeps a consumer that has lost its cursor from skipping changes.
+func newEmptyCursorError(value string) error {
+	return apierror.New(apierror.InvalidArgument,
+		"cursor is %s, expected the cursor of the previous response; omit the key to start at the present", value)
 }
 
 // AppendChange appends one entry of the change feed.

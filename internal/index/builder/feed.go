@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -49,6 +50,8 @@ type Feed struct {
 	isIndexFull bool
 	// isDiverged is set from DiscardCheckpointIfDiverged until Reset.
 	isDiverged bool
+	// isUnreadable is set while consumers cannot read the replica's changes.
+	isUnreadable atomic.Bool
 	// changed, if not nil, is closed when the watermark or the epoch changes.
 	changed chan struct{}
 	// awaitedSequence is the highest that WaitFor has waited for.

@@ -14,6 +14,8 @@ const (
 	samplesPerRetention = 64
 	minRetentionCheck   = 10 * time.Millisecond
 	maxRetentionCheck   = time.Second
+	// maxSampleInterval is the most that changes age between two checks. A longer interval is a pause of the process.
+	maxSampleInterval = 3 * maxRetentionCheck
 )
 
 // Retention says how long changes stay in the log for outside consumers after
@@ -39,6 +41,51 @@ type logHistory struct {
 	// samples are still retained, oldest first. The changes up to expired are not.
 	samples         []logSample
 	latest, expired logSample
+	holds           []*retentionHold
+}
+
+// retentionHold stops the expiry of a range's changes while they are unreadable, and
+// then for as long again, up to Retention.Duration, so that consumers can catch up.
+type retentionHold struct {
+	keyRange        record.Range
+	expiredSequence uint64
+	releaseAt       time.Time
+}
+
+// SetReadable reports whether the replica passes read barriers, without which it serves no consumer.
+func (f *Feed) SetReadable(isReadable bool) { f.isUnreadable.Store(!isReadable) }
+
+func (h *logHistory) findHold(keyRange record.Range) *retentionHold {
+	for _, hold := range h.holds {
+		if hold.keyRange.Covers(keyRange) {
+			return hold
+		}
+	}
+	return nil
+}
+
+// holdChanges records that a shard has been unreadable from the last call of advance until now.
+func (h *logHistory) holdChanges(now time.Time, state *store.ShardState) {
+	hold := h.findHold(state.Range)
+	if hold == nil {
+		hold = &retentionHold{keyRange: state.Range, expiredSequence: h.getExpiredSequence(state), releaseAt: now}
+		h.holds = append(h.holds, hold)
+	}
+	interval := min(now.Sub(h.latest.time), h.retention.Duration)
+	hold.releaseAt = now.Add(min(max(hold.releaseAt.Sub(now)+interval, 0)+interval, h.retention.Duration))
+}
+
+// excludePause keeps a pause of the process before now from aging the changes.
+func (h *logHistory) excludePause(now time.Time) {
+	if pause := now.Sub(h.latest.time) - maxSampleInterval; pause > 0 && !h.latest.time.IsZero() {
+		for i := range h.samples {
+			h.samples[i].time = h.samples[i].time.Add(pause)
+		}
+		for _, hold := range h.holds {
+			hold.releaseAt = hold.releaseAt.Add(pause)
+		}
+		h.latest.time = h.latest.time.Add(pause)
+	}
 }
 
 func (s *logSample) findState(keyRange record.Range) *store.ShardState {
@@ -50,8 +97,12 @@ func (s *logSample) findState(keyRange record.Range) *store.ShardState {
 	return nil
 }
 
-// advance records the states at now, and reports whether more changes have expired.
-func (h *logHistory) advance(now time.Time, states []*store.ShardState) bool {
+// advance records the states at now, of which some are unreadable, and reports whether more changes may have expired.
+func (h *logHistory) advance(now time.Time, states []*store.ShardState, unreadable ...*store.ShardState) bool {
+	h.excludePause(now)
+	for _, state := range unreadable {
+		h.holdChanges(now, state)
+	}
 	hasChanges := slices.ContainsFunc(states, func(state *store.ShardState) bool {
 		previous := h.latest.findState(state.Range)
 		return previous == nil || previous.Sequence != state.Sequence
@@ -62,7 +113,9 @@ func (h *logHistory) advance(now time.Time, states []*store.ShardState) bool {
 	} else if hasChanges {
 		h.samples = append(h.samples, h.latest)
 	}
-	hasExpired := false
+	holdCount := len(h.holds)
+	h.holds = slices.DeleteFunc(h.holds, func(hold *retentionHold) bool { return now.After(hold.releaseAt) })
+	hasExpired := len(h.holds) < holdCount
 	for len(h.samples) > 0 && now.Sub(h.samples[0].time) >= h.retention.Duration {
 		h.expired, h.samples, hasExpired = h.samples[0], h.samples[1:], true
 	}
@@ -73,6 +126,9 @@ func (h *logHistory) advance(now time.Time, states []*store.ShardState) bool {
 func (h *logHistory) getExpiredSequence(state *store.ShardState) uint64 {
 	if h.retention.Duration == 0 {
 		return state.Sequence
+	}
+	if hold := h.findHold(state.Range); hold != nil {
+		return hold.expiredSequence
 	}
 	if expired := h.expired.findState(state.Range); expired != nil {
 		return expired.Sequence
@@ -98,13 +154,16 @@ func (r *run) expireChanges() error {
 
 func (r *run) checkRetention() error {
 	b := r.builder
-	var states []*store.ShardState
+	var states, unreadable []*store.ShardState
 	for _, feed := range b.listFeeds() {
 		states = append(states, feed.getPosition().state)
+		if feed.isUnreadable.Load() {
+			unreadable = append(unreadable, states[len(states)-1])
+		}
 	}
 	r.truncation.Lock()
 	defer r.truncation.Unlock()
-	if !b.history.advance(time.Now(), states) {
+	if !b.history.advance(time.Now(), states, unreadable...) {
 		if excess, err := b.listExcessChanges(); len(excess) == 0 || err != nil {
 			return err
 		}

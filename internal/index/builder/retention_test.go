@@ -24,3 +24,23 @@ func TestRetentionEndsAfterItsDuration(t *testing.T) {
 	require.GreaterOrEqual(t, retainedSeconds, expectedSeconds)
 	require.LessOrEqual(t, retainedSeconds, expectedSeconds+expectedSeconds/32)
 }
+
+func TestChangesOutlastAnOutageOrAPause(t *testing.T) {
+	const retentionSeconds, outageEnd = 600, 1000
+	for _, isPaused := range []bool{false, true} {
+		history, halves := logHistory{retention: Retention{Duration: retentionSeconds * time.Second}}, record.FullRange.Divide(2)
+		states := []*store.ShardState{{Range: halves[0], Sequence: 7}, {Range: halves[1], Sequence: 9}}
+		history.advance(time.Unix(0, 0), states)
+		for second := int64(1); second < outageEnd && !isPaused; second++ {
+			history.advance(time.Unix(second, 0), states, states[0])
+		}
+		require.Equal(t, !isPaused, history.getExpiredSequence(states[1]) == 9)
+		second := int64(outageEnd)
+		for ; !history.advance(time.Unix(second, 0), states); second++ {
+			require.Zero(t, history.getExpiredSequence(states[0]))
+			require.LessOrEqual(t, second, int64(outageEnd+retentionSeconds))
+		}
+		require.InDelta(t, outageEnd+retentionSeconds, second, maxSampleInterval.Seconds())
+		require.EqualValues(t, 7, history.getExpiredSequence(states[0]))
+	}
+}

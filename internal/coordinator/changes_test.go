@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+// fakeChangeLog gives every shard one delete for each sequence up to lastSequence.
+type fakeChangeLog struct {
+	peerpb.UnimplementedChangeLogServer
+	lastSequence atomic.Uint64
+	// isRefused, if set, runs at the start of each call.
+	isRefused atomic.Pointer[func(context.Context, *peerpb.ScanChangesRequest) bool]
+}
+
+func (l *fakeChangeLog) ScanChanges(ctx context.Context, request *peerpb.ScanChangesRequest) (*peerpb.ScanChangesResponse, error) {
+	response := &peerpb.ScanChangesResponse{LastSequence: l.lastSequence.Load()}
+	if isRefused := l.isRefused.Load(); isRefused != nil && (*isRefused)(ctx, request) {
+		response.Refusal = &peerpb.Refusal{Range: request.Range, Error: apierror.New(apierror.Unavailable, "no leader").ToProto()}
+	} else if request.AfterSequence != nil {
+		for sequence := *request.AfterSequence + 1; sequence <= response.LastSequence; sequence++ {
+			response.Changes = append(response.Changes, &peerpb.LoggedChange{Sequence: sequence, Id: []byte("a"), Deleted: true})
+		}
+	}
+	return response, nil
+}
+
+// openFeed returns a request for the changes from now on, and then installs isRefused.
+func (f *fixture) openFeed(isRefused func(context.Context, *peerpb.ScanChangesRequest) bool) *lagboundv1.ReadChangesRequest {
+	page, err := f.ReadChanges(f.t.Context(), &lagboundv1.ReadChangesRequest{})
+	require.NoError(f.t, err)
+	f.changeLog.isRefused.Store(&isRefused)
+	return &lagboundv1.ReadChangesRequest{Cursor: page.Cursor}
+}
+
+func TestPagesDoNotWaitAgainForASilentShard(t *testing.T) {
+	const pageCount = 20
+	f := newFixture(t, 3)
+	var callCount atomic.Int64
+	request := f.openFeed(func(ctx context.Context, request *peerpb.ScanChangesRequest) bool {
+		if request.Range.First == 0 && callCount.Add(1) > 3 {
+			<-ctx.Done()
+		}
+		return request.Range.First == 0
+	})
+	for range pageCount {
+		f.changeLog.lastSequence.Add(1)
+		page, err := f.ReadChanges(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, page.Changes, 2)
+		require.Equal(t, []uint64{1}, page.MissingShards)
+		require.Less(t, callCount.Load(), int64(pageCount))
+		request.Cursor = page.Cursor
+	}
+	f.changeLog.isRefused.Store(nil)
+	page, err := f.ReadChanges(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, page.Changes, pageCount)
+}
+
+func TestLongPollEndsIfNoShardAnswers(t *testing.T) {
+	f := newFixture(t, 3)
+	request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool { return true })
+	request.WaitMs = 30_000
+	ctx, cancel := context.WithTimeout(t.Context(), 29*time.Second)
+	defer cancel()
+	_, err := f.ReadChanges(ctx, request)
+	require.NoError(t, ctx.Err())
+	require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "no leader")
+}
+
+func TestConsumersWithoutChangesHoldNoPageMemory(t *testing.T) {
+	f := newFixture(t, 3)
+	request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
+		assert.Zero(t, f.budget.Used())
+		return false
+	})
+	_, err := f.ReadChanges(t.Context(), request)
+	require.NoError(t, err)
+}
+
+func TestPagesLeaveHalfOfTheRequestMemory(t *testing.T) {
+	f := newFixture(t, 3)
+	request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
+		time.Sleep(5 * time.Millisecond)
+		assert.LessOrEqual(t, f.budget.Used(), f.budget.Limit()/2)
+		return false
+	})
+	f.changeLog.lastSequence.Add(1)
+	var consumers sync.WaitGroup
+	for range 32 {
+		consumers.Go(func() {
+			_, err := f.ReadChanges(t.Context(), request)
+			assert.NoError(t, err)
+		})
+	}
+	consumers.Wait()
+}
