@@ -10,7 +10,11 @@ import (
 // checkAgainstPeers compares the group's status with that of its other replicas, in a simulation.
 // It exempts a replica that takes no part in Raft.
 func (g *Group) checkAgainstPeers() {
-	if !invariant.Expensive || invariant.Cluster == nil || g.status.Term == 0 || g.host.startup.isUnconfirmedCopy.Load() {
+	if !invariant.Expensive || invariant.Cluster == nil || g.status.Term == 0 {
+		return
+	}
+	// A copy may lead one group while it awaits the voters of another.
+	if g.host.startup.isUnconfirmedCopy.Load() && !g.status.IsLeader {
 		return
 	}
 	cluster, status := invariant.Cluster, &g.status
