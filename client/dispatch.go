@@ -8,7 +8,6 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -142,11 +141,8 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 		case failure == nil && results[index].GetError() == nil:
 			state.result = results[index]
 			continue
-		case failure == nil && state.operation.GetUpsert() && results[index].GetError().GetCode() == NotFound &&
-			!followsFailure(states, index):
-			failure = newError(InvalidArgument, "%s: endpoint %s ignored upsert", record.UpgradeRequiredMessage, target.address)
 		case failure == nil:
-			failure = decodeError(results[index].GetError())
+			failure = decodeOperationError(state.operation, results[index].GetError())
 		}
 		state.mayBeApplied = state.mayBeApplied || attempt.isDuplicated || failure.Code == OutcomeUnknown
 		state.failure = selectFailure(ctx, state.failure, failure)
@@ -186,11 +182,6 @@ func computeAcceptedShare(attempt writeOutcome) float64 {
 		}
 	}
 	return 1 - float64(refusedCount)/float64(max(len(results), 1))
-}
-
-// followsFailure reports whether states[index] comes after a failed operation on its id, whose code it then shares.
-func followsFailure(states []*operationState, index int) bool {
-	return index > 0 && states[index-1].result == nil && states[index-1].operation.GetId() == states[index].operation.GetId()
 }
 
 func findRetryableResult(response *lagboundv1.WriteResponse) *Error {

@@ -50,6 +50,9 @@ func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) 
 // CreatePurge starts a durable job that deletes the records matching a filter.
 // It is not retried after OutcomeUnknown, which could start a second job.
 func (c *Client) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+	if len(request.GetFilter()) > 0 && len(request.GetLegacyFilter()) > 0 {
+		return nil, newError(InvalidArgument, "filter and legacy_filter are both set, expected one")
+	}
 	policy := callPolicy{kind: mutationCall, isAtMostOnce: true}
 	if request.GetDryRun() {
 		policy = readPolicy

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"strings"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // A node of release 0.3.0 drops the parts of a message that it does not know. That would widen a filter, repeat a page
-// or clear a field. The functions here add lagboundv1.ReleaseKey to such requests, so that it refuses them.
+// or half apply a patch. The functions here add lagboundv1.ReleaseKey to such requests, so that it refuses them.
 // The key is an unknown field of a shallow copy, which is marshaled like one more entry of the map.
 
 var operationMark = encodeReleaseEntry(&lagboundv1.Operation{}, "fields")
@@ -38,6 +41,9 @@ func hasDroppableParts(request filteredRequest) bool {
 
 // guardFilter returns a marked copy of a request with a part that 0.3.0 drops, and any other request as it is.
 func guardFilter[Request any](request Request) Request {
+	if purge, isPurge := any(request).(*lagboundv1.CreatePurgeRequest); isPurge {
+		return any(guardPurge(purge)).(Request)
+	}
 	filtered, hasFilter := any(request).(filteredRequest)
 	if !hasFilter || !hasDroppableParts(filtered) {
 		return request
@@ -50,18 +56,43 @@ func guardFilter[Request any](request Request) Request {
 	return marked.Interface().(Request)
 }
 
-// guardLists returns a marked copy of an operation that has a keyword list, and any other operation as it is.
-func guardLists(o *lagboundv1.Operation) *lagboundv1.Operation {
-	for _, value := range o.GetFields() {
-		if value.GetKeywordList() != nil {
-			marked := &lagboundv1.Operation{
-				Op: o.Op, Id: o.Id, Fields: o.Fields, Embedding: o.Embedding, Payload: o.Payload, IfVersion: o.IfVersion,
-				ClearEmbedding: o.ClearEmbedding, ClearPayload: o.ClearPayload,
-				Upsert: o.Upsert, ReplaceFields: o.ReplaceFields,
-			}
-			marked.ProtoReflect().SetUnknown(operationMark)
-			return marked
-		}
+// guardPurge returns a copy of request with the filter in the field that every release reads, marked if necessary.
+func guardPurge(request *lagboundv1.CreatePurgeRequest) *lagboundv1.CreatePurgeRequest {
+	filter := request.GetFilter()
+	if len(filter) == 0 {
+		filter = request.GetLegacyFilter()
 	}
-	return o
+	guarded := &lagboundv1.CreatePurgeRequest{LegacyFilter: filter, DryRun: request.GetDryRun()}
+	if hasDroppableParts(&lagboundv1.CreatePurgeRequest{Filter: filter}) {
+		guarded.ProtoReflect().SetUnknown(encodeReleaseEntry(guarded, "legacy_filter"))
+	}
+	return guarded
+}
+
+func hasPatchOptions(o *lagboundv1.Operation) bool { return o.GetUpsert() || o.GetReplaceFields() }
+
+// guardOperation returns a marked copy of an operation with a part that 0.3.0 drops, and any other operation as it is.
+func guardOperation(o *lagboundv1.Operation) *lagboundv1.Operation {
+	needsMark := hasPatchOptions(o)
+	for _, value := range o.GetFields() {
+		needsMark = needsMark || value.GetKeywordList() != nil
+	}
+	if !needsMark {
+		return o
+	}
+	marked := &lagboundv1.Operation{
+		Op: o.Op, Id: o.Id, Fields: o.Fields, Embedding: o.Embedding, Payload: o.Payload, IfVersion: o.IfVersion,
+		ClearEmbedding: o.ClearEmbedding, ClearPayload: o.ClearPayload,
+		Upsert: o.Upsert, ReplaceFields: o.ReplaceFields,
+	}
+	marked.ProtoReflect().SetUnknown(operationMark)
+	return marked
+}
+
+// decodeOperationError explains the error with which 0.3.0 refuses the mark of a patch's options.
+func decodeOperationError(operation *lagboundv1.Operation, message *lagboundv1.Error) *Error {
+	if hasPatchOptions(operation) && message.Code == InvalidArgument && strings.Contains(message.Message, lagboundv1.ReleaseKey) {
+		return newError(InvalidArgument, "%s: a node refused the key %s", record.UpgradeRequiredMessage, lagboundv1.ReleaseKey)
+	}
+	return decodeError(message)
 }

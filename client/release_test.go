@@ -32,7 +32,7 @@ func TestGuardFilterMarksOnlyRequestsWithNewParts(t *testing.T) {
 	}
 }
 
-func TestGuardListsCopiesEveryPartOfTheOperation(t *testing.T) {
+func TestGuardOperationCopiesEveryPartOfTheOperation(t *testing.T) {
 	operation := &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: "a", Fields: Fields{"sizes": KeywordList()},
 		Embedding: []float32{1}, Payload: "1", IfVersion: new(uint64(1)),
@@ -42,7 +42,7 @@ func TestGuardListsCopiesEveryPartOfTheOperation(t *testing.T) {
 	for i := range descriptors.Len() {
 		require.True(t, operation.ProtoReflect().Has(descriptors.Get(i)), "the test must set %s", descriptors.Get(i).Name())
 	}
-	guarded := transmit(t, guardLists(operation))
+	guarded := transmit(t, guardOperation(operation))
 	require.Len(t, operation.Fields, 1)
 	operation.Fields[lagboundv1.ReleaseKey] = Null()
 	require.True(t, proto.Equal(operation, guarded))

@@ -116,7 +116,7 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 	lastGroups := make(map[string]*idGroup, len(operations))
 	for index, operation := range operations {
 		state := &w.operations[index]
-		operation = guardLists(operation.KeepUnreadParts())
+		operation = guardOperation(operation.KeepUnreadParts())
 		byteCount := proto.Size(operation) + operationFramingBytes
 		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
 		group := lastGroups[operation.GetId()]

@@ -90,7 +90,7 @@ func TestArgumentsBecomeRequests(t *testing.T) {
 			`facets {"facets":{"a":{}}} --values seller=3 --values b --ranges price=-1,5`, "",
 			`facets[{key:"a" value{}}, {key:"b" value{}}, {key:"seller" value{limit:3}}, {key:"price" value{boundaries:[-1,5]}}]`,
 		},
-		{`purge --filter {"seller":"s"} --dry-run`, "", `dry_run:true filter{key:"seller" value{eq{keyword:"s"}}}`},
+		{`purge --filter {"seller":"s"} --dry-run`, "", `dry_run:true legacy_filter{key:"seller" value{eq{keyword:"s"}}}`},
 		{`purge cancel 7`, "", `purge_id:"7"`},
 		{
 			`init --dimensions 8 --metric l2 --lag-bound 2s --shards 6 --expect-nodes 4 --schema ` + schemaPath, "",

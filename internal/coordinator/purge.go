@@ -25,7 +25,13 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 	if err != nil {
 		return nil, err
 	}
-	filter, err := request.ParsePurgeFilter(table.State.Schema, message.Filter)
+	conditions := message.Filter
+	if len(conditions) == 0 {
+		conditions = message.LegacyFilter
+	} else if len(message.LegacyFilter) > 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "filter and legacy_filter are both set, expected one")
+	}
+	filter, err := request.ParsePurgeFilter(table.State.Schema, conditions)
 	if err != nil {
 		return nil, err
 	}

@@ -3,10 +3,16 @@ package faults
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/test/checker"
 )
 
@@ -32,5 +38,15 @@ func TestPreviousReleaseRefusesWhatItWouldDrop(t *testing.T) {
 		Id: "a", Fields: client.Fields{"seller": client.KeywordList("s1")},
 	})
 	require.ErrorContains(t, err, lagboundv1.ReleaseKey)
+	for _, patch := range []*lagboundv1.PatchRequest{{Id: "a", ReplaceFields: true}, {Id: "a", Upsert: true}} {
+		_, err = connection.Patch(t.Context(), patch)
+		assert.ErrorContains(t, err, record.UpgradeRequiredMessage)
+	}
+	channel, err := grpc.NewClient(c.processes.GetEndpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer channel.Close()
+	_, err = lagboundv1.NewLagboundClient(channel).CreatePurge(t.Context(),
+		&lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": {NotIn: other, Exists: new(false)}}})
+	require.Equal(t, codes.InvalidArgument, status.Code(err), "a purge from a generated stub")
 	c.ReadAllKeys()
 }

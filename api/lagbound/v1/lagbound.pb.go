@@ -2718,8 +2718,11 @@ func (x *SearchResponse) GetNextCursor() string {
 type CreatePurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On expires_at or the scheduled expiry field, a range that has no lower bound and includes 1 starts at 1.
-	Filter        map[string]*Condition `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	DryRun        bool                  `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// A node before release 0.5.0, which may drop parts of a filter, finds this one empty and refuses the purge.
+	Filter map[string]*Condition `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	DryRun bool                  `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Replaces filter, and is read by every release. Stubs generated before release 0.5.0 send this field.
+	LegacyFilter  map[string]*Condition `protobuf:"bytes,1,rep,name=legacy_filter,json=legacyFilter,proto3" json:"legacy_filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2766,6 +2769,13 @@ func (x *CreatePurgeRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *CreatePurgeRequest) GetLegacyFilter() map[string]*Condition {
+	if x != nil {
+		return x.LegacyFilter
+	}
+	return nil
 }
 
 type CreatePurgeResponse struct {
@@ -5819,11 +5829,15 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
-	"nextCursor\"\xc5\x01\n" +
+	"nextCursor\"\xf6\x02\n" +
 	"\x12CreatePurgeRequest\x12C\n" +
-	"\x06filter\x18\x01 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x1aQ\n" +
+	"\x06filter\x18\x03 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12V\n" +
+	"\rlegacy_filter\x18\x01 \x03(\v21.lagbound.v1.CreatePurgeRequest.LegacyFilterEntryR\flegacyFilter\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aW\n" +
+	"\x11LegacyFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"F\n" +
 	"\x13CreatePurgeResponse\x12\x19\n" +
@@ -6123,7 +6137,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
 	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
@@ -6227,8 +6241,9 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	nil,                            // 99: lagbound.v1.FacetsResponse.FacetsEntry
 	nil,                            // 100: lagbound.v1.SearchRequest.FilterEntry
 	nil,                            // 101: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 102: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 103: lagbound.v1.Schema.FieldsEntry
+	nil,                            // 102: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                            // 103: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 104: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
@@ -6271,105 +6286,107 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	39,  // 37: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	10,  // 38: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
 	101, // 39: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	3,   // 40: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	3,   // 41: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	4,   // 42: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	102, // 43: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	5,   // 44: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	51,  // 45: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	103, // 46: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	3,   // 47: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	50,  // 48: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	52,  // 49: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	53,  // 50: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	80,  // 51: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	86,  // 52: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	54,  // 53: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	58,  // 54: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	53,  // 55: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	66,  // 56: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	10,  // 57: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	68,  // 58: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	10,  // 59: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	53,  // 60: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	10,  // 61: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	6,   // 62: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	86,  // 63: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	8,   // 64: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,   // 65: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,   // 66: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,   // 67: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	27,  // 68: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 69: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 70: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 71: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	34,  // 72: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	37,  // 73: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	27,  // 74: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 75: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 76: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	13,  // 77: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	15,  // 78: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	17,  // 79: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	20,  // 80: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	23,  // 81: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	30,  // 82: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	32,  // 83: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	35,  // 84: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	40,  // 85: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	42,  // 86: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	44,  // 87: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	46,  // 88: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	48,  // 89: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	55,  // 90: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	57,  // 91: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	60,  // 92: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	62,  // 93: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	64,  // 94: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	67,  // 95: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	70,  // 96: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	72,  // 97: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	74,  // 98: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	76,  // 99: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	78,  // 100: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	81,  // 101: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	83,  // 102: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	85,  // 103: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	88,  // 104: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	12,  // 105: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	14,  // 106: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	16,  // 107: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	18,  // 108: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	22,  // 109: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	25,  // 110: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	31,  // 111: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	33,  // 112: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	38,  // 113: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	41,  // 114: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	43,  // 115: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	45,  // 116: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	47,  // 117: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	49,  // 118: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	56,  // 119: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	59,  // 120: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	61,  // 121: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	63,  // 122: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	65,  // 123: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	69,  // 124: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	71,  // 125: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	73,  // 126: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	75,  // 127: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	77,  // 128: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	79,  // 129: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	82,  // 130: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	84,  // 131: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	87,  // 132: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	89,  // 133: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	105, // [105:134] is the sub-list for method output_type
-	76,  // [76:105] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	102, // 40: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	3,   // 41: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	3,   // 42: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	4,   // 43: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	103, // 44: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	5,   // 45: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	51,  // 46: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	104, // 47: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	3,   // 48: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	50,  // 49: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	52,  // 50: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	53,  // 51: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	80,  // 52: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	86,  // 53: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	54,  // 54: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	58,  // 55: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	53,  // 56: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	66,  // 57: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	10,  // 58: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	68,  // 59: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	10,  // 60: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	53,  // 61: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	10,  // 62: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	6,   // 63: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	86,  // 64: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	8,   // 65: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,   // 66: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,   // 67: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	8,   // 68: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	27,  // 69: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 70: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 71: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 72: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	34,  // 73: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	37,  // 74: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	27,  // 75: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 76: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	27,  // 77: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 78: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	13,  // 79: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	15,  // 80: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	17,  // 81: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	20,  // 82: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	23,  // 83: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	30,  // 84: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	32,  // 85: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	35,  // 86: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	40,  // 87: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	42,  // 88: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	44,  // 89: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	46,  // 90: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	48,  // 91: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	55,  // 92: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	57,  // 93: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	60,  // 94: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	62,  // 95: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	64,  // 96: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	67,  // 97: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	70,  // 98: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	72,  // 99: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	74,  // 100: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	76,  // 101: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	78,  // 102: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	81,  // 103: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	83,  // 104: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	85,  // 105: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	88,  // 106: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	12,  // 107: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	14,  // 108: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	16,  // 109: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	18,  // 110: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	22,  // 111: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	25,  // 112: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	31,  // 113: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	33,  // 114: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	38,  // 115: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	41,  // 116: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	43,  // 117: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	45,  // 118: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	47,  // 119: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	49,  // 120: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	56,  // 121: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	59,  // 122: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	61,  // 123: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	63,  // 124: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	65,  // 125: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	69,  // 126: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	71,  // 127: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	73,  // 128: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	75,  // 129: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	77,  // 130: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	79,  // 131: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	82,  // 132: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	84,  // 133: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	87,  // 134: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	89,  // 135: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	107, // [107:136] is the sub-list for method output_type
+	78,  // [78:107] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -6401,7 +6418,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   97,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

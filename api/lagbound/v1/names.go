@@ -7,7 +7,8 @@ const (
 	// OrKey holds a condition that has only AnyOf.
 	OrKey = "$or"
 	// ReleaseKey is ignored, also among the fields of a write. A node of an earlier release refuses it, so
-	// it guards a request with a part that such a node would drop: All, Exists, a KeywordList, or a search's Cursor or GroupBy.
+	// it guards a request with a part that such a node would drop: All, Exists, a KeywordList,
+	// Upsert, ReplaceFields, or a search's Cursor or GroupBy.
 	ReleaseKey = "$requires_release_0.4.0"
 )
 

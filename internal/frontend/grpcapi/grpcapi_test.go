@@ -98,6 +98,8 @@ func TestInvalidEncodingsAreRefused(t *testing.T) {
 		{"Query", "filter.$or has more than the limit of 16 levels", nestedFilter},
 		{"CreatePurge", "a Condition has field number 99", encodeCondition(encodeField(99, nil))},
 		{"Patch", "a Value has field number 99", encodeField(2, encodeField(2, encodeField(99, nil)))},
+		{"Search", "a SearchRequest has field number 99", encodeField(99, nil)},
+		{"Write", "Operation has field number 99", encodeField(1, encodeField(99, nil))},
 		{"Get", "invalid UTF-8", encodeField(1, []byte{0xff})},
 	} {
 		request := &emptypb.Empty{}

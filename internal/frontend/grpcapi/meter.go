@@ -3,7 +3,6 @@ package grpcapi
 import (
 	"errors"
 	"io"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -23,16 +22,11 @@ const (
 // maxMessageDepth bounds the recursion. Each level of "$or" is a map entry, a Condition and a Filter.
 const maxMessageDepth = 3 * (record.MaxAlternatives + 2)
 
-// closedMessages may have no unknown field, because dropping one would widen a filter or clear a value.
-var closedMessages = []protoreflect.MessageDescriptor{
-	new(lagboundv1.Condition).ProtoReflect().Descriptor(), new(lagboundv1.Filter).ProtoReflect().Descriptor(),
-	new(lagboundv1.Value).ProtoReflect().Descriptor(),
-}
-
 var errMalformedMessage = apierror.New(apierror.InvalidArgument, "the request is not a well-formed protocol buffer message")
 
 // wireField is one encoded field. descriptor is nil if the field is unknown.
 type wireField struct {
+	number     protowire.Number
 	descriptor protoreflect.FieldDescriptor
 	// content is set for a length-delimited field.
 	content     []byte
@@ -56,8 +50,17 @@ func consumeField(message protoreflect.MessageDescriptor, data []byte) (field wi
 	default:
 		length = protowire.ConsumeFieldValue(number, wireType, data[tagLength:])
 	}
-	field.descriptor = message.Fields().ByNumber(number)
+	field.number, field.descriptor = number, message.Fields().ByNumber(number)
 	return field, tagLength + length, protowire.ParseError(length)
+}
+
+// checkKnown refuses an unknown field in a message of the public API, because dropping it would change the request's meaning.
+func checkKnown(message protoreflect.MessageDescriptor, field wireField) error {
+	if field.descriptor != nil || message.ParentFile() != lagboundv1.File_lagbound_v1_lagbound_proto {
+		return nil
+	}
+	return apierror.New(apierror.InvalidArgument, "a %s has field number %d, which this node's release does not support",
+		message.Name(), field.number)
 }
 
 // messageMeter estimates the heap size of a message from its encoding, without
@@ -90,6 +93,9 @@ func (m *messageMeter) measureRequestFields(request protoreflect.MessageDescript
 			return offset, nil
 		case err != nil:
 			return 0, errMalformedMessage
+		}
+		if err := checkKnown(request, field); err != nil {
+			return 0, err
 		}
 		if err := m.countElement(field); err != nil {
 			return 0, err
@@ -170,10 +176,8 @@ func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, da
 		if err != nil {
 			return errMalformedMessage
 		}
-		if field.descriptor == nil && slices.Contains(closedMessages, message) {
-			number, _, _ := protowire.ConsumeTag(data)
-			return apierror.New(apierror.InvalidArgument, "a %s has field number %d, which this node's release does not support",
-				message.Name(), number)
+		if err := checkKnown(message, field); err != nil {
+			return err
 		}
 		if err := nested.measureField(field); err != nil {
 			return err
