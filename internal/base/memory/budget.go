@@ -26,6 +26,8 @@ type Budget struct {
 	available *semaphore.Weighted
 	// isGoverned makes a large TryReserve wait while the Go runtime exceeds its limit.
 	isGoverned atomic.Bool
+	// spareBytes is the governor's latest result of computeSpareBytes.
+	spareBytes atomic.Int64
 	input      inputThrottle
 	shares     [ClassCount]Share
 }
@@ -77,6 +79,10 @@ func (b *Budget) Name() string { return b.name }
 
 // Limit returns the budget's size in bytes.
 func (b *Budget) Limit() int64 { return b.limit }
+
+// GetMaxRequestBytes returns the most that one request may use while it keeps other large
+// requests out: the budget, and the memory that the node's records do not occupy.
+func (b *Budget) GetMaxRequestBytes() int64 { return b.limit + b.spareBytes.Load() }
 
 // Used returns the number of reserved bytes.
 func (b *Budget) Used() int64 { return b.used.Load() }

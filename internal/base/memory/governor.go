@@ -51,10 +51,19 @@ type reading struct {
 // getMargin is the part of the limit that is kept free for sudden growth.
 func (p Plan) getMargin() int64 { return max(p.Limit/25, 10*mebibyte) }
 
+// computeRuntimeCapacity returns what the memory outside the Go runtime and the margin leave of the limit.
+func (p Plan) computeRuntimeCapacity(current reading) int64 {
+	return p.Limit - p.getMargin() - max(current.resident-current.runtime, 0)
+}
+
+// computeSpareBytes returns how far the Go runtime can exceed its planned size.
+func (p Plan) computeSpareBytes(current reading) int64 {
+	return max(p.computeRuntimeCapacity(current)-p.GoRuntime, 0)
+}
+
 // computeLimits returns the Go runtime's limit, and the request memory to withhold.
 func (p Plan) computeLimits(current reading) (runtimeLimit, withheld int64) {
-	outside := max(current.resident-current.runtime, 0)
-	runtimeLimit = min(max(p.Limit-p.getMargin()-outside, p.GoRuntime*3/4), p.GoRuntime)
+	runtimeLimit = min(max(p.computeRuntimeCapacity(current), p.GoRuntime*3/4), p.GoRuntime)
 	pressure := (float64(current.live)/float64(runtimeLimit) - minPressureShare) / (1 - minPressureShare)
 	return runtimeLimit, int64(min(max(pressure, 0), 1) * maxWithheldShare * float64(p.Requests))
 }
@@ -74,6 +83,7 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 		current := readRuntime()
 		current.resident = getResidentBytes()
 		runtimeLimit, withheld := p.computeLimits(current)
+		requests.spareBytes.Store(p.computeSpareBytes(current))
 		// Setting the limit stops the world, so small changes are skipped.
 		if max(runtimeLimit-appliedLimit, appliedLimit-runtimeLimit) >= 2*mebibyte {
 			debug.SetMemoryLimit(runtimeLimit)

@@ -34,7 +34,24 @@ func (c *Condition) needsVersion2() bool { return c.Field >= KeyField || c.HasEx
 
 // Encode returns the bytes that DecodeFilter reads. Each condition has the oldest version that can hold it.
 func (f Filter) Encode() []byte {
-	var buffer Fields
+	return f.appendTo(slices.Grow(Fields(nil), f.computeMaxEncodedBytes()))
+}
+
+// computeMaxEncodedBytes lets Encode allocate once. Growth by append would take several times a large filter's size.
+func (f Filter) computeMaxEncodedBytes() (size int) {
+	const conditionBytes, valueBytes = 16, 2 + binary.MaxVarintLen64
+	f.VisitConditions(func(c *Condition) {
+		size += conditionBytes + binary.MaxVarintLen32*len(c.Alternatives)
+		for _, values := range [...][]Value{c.In, c.NotIn, c.All, {c.Lower.Value, c.Upper.Value}} {
+			for i := range values {
+				size += valueBytes + len(values[i].Keyword)
+			}
+		}
+	})
+	return size
+}
+
+func (f Filter) appendTo(buffer Fields) Fields {
 	for i := range f {
 		buffer = f[i].appendTo(buffer)
 	}
@@ -62,7 +79,9 @@ func (c *Condition) appendTo(buffer Fields) Fields {
 	if isVersion2 {
 		buffer = binary.AppendUvarint(appendValues(buffer, c.All), uint64(len(c.Alternatives)))
 		for _, alternative := range c.Alternatives {
-			buffer = wire.AppendBytes(buffer, alternative.Encode())
+			start := len(buffer)
+			buffer = alternative.appendTo(buffer)
+			buffer = slices.Insert(buffer, start, binary.AppendUvarint(nil, uint64(len(buffer)-start))...)
 		}
 	}
 	return buffer

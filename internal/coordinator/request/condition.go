@@ -3,6 +3,7 @@ package request
 import (
 	"slices"
 	"strings"
+	"unsafe"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -149,16 +150,19 @@ func parseOperand(field record.Field, message *lagboundv1.Value) (record.Value, 
 	if field.Type == record.KeywordList {
 		field.Type = record.Keyword
 	}
-	value, err := parseValue(field, message, nil)
+	var scratch [record.MaxKeywordBytes]byte
+	value, err := parseValue(field, message, scratch[:0])
 	switch {
 	case err != nil:
-		return value, err
+		return record.Value{}, err
 	case value.Type == record.Null:
-		return value, newInvalidError(" is null, expected a value of type %s", field.Type)
+		return record.Value{}, newInvalidError(" is null, expected a value of type %s", field.Type)
 	case field.ID == record.KeyField:
 		return record.NewKeyValue(record.NewKey(message.GetKeyword())), ValidateID("", message.GetKeyword())
 	}
-	return value, nil
+	// Nothing modifies a filter's keywords, so they can alias the message.
+	keyword := message.GetKeyword()
+	return record.Value{Type: value.Type, Int64: value.Int64, Keyword: unsafe.Slice(unsafe.StringData(keyword), len(keyword))}, nil
 }
 
 func parseValueList(field record.Field, operator operatorSet, list *lagboundv1.ValueList) ([]record.Value, error) {

@@ -46,6 +46,7 @@ func (c *call) readRequest(ctx context.Context, request proto.Message) error {
 	}
 	if err == nil {
 		c.protectConnection()
+		err = c.reservation.ChargeFilter(request)
 		c.reservation.ReleaseUnused()
 	}
 	return err

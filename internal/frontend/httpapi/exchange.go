@@ -100,6 +100,9 @@ func decodeBody[T any](e *exchange, decode func(jsonapi.Input) (T, error)) (resu
 	if e.body.isTimedOut = transfer.Stop(); e.body.isTimedOut {
 		return result, transfer.NewTimeoutError()
 	}
+	if err == nil {
+		err = e.reservation.ChargeFilter(result)
+	}
 	e.reservation.ReleaseUnused()
 	return result, err
 }
