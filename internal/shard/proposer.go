@@ -185,6 +185,17 @@ func resetTimer(timer *time.Timer, delay time.Duration, callback func()) *time.T
 	return timer
 }
 
+// GetOperationLimit returns the most operations that a command may have.
+func (r *Replica) GetOperationLimit() int {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	return r.getOperationLimitLocked()
+}
+
+func (r *Replica) getOperationLimitLocked() int {
+	return statemachine.ComputeOperationLimit(uint32(r.proposer.entryVersion), r.set.config.Builder.GetSchema())
+}
+
 func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Proposal) {
 	p := &r.proposer
 	header.Term = r.GetRaftStatus().Term
@@ -195,10 +206,12 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 		return header, nil
 	}
 	count, size, now := 1, p.queue[0].command.GetSize(), time.Now()
+	operationCount, operationLimit := statemachine.CountOperations(p.queue[0].command), r.getOperationLimitLocked()
 	for ; count < len(p.queue) && !statemachine.IsExclusive(p.queue[0].command); count++ {
 		next := p.queue[count]
 		size += next.command.GetSize()
-		if size > maxEntryBytes || next.dueAt.After(now) ||
+		operationCount += statemachine.CountOperations(next.command)
+		if size > maxEntryBytes || operationCount > operationLimit || next.dueAt.After(now) ||
 			statemachine.IsExclusive(next.command) || next.shortage != p.queue[0].shortage {
 			break
 		}

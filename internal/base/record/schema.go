@@ -119,3 +119,20 @@ func (s *Schema) FindField(name string) (Field, bool) {
 	}
 	return Field{}, false
 }
+
+// ComputeMaxFieldsBytes returns an upper bound on the encoded Fields of a record.
+func (s *Schema) ComputeMaxFieldsBytes() int {
+	const headerBytes, int64Bytes = 4, 10
+	size := 0
+	for _, field := range s.Fields {
+		switch field.Type {
+		case KeywordList:
+			return MaxFieldsBytes
+		case Keyword:
+			size += headerBytes + MaxKeywordBytes
+		default:
+			size += headerBytes + int64Bytes
+		}
+	}
+	return size
+}

@@ -42,6 +42,9 @@ func (b *Builder) SetSchema(schema *record.Schema) {
 	b.notify()
 }
 
+// GetSchema returns the latest schema.
+func (b *Builder) GetSchema() *record.Schema { return b.schema.Load() }
+
 // GetFieldStatus returns the current status, which is zero until the index is loaded.
 func (b *Builder) GetFieldStatus() FieldStatus {
 	if current := b.run.Load(); current != nil {

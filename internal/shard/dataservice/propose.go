@@ -3,6 +3,7 @@ package dataservice
 import (
 	"context"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -37,4 +38,42 @@ func (s *Service) execute(
 ) *peerpb.Refusal {
 	_, refusal := s.waitForResult(ctx, keyRange, s.propose(replica, command, elastic))
 	return refusal
+}
+
+// writeProposal is a write that was divided by the operation limit of its replica.
+type writeProposal struct {
+	replica    *shard.Replica
+	isElastic  bool
+	firstPart  *shard.Proposal
+	laterParts []*statemachine.Write
+}
+
+func (s *Service) proposeWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *writeProposal {
+	parts := write.Divide(replica.GetOperationLimit())
+	return &writeProposal{replica, isElastic, s.propose(replica, parts[0], isElastic), parts[1:]}
+}
+
+// waitForWrite proposes each later part once its predecessor is applied, so that a refusal cannot reorder operations.
+func (s *Service) waitForWrite(
+	ctx context.Context, write *statemachine.Write, proposal *writeProposal,
+) (statemachine.Result, *peerpb.Refusal) {
+	keyRange := write.GetRange()
+	result, refusal := s.waitForResult(ctx, keyRange, proposal.firstPart)
+	if refusal != nil {
+		return result, refusal
+	}
+	for _, part := range proposal.laterParts {
+		if result.IsTruncated() || ctx.Err() != nil {
+			break
+		}
+		next, refusal := s.waitForResult(ctx, keyRange, s.propose(proposal.replica, part, proposal.isElastic))
+		if refusal.GetError().GetCode() == apierror.OutcomeUnknown {
+			return statemachine.Result{}, refusal
+		} else if refusal != nil {
+			break // Any other refusal would say that the earlier parts had no effect.
+		}
+		result.Append(next)
+	}
+	result.DeferRemaining(statemachine.CountOperations(write))
+	return result, nil
 }

@@ -120,7 +120,7 @@ func (p *purgeStep) decodeMatches(response *peerpb.QueryResponse, err error) (ke
 func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.Refusal {
 	isLastPage := len(keys) < purgePageSize
 	for {
-		count := min(len(keys), purgeBatchSize)
+		count := min(len(keys), purgeBatchSize, p.replica.GetOperationLimit())
 		command := &statemachine.Purge{ID: p.request.GetPurgeId(), Filter: p.filter, Keys: keys[:count], Done: isLastPage && count == len(keys)}
 		proposal := p.service.propose(p.replica, command, true)
 		result, refusal := p.service.waitForResult(ctx, p.request.GetRange().ToRange(), proposal)

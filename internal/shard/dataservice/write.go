@@ -27,7 +27,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		}
 	}
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
-	proposals := make([]*shard.Proposal, len(writes))
+	proposals := make([]*writeProposal, len(writes))
 	deadline, isExpired := request.GetDeadline().ToTime()
 	for i, write := range writes {
 		replica, refusal := s.findReplica(write.GetRange())
@@ -37,7 +37,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		response.Results[i] = &peerpb.ShardWriteResult{Refusal: refusal}
 		if refusal == nil {
 			write.Deadline = deadline
-			proposals[i] = s.propose(replica, write, request.GetWrites()[i].GetElastic())
+			proposals[i] = s.proposeWrite(replica, write, request.GetWrites()[i].GetElastic())
 		}
 	}
 	for i, proposal := range proposals {
@@ -46,7 +46,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		}
 		result := response.Results[i]
 		var applied statemachine.Result
-		applied, result.Refusal = s.waitForResult(ctx, writes[i].GetRange(), proposal)
+		applied, result.Refusal = s.waitForWrite(ctx, writes[i], proposal)
 		result.Versions, result.Found = applied.Versions, applied.Found
 		for _, failure := range applied.Errors {
 			result.Errors = append(result.Errors, &peerpb.OperationError{
