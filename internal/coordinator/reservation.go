@@ -13,6 +13,8 @@ const (
 	// reservationStep keeps a request from touching the shared budget per record.
 	reservationStep    = 16 << 10
 	overloadRetryDelay = 50 * time.Millisecond
+	// shardBytes is what a request holds for each shard that it asks: its range, barrier or proposal, and refusals.
+	shardBytes = 1 << 10
 )
 
 // reservation is one request's share of the budget. It is not safe for

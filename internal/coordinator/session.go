@@ -73,6 +73,11 @@ func (s *session) runOnAvailableShards(
 	if err := s.router.GetTable().State.CheckFilterSupport(selection.Filter); err != nil {
 		return nil, err
 	}
+	shardMemory := reservation{budget: s.memory.budget}
+	defer shardMemory.release()
+	if err := shardMemory.reserveHeadroom(shardBytes * len(s.router.GetTable().Shards)); err != nil {
+		return nil, err
+	}
 	allowPartial, fanOut := selection.AllowPartial, s.fanOut.bounded
 	if selection.Strong {
 		fanOut = s.fanOut.strong
@@ -110,9 +115,9 @@ func (s *session) runOnAvailableShards(
 		for _, failure := range s.failures {
 			for _, shard := range table.FindOverlapping(failure.Range) {
 				missingRanges = append(missingRanges, shard.Range)
-				ranges, _ = routing.RemoveRange(ranges, shard.Range)
 			}
 		}
+		ranges = record.Complement(missingRanges)
 	}
 }
 

@@ -51,7 +51,8 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	memory := reservation{budget: c.budget, class: getMemoryClass(messages)}
 	defer memory.release()
 	// The charge is capped, so that it fits beside the largest request.
-	if err := memory.reserveHeadroom(min(encodedCopies*size+operationBytes*len(messages), int(c.budget.Limit()/6))); err != nil {
+	charge := encodedCopies*size + operationBytes*len(messages) + shardBytes*min(len(messages), len(table.Shards))
+	if err := memory.reserveHeadroom(min(charge, int(c.budget.Limit()/6))); err != nil {
 		return nil, err
 	}
 	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)

@@ -94,7 +94,7 @@ func Complement(ranges []Range) []Range {
 		if keyRange.Last == math.MaxUint64 {
 			return gaps
 		}
-		first = keyRange.Last + 1
+		first = max(first, keyRange.Last+1)
 	}
 	return append(gaps, Range{First: first, Last: math.MaxUint64})
 }

@@ -204,12 +204,13 @@ func (g *Gather[T]) handleFailure(ctx context.Context, failed Assignment, exclud
 func (g *Gather[T]) handleRefusals(ctx context.Context, part Part[T], refusals []*peerpb.Refusal, excluded []transport.NodeID) outcome[T] {
 	refused := Assignment{Node: part.Node}
 	table := g.Router.GetTable()
-	for _, refusal := range refusals {
+	refusedRanges := make([]record.Range, len(refusals))
+	for i, refusal := range refusals {
 		g.Router.ApplyHints(refusal.Shards...)
-		var inside []record.Range
-		part.Ranges, inside = RemoveRange(part.Ranges, refusal.Range.ToRange())
-		refused.Ranges = append(refused.Ranges, inside...)
+		// The response stays in memory while other nodes are asked.
+		refusedRanges[i], refusal.Shards = refusal.Range.ToRange(), nil
 	}
+	part.Ranges, refused.Ranges = RemoveRange(part.Ranges, refusedRanges...)
 	var result outcome[T]
 	if len(part.Ranges) > 0 {
 		result.parts = []Part[T]{part}

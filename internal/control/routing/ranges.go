@@ -2,6 +2,7 @@ package routing
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -11,22 +12,21 @@ func intersectRanges(a, b record.Range) record.Range {
 	return record.Range{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
 }
 
-// RemoveRange divides ranges into the parts outside and inside of removed.
-func RemoveRange(ranges []record.Range, removed record.Range) (outside, inside []record.Range) {
+// RemoveRange divides ranges into the parts outside and inside of removed, whose elements may overlap.
+func RemoveRange(ranges []record.Range, removed ...record.Range) (outside, inside []record.Range) {
+	remaining := record.Complement(removed)
+	return intersectRangeLists(ranges, remaining), intersectRangeLists(ranges, record.Complement(remaining))
+}
+
+// intersectRangeLists returns the parts of ranges that lie in sorted, whose elements are disjoint.
+func intersectRangeLists(ranges, sorted []record.Range) (parts []record.Range) {
 	for _, keyRange := range ranges {
-		if !keyRange.Overlaps(removed) {
-			outside = append(outside, keyRange)
-			continue
-		}
-		inside = append(inside, intersectRanges(keyRange, removed))
-		if keyRange.First < removed.First {
-			outside = append(outside, record.Range{First: keyRange.First, Last: removed.First - 1})
-		}
-		if keyRange.Last > removed.Last {
-			outside = append(outside, record.Range{First: removed.Last + 1, Last: keyRange.Last})
+		i := sort.Search(len(sorted), func(i int) bool { return sorted[i].Last >= keyRange.First })
+		for ; i < len(sorted) && sorted[i].First <= keyRange.Last; i++ {
+			parts = append(parts, intersectRanges(keyRange, sorted[i]))
 		}
 	}
-	return outside, inside
+	return parts
 }
 
 // ContainsKey reports whether one of ranges contains key.

@@ -127,3 +127,13 @@ func TestRemoveRangePartitionsKeys(t *testing.T) {
 		require.Equal(t, original.Contains(hash) && removed.Contains(hash), slices.ContainsFunc(inside, containsHash))
 	})
 }
+
+func TestRemovingManyRangesAllocatesLittle(t *testing.T) {
+	ranges := record.FullRange.Divide(1024)
+	removed := append([]record.Range{{Last: ranges[999].Last}}, ranges[1:900]...)
+	allocationCount := testing.AllocsPerRun(1, func() { RemoveRange(ranges, removed...) })
+	require.Less(t, int(allocationCount), len(removed)/2)
+	outside, inside := RemoveRange(ranges, removed...)
+	require.Equal(t, ranges[1000:], outside)
+	require.Equal(t, ranges[:1000], inside)
+}
