@@ -13,7 +13,6 @@ var repeatablePolicy = callPolicy{isLongRunning: true, kind: mutationCall}
 // fails with NotFound if the snapshot is lost, and the caller then starts that
 // key range again.
 func (c *Client) ReadBackup(ctx context.Context, request *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
-	request = &lagboundv1.ReadBackupRequest{FirstHash: request.GetFirstHash(), Cursor: request.GetCursor(), SupportsLists: true}
 	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.ReadBackup, request)
 }
 

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -28,7 +27,7 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 		return nil, err
 	}
 	// A backup of a partly restored cluster would look complete.
-	if err := cmp.Or(table.State.CheckReadable(), checkListSupport(table.State.Schema, message)); err != nil {
+	if err := table.State.CheckReadable(); err != nil {
 		return nil, err
 	}
 	clusterID := table.State.ClusterID
@@ -43,24 +42,11 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 	if err != nil {
 		return nil, err
 	}
-	// A list may have been declared during the call.
-	if err := checkListSupport(c.cluster.GetState().Schema, message); err != nil {
-		return nil, err
-	}
 	response.LastHash, response.MaxVersion = cursor.LastHash, cursor.MaxVersion
 	if !isDone {
 		response.NextCursor = cursor.Encode(clusterID)
 	}
 	return response, nil
-}
-
-// checkListSupport refuses a caller that may record a list as another type, as release 0.3.0 does.
-func checkListSupport(schema *record.Schema, message *lagboundv1.ReadBackupRequest) error {
-	if message.SupportsLists || schema.CountListFields() == 0 {
-		return nil
-	}
-	return apierror.New(apierror.InvalidArgument,
-		"the cluster has a keyword_list field, but supports_lists is false: run `lagbound backup` of release 0.5.0 or later")
 }
 
 func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, firstHash uint64) (cursor request.BackupCursor, err error) {

@@ -32,10 +32,10 @@ func (s *Snapshot) containsHash(hash uint64) bool { return s.FirstHash <= hash &
 // if it is complete. It asks getClient for the client of each later page, and
 // for another if that one has no connection.
 func (c *Client) ReadSnapshot(ctx context.Context, firstHash uint64, getClient func() *Client) {
-	response, call := invoke(ctx, c, c.Service.ReadBackup, &lagboundv1.ReadBackupRequest{FirstHash: firstHash, SupportsLists: true})
+	response, call := invoke(ctx, c, c.Service.ReadBackup, &lagboundv1.ReadBackupRequest{FirstHash: firstHash})
 	snapshot := Snapshot{Start: call.Start, End: call.End, FirstHash: firstHash, LastHash: response.GetLastHash()}
 	for response.GetNextCursor() != "" {
-		request := &lagboundv1.ReadBackupRequest{Cursor: response.NextCursor, SupportsLists: true}
+		request := &lagboundv1.ReadBackupRequest{Cursor: response.NextCursor}
 		for isPending := true; isPending; isPending = call.Code == NotSent && ctx.Err() == nil {
 			next := getClient()
 			response, call = invoke(ctx, next, next.Service.ReadBackup, request)

@@ -110,7 +110,7 @@ func TestStalledMoveAndOpenBackupDoNotStopSlotReuse(t *testing.T) {
 	m.waitUntilIndexed()
 	m.begin(m.sender, m.pauseDestination())
 	m.WaitUntil("a backup's snapshot is open", func(ctx context.Context) error {
-		_, err := m.sender.client.Service.ReadBackup(ctx, &lagboundv1.ReadBackupRequest{SupportsLists: true})
+		_, err := m.sender.client.Service.ReadBackup(ctx, &lagboundv1.ReadBackupRequest{})
 		return err
 	})
 	m.Write([]*testNode{m.sender}, generateDeletes(listWriteIDs(records)...)...)

@@ -2,7 +2,6 @@ package features_test
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -16,24 +15,23 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
-func TestBackupOfListsRefusesACallerThatMayNotKnowThem(t *testing.T) {
+// The requests are those of release 0.4.0.
+func TestBackupOfListsNeedsNoOption(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
 	connection, err := grpc.NewClient(c.GetEndpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	defer connection.Close()
 	service := lagboundv1.NewLagboundClient(connection)
+	c.requireSuccess("index add sizes keyword_list")
+	c.requireSuccess(`put a {"fields":{"sizes":["41"]}}`)
+
 	opened, err := service.ReadBackup(t.Context(), &lagboundv1.ReadBackupRequest{})
 	require.NoError(t, err)
-
-	c.requireSuccess("index add sizes keyword_list")
-	for _, cursor := range []string{"", opened.NextCursor} {
-		_, err = service.ReadBackup(t.Context(), &lagboundv1.ReadBackupRequest{Cursor: cursor})
-		require.ErrorContains(t, err, "supports_lists is false")
-	}
-	c.requireSuccess("backup " + t.TempDir())
-	status, response := c.sendHTTP(http.MethodPost, "/v1/backup/read", "{}")
-	require.Equal(t, http.StatusOK, status, response)
+	page, err := service.ReadBackup(t.Context(), &lagboundv1.ReadBackupRequest{Cursor: opened.NextCursor})
+	require.NoError(t, err)
+	require.Len(t, page.Records, 1)
+	require.Equal(t, "keyword_list", page.Records[0].Fields["sizes"].GetTypeName())
 }
 
 // A new cluster numbers its fields by name, and a field from ID 32 takes one more byte.

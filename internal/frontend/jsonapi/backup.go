@@ -6,7 +6,7 @@ import (
 
 // DecodeReadBackupRequest decodes the body that opens or reads a snapshot.
 func DecodeReadBackupRequest(input Input) (*lagboundv1.ReadBackupRequest, error) {
-	request, err := decode(input, func(d *decoder, request *lagboundv1.ReadBackupRequest) error {
+	return decode(input, func(d *decoder, request *lagboundv1.ReadBackupRequest) error {
 		return d.readOptions([]string{"first_hash", "cursor"}, func(key string) (err error) {
 			if key == "cursor" {
 				request.Cursor, err = d.readString()
@@ -16,11 +16,6 @@ func DecodeReadBackupRequest(input Input) (*lagboundv1.ReadBackupRequest, error)
 			return err
 		})
 	})
-	if err == nil {
-		// Unlike an unknown protobuf field, a JSON array is visible to every caller.
-		request.SupportsLists = true
-	}
-	return request, err
 }
 
 // DecodeBeginRestoreRequest decodes the body that begins a restore.
