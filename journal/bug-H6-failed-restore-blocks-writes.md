@@ -19,4 +19,4 @@
 `TestAbortedRestoreLeavesAnEmptyOpenCluster` failed before the fix. An abort after `CAPACITY_EXCEEDED` deleted 45,433 records in 2.2 s.
 
 **Cost.** A new call and flag, and metadata state version 3. An abort after the confirmation needs every node to be upgraded.
-It raises the shards' versions, so a later restore raises the backup's, as in any emptied cluster.
+If it deletes records, a later restore raises the backup's versions, as in any emptied cluster.

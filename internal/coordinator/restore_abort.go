@@ -74,8 +74,12 @@ func (c *Coordinator) advanceAbort(ctx context.Context, state *cluster.State) er
 	}
 	if totals.RecordCount > 0 {
 		purge.AddUnfilteredJob(state)
-	} else {
-		state.Restore = cluster.Restore{}
+		return nil
 	}
+	// The delete of a restored record would have exceeded the limit.
+	if totals.MaxVersion == getVersionLimit(state.Restore) {
+		state.SkippedVersions = cluster.SkippedVersions{After: max(state.Restore.MinVersion, 1) - 1, Last: totals.MaxVersion}
+	}
+	state.Restore = cluster.Restore{}
 	return nil
 }

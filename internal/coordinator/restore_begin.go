@@ -184,9 +184,10 @@ func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, 
 	return nil
 }
 
-// raiseRestoredVersions makes the restore in state store only versions above usedVersion.
-func raiseRestoredVersions(state *cluster.State, usedVersion uint64) error {
-	if usedVersion == 0 {
+// raiseRestoredVersions makes the restore in state store only versions above those that were given out.
+// shardVersion is the highest version of any shard.
+func raiseRestoredVersions(state *cluster.State, shardVersion uint64) error {
+	if shardVersion == 0 {
 		return nil
 	}
 	for _, node := range state.Nodes {
@@ -196,8 +197,11 @@ func raiseRestoredVersions(state *cluster.State, usedVersion uint64) error {
 					"upgrade it, or use a new cluster", node.Name)
 		}
 	}
-	state.Restore.MinVersion = usedVersion + 1
+	state.Restore.MinVersion = shardVersion + 1
 	state.Restore.VersionFloor = max(state.Restore.VersionFloor, state.Restore.MinVersion)
+	if shardVersion == state.SkippedVersions.Last {
+		state.Restore.MinVersion = state.SkippedVersions.After + 1
+	}
 	return nil
 }
 

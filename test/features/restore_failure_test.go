@@ -158,3 +158,32 @@ func TestLateRepeatsChangeNoLaterRestore(t *testing.T) {
 		require.Equal(t, step.expectedBackupID, c.getStatus().RestoringBackupId, "step %d", i)
 	}
 }
+
+func TestAbortsWithoutRecordsDoNotRaiseRestoredVersions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 2)
+	loadRecords := func(records ...*lagboundv1.Record) {
+		begin := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: c.getStatus().Schema, MaxVersion: 9}
+		_, err := c.client.BeginRestore(t.Context(), begin)
+		require.NoError(t, err)
+		_, err = c.client.RestoreRecords(t.Context(), &lagboundv1.RestoreRecordsRequest{BackupId: "b1", Records: records})
+		require.NoError(t, err)
+	}
+	restoreAfterAborts := func() (version uint64) {
+		for range 2 {
+			loadRecords()
+			require.Contains(t, c.requireSuccess("restore --abort"), "Aborted")
+		}
+		loadRecords(&lagboundv1.Record{Id: "m1", Version: 7})
+		_, err := c.client.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b1", RecordCount: 1})
+		require.NoError(t, err)
+		restored, err := c.client.Get(t.Context(), &lagboundv1.GetRequest{Id: "m1"})
+		require.NoError(t, err)
+		return restored.Record.Version
+	}
+	require.EqualValues(t, 7, restoreAfterAborts())
+
+	deleted, err := c.client.Delete(t.Context(), &lagboundv1.DeleteRequest{Id: "m1"})
+	require.NoError(t, err)
+	require.Equal(t, deleted.Version+1, restoreAfterAborts())
+}

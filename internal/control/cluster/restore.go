@@ -30,6 +30,13 @@ type Restore struct {
 	Done     bool `json:"done"`
 }
 
+// SkippedVersions are those above After and up to Last. The abort of a restore without records has
+// raised every shard to Last, but gave out none of them.
+type SkippedVersions struct {
+	After uint64 `json:"after"`
+	Last  uint64 `json:"last"`
+}
+
 // GetRestoringBackupID returns the backup whose restore is in progress, or "".
 func (s *State) GetRestoringBackupID() string {
 	if s.Restore.Done {

@@ -68,6 +68,8 @@ type State struct {
 	Restore Restore `json:"restore,omitzero"`
 	Expiry  Expiry  `json:"expiry,omitzero"`
 
+	SkippedVersions SkippedVersions `json:"skipped_versions,omitzero"`
+
 	// RequestIDs identifies the newest administrative requests, oldest first.
 	RequestIDs []uint64 `json:"request_ids,omitempty"`
 }
@@ -240,7 +242,7 @@ type encodedState struct {
 // getFormatVersion returns the oldest version that holds all of s.
 func (s *State) getFormatVersion() byte {
 	switch {
-	case len(s.Incarnations) > 0, s.Restore.Compared, s.Restore.Aborting, len(s.RequestIDs) > 0:
+	case len(s.Incarnations) > 0, s.Restore.Compared, s.Restore.Aborting, s.SkippedVersions.Last > 0, len(s.RequestIDs) > 0:
 		return newestStateFormatVersion
 	case s.Schema.CountListFields() > 0:
 		return listStateFormatVersion
