@@ -11,7 +11,6 @@ The repeated command was then refused.
 which records them too. A member in `lost_nodes` marks an unfinished recovery: `status` warns of it, and no empty node takes its name
 until the command is repeated. Nodes of 0.4.0 already keep the data of every ID in that list.
 
-**Test.** `TestLostNodesKeepTheirDataAfterAnInterruptedRecovery` failed before the fix. The recovery tests gave an attempt 1.5 s or more, and failed
-on a busy machine when one succeeded after its timeout. All attempts now share the overall timeout.
+**Test.** `TestLostNodesKeepTheirDataAfterAnInterruptedRecovery` failed before the fix.
 
 **Cost.** One more metadata update. After an interruption, redundancy returns only once `recover` is repeated.

@@ -39,7 +39,10 @@ func TestLostNodesKeepTheirDataAfterAnInterruptedRecovery(t *testing.T) {
 	})
 	warnings := strings.Join(c.GetStatus(survivor).Warnings, "\n")
 	if strings.Contains(warnings, warning) {
-		c.waitForRecovery(survivor, lost)
+		// An attempt must not succeed after its timeout, because the waiting nodes then take the names in the request.
+		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+		defer cancel()
+		c.WaitUntil("the recovery succeeds", func(context.Context) error { return survivor.recoverWithout(ctx, lost) })
 	}
 	c.WaitUntilRepaired()
 	c.Converge()

@@ -22,16 +22,9 @@ func (n *testNode) recoverWithout(ctx context.Context, lost []*testNode) error {
 	return err
 }
 
-// waitForRecovery abandons no attempt early, because one that succeeds unseen leaves nothing to recover.
-func (c *testCluster) waitForRecovery(coordinator *testNode, lost []*testNode) {
-	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
-	defer cancel()
-	c.WaitUntil("the recovery succeeds", func(context.Context) error { return coordinator.recoverWithout(ctx, lost) })
-}
-
 // recoverAndConverge starts the lost nodes on their old directories after the recovery.
 func (c *testCluster) recoverAndConverge(coordinator *testNode, lost []*testNode) {
-	c.waitForRecovery(coordinator, lost)
+	c.WaitUntil("the recovery succeeds", func(ctx context.Context) error { return coordinator.recoverWithout(ctx, lost) })
 	c.Write(c.getNodes(lost...), generatePuts(5000, 100)...)
 	forEach(lost, (*testNode).start)
 	c.WaitUntilRepaired()

@@ -69,3 +69,26 @@ func TestRecoverDeclaresTheFieldsOfLostSchemaChanges(t *testing.T) {
 	}
 	requireReadable()
 }
+
+func TestRepeatOfAFinishedRecoverySucceeds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	c.putRecords("a", 100)
+	c.requireHealthy(100)
+	for _, node := range lost {
+		node.Kill()
+	}
+	c.recoverWithout(survivor, lost...)
+	feed, err := c.client.ReadChanges(newContext(t), &lagboundv1.ReadChangesRequest{})
+	require.NoError(t, err)
+
+	c.recoverWithout(survivor, lost...)
+	_, err = c.client.ReadChanges(newContext(t), &lagboundv1.ReadChangesRequest{Cursor: feed.Cursor})
+	require.NoError(t, err, "a second recovery would expire the cursor")
+	requireFailure(t, "nothing to recover", buildRecoverArguments(survivor, lost)...)
+	c.replaceDisks(lost...)
+	c.requireHealthy(100)
+	lost[0].Kill()
+	requireFailure(t, "nothing to recover", buildRecoverArguments(survivor, lost[:1], "--accept-data-loss")...)
+}

@@ -46,6 +46,9 @@ func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverReques
 	}
 	isResumed := plan.isResumed || slices.ContainsFunc(r.lost, plan.state.isBeingRecovered)
 	if len(plan.shardIDs) == 0 && !plan.isMetadataLost && !isResumed {
+		if request.AcceptDataLoss && plan.state.hasFinishedRecovery(r.lost) {
+			return &lagboundv1.RecoverResponse{Recovered: true}, nil
+		}
 		return nil, apierror.New(apierror.InvalidArgument,
 			"every shard and the metadata have a live majority, so there is nothing to recover; replace or decommission %s",
 			strings.Join(r.state.listNames(r.lost), ", "))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -27,6 +28,21 @@ func (s *State) beginRecovery(lost []transport.NodeID) {
 // isBeingRecovered reports whether a recovery without the member id has begun, and has yet to retire it.
 func (s *State) isBeingRecovered(id transport.NodeID) bool {
 	return slices.Contains(s.LostNodes, id) && s.FindNode(id) != nil
+}
+
+// computeVacantID returns the ID that holds the name of a lost node from the end of its recovery until its replacement.
+func computeVacantID(lost transport.NodeID) transport.NodeID {
+	return transport.NodeID(record.NewKey(fmt.Sprintf("vacant-%d", uint64(lost))).Hash() | 1)
+}
+
+// hasFinishedRecovery reports whether a recovery has left each of ids in the position of a lost node.
+func (s *State) hasFinishedRecovery(ids []transport.NodeID) bool {
+	for _, id := range ids {
+		if !slices.ContainsFunc(s.LostNodes, func(lost transport.NodeID) bool { return computeVacantID(lost) == id }) {
+			return false
+		}
+	}
+	return true
 }
 
 // describeUnfinishedRecovery names the members for which isLost holds, or returns "" if there are none.

@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -202,7 +201,7 @@ func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]su
 		if node := s.FindNode(id); node != nil {
 			vacant := *node
 			// Its successor must know LostNodes, and the entry that the recovery has written.
-			vacant.ID, vacant.EntryVersion = transport.NodeID(rand.Uint64()|1), statemachine.EntryVersion
+			vacant.ID, vacant.EntryVersion = computeVacantID(id), statemachine.EntryVersion
 			s.replaceNode(node, vacant)
 		}
 	}
