@@ -139,8 +139,9 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 
 // checkEncodable rejects an operation that would make its whole request fail.
 func checkEncodable(operation *lagboundv1.Operation, byteCount int) *Error {
-	if byteCount > maxBatchBytes {
-		return newError(InvalidArgument, "operation has %d bytes, the limit is %d, of which %d for payload", byteCount, maxBatchBytes, record.MaxPayloadBytes)
+	if byteCount > record.MaxGRPCFieldBytes {
+		return newError(InvalidArgument, "operation has %d bytes, the limit is %d, of which %d for payload",
+			byteCount, record.MaxGRPCFieldBytes, record.MaxPayloadBytes)
 	}
 	if !utf8.ValidString(operation.GetId()) {
 		return newError(InvalidArgument, "id %.256q is not valid UTF-8", operation.GetId())

@@ -129,6 +129,12 @@ func TestUnencodableOperationFailsAlone(t *testing.T) {
 	require.Equal(t, []string{"1"}, store.getPayloads("a"))
 }
 
+func TestOperationAboveTheNodesLimitIsNotSent(t *testing.T) {
+	client := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address)
+	response := writeOperations(t, client, newPut("a", "1"), newPut("b", strings.Repeat("1", record.MaxGRPCFieldBytes)))
+	require.Equal(t, []Code{0, InvalidArgument}, getCodes(response))
+}
+
 func TestWriteBypassesNodeThatHoldsIt(t *testing.T) {
 	store := newFakeStore()
 	partitioned := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {

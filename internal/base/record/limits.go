@@ -12,6 +12,7 @@ const (
 	MaxFieldCount          = 64
 	MaxBatchSize           = 1000
 	MaxRequestBytes        = 16 << 20
+	MaxGRPCFieldBytes      = 1 << 20
 	MaxResultCount         = 1000
 	MaxFilterValues        = 1000
 	MaxListLength          = 64

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 )
 
@@ -20,7 +21,7 @@ const (
 	chunkBytes = 256 << 10
 	// maxFieldBytes bounds one top-level field, such as an operation, which is
 	// buffered whole. Only an "$or" with thousands of long values reaches it.
-	maxFieldBytes = 1 << 20
+	maxFieldBytes = record.MaxGRPCFieldBytes
 )
 
 // transportStream is the part of grpc-go's server stream that gives a message's
