@@ -56,14 +56,20 @@ func (r *QueryRequest) encodeConsistency() lagboundv1.Consistency {
 
 func decodeRecord(record *lagboundv1.Record) Record {
 	fields := record.GetFields()
-	return Record{
+	decoded := Record{
 		ID: record.GetId(), Version: record.GetVersion(), Distance: float64(record.GetDistance()),
 		Content: Content{
 			Seller: fields["seller"].GetKeyword(), Category: fields["category"].GetKeyword(),
 			Price: fields["price"].GetInt64(), ExpiresAt: fields["expires_at"].GetInt64(), Sizes: decodeList(fields["sizes"]),
-			Embedding: identifyEmbedding(record.GetEmbedding()), Payload: record.GetPayload(),
 		},
 	}
+	if record.HasEmbedding() {
+		decoded.Content.Embedding = identifyEmbedding(record.Embedding)
+	}
+	if record.HasPayload() {
+		decoded.Content.Payload = record.Payload
+	}
+	return decoded
 }
 
 func decodeList(value *lagboundv1.Value) List {

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
 // padPayload repeats some of the tokens in a JSON array: one in 8 beyond the 512 bytes
@@ -22,6 +24,9 @@ func padPayload(token string) string {
 
 // unpadPayload inverts padPayload. For any other text, it returns a payload that no write has.
 func unpadPayload(payload string) string {
+	if payload == lagboundv1.UnreadPayload {
+		return payload
+	}
 	if token, _, _ := strings.Cut(strings.TrimPrefix(payload, "["), ","); padPayload(token) == payload {
 		return strings.Clone(token)
 	}
