@@ -105,7 +105,7 @@ func TestDashboardShowsClusterAndSearches(t *testing.T) {
 
 	b.runActions(chromedp.SetValue(chromedp.CSS("#consistency"), "strong"))
 	b.submitSearch("", `{"price": 9007199254740993}`)
-	b.waitForText("#results", markup+"9007199254740993"+markup+markup)
+	b.waitForText("#results", markup+"9007199254740993"+markup+strconv.Quote(markup))
 	require.Equal(t, "0 Lagbound", b.evaluate(t, "document.querySelectorAll('main img').length + ' ' + document.title"))
 	b.submitSearch("[1, 19]", `{"seller": "a"}`)
 	b.waitForText("#results tr:nth-child(2)", "a190.0000")

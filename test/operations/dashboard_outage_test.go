@@ -44,7 +44,7 @@ func TestOutageShowsNoFalseFigures(t *testing.T) {
 
 // partialOutageStatus takes the figures that every node shares.
 const partialOutageStatus = `{
-	"record_count": 7, "max_index_lag_ms": 3, "lag_bound_ms": 5000, "tombstone_count": 0, "warnings": [],
+	"record_count": 7, "max_index_lag_ms": 3, "lag_bound_ms": 5000, "tombstone_count": 0, "warnings": [], "missing_shards": [2],
 	"schema": {"dimensions": 2, "metric": "l2", "fields": {}},
 	"purges": [{"purge_id": "4", "state": "running", "deleted_count": 1200}],
 	"indexes": [{"field": "color", "state": "building", "progress": 0.25}, {"field": "price", "state": "ready", "progress": 1}],
@@ -78,7 +78,7 @@ func TestDashboardShowsPartialOutageAndRevokedToken(t *testing.T) {
 	b.waitForText("#summary", "Records7unknown in 1 of 2 shards")
 	b.waitForText("#summary", "Index lag3 msunknown in 1 of 2 shards")
 	b.waitForText("#placement", "n2live7 of 901 MiB of 4 MiB")
-	b.waitForText("#purges", "#4running1,200")
+	b.waitForText("#purges", "#4blocked1,200")
 	b.waitForText("#jobs", "Repairrunning1 of 3 replicas serving, 1 recoveringIndex on colorbuilding25%")
 	require.Equal(t, "n9,n11,n2,n10",
 		b.evaluate(t, "[...document.querySelectorAll('#placement td:first-child')].map((cell) => cell.textContent)"))

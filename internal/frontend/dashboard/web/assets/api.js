@@ -4,6 +4,8 @@ import { getElement } from "./dom.js";
 
 const TOKEN_KEY = "lagbound-token";
 const REQUEST_TIMEOUT_MS = 15000;
+// A node's limit on all headers of a request.
+const MAX_TOKEN_LENGTH = 8192;
 
 let pendingPrompt = null;
 
@@ -13,8 +15,13 @@ function promptForToken(message) {
     getElement("token-error").textContent = message;
     getElement("token-form").onsubmit = (event) => {
       event.preventDefault();
-      sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
+      const token = getElement("token").value.trim();
       event.target.reset();
+      if (token.length > MAX_TOKEN_LENGTH) {
+        getElement("token-error").textContent = `The token has ${token.length} characters, above the limit of ${MAX_TOKEN_LENGTH}.`;
+        return;
+      }
+      sessionStorage.setItem(TOKEN_KEY, token);
       dialog.close();
     };
     dialog.onclose = () => {
@@ -26,12 +33,12 @@ function promptForToken(message) {
   return pendingPrompt;
 }
 
-// Keeps the digits of an int64 that a JavaScript number would round.
-function preserveLargeInteger(_key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value;
+// The body of a 431, or of a proxy's error, is not JSON.
+function parseError(status, text) {
+  return /^\{"error":/.test(text) ? JSON.parse(text).error : { code: `HTTP ${status}`, message: text };
 }
 
-// Sends a POST if body, which is JSON text, is given, and otherwise a GET.
+// Sends a POST if body, which is JSON text, is given, and otherwise a GET. Returns the text of the response.
 export async function callApi(path, body) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
@@ -41,9 +48,11 @@ export async function callApi(path, body) {
       headers: { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
-    const result = JSON.parse(await response.text(), preserveLargeInteger);
-    if (response.ok) return result;
-    if (response.status !== 401) throw new Error(`${result.error.code}: ${result.error.message}`);
-    await promptForToken(token ? result.error.message : "");
+    const text = await response.text();
+    if (response.ok) return text;
+    const { code, message } = parseError(response.status, text);
+    const isTokenRefused = response.status === 401 || (response.status === 431 && token);
+    if (!isTokenRefused) throw new Error(`${code}: ${message}`);
+    await promptForToken(token ? message : "");
   }
 }

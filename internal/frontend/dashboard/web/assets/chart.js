@@ -38,13 +38,15 @@ export class Chart {
     this.#draw();
   }
 
-  // Returns the series with the highest peaks, in order of name.
+  // Returns the series with the highest peak and those with the highest latest values, in order of name.
   #selectSeries() {
     const peaks = new Map();
     for (const { values } of this.#samples) {
       for (const [name, value] of values) peaks.set(name, Math.max(value, peaks.get(name) ?? 0));
     }
-    const names = [...peaks.keys()].sort((a, b) => peaks.get(b) - peaks.get(a)).slice(0, MAX_SERIES_COUNT);
+    const getLatest = (name) => this.#samples.at(-1).values.get(name) ?? 0;
+    const byPeak = [...peaks.keys()].sort((a, b) => peaks.get(b) - peaks.get(a));
+    const names = [...byPeak.slice(0, 1), ...byPeak.slice(1).sort((a, b) => getLatest(b) - getLatest(a))].slice(0, MAX_SERIES_COUNT);
     return { peak: peaks.get(names[0]) ?? 0, names: names.sort(), omittedCount: peaks.size - names.length };
   }
 
@@ -64,7 +66,7 @@ export class Chart {
     this.#svg.replaceChildren(...this.#createAxes(plot), ...names.map((name, index) => this.#createSeries(plot, name, index)));
     const entries = names.map((name, index) =>
       createElement("span", { class: `series-${index}` }, `${name} ${latest.values.has(name) ? this.#format(latest.values.get(name)) : "–"}`));
-    this.#legend.replaceChildren(...entries, names.length === 0 ? this.#emptyText : "", omittedCount > 0 ? `and ${omittedCount} lower` : "");
+    this.#legend.replaceChildren(...entries, names.length === 0 ? this.#emptyText : "", omittedCount > 0 ? `and ${omittedCount} more, none higher now` : "");
   }
 
   #createAxes({ right, bottom, maximum, duration, getY }) {

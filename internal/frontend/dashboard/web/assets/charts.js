@@ -7,10 +7,12 @@ import { formatBytes, formatCompact, formatDuration, formatPercent } from "./for
 const listLiveNodes = (status) => status.nodes.filter((node) => node.state !== "down");
 const mapNodes = (status, getValue) => new Map(listLiveNodes(status).map((node) => [node.name, getValue(node)]));
 
+// A replica that does not serve has an unknown lag, unless that is above the bound. Its node then has a gap.
 function getLags(status) {
   const lags = new Map();
-  for (const replica of status.shards.flatMap((shard) => shard.replicas)) {
-    if (replica.state === "serving") lags.set(replica.node, Math.max(replica.index_lag_ms, lags.get(replica.node) ?? 0));
+  for (const [name, replicas] of Map.groupBy(status.shards.flatMap((shard) => shard.replicas), (replica) => replica.node)) {
+    const lag = Math.max(...replicas.map((replica) => replica.index_lag_ms));
+    if (lag > status.lag_bound_ms || replicas.every((replica) => replica.state === "serving")) lags.set(name, lag);
   }
   return lags;
 }

@@ -31,7 +31,9 @@ function showAge() {
 async function pollStatus() {
   let status = null;
   try {
-    status = await callApi("v1/status");
+    status = JSON.parse(await callApi("v1/status"));
+    // No line may connect two samples across a time without status.
+    if (updatedAt && Date.now() - updatedAt > MAX_AGE_MS) updateCharts(null);
     updatedAt = Date.now();
     pollError = null;
   } catch (error) {

@@ -3,15 +3,16 @@
 import { createBadge, createElement, fillTable, getElement } from "./dom.js";
 import { formatBytes, formatCount, formatDuration } from "./format.js";
 
-const SEVERITIES = { live: "good", serving: "good", done: "good", running: "accent", building: "accent", recovering: "warning", decommissioning: "warning", down: "bad" };
+const NEARLY_FULL_SHARE = 0.9;
+const SEVERITIES = { live: "good", serving: "good", done: "good", running: "accent", building: "accent", recovering: "warning", decommissioning: "warning", down: "bad", blocked: "bad" };
 
 const createStateBadge = (state) => createBadge(SEVERITIES[state] ?? "", state);
 const isServing = (replica) => replica.state === "serving";
 const isRecovering = (replica) => replica.state === "recovering";
 const listReplicas = (status) => status.shards.flatMap((shard) => shard.replicas);
 const hasIndexLag = (shard) => shard.replicas.some(isServing);
-// Otherwise the count is absent, or from a replica that may be empty or outdated.
-const hasRecordCount = (shard) => Boolean(shard.leader) || hasIndexLag(shard);
+const getDiskShare = (node) => (node.disk_capacity_bytes > 0 ? node.disk_bytes / node.disk_capacity_bytes : 0);
+const formatDiskCapacity = (node) => (node.disk_capacity_bytes > 0 ? formatBytes(node.disk_capacity_bytes) : "unknown");
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export function showHealth(severity, text, warnings) {
@@ -25,9 +26,10 @@ export function showHealth(severity, text, warnings) {
 function assessHealth(status) {
   if (status.shards.some((shard) => !shard.leader)) return ["bad", "a shard has no leader"];
   if (!status.shards.every(hasIndexLag)) return ["bad", "a shard has no serving replica"];
-  if (status.max_index_lag_ms > status.lag_bound_ms) return ["bad", "lag exceeds the bound"];
+  if (listReplicas(status).some((replica) => replica.index_lag_ms > status.lag_bound_ms)) return ["bad", "lag exceeds the bound"];
   if (status.nodes.some((node) => node.state === "down")) return ["warning", "a node is down"];
   if (!listReplicas(status).every(isServing)) return ["warning", "a replica is recovering"];
+  if (status.nodes.some((node) => getDiskShare(node) >= NEARLY_FULL_SHARE)) return ["warning", "a disk is nearly full"];
   return status.warnings.length > 0 ? ["warning", "needs attention"] : ["good", "healthy"];
 }
 
@@ -42,14 +44,15 @@ function qualifyTotal(shards, isKnown, value, detail) {
 function showSummary(status) {
   const { shards } = status;
   const liveNodes = status.nodes.filter((node) => node.state !== "down");
-  const formatTotal = (field) => formatBytes(liveNodes.reduce((sum, node) => sum + node[field], 0));
+  const hasRecordCount = (shard) => !status.missing_shards.includes(shard.id);
+  const [fullestDisk] = status.nodes.toSorted((a, b) => getDiskShare(b) - getDiskShare(a) || b.disk_bytes - a.disk_bytes);
   const fullest = status.nodes.reduce((a, b) => (b.memory_bytes / b.memory_limit_bytes > a.memory_bytes / a.memory_limit_bytes ? b : a));
   const figures = [
     ["Records", ...qualifyTotal(shards, hasRecordCount, formatCount(status.record_count), `in ${shards.length} ${shards.length === 1 ? "shard" : "shards"}`)],
     ["Index lag", ...qualifyTotal(shards, hasIndexLag, formatDuration(status.max_index_lag_ms), `bound ${formatDuration(status.lag_bound_ms)}`)],
     ["Memory", formatBytes(fullest.memory_bytes), `of ${formatBytes(fullest.memory_limit_bytes)} on ${fullest.name}, the fullest`],
     ["Tombstones", formatCount(status.tombstone_count), "over all live nodes"],
-    ["Disk", formatTotal("disk_bytes"), `of ${formatTotal("disk_capacity_bytes")} over all live nodes`],
+    ["Disk", formatBytes(fullestDisk.disk_bytes), `of ${formatDiskCapacity(fullestDisk)} on ${fullestDisk.name}, the fullest`],
     ["Nodes", `${liveNodes.length} of ${status.nodes.length}`, "live"],
   ];
   getElement("summary").replaceChildren(...figures.map(([name, value, detail]) => createElement("div", { class: "card" },
@@ -66,10 +69,22 @@ function listNodesByUrgency(status) {
   return status.nodes.toSorted((a, b) => hasProblem(b) - hasProblem(a) || compareNames(a.name, b.name));
 }
 
-function getRepairState(shards) {
+// A node that is full, fenced or an unconfirmed copy may never finish its recovery, and has a warning.
+const hasNodeWarning = (warnings, name) => warnings.some((text) => text.startsWith(`node ${name} `) || text.includes(` on ${name} is fenced`));
+
+function getRepairState({ shards, warnings }) {
   const recoveringShards = shards.filter((shard) => shard.replicas.some(isRecovering));
   if (recoveringShards.length === 0) return "waiting for a node";
-  return recoveringShards.some((shard) => shard.leader) ? "running" : "waiting for a leader";
+  if (!recoveringShards.every((shard) => shard.leader)) return "waiting for a leader";
+  const replicas = recoveringShards.flatMap((shard) => shard.replicas.filter(isRecovering));
+  return replicas.some((replica) => hasNodeWarning(warnings, replica.node)) ? "needs attention" : "running";
+}
+
+// A purge cannot end without the metadata's majority, or without a leader and an index in each shard.
+function getPurgeState({ shards, warnings }, purge) {
+  const isBlocked = shards.some((shard) => !shard.leader || !hasIndexLag(shard)) ||
+    warnings.some((text) => text.endsWith("purges wait for a majority"));
+  return purge.state === "running" && isBlocked ? "blocked" : purge.state;
 }
 
 function showJobs(status) {
@@ -77,7 +92,7 @@ function showJobs(status) {
     .map((index) => [`Index on ${index.field}`, createStateBadge(index.state), `${Math.floor(100 * index.progress)}%`]);
   const replicas = listReplicas(status);
   if (!replicas.every(isServing)) {
-    rows.unshift(["Repair", createStateBadge(getRepairState(status.shards)),
+    rows.unshift(["Repair", createStateBadge(getRepairState(status)),
       `${replicas.filter(isServing).length} of ${replicas.length} replicas serving, ${replicas.filter(isRecovering).length} recovering`]);
   }
   fillTable(getElement("jobs"), ["Job", "State", "Progress"], rows, "None is running.");
@@ -85,7 +100,7 @@ function showJobs(status) {
 
 const formatUsage = (node) => [
   `${formatCount(node.record_count)} of ${formatCount(node.record_capacity)}`,
-  `${formatBytes(node.disk_bytes)} of ${node.disk_capacity_bytes > 0 ? formatBytes(node.disk_capacity_bytes) : "unknown"}`,
+  `${formatBytes(node.disk_bytes)} of ${formatDiskCapacity(node)}`,
   formatBytes(node.peak_memory_bytes),
 ];
 
@@ -115,5 +130,5 @@ export function showOverview(status) {
   showPlacement(status);
   showJobs(status);
   fillTable(getElement("purges"), ["Purge", "State", "Deleted"],
-    status.purges.map((purge) => [`#${purge.purge_id}`, createStateBadge(purge.state), formatCount(purge.deleted_count)]), "No purge has run.");
+    status.purges.map((purge) => [`#${purge.purge_id}`, createStateBadge(getPurgeState(status, purge)), formatCount(purge.deleted_count)]), "No purge has run.");
 }

@@ -1,8 +1,9 @@
 // The search console.
 
 import { callApi } from "./api.js";
-import { createElement, fillTable, getElement } from "./dom.js";
+import { createBadge, createElement, fillTable, getElement } from "./dom.js";
 import { formatDuration } from "./format.js";
+import { parseRecords } from "./records.js";
 
 const MAX_PAYLOAD_LENGTH = 500;
 
@@ -16,37 +17,64 @@ function checkJson(name, text) {
   return text;
 }
 
+// The target is a JSON string, which is an id; or a list of numbers; or else an id as it is.
+function encodeTarget(target) {
+  if (/^".*"$/s.test(target)) return `"like_id": ${checkJson("quoted id", target)}`;
+  if (/^\s*\[\s*-?\d[\d\s,.eE+-]*\]?\s*$/.test(target)) return `"embedding": ${checkJson("embedding", target)}`;
+  return `"like_id": ${JSON.stringify(target)}`;
+}
+
+// Quotes text that could be taken for other text or for a list, and escapes its invisible characters.
+function formatText(text) {
+  const invisiblePattern = /(?! )[\p{C}\p{Z}]/gu;
+  if (!/^$|^["[ ]| $/.test(text) && text.search(invisiblePattern) < 0) return text;
+  const escapeUnit = (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return JSON.stringify(text).replace(invisiblePattern, (character) => character.split("").map(escapeUnit).join(""));
+}
+
 function buildRequest() {
   const target = getElement("target").value;
   const filter = getElement("filter").value.trim();
-  const members = [`"consistency": ${JSON.stringify(getElement("consistency").value)}`, `"${target ? "k" : "limit"}": ${getElement("limit").valueAsNumber}`];
+  const limit = getElement("limit").valueAsNumber;
+  const members = [`"consistency": ${JSON.stringify(getElement("consistency").value)}`, `"${target ? "k" : "limit"}": ${limit}`];
   if (filter) members.push(`"filter": ${checkJson("filter", filter)}`);
-  if (target) members.push(/^\s*\[\s*-?\d/.test(target) ? `"embedding": ${checkJson("embedding", target)}` : `"like_id": ${JSON.stringify(target)}`);
-  return { path: target ? "v1/search" : "v1/query", body: `{${members.join(", ")}}` };
+  if (target) members.push(encodeTarget(target));
+  return { path: target ? "v1/search" : "v1/query", body: `{${members.join(", ")}}`, limit };
 }
 
 function createIdButton(id) {
-  const button = createElement("button", { type: "button", title: "Find similar records" }, id);
+  const button = createElement("button", { type: "button", title: "Find similar records" }, formatText(id));
   button.onclick = () => {
-    getElement("target").value = id;
+    getElement("target").value = formatText(id);
     getElement("search").requestSubmit();
   };
   return button;
 }
 
-const formatValue = (value) => (typeof value === "string" ? value : (JSON.stringify(value) ?? ""));
+function formatValue(value) {
+  if (typeof value === "string") return formatText(value);
+  return Array.isArray(value) ? JSON.stringify(value) : String(value ?? "");
+}
+
+function createPayloadCell(payload) {
+  const characters = [...payload];
+  const shown = createElement("span", {}, characters.slice(0, MAX_PAYLOAD_LENGTH).join(""));
+  if (characters.length > MAX_PAYLOAD_LENGTH) {
+    shown.append("…", createBadge("warning", `cut: ${MAX_PAYLOAD_LENGTH} of ${characters.length} characters`));
+  }
+  return shown;
+}
 
 function showRecords(records) {
   const fieldNames = [...new Set(records.flatMap((record) => Object.keys(record.fields ?? {})))].sort();
   const hasDistance = records.some((record) => "distance" in record);
   fillTable(getElement("results"), ["id", ...(hasDistance ? ["distance"] : []), ...fieldNames, "payload"], records.map((record) => {
     const fields = new Map(Object.entries(record.fields ?? {}));
-    const payload = formatValue(record.payload ?? "").slice(0, MAX_PAYLOAD_LENGTH);
     return [
       createIdButton(record.id),
-      ...(hasDistance ? [Number(formatValue(record.distance)).toFixed(4)] : []),
-      ...fieldNames.map((name) => formatValue(fields.get(name))),
-      createElement("span", { title: payload }, payload),
+      ...(hasDistance ? [record.distance?.toFixed(4) ?? "unknown"] : []),
+      ...fieldNames.map((name) => createElement("span", {}, formatValue(fields.get(name)))),
+      createPayloadCell(record.payload ?? ""),
     ];
   }), "No record matches.");
 }
@@ -58,10 +86,11 @@ export async function runSearch(event) {
   button.disabled = true;
   getElement("search-error").textContent = "";
   try {
-    const { path, body } = buildRequest();
+    const { path, body, limit } = buildRequest();
     const startTime = performance.now();
-    const { records } = await callApi(path, body);
-    getElement("result-summary").textContent = `${records.length} found in ${formatDuration(performance.now() - startTime)}`;
+    const records = parseRecords(await callApi(path, body));
+    const outcome = records.length < limit ? `${records.length} found` : `the first ${limit}`;
+    getElement("result-summary").textContent = `${outcome} in ${formatDuration(performance.now() - startTime)}`;
     showRecords(records);
   } catch (error) {
     getElement("search-error").textContent = error.message;
