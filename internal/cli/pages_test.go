@@ -33,6 +33,6 @@ func TestBenchChecksPagesGroupsAndFacets(t *testing.T) {
 	require.Len(t, report.Pages.Rows, 17)
 	for _, row := range report.Pages.Rows {
 		require.Positive(t, row.Requests.Succeeded, row.Name)
-		require.Equal(t, strings.HasSuffix(row.Name, "facets"), row.Recall < 0.5, "%+v", row)
+		require.Equal(t, strings.HasSuffix(row.Name, "facets"), (row.Recall == nil || *row.Recall < 0.5), "%+v", row)
 	}
 }

@@ -28,10 +28,11 @@ func (c *statusCommand) Run(ctx context.Context, streams *streams) error {
 
 func formatStatus(status *lagboundv1.StatusResponse) string {
 	var summary table
-	summary.addRow("Records", qualifyTotal(fmt.Sprint(status.GetRecordCount()), status.GetShards(), hasRecordCount))
+	isCounted := func(shard *lagboundv1.ShardStatus) bool { return hasRecordCount(status, shard) }
+	summary.addRow("Records", qualifyTotal(fmt.Sprint(status.GetRecordCount()), status.GetShards(), isCounted))
 	indexLag := qualifyTotal(fmt.Sprintf("%d ms", status.GetMaxIndexLagMs()), status.GetShards(), hasIndexLag)
 	summary.addRow("Index lag", fmt.Sprintf("%s (bound %d ms)", indexLag, status.GetLagBoundMs()))
-	summary.addRow("Tombstones", status.GetTombstoneCount())
+	summary.addRow("Tombstones", formatTombstoneCount(status))
 	summary.addRow("Schema", formatSchema(status.GetSchema()))
 	for _, purge := range status.GetPurges() {
 		if purge.GetState() == lagboundv1.PurgeState_PURGE_STATE_RUNNING {
@@ -44,7 +45,7 @@ func formatStatus(status *lagboundv1.StatusResponse) string {
 	for _, warning := range status.GetWarnings() {
 		summary.addRow("Warning", warning)
 	}
-	return summary.String() + "\n" + formatNodes(listNodesByUrgency(status)) + "\n" + formatShards(status.GetShards())
+	return summary.String() + "\n" + formatNodes(listNodesByUrgency(status)) + "\n" + formatShards(status)
 }
 
 func formatSchema(schema *lagboundv1.Schema) string {
@@ -71,20 +72,22 @@ func formatNodes(nodes []*lagboundv1.NodeStatus) string {
 	return rows.String()
 }
 
-func formatShards(shards []*lagboundv1.ShardStatus) string {
+func formatShards(status *lagboundv1.StatusResponse) string {
 	var rows table
 	rows.addRow("SHARD", "LEADER", "RECORDS", "REPLICAS (INDEX LAG)")
-	for _, shard := range shards {
+	for _, shard := range status.GetShards() {
 		var replicas []string
 		for _, replica := range shard.GetReplicas() {
 			detail := formatState(replica.GetState())
 			if replica.GetState() == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
 				detail = fmt.Sprintf("%d ms", replica.GetIndexLagMs())
+			} else if replica.GetIndexLagMs() > status.GetLagBoundMs() {
+				detail += fmt.Sprintf(", %d ms", replica.GetIndexLagMs())
 			}
 			replicas = append(replicas, fmt.Sprintf("%s (%s)", replica.GetNode(), detail))
 		}
 		records := unknownCell
-		if hasRecordCount(shard) {
+		if hasRecordCount(status, shard) {
 			records = fmt.Sprint(shard.GetRecordCount())
 		}
 		rows.addRow(shard.GetId(), cmp.Or(shard.GetLeader(), absentCell), records, strings.Join(replicas, ", "))

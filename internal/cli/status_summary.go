@@ -21,8 +21,19 @@ func hasIndexLag(shard *lagboundv1.ShardStatus) bool {
 }
 
 // hasRecordCount is false if the count is absent, or from a replica that may be empty or outdated.
-func hasRecordCount(shard *lagboundv1.ShardStatus) bool {
-	return shard.GetLeader() != "" || hasIndexLag(shard)
+func hasRecordCount(status *lagboundv1.StatusResponse, shard *lagboundv1.ShardStatus) bool {
+	// Release 0.3.0 reports no missing shards.
+	return !slices.Contains(status.GetMissingShards(), shard.GetId()) && (shard.GetLeader() != "" || hasIndexLag(shard))
+}
+
+func formatTombstoneCount(status *lagboundv1.StatusResponse) string {
+	downNodes := slices.DeleteFunc(slices.Clone(status.GetNodes()), func(node *lagboundv1.NodeStatus) bool {
+		return node.GetState() != lagboundv1.NodeState_NODE_STATE_DOWN
+	})
+	if len(downNodes) == 0 {
+		return fmt.Sprint(status.GetTombstoneCount())
+	}
+	return fmt.Sprintf("%d, but unknown on %d of %d nodes", status.GetTombstoneCount(), len(downNodes), len(status.GetNodes()))
 }
 
 // qualifyTotal marks a total over shards unless isKnown holds for all of them.

@@ -43,7 +43,7 @@ func TestStatusNamesTheShardsThatItsRecordCountOmits(t *testing.T) {
 		{Id: 3, RecordCount: 100, Replicas: newReplicas(lagboundv1.ReplicaState_REPLICA_STATE_RECOVERING)},
 		{Id: 4, Replicas: newReplicas(lagboundv1.ReplicaState_REPLICA_STATE_DOWN)},
 	}}
-	addShardTotals(status)
+	addRecordTotal(status, nil)
 	require.EqualValues(t, 11, status.RecordCount)
 	require.Equal(t, []uint64{3, 4}, status.MissingShards)
 	require.Len(t, status.Warnings, 1)

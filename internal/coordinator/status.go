@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 
@@ -63,10 +62,11 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 		RestoringBackupId: table.State.GetRestoringBackupID(), Linearizable: message.GetLinearizable(),
 	}
 	c.addSchemaStatus(ctx, table.State, response)
-	replicaCounts := map[string]uint32{}
+	replicaCounts, lacksMajority := map[string]uint32{}, map[uint64]bool{}
 	for i := range table.Shards {
 		shard := describeShard(table, &table.Shards[i], reports)
 		response.Shards = append(response.Shards, shard)
+		lacksMajority[shard.Id] = !hasMajorityOfReports(shard.Id, reports)
 		for _, replica := range shard.Replicas {
 			replicaCounts[replica.Node]++
 		}
@@ -79,32 +79,9 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 	}
 	slices.SortFunc(response.Nodes, func(a, b *lagboundv1.NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	slices.SortFunc(response.Shards, func(a, b *lagboundv1.ShardStatus) int { return cmp.Compare(a.Id, b.Id) })
-	addShardTotals(response)
+	addRecordTotal(response, lacksMajority)
+	addIndexLag(response)
 	return response, nil
-}
-
-// addShardTotals sets the figures that cover all shards. It leaves out the record count of
-// a shard that has neither a leader nor a serving replica, which may be empty or outdated.
-func addShardTotals(response *lagboundv1.StatusResponse) {
-	for _, shard := range response.Shards {
-		hasRecordCount := shard.Leader != ""
-		for _, replica := range shard.Replicas {
-			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
-				hasRecordCount = true
-				response.MaxIndexLagMs = max(response.MaxIndexLagMs, replica.IndexLagMs)
-			}
-		}
-		if hasRecordCount {
-			response.RecordCount += shard.RecordCount
-		} else {
-			response.MissingShards = append(response.MissingShards, shard.Id)
-		}
-	}
-	if missingCount := len(response.MissingShards); missingCount > 0 {
-		response.Warnings = append(response.Warnings, fmt.Sprintf(
-			"record_count leaves out %d of %d shards, which have neither a leader nor a serving replica",
-			missingCount, len(response.Shards)))
-	}
 }
 
 func describeSchema(schema *record.Schema) *lagboundv1.Schema {
@@ -154,12 +131,7 @@ func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.No
 // describeShard takes the members and the record count from the replica that has
 // applied the most. It names a leader only if that node confirms it.
 func describeShard(table *routing.Table, shard *routing.Shard, reports nodeReports) *lagboundv1.ShardStatus {
-	var newest *peerpb.ReplicaReport
-	for _, report := range reports {
-		if replica := report.FindReplica(shard.ID); replica != nil && (newest == nil || replica.Shard.AppliedIndex > newest.Shard.AppliedIndex) {
-			newest = replica
-		}
-	}
+	newest := findNewestReplica(shard.ID, reports)
 	status := &lagboundv1.ShardStatus{Id: shard.ID, RecordCount: newest.GetRecordCount()}
 	if reports[shard.Leader].FindReplica(shard.ID).GetShard().GetLeader() == uint64(shard.Leader) && shard.Leader != 0 {
 		status.Leader = table.GetNodeName(shard.Leader)

@@ -177,7 +177,14 @@ func (c *Client) GetStatus(ctx context.Context) (*lagboundv1.StatusResponse, Cal
 	for _, node := range response.GetNodes() {
 		c.recorder.RecordMemory(node.Name, int64(node.PeakMemoryBytes))
 	}
-	sample := Status{Call: call, MaxIndexLag: time.Duration(response.GetMaxIndexLagMs()) * time.Millisecond}
+	sample := Status{Call: call}
+	for _, shard := range response.GetShards() {
+		for _, replica := range shard.Replicas {
+			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
+				sample.MaxIndexLag = max(sample.MaxIndexLag, time.Duration(replica.IndexLagMs)*time.Millisecond)
+			}
+		}
+	}
 	c.recorder.update(func(h *History) { h.Statuses = append(h.Statuses, sample) })
 	return response, call
 }

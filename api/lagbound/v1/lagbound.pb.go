@@ -3633,7 +3633,7 @@ type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leaves out missing_shards.
 	RecordCount uint64 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	// The highest lag among serving replicas, or 0 if none serves.
+	// The highest lag among serving replicas, and among all reachable replicas of a shard in which none serves.
 	MaxIndexLagMs  uint64         `protobuf:"varint,2,opt,name=max_index_lag_ms,json=maxIndexLagMs,proto3" json:"max_index_lag_ms,omitempty"`
 	TombstoneCount uint64         `protobuf:"varint,3,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
 	Nodes          []*NodeStatus  `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -3650,7 +3650,8 @@ type StatusResponse struct {
 	Purges []*PurgeStatus `protobuf:"bytes,12,rep,name=purges,proto3" json:"purges,omitempty"`
 	// The backup whose restore has begun and not finished, or empty.
 	RestoringBackupId string `protobuf:"bytes,13,opt,name=restoring_backup_id,json=restoringBackupId,proto3" json:"restoring_backup_id,omitempty"`
-	// The shards whose record count is unknown, because they have neither a leader nor a serving replica.
+	// The shards whose record count is unknown, because they have no reachable majority,
+	// or neither a leader nor a serving replica.
 	MissingShards []uint64 `protobuf:"varint,14,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// Confirms the request's linearizable, which a release before 0.5.0 ignores.
 	Linearizable  bool `protobuf:"varint,20,opt,name=linearizable,proto3" json:"linearizable,omitempty"`

@@ -25,10 +25,10 @@ type FilterRow struct {
 	Searches   []SearchCell             `json:"searches"`
 }
 
-// SearchCell is the latency and recall of the searches for K records.
+// SearchCell is the latency and recall of the searches for K records. Recall is nil if no record matches.
 type SearchCell struct {
 	K       int                      `json:"k"`
-	Recall  float64                  `json:"recall"`
+	Recall  *float64                 `json:"recall"`
 	Latency ByProtocol[RequestStats] `json:"latency"`
 }
 

@@ -15,7 +15,11 @@ func (m *Matrix) writeTable(output io.Writer) error {
 	for _, row := range m.Filters {
 		cells, recalls := []string{row.Class, formatCell(row.Count), formatCell(row.FirstPage), formatCell(row.LaterPages)}, []string(nil)
 		for _, search := range row.Searches {
-			cells, recalls = append(cells, formatCell(search.Latency)), append(recalls, formatDecimals(search.Recall, 3))
+			recall := "-"
+			if search.Recall != nil {
+				recall = formatDecimals(*search.Recall, 3)
+			}
+			cells, recalls = append(cells, formatCell(search.Latency)), append(recalls, recall)
 		}
 		fmt.Fprintf(w, "%s\t%s\n", strings.Join(cells, "\t"), strings.Join(recalls, "/"))
 	}

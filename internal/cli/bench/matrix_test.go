@@ -4,10 +4,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -44,13 +46,18 @@ func TestMatrixMeasuresEveryCell(t *testing.T) {
 	report := runTestMatrix(t, noDefect)
 	require.Empty(t, report.Violations)
 	require.Len(t, report.Matrix.Filters, 13)
+	emptyClasses := []string{"price 0.001%", "price 0.01%", "category 0.001%", "category 0.01%"}
 	for protocol := range protocolNames {
 		require.EqualValues(t, 4*minCellRoundCount, report.Matrix.Filters[0].LaterPages[protocol].Succeeded)
 		for _, row := range report.Matrix.Filters {
 			for _, cell := range []ByProtocol[RequestStats]{row.Count, row.FirstPage, row.Searches[0].Latency, row.Searches[1].Latency} {
 				require.EqualValues(t, minCellRoundCount, cell[protocol].Succeeded, row.Class)
 			}
-			require.Equal(t, [2]float64{1, 1}, [2]float64{row.Searches[0].Recall, row.Searches[1].Recall}, row.Class)
+			expected := new(1.0)
+			if slices.Contains(emptyClasses, row.Class) {
+				expected = nil
+			}
+			assert.Equal(t, [2]*float64{expected, expected}, [2]*float64{row.Searches[0].Recall, row.Searches[1].Recall}, row.Class)
 		}
 		for _, row := range report.Matrix.Requests {
 			require.EqualValues(t, minCellRoundCount, row.Latency[protocol].Succeeded, row.Name)

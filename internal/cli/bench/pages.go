@@ -36,9 +36,9 @@ type PagesRow struct {
 // PageRecall describes the answers of a search after the writes. It is zero for facets.
 type PageRecall struct {
 	// Recall covers the page and the records before it.
-	Recall float64 `json:"recall,omitempty"`
+	Recall *float64 `json:"recall,omitempty"`
 	// RecallAlone compares the page with the nearest records that are not before it. It counts every earlier miss again.
-	RecallAlone float64 `json:"recall_alone,omitempty"`
+	RecallAlone *float64 `json:"recall_alone,omitempty"`
 }
 
 // PagesPhase describes later pages, group_by and facets.
@@ -211,8 +211,8 @@ func (p *PagesPhase) writeTable(w io.Writer) {
 		p.ChangesPerSecond)
 	for _, row := range p.Rows {
 		recall := "-\t-"
-		if row.Recall > 0 {
-			recall = fmt.Sprintf("%.4f\t%.4f", row.Recall, row.RecallAlone)
+		if row.Recall != nil && row.RecallAlone != nil {
+			recall = fmt.Sprintf("%.4f\t%.4f", *row.Recall, *row.RecallAlone)
 		}
 		fmt.Fprintf(w, "%s\t%.0f\t%.1f\t%.1f\t%.1f%%\t%s\n",
 			row.Name, row.CPUMicroseconds, row.Requests.P50Ms, row.Requests.P99Ms,

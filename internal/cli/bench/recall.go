@@ -72,9 +72,7 @@ func (r *runner) summarizeRecall(ctx context.Context, tallies []*recallTally) ([
 		}
 		stats := tally.latencies.computeStats()
 		result := RecallResult{Class: tally.class, SearchCount: total.SearchCount, P50Ms: stats.P50Ms, P99Ms: stats.P99Ms}
-		if total.ExpectedCount > 0 {
-			result.Recall = new(computeRecall(total.HitCount, total.ExpectedCount))
-		}
+		result.Recall = computeRecall(total.HitCount, total.ExpectedCount)
 		results = append(results, result)
 	}
 	return results, nil
@@ -154,8 +152,12 @@ func (r *runner) checkResultCount(class string, records []*lagboundv1.Record, ex
 	}
 }
 
-func computeRecall(hitCount, expectedCount int) float64 {
-	return 1 - divide(float64(expectedCount-hitCount), float64(expectedCount))
+// computeRecall returns nil if there was no neighbor to find.
+func computeRecall(hitCount, expectedCount int) *float64 {
+	if expectedCount == 0 {
+		return nil
+	}
+	return new(float64(hitCount) / float64(expectedCount))
 }
 
 func listDistances(neighbors []model.Neighbor) []float32 {
