@@ -23,9 +23,14 @@ type clusterBinding struct {
 	// clusterID is a value of lagboundv1.ClusterHeader, or nil.
 	clusterID atomic.Pointer[string]
 
+	// hasOtherIDs reports whether otherIDs has an element.
+	hasOtherIDs atomic.Bool
+
 	mutex sync.Mutex
-	// otherIDs holds, by configured address, the last reported ID that differed from clusterID.
+	// otherIDs holds, by configured address, the last reported ID if it differs from clusterID.
 	otherIDs map[string]string
+	// confirmedIDs holds the elements of otherIDs that were reported at or after its last change.
+	confirmedIDs map[string]string
 }
 
 // GetClusterID returns the value of lagboundv1.ClusterHeader that the client sends, or "" until a node has reported one.
@@ -41,6 +46,9 @@ func (b *clusterBinding) getClusterID() string {
 // acceptClusterID reports whether a response from address with actualID is from the client's cluster.
 func (b *clusterBinding) acceptClusterID(address, actualID string) bool {
 	if actualID != "" && actualID == b.getClusterID() {
+		if b.hasOtherIDs.Load() {
+			b.removeOtherID(address)
+		}
 		return true
 	}
 	// Nodes before release 0.5.0 report no ID, so only the configuration can vouch for them.
@@ -50,21 +58,33 @@ func (b *clusterBinding) acceptClusterID(address, actualID string) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if boundID := b.getClusterID(); boundID != "" && boundID != actualID {
-		b.otherIDs[address] = actualID
+		if b.otherIDs[address] != actualID {
+			clear(b.confirmedIDs) // The other addresses may have changed owners since their last responses.
+		}
+		b.otherIDs[address], b.confirmedIDs[address] = actualID, actualID
+		b.hasOtherIDs.Store(true)
 		if !b.hasClusterMovedLocked(actualID) {
 			return false
 		}
 	}
 	b.clusterID.Store(new(actualID))
-	b.otherIDs = map[string]string{}
+	b.otherIDs, b.confirmedIDs = map[string]string{}, map[string]string{}
 	return true
+}
+
+func (b *clusterBinding) removeOtherID(address string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delete(b.otherIDs, address)
+	delete(b.confirmedIDs, address)
+	b.hasOtherIDs.Store(len(b.otherIDs) > 0)
 }
 
 // hasClusterMovedLocked reports whether every configured endpoint is in actualID, another incarnation of the cluster.
 func (b *clusterBinding) hasClusterMovedLocked(actualID string) bool {
 	origin, _, _ := strings.Cut(b.getClusterID(), "-")
 	return strings.HasPrefix(actualID, origin+"-") &&
-		!slices.ContainsFunc(b.configuredAddresses, func(address string) bool { return b.otherIDs[address] != actualID })
+		!slices.ContainsFunc(b.configuredAddresses, func(address string) bool { return b.confirmedIDs[address] != actualID })
 }
 
 // newInterceptor names the cluster in each call to target, and turns a response from elsewhere into a failure.

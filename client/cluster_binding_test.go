@@ -52,8 +52,10 @@ func TestBindingFollowsOnlyAMoveOfEveryEndpoint(t *testing.T) {
 	}{
 		{"routed", "b-1", false}, {"first", "a-1", true},
 		{"first", "b-1", false}, {"second", "b-1", false},
-		{"first", "a-2", false}, {"routed", "a-2", false}, {"second", "a-2", true},
-		{"first", "a-1", false},
+		{"first", "a-2", false}, {"routed", "a-2", false}, {"second", "a-2", false}, {"first", "a-2", true},
+		// A copy holds each endpoint in turn, and never both.
+		{"first", "a-1", false}, {"first", "a-2", true}, {"second", "a-1", false}, {"second", "a-2", true},
+		{"first", "a-1", false}, {"second", "a-1", false}, {"second", "a-1", false}, {"first", "a-2", true},
 	} {
 		require.Equal(t, step.isAccepted, binding.acceptClusterID(step.address, step.clusterID), "step %d", index)
 	}

@@ -29,5 +29,7 @@ def test_binding_follows_only_a_move_of_every_endpoint() -> None:
     assert not binding.accept_cluster_id("first", "b-1")
     assert not binding.accept_cluster_id("second", "b-1")
     assert not binding.accept_cluster_id("first", "a-2")
-    assert binding.accept_cluster_id("second", "a-2")
+    # "first" may have returned to a-1 meanwhile, so it must answer again.
+    assert not binding.accept_cluster_id("second", "a-2")
+    assert binding.accept_cluster_id("first", "a-2")
     assert not binding.accept_cluster_id("first", "a-1")

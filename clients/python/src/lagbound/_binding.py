@@ -15,18 +15,23 @@ class ClusterBinding:
         self.headers: dict[str, str] = {}
         """What each request must send."""
         self._cluster_ids = dict.fromkeys(urls, "")
+        self._confirmed_ids = self._cluster_ids.copy()
+        """The IDs that were reported at or after the last change of `_cluster_ids`."""
 
     def accept_cluster_id(self, url: str, actual_id: str | None) -> bool:
         """Report whether a response from `url` with `actual_id` is from the client's cluster."""
         if not actual_id:  # From a proxy, or a node before release 0.5.0.
             return True
-        self._cluster_ids[url] = actual_id
+        if self._cluster_ids[url] != actual_id:
+            # The other addresses may have changed owners since their last responses.
+            self._confirmed_ids = dict.fromkeys(self._cluster_ids, "")
+        self._cluster_ids[url] = self._confirmed_ids[url] = actual_id
         bound_id = self.headers.setdefault(CLUSTER_HEADER, actual_id)
         if actual_id == bound_id:
             return True
         # A cluster whose nodes have all moved has a new incarnation, at every endpoint.
         has_same_origin = actual_id.partition("-")[0] == bound_id.partition("-")[0]
-        if has_same_origin and set(self._cluster_ids.values()) == {actual_id}:
+        if has_same_origin and set(self._confirmed_ids.values()) == {actual_id}:
             self.headers[CLUSTER_HEADER] = actual_id
             return True
         return False
