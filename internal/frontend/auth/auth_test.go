@@ -72,9 +72,6 @@ func TestInvalidFileStillRevokesTokens(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			tokens, path, err := loadTokens(t, "admin "+adminToken)
 			require.NoError(t, err)
-			require.NoError(t, os.Remove(path))
-			time.Sleep(time.Second)
-			require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "UNAVAILABLE")
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			time.Sleep(time.Second)
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
@@ -83,6 +80,21 @@ func TestInvalidFileStillRevokesTokens(t *testing.T) {
 			require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "the bearer token", "file %q", text)
 		})
 	}
+}
+
+func TestInvalidFileDoesNotUndoADeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tokens, path, err := loadTokens(t, "admin "+adminToken)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(path))
+		time.Sleep(time.Second)
+		require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "UNAVAILABLE")
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+		require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "UNAVAILABLE")
+		time.Sleep(time.Second)
+		require.ErrorContains(t, tokens.Authorize("Bearer "+adminToken, auth.Admin), "UNAUTHENTICATED")
+	})
 }
 
 func TestUnreadableFileAcceptsNoToken(t *testing.T) {

@@ -44,7 +44,7 @@ type Tokens struct {
 	grants atomic.Pointer[[]grant]
 	// loadedAt is when the latest completed read of the file began.
 	loadedAt atomic.Pointer[time.Time]
-	// isUnreadable is true if that read failed.
+	// isUnreadable is true from a failed read until a later one has replaced grants.
 	isUnreadable atomic.Bool
 
 	reloadMutex sync.Mutex
@@ -134,17 +134,18 @@ func (t *Tokens) reloadIfStale() {
 func (t *Tokens) load() error {
 	defer t.loadedAt.Store(new(time.Now()))
 	lines, err := readLines(t.path)
-	isReadable := err == nil || errors.Is(err, errFileTooLarge)
-	if isReadable {
+	if err == nil || errors.Is(err, errFileTooLarge) {
 		grants, parseError := parseGrants(lines)
 		if err = cmp.Or(err, parseError); err != nil {
 			grants = t.selectRemainingGrants(lines)
 		}
 		if err == nil || !mayBeIncomplete(t.path) {
 			t.grants.Store(&grants)
+			t.isUnreadable.Store(false)
 		}
+	} else {
+		t.isUnreadable.Store(true)
 	}
-	t.isUnreadable.Store(!isReadable)
 	if err != nil {
 		return fmt.Errorf("token file %s: %w", t.path, err)
 	}
