@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -24,13 +23,13 @@ var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 1}
 
 // checkForCopy sets n.directory.isCopy, and fails if the original node is running.
 // It precedes every message to a peer, and every write to the Raft log.
-func (n *node) checkForCopy(ctx context.Context, peerAddress string, listener net.Listener) error {
+func (n *node) checkForCopy(ctx context.Context, peerAddress string, sockets listeners) error {
 	d := n.directory
 	raftDirectory := copycheck.Directory{FS: d.fs, Path: d.getPath(raftName)}
 	if err := d.detectCopy(raftDirectory); err != nil {
 		return err
 	}
-	if err := n.refuseDuplicate(ctx, peerAddress, listener); err != nil {
+	if err := n.refuseDuplicate(ctx, peerAddress, sockets); err != nil {
 		return err
 	}
 	if err := raftDirectory.Mark(); err != nil {
@@ -88,19 +87,19 @@ func (n *node) confirmCopy() error {
 
 // refuseDuplicate fails if this node's ID answers at its recorded address. This
 // process does not serve yet, so the answer is another's.
-func (n *node) refuseDuplicate(ctx context.Context, peerAddress string, listener net.Listener) error {
+func (n *node) refuseDuplicate(ctx context.Context, peerAddress string, sockets listeners) error {
 	state, err := n.directory.readClusterState()
 	if state == nil {
 		return err
 	}
 	recorded := state.FindNode(n.transport.NodeID())
-	if recorded == nil || recorded.PeerAddress == "" || recorded.PeerAddress == listener.Addr().String() {
+	if recorded == nil || recorded.PeerAddress == "" || recorded.PeerAddress == sockets.peer.Addr().String() {
 		return nil
 	}
 	if !n.directory.isCopy && recorded.PeerAddress == peerAddress {
 		return nil
 	}
-	switch presence := n.probeOriginal(ctx, recorded); {
+	switch presence := n.probeOriginal(ctx, recorded, sockets); {
 	case ctx.Err() != nil:
 		return errStartCanceled
 	case presence == transport.Running:
@@ -112,12 +111,15 @@ func (n *node) refuseDuplicate(ctx context.Context, peerAddress string, listener
 }
 
 // probeOriginal waits, if a process holds the recorded address, until that process has answered or ended.
-func (n *node) probeOriginal(ctx context.Context, recorded *cluster.Node) transport.Presence {
+func (n *node) probeOriginal(ctx context.Context, recorded *cluster.Node, sockets listeners) transport.Presence {
 	presence := n.transport.ProbeAddress(ctx, recorded.ID, recorded.PeerAddress)
 	if presence != transport.Silent {
 		return presence
 	}
-	n.transport.StartAccepting() // The address may lead to this process.
+	// The address may lead to a socket of this process.
+	n.transport.StartAccepting()
+	defer rejectConnections(sockets.http)()
+	defer rejectConnections(sockets.grpc)()
 	for {
 		// A paused process becomes unreachable once its queue of connections is full.
 		presence = n.transport.ProbeAddress(ctx, recorded.ID, recorded.PeerAddress)

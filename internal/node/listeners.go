@@ -54,6 +54,27 @@ func (l listeners) close() {
 	}
 }
 
+// rejectConnections closes each connection to a TCP listener until stop is called.
+func rejectConnections(listener net.Listener) (stop func()) {
+	socket, isTCP := listener.(*net.TCPListener)
+	if !isTCP {
+		return func() {}
+	}
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for connection, err := socket.Accept(); err == nil; connection, err = socket.Accept() {
+			_ = connection.Close() // Nothing was sent on it.
+		}
+	}()
+	// SetDeadline fails only on a closed socket, whose Accept fails too.
+	return func() {
+		_ = socket.SetDeadline(time.Now())
+		<-stopped
+		_ = socket.SetDeadline(time.Time{})
+	}
+}
+
 // addresses are those at which other machines reach a node.
 type addresses struct{ http, grpc, peer string }
 

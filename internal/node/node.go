@@ -100,7 +100,7 @@ func (n *node) start(ctx context.Context, sockets listeners) error {
 		ServerTLS: n.credentials.identity.NewPeerConfig(), ClientTLS: n.credentials.identity.NewPeerConfig(),
 		Dial: n.config.DialPeer, MaxUnidentifiedCount: n.descriptors.UnidentifiedPeers,
 	})
-	if err := n.checkForCopy(ctx, self.peer, sockets.peer); err != nil {
+	if err := n.checkForCopy(ctx, self.peer, sockets); err != nil {
 		return err
 	}
 	if err := n.openStorage(); err != nil {

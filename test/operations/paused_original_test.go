@@ -54,3 +54,16 @@ func TestCopyDoesNotWaitForItsOwnListener(t *testing.T) {
 	require.NoError(t, node.Start())
 	require.NoError(t, node.WaitUntilReady(newContext(t)))
 }
+
+func TestFormerPeerAddressMayServeClients(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("before", 10)
+	for index, address := range []*string{&c.nodes[0].HTTPAddress, &c.nodes[1].GRPCAddress} {
+		node := c.nodes[index]
+		require.NoError(t, node.Stop(newContext(t)))
+		*address, node.PeerAddress = node.PeerAddress, *address
+		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitUntilReady(newContext(t)))
+	}
+}

@@ -49,7 +49,9 @@ func (p Presence) HasProcess() bool { return p == Silent || p == Running }
 // ProbeAddress looks for node at address, in this node's cluster if it has one. The probe names
 // no sender, so its recipient learns no address from it.
 func (t *Transport) ProbeAddress(ctx context.Context, node NodeID, address string) Presence {
-	stream, err := t.dialStream(ctx, address, identity{clusterID: t.clusterID.Load(), recipient: node}.encode(), callStreamName)
+	// Without a sender, a node ignores senderAddress. An HTTP server would be Silent until it has read a line.
+	hello := identity{clusterID: t.clusterID.Load(), recipient: node, senderAddress: "\r\n"}
+	stream, err := t.dialStream(ctx, address, hello.encode(), callStreamName)
 	switch {
 	case err == nil:
 		stream.Close()
