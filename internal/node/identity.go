@@ -99,18 +99,36 @@ func (d *dataDirectory) retireIdentity(reason error) error {
 	return safefile.WriteBytes(d.fs, d.getPath(retirementName), retirementFormat, []byte(reason.Error()))
 }
 
-// wasReplacedIn reports whether the retired data at path is that of a node which has
-// left the cluster with the given state. Any other data may be the last copy of a shard.
-func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
+// findRetiredNodeID returns the ID of the node that wrote the retired data at path, or 0 if it is unreadable.
+func (d *dataDirectory) findRetiredNodeID(path string) transport.NodeID {
 	if stored, err := d.readIdentity(d.fs.PathJoin(path, identityName)); err == nil {
-		return state.WasReplaced(stored.NodeID)
+		return stored.NodeID
 	}
 	stored, err := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName))
 	if err != nil || stored == nil {
+		return 0
+	}
+	if previous := stored.FindNodeByName(d.identity.Name); previous != nil {
+		return previous.ID
+	}
+	return 0
+}
+
+// wasReplacedIn reports whether the retired data at path is that of a node which has
+// left the cluster with the given state. Any other data may be the last copy of a shard.
+func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
+	return state.WasReplaced(d.findRetiredNodeID(path))
+}
+
+// hasRetiredDataOf reports whether the newest retired data is of the cluster with the given state.
+func (d *dataDirectory) hasRetiredDataOf(state *cluster.State) bool {
+	names, err := d.fs.List(d.root)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, retiredPrefix) })
+	if err != nil || len(names) == 0 {
 		return false
 	}
-	previous := stored.FindNodeByName(d.identity.Name)
-	return previous != nil && state.WasReplaced(previous.ID)
+	id := d.findRetiredNodeID(d.fs.PathJoin(d.root, slices.Max(names)))
+	return state.FindNode(id) != nil || state.HasDeparted(id)
 }
 
 // pruneRetired deletes the data of the earlier identities that state has replaced,

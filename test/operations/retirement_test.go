@@ -144,3 +144,19 @@ func TestReturningWitnessOfARestoredDiskIsFenced(t *testing.T) {
 	require.Empty(t, listRetired(t, witness, ""))
 	require.Len(t, listRetired(t, restored, "store"), 1)
 }
+
+func TestDamagedNodeIsRepairedAfterItsSeedWasRemoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 4})
+	c.putRecords("a", 10)
+	node, seed := c.nodes[0], c.nodes[3]
+	requireSuccess(t, "decommission", seed.Name, "--endpoints", node.GRPCAddress)
+	seed.Kill()
+	c.nodes = c.nodes[:3]
+	require.NoError(t, node.Stop(newContext(t)))
+	replaceFile(t, filepath.Join(node.DataDirectory, "current", "store", "log", "manifest"), "damaged")
+	node.Join = []string{seed.PeerAddress}
+	require.NoError(t, node.Start())
+	waitForLog(t, node, "is set aside")
+	c.requireHealthy(10)
+}

@@ -34,6 +34,8 @@ type Node struct {
 	HTTPAddress, GRPCAddress, PeerAddress string
 	// Arguments and Environment start as copies of those in Config.
 	Arguments, Environment []string
+	// Join, if not nil, replaces the default --join, which lists the first nodes.
+	Join []string
 	// Binary and MemoryLimit start as those of Config.
 	Binary      string
 	MemoryLimit int64
@@ -54,10 +56,12 @@ type process struct {
 
 // GetCommandLine returns the binary and the arguments that Start runs.
 func (n *Node) GetCommandLine() []string {
-	var join []string
-	nodes := n.cluster.GetNodes()
-	for _, node := range nodes[:min(len(nodes), maxJoinAddresses)] {
-		join = append(join, node.PeerAddress)
+	join := n.Join
+	if join == nil {
+		nodes := n.cluster.GetNodes()
+		for _, node := range nodes[:min(len(nodes), maxJoinAddresses)] {
+			join = append(join, node.PeerAddress)
+		}
 	}
 	return append([]string{
 		n.Binary, "node", "--name", n.Name, "--data-dir", n.DataDirectory,

@@ -53,6 +53,8 @@ type testNode struct {
 	data     *fakeData
 	failures chan error
 	stop     func()
+
+	wasMemberOf func(*State) bool
 }
 
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
@@ -186,6 +188,7 @@ func (n *testNode) start() *testNode {
 		},
 		BootstrapShard: data.createShard, OnFailure: func(err error) { failures <- err },
 		ReplaceAfter: n.cluster.replaceAfter, PollInterval: n.cluster.pollInterval, LookupHost: n.cluster.lookupHost,
+		WasMemberOf: n.wasMemberOf,
 	})
 	require.NoError(t, err)
 	data.host, err = host.Open(host.Config{

@@ -18,23 +18,48 @@ func (m *Manager) selectInvitedName(state *State, address string) string {
 	return member.Name
 }
 
-// takeInvitation returns the address of a member that has invited this empty node, or "". An invitation rests on an
-// address and a name, which another cluster may reuse, so it counts only if Config.Join names no other node.
+// takeInvitation returns the address of a member that has invited this empty node, or "".
 func (m *Manager) takeInvitation() string {
-	inviter, seeds := m.addresses.inviter.Swap(nil), m.listSeeds()
+	inviter := m.addresses.inviter.Swap(nil)
 	if inviter == nil {
 		return ""
 	}
-	if slices.Contains(seeds, *inviter) {
-		return *inviter
-	}
-	// An address that does not answer may be another node's.
-	inspections, _ := callInParallel(m.lifetime, callTimeout, seeds, m.inspectAddress)
-	if slices.ContainsFunc(seeds, func(seed string) bool { return inspections[seed].node.ID != m.config.Self.ID }) {
+	if !m.acceptsInvitation(*inviter) {
 		m.config.Logger.Log(m.lifetime, m.getDiscoveryLogLevel(),
-			"a cluster expects a member at this node's address, but this node joins only through --join",
+			"a cluster expects a member at this node's address, but --join names a node outside that cluster",
 			"member_address", *inviter, "join", m.config.Join)
 		return ""
 	}
 	return *inviter
+}
+
+// acceptsInvitation reports whether this node was in the cluster of the member at inviter, or Config.Join names
+// that cluster. The invitation itself rests on an address and a name, which another cluster may reuse.
+func (m *Manager) acceptsInvitation(inviter string) bool {
+	seeds := m.listSeeds()
+	if slices.Contains(seeds, inviter) {
+		return true
+	}
+	// An address that does not answer may be another node's.
+	inspections, _ := callInParallel(m.lifetime, callTimeout, append([]string{inviter}, seeds...), m.inspectAddress)
+	state := inspections[inviter].state
+	// A copy of the cluster has the same node IDs, but not this node's address.
+	isExpected := state != nil && state.hasMemberAt(m.config.Self.PeerAddress, m.config.Self)
+	if isExpected && m.config.WasMemberOf != nil && m.config.WasMemberOf(state.State) {
+		return true
+	}
+	return !slices.ContainsFunc(seeds, func(seed string) bool {
+		node := inspections[seed].node
+		return node.ID != m.config.Self.ID && (state == nil || !state.hasMemberAt(seed, node))
+	})
+}
+
+// hasMemberAt reports whether address leads to a member or its replacement. running answered there, or is zero.
+func (s *State) hasMemberAt(address string, running Node) bool {
+	return slices.ContainsFunc(s.Nodes, func(member Node) bool {
+		if running.ID == 0 {
+			return member.PeerAddress == address
+		}
+		return member.PeerAddress == running.PeerAddress && member.Name == running.Name
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
@@ -31,4 +32,31 @@ func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, created)
 	require.NotNil(t, c.nodes[0].GetState().FindNode(member.self.ID))
+}
+
+func TestReplacementsThatJoinOnlyEachOtherAreInvited(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5)
+	_, err := c.start().nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{Replicas: 5})
+	require.NoError(t, err)
+	c.waitUntilSettled()
+	for _, seed := range c.nodes[:2] {
+		seed.crash()
+		seed.wipe()
+		seed.join = []string{"n1:1", "n2:1"}
+	}
+	c.start().waitUntilSettled()
+}
+
+func TestEmptiedNodeAcceptsNoInvitationFromACopy(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfVersion(t, statemachine.Version4)
+	c.startCopy(2)
+	emptied := c.nodes[2]
+	emptied.crash()
+	emptied.wipe()
+	emptied.join, emptied.wasMemberOf = []string{"removed:1"}, func(*State) bool { return true }
+	emptied.start()
+	c.waitUntilSettled()
+	require.False(t, emptied.acceptsInvitation("n1:2"))
 }

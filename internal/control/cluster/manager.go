@@ -56,6 +56,8 @@ type Config struct {
 	Self Node
 	// Join lists peer addresses. It may name this node and nodes that are down.
 	Join []string
+	// WasMemberOf, if not nil, reports whether this node has retired data of the cluster with the given state.
+	WasMemberOf func(*State) bool
 	// LookupHost resolves the names in Join. If it is nil, each name is one node.
 	LookupHost func(ctx context.Context, name string) ([]string, error)
 	Transport  *transport.Transport
