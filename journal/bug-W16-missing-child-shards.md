@@ -11,13 +11,13 @@
 missing ranges. That includes a child whose ID is reserved, but whose split is not recorded yet. If neither the metadata nor any shard
 answers, the request is `UNAVAILABLE`: its result would be empty, and another node may have a complete one.
 
-**Still open.** A node that reaches some shard, but not the metadata leader, names the missing shards as of its last metadata. It cannot
-tell whether a majority of the metadata group is down, or is splitting shards beyond a partition. Refusing would end `allow_partial`
-in the first case, which is the common one, although shards are promised to serve without the metadata. The other side could instead stop splitting while
-any shard lacks a majority, but repairs need splits. Neither was built. The change feed also names shards from the node's own table.
-`TestMissingShardsIncludeAChildWithoutTheMetadata` shows the open case, as an expected failure.
+A node that reaches some shard, but not the metadata leader, cannot tell whether a majority of the metadata group is down, or is splitting shards beyond a partition.
+It names the shards of its last metadata, and sets `missing_shards_unconfirmed`. Refusing would end `allow_partial` in the first case, which is the common one, although
+shards are promised to serve without the metadata. The other side could instead stop splitting while any shard lacks a majority, but repairs need splits.
+Listing the metadata group as shard 0 would break programs that look the IDs up. The change feed names its missing shards in the same way.
 
-**Tests.** `TestMissingShardsIncludeTheChildOfAnUnknownSplit` and `TestPartialRequestFailsWithoutAnyShardOrTheMetadata` fail without the fix.
+**Tests.** `TestMissingShardsIncludeTheChildOfAnUnknownSplit`, `TestPartialRequestFailsWithoutAnyShardOrTheMetadata`,
+`TestMissingShardsAreUnconfirmedWithoutTheMetadata` and `TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList`.
 
-**Cost.** A result that omits a shard takes one call to the metadata leader, with a timeout of 500 ms. The last node of three
-answers `UNAVAILABLE` instead of an empty partial result.
+**Cost.** A result that omits a shard takes one call to the metadata leader, with a timeout of 500 ms, unless that leader is known to be unavailable. The last node of three
+answers `UNAVAILABLE` instead of an empty partial result. Five responses have a new field.

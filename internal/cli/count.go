@@ -27,6 +27,6 @@ func (c *countCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	streams.warnIfPartial(response.GetMissingShards())
+	streams.warnIfPartial(response)
 	return c.printResponse(streams, response, fmt.Sprintln(response.GetCount()))
 }

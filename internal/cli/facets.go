@@ -29,7 +29,7 @@ func (c *facetsCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	streams.warnIfPartial(response.GetMissingShards())
+	streams.warnIfPartial(response)
 	for _, name := range response.GetIncompleteFacets() {
 		fmt.Fprintf(streams.stderr, "lagbound: the facet %q is incomplete: an omitted value may rank higher\n", name)
 	}

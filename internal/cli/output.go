@@ -76,8 +76,16 @@ func formatState(state fmt.Stringer) string {
 }
 
 // warnIfPartial reports the shards that --allow-partial left out.
-func (s *streams) warnIfPartial(missingShards []uint64) {
-	if len(missingShards) > 0 {
-		fmt.Fprintf(s.stderr, "lagbound: the result is partial: shards %v are unavailable\n", missingShards)
+func (s *streams) warnIfPartial(response jsonapi.PartialResponse) {
+	if len(response.GetMissingShards()) > 0 {
+		fmt.Fprintf(s.stderr, "lagbound: the result is partial: shards %s are unavailable\n", formatMissingShards(response))
 	}
+}
+
+func formatMissingShards(response jsonapi.PartialResponse) string {
+	text := fmt.Sprint(response.GetMissingShards())
+	if response.GetMissingShardsUnconfirmed() {
+		text += " and any that have split from them"
+	}
+	return text
 }

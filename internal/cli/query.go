@@ -28,7 +28,7 @@ func (c *queryCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	streams.warnIfPartial(response.GetMissingShards())
+	streams.warnIfPartial(response)
 	return c.printResponse(streams, response, formatPage(response.GetRecords(), response.GetNextCursor()))
 }
 

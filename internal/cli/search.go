@@ -32,7 +32,7 @@ func (c *searchCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	streams.warnIfPartial(response.GetMissingShards())
+	streams.warnIfPartial(response)
 	return c.printResponse(streams, response, formatPage(response.GetRecords(), response.GetNextCursor()))
 }
 

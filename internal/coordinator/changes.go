@@ -48,8 +48,14 @@ func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadC
 	if err := reader.pollShards(ctx, time.Now().Add(parsed.Wait)); err != nil {
 		return nil, err
 	}
+	missing := missingShardLister{coordinator: c}
+	missingShards, err := missing.listIDs(ctx, reader.missingRanges, true)
+	if err != nil {
+		return nil, err
+	}
 	return &lagboundv1.ReadChangesResponse{
-		Changes: reader.changes, Cursor: reader.cursor.Encode(table.State.ClusterID), MissingShards: reader.missingShards,
+		Changes: reader.changes, Cursor: reader.cursor.Encode(table.State.ClusterID),
+		MissingShards: missingShards, MissingShardsUnconfirmed: missing.isUnconfirmed,
 	}, nil
 }
 
@@ -66,8 +72,8 @@ type changeReader struct {
 	memory reservation
 	// asksEveryShard includes the shards that are in an outage, and hasSkipped says that the last pass omitted one.
 	asksEveryShard, hasSkipped bool
-	// missingShards did not answer in the last pass, and failure is why one did not.
-	missingShards []uint64
+	// missingRanges did not answer in the last pass, and failure is why one did not.
+	missingRanges []record.Range
 	failure       error
 }
 
@@ -85,7 +91,7 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 			continue // A refusal revealed a split.
 		}
 		// Another node may reach the shards, so a call that reaches none does not wait.
-		isLast := r.request.Cursor == "" || !time.Now().Before(deadline) || len(r.missingShards) == len(table.Shards)
+		isLast := r.request.Cursor == "" || !time.Now().Before(deadline) || len(r.missingRanges) == len(r.cursor.Positions)
 		if r.asksEveryShard = isLast && r.hasSkipped; r.asksEveryShard {
 			continue // The outage may just have ended.
 		}
@@ -125,7 +131,7 @@ func (r *changeReader) isFull() bool {
 func (r *changeReader) readShards(ctx context.Context, table *routing.Table) error {
 	defer r.releasePage()
 	r.splitPositions(table)
-	r.missingShards, r.failure, r.hasSkipped = nil, nil, false
+	r.missingRanges, r.failure, r.hasSkipped = nil, nil, false
 	positions, first := r.cursor.Positions, r.cursor.Next
 	for start := 0; start < len(positions) && !r.isFull(); start += changeWaveSize {
 		count := min(changeWaveSize, len(positions)-start)
@@ -164,12 +170,10 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 			case failures[i].Code == apierror.CursorExpired:
 				return routing.NewShardError(shardID, failures[i])
 			default:
-				r.missingShards, r.failure = append(r.missingShards, shardID), routing.NewShardError(shardID, failures[i])
+				r.missingRanges, r.failure = append(r.missingRanges, position.Range), routing.NewShardError(shardID, failures[i])
 			}
 		}
 	}
-	slices.Sort(r.missingShards)
-	r.missingShards = slices.Compact(r.missingShards)
 	return nil
 }
 

@@ -57,5 +57,7 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.CountResponse{Count: count, MissingShards: missingShards}, nil
+	return &lagboundv1.CountResponse{
+		Count: count, MissingShards: missingShards, MissingShardsUnconfirmed: s.missing.isUnconfirmed,
+	}, nil
 }

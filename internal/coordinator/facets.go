@@ -54,6 +54,7 @@ func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequ
 		return nil, err
 	}
 	response.MissingShards = missingShards
+	response.MissingShardsUnconfirmed = session.missing.isUnconfirmed
 	return response, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -75,17 +76,42 @@ func TestAvailableShardsAnswerWithoutTheMetadata(t *testing.T) {
 	require.Equal(t, []uint64{3}, missingShards)
 }
 
-// This test is expected to fail, and then skips: see the README's known issues.
-func TestMissingShardsIncludeAChildWithoutTheMetadata(t *testing.T) {
+func TestMissingShardsAreUnconfirmedWithoutTheMetadata(t *testing.T) {
 	f := newFixture(t, 3)
 	f.change(func(data *fakeData) {
 		// The shard has split, and both halves have moved to nodes beyond the partition.
 		data.shards[2].members = nil
 		data.splitShard(2)
 	})
-	missingShards, err := f.countWithoutShards(nil)
-	if err == nil && slices.Equal(missingShards, []uint64{3}) {
-		t.Skip("expected failure: missing_shards is [3], expected [3 4] or an error")
+	f.retryTimeout, f.cluster = time.Millisecond, outdatedCluster{fakeCluster{f.metadata, f.data, 1}, nil}
+	count, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{3}, count.MissingShards)
+	require.True(t, count.MissingShardsUnconfirmed)
+	page, err := f.Query(t.Context(), &lagboundv1.QueryRequest{AllowPartial: true})
+	require.NoError(t, err)
+	require.True(t, page.MissingShardsUnconfirmed)
+	hits, err := f.Search(t.Context(), &lagboundv1.SearchRequest{AllowPartial: true, Embedding: []float32{1, 0, 0, 0}})
+	require.NoError(t, err)
+	require.True(t, hits.MissingShardsUnconfirmed)
+}
+
+func TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList(t *testing.T) {
+	for name, expectedIDs := range map[string][]uint64{"confirmed": {1, 4}, "unconfirmed": {1}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 3)
+			var state *cluster.State
+			if name == "confirmed" {
+				state = f.metadata.state.Load().Clone()
+				state.Version, state.Shards[0].SplitID = state.Version+1, 4
+			}
+			f.cluster = outdatedCluster{fakeCluster{f.metadata, f.data, 1}, state}
+			request := f.openFeed(func(_ context.Context, scan *peerpb.ScanChangesRequest) bool { return scan.Range.First == 0 })
+			f.changeLog.lastSequence.Add(1)
+			page, err := f.ReadChanges(t.Context(), request)
+			require.NoError(t, err)
+			require.Equal(t, expectedIDs, page.MissingShards)
+			require.Equal(t, state == nil, page.MissingShardsUnconfirmed)
+		})
 	}
-	t.Fatalf("missing_shards is %v and the error is %v: update this test and the known issues", missingShards, err)
 }

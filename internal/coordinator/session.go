@@ -21,7 +21,7 @@ var allRanges = []record.Range{record.FullRange}
 
 // session is the state of one read, query, count or search.
 type session struct {
-	cluster      Cluster
+	missing      missingShardLister
 	router       *routing.Router
 	schema       *record.Schema
 	clusterID    uint64
@@ -46,7 +46,7 @@ func (c *Coordinator) startSession() (*session, error) {
 	}
 	return &session{
 		router: c.router, schema: table.State.Schema, clusterID: table.State.ClusterID, memory: reservation{budget: c.budget},
-		cluster: c.cluster, fanOut: c.fanOut, batcher: &c.batcher,
+		missing: missingShardLister{coordinator: c}, fanOut: c.fanOut, batcher: &c.batcher,
 		retryTimeout: c.retryTimeout, indexTimeout: table.State.LagBound + c.retryTimeout,
 	}, nil
 }
@@ -105,7 +105,7 @@ func (s *session) runOnAvailableShards(
 		s.failures, s.memory.usedBytes = nil, 0
 		err := fanOut.run(ctx, len(assignments), isBatched, func() error { return run(ctx, assignments) })
 		if err == nil {
-			return s.listMissingShards(ctx, missingRanges, len(ranges) > 0)
+			return s.missing.listIDs(ctx, missingRanges, len(ranges) > 0)
 		}
 		cause, _ := errors.AsType[*apierror.Error](err)
 		if !allowPartial || len(s.failures) == 0 || cause.Code != apierror.Unavailable || ctx.Err() != nil {
@@ -119,35 +119,6 @@ func (s *session) runOnAvailableShards(
 		}
 		ranges = record.Complement(missingRanges)
 	}
-}
-
-// listMissingShards returns the IDs of the shards in missingRanges. No replica has said whether those have split,
-// so it asks the metadata leader. Shards serve without that leader too, so its answer is required only if none has.
-func (s *session) listMissingShards(ctx context.Context, missingRanges []record.Range, hasResult bool) ([]uint64, error) {
-	if len(missingRanges) == 0 {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, partialRetryTimeout)
-	defer cancel()
-	if _, err := s.cluster.Refresh(ctx); err != nil && !hasResult {
-		return nil, apierror.New(apierror.Unavailable, "no shard is available, and this node could not confirm "+
-			"which shards exist: %s", apierror.From(err, apierror.Unavailable).Message)
-	}
-	var missingShards []uint64
-	table := s.router.GetTable()
-	for _, keyRange := range missingRanges {
-		for _, shard := range table.FindOverlapping(keyRange) {
-			missingShards = append(missingShards, shard.ID)
-		}
-	}
-	// The metadata reserves a child's ID before the split, and records the child only after it.
-	for _, shard := range table.State.Shards {
-		if shard.SplitID != 0 && slices.ContainsFunc(missingRanges, shard.Range.Divide(2)[1].Overlaps) {
-			missingShards = append(missingShards, shard.SplitID)
-		}
-	}
-	slices.Sort(missingShards)
-	return slices.Compact(missingShards), nil
 }
 
 func newScope(selection *request.Selection, ranges []record.Range) *peerpb.Scope {

@@ -1994,8 +1994,10 @@ type QueryResponse struct {
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	NextCursor    string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	MissingShards []uint64               `protobuf:"varint,3,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
+	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
@@ -2047,6 +2049,13 @@ func (x *QueryResponse) GetMissingShards() []uint64 {
 		return x.MissingShards
 	}
 	return nil
+}
+
+func (x *QueryResponse) GetMissingShardsUnconfirmed() bool {
+	if x != nil {
+		return x.MissingShardsUnconfirmed
+	}
+	return false
 }
 
 type CountRequest struct {
@@ -2113,8 +2122,10 @@ type CountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	MissingShards []uint64               `protobuf:"varint,2,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
+	MissingShardsUnconfirmed bool `protobuf:"varint,3,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *CountResponse) Reset() {
@@ -2159,6 +2170,13 @@ func (x *CountResponse) GetMissingShards() []uint64 {
 		return x.MissingShards
 	}
 	return nil
+}
+
+func (x *CountResponse) GetMissingShardsUnconfirmed() bool {
+	if x != nil {
+		return x.MissingShardsUnconfirmed
+	}
+	return false
 }
 
 // Facet says how to count one field.
@@ -2408,8 +2426,10 @@ type FacetsResponse struct {
 	// The fields for which an omitted value may rank before a returned one.
 	IncompleteFacets []string `protobuf:"bytes,3,rep,name=incomplete_facets,json=incompleteFacets,proto3" json:"incomplete_facets,omitempty"`
 	MissingShards    []uint64 `protobuf:"varint,4,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
+	MissingShardsUnconfirmed bool `protobuf:"varint,5,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *FacetsResponse) Reset() {
@@ -2468,6 +2488,13 @@ func (x *FacetsResponse) GetMissingShards() []uint64 {
 		return x.MissingShards
 	}
 	return nil
+}
+
+func (x *FacetsResponse) GetMissingShardsUnconfirmed() bool {
+	if x != nil {
+		return x.MissingShardsUnconfirmed
+	}
+	return false
 }
 
 // GroupBy limits the results that share a value of a keyword or int64 field.
@@ -2659,9 +2686,11 @@ type SearchResponse struct {
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	MissingShards []uint64               `protobuf:"varint,2,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// Set on a full page, until the pages hold 1,000 records.
-	NextCursor    string `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor string `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
+	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -2713,6 +2742,13 @@ func (x *SearchResponse) GetNextCursor() string {
 		return x.NextCursor
 	}
 	return ""
+}
+
+func (x *SearchResponse) GetMissingShardsUnconfirmed() bool {
+	if x != nil {
+		return x.MissingShardsUnconfirmed
+	}
+	return false
 }
 
 type CreatePurgeRequest struct {
@@ -4511,8 +4547,10 @@ type ReadChangesResponse struct {
 	Cursor  string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Shards that did not answer. Their changes follow in later responses.
 	MissingShards []uint64 `protobuf:"varint,3,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
+	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
@@ -4564,6 +4602,13 @@ func (x *ReadChangesResponse) GetMissingShards() []uint64 {
 		return x.MissingShards
 	}
 	return nil
+}
+
+func (x *ReadChangesResponse) GetMissingShardsUnconfirmed() bool {
+	if x != nil {
+		return x.MissingShardsUnconfirmed
+	}
+	return false
 }
 
 type ReadBackupRequest struct {
@@ -5753,22 +5798,24 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\b\n" +
-	"\x06_limit\"\x86\x01\n" +
+	"\x06_limit\"\xc4\x01\n" +
 	"\rQueryResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\"\x81\x02\n" +
+	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\x12<\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"\x81\x02\n" +
 	"\fCountRequest\x12=\n" +
 	"\x06filter\x18\x01 \x03(\v2%.lagbound.v1.CountRequest.FilterEntryR\x06filter\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
 	"\rallow_partial\x18\x03 \x01(\bR\fallowPartial\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"L\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\rCountResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12%\n" +
-	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"L\n" +
+	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12<\n" +
+	"\x1amissing_shards_unconfirmed\x18\x03 \x01(\bR\x18missingShardsUnconfirmed\"L\n" +
 	"\x05Facet\x12\x19\n" +
 	"\x05limit\x18\x01 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1e\n" +
 	"\n" +
@@ -5795,12 +5842,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x04_gteB\x05\n" +
 	"\x03_lt\"B\n" +
 	"\fFacetBuckets\x122\n" +
-	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\x91\x02\n" +
+	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\xcf\x02\n" +
 	"\x0eFacetsResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12?\n" +
 	"\x06facets\x18\x02 \x03(\v2'.lagbound.v1.FacetsResponse.FacetsEntryR\x06facets\x12+\n" +
 	"\x11incomplete_facets\x18\x03 \x03(\tR\x10incompleteFacets\x12%\n" +
-	"\x0emissing_shards\x18\x04 \x03(\x04R\rmissingShards\x1aT\n" +
+	"\x0emissing_shards\x18\x04 \x03(\x04R\rmissingShards\x12<\n" +
+	"\x1amissing_shards_unconfirmed\x18\x05 \x01(\bR\x18missingShardsUnconfirmed\x1aT\n" +
 	"\vFacetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01\"D\n" +
@@ -5825,12 +5873,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\x04\n" +
 	"\x02_kB\x05\n" +
-	"\x03_ef\"\x87\x01\n" +
+	"\x03_ef\"\xc5\x01\n" +
 	"\x0eSearchResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
-	"nextCursor\"\xf6\x02\n" +
+	"nextCursor\x12<\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"\xf6\x02\n" +
 	"\x12CreatePurgeRequest\x12C\n" +
 	"\x06filter\x18\x03 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12V\n" +
@@ -5984,11 +6033,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x11embedding_changed\x18\x03 \x01(\bR\x10embeddingChanged\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x04 \x01(\bR\n" +
-	"superseded\"\x83\x01\n" +
+	"superseded\"\xc1\x01\n" +
 	"\x13ReadChangesResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.lagbound.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
-	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\"q\n" +
+	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\x12<\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"q\n" +
 	"\x11ReadBackupRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x16\n" +

@@ -64,6 +64,8 @@ class FaultHandler(BaseHTTPRequestHandler):
         if fault == "drop_response":
             self.close_connection = True
             return
+        if fault == "unconfirmed":
+            data = data.replace(b'shards":[]', b'shards":[2],"missing_shards_unconfirmed":true')
         if fault == "bad_gateway":
             status, data = 502, b"<html>"
         self.send_response(status)
@@ -166,6 +168,15 @@ def test_reads_are_retried_and_reuse_connection(proxy: FaultProxy) -> None:
         for _ in range(3):
             assert proxied.read(["absent"]) == [None]
     assert len(set(proxy.client_ports)) == 2
+
+
+def test_unconfirmed_missing_shards_are_reported(proxy: FaultProxy) -> None:
+    with Client(proxy.address) as proxied:
+        assert not proxied.count().missing_shards_unconfirmed
+        proxy.faults = ["unconfirmed"]
+        assert proxied.count().missing_shards_unconfirmed
+        assert proxied.query().missing_shards_unconfirmed
+        assert proxied.read_changes().missing_shards_unconfirmed
 
 
 def test_slow_endpoint_is_avoided(cluster: Cluster, proxy: FaultProxy) -> None:

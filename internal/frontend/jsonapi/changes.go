@@ -55,5 +55,5 @@ func AppendChange(buffer []byte, change *lagboundv1.Change) []byte {
 func (e *encoder) encodeChangePage(page *lagboundv1.ReadChangesResponse) {
 	encodeList(e, `{"changes":`, page.GetChanges(), AppendChange)
 	e.buffer = appendString(append(e.buffer, `,"cursor":`...), page.GetCursor())
-	encodeList(e, `,"missing_shards":`, page.GetMissingShards(), appendUint64)
+	e.encodeMissingShards(page)
 }

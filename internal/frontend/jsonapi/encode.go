@@ -181,7 +181,20 @@ func encodeList[T any](e *encoder, prefix string, elements []T, appendElement fu
 type recordPage interface {
 	GetRecords() []*lagboundv1.Record
 	GetNextCursor() string
+	PartialResponse
+}
+
+// PartialResponse is a response that may omit shards.
+type PartialResponse interface {
 	GetMissingShards() []uint64
+	GetMissingShardsUnconfirmed() bool
+}
+
+func (e *encoder) encodeMissingShards(response PartialResponse) {
+	encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
+	if response.GetMissingShardsUnconfirmed() {
+		e.appendText(`,"missing_shards_unconfirmed":true`)
+	}
 }
 
 func (e *encoder) encodeResponse(response proto.Message) {
@@ -200,7 +213,10 @@ func (e *encoder) encodeResponse(response proto.Message) {
 		if response.GetNextCursor() != "" {
 			e.buffer = appendString(append(e.buffer, `,"next_cursor":`...), response.GetNextCursor())
 		}
-		encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
+		e.encodeMissingShards(response)
+	case *lagboundv1.CountResponse:
+		e.buffer = appendUint64(append(e.buffer, `{"count":`...), response.GetCount())
+		e.encodeMissingShards(response)
 	case *lagboundv1.FacetsResponse:
 		e.encodeFacets(response)
 	case *lagboundv1.ReadChangesResponse:

@@ -70,7 +70,7 @@ func (e *encoder) encodeFacets(response *lagboundv1.FacetsResponse) {
 		encodeList(e, ":", response.GetFacets()[name].GetBuckets(), appendFacetBucket)
 	}
 	encodeList(e, `},"incomplete_facets":`, response.GetIncompleteFacets(), appendString)
-	encodeList(e, `,"missing_shards":`, response.GetMissingShards(), appendUint64)
+	e.encodeMissingShards(response)
 }
 
 func appendFacetBucket(buffer []byte, bucket *lagboundv1.FacetBucket) []byte {

@@ -224,9 +224,12 @@ func TestChargeErrorEndsBatch(t *testing.T) {
 func TestResponses(t *testing.T) {
 	conflict := apierror.New(apierror.VersionConflict, "m").ToProto()
 	for expected, response := range map[string]proto.Message{
-		`{"version":7,"found":false}`:            &lagboundv1.DeleteResponse{Version: 7},
-		`{"count":0,"missing_shards":[]}`:        &lagboundv1.CountResponse{},
-		`{"records":[],"missing_shards":[2,3]}`:  &lagboundv1.QueryResponse{MissingShards: []uint64{2, 3}},
+		`{"version":7,"found":false}`:           &lagboundv1.DeleteResponse{Version: 7},
+		`{"count":0,"missing_shards":[]}`:       &lagboundv1.CountResponse{},
+		`{"records":[],"missing_shards":[2,3]}`: &lagboundv1.QueryResponse{MissingShards: []uint64{2, 3}},
+		`{"count":0,"missing_shards":[2],"missing_shards_unconfirmed":true}`: &lagboundv1.CountResponse{
+			MissingShards: []uint64{2}, MissingShardsUnconfirmed: true,
+		},
 		`{"count":0}`:                            &lagboundv1.CreatePurgeResponse{},
 		`{"purge_id":"4"}`:                       &lagboundv1.CreatePurgeResponse{PurgeId: "4"},
 		`{"state":"canceled","deleted_count":0}`: &lagboundv1.GetPurgeResponse{State: lagboundv1.PurgeState_PURGE_STATE_CANCELED},

@@ -20,6 +20,7 @@ from lagbound._results import (
     Record,
     Records,
     decode_changes,
+    decode_missing_shards,
     decode_page,
     decode_records,
 )
@@ -270,7 +271,7 @@ class Client(Administration):
         response = self._post(
             "/v1/count", filter=filter, consistency=consistency, allow_partial=allow_partial
         )
-        return Count(response["count"], response["missing_shards"])
+        return Count(response["count"], *decode_missing_shards(response))
 
     def count_facets(
         self,

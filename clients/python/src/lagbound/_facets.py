@@ -4,6 +4,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypedDict
 
+from lagbound._results import decode_missing_shards
+
 
 class Facet(TypedDict, total=False):
     """How to count one field: `boundaries` for an int64 field, and otherwise a `limit` (10)."""
@@ -33,11 +35,12 @@ class Facets:
     ranges: dict[str, list[RangeCount]]
     incomplete_facets: Sequence[str]
     missing_shards: Sequence[int]
+    missing_shards_unconfirmed: bool = False
 
 
 def decode_facets(response: Mapping[str, Any]) -> Facets:
     result = Facets(
-        response["count"], {}, {}, response["incomplete_facets"], response["missing_shards"]
+        response["count"], {}, {}, response["incomplete_facets"], *decode_missing_shards(response)
     )
     for name, buckets in response["facets"].items():
         if buckets and "value" not in buckets[0]:

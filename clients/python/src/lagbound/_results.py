@@ -38,7 +38,8 @@ class Records(list[Record]):
     """The records of a query or search.
 
     `next_cursor` continues after a full page. `missing_shards` lists the shards
-    that `allow_partial` skipped.
+    that `allow_partial` skipped. With `missing_shards_unconfirmed`, it may lack
+    shards that have split from a listed one.
     """
 
     def __init__(
@@ -46,10 +47,12 @@ class Records(list[Record]):
         records: Iterable[Record] = (),
         next_cursor: str | None = None,
         missing_shards: Sequence[int] = (),
+        missing_shards_unconfirmed: bool = False,
     ) -> None:
         super().__init__(records)
         self.next_cursor = next_cursor
         self.missing_shards = missing_shards
+        self.missing_shards_unconfirmed = missing_shards_unconfirmed
 
     @property
     def ids(self) -> list[str]:
@@ -76,10 +79,17 @@ class Count(int):
     """A number of records. `missing_shards` lists the shards that `allow_partial` skipped."""
 
     missing_shards: Sequence[int]
+    missing_shards_unconfirmed: bool
 
-    def __new__(cls, count: int, missing_shards: Sequence[int] = ()) -> Self:
+    def __new__(
+        cls,
+        count: int,
+        missing_shards: Sequence[int] = (),
+        missing_shards_unconfirmed: bool = False,
+    ) -> Self:
         result = super().__new__(cls, count)
         result.missing_shards = missing_shards
+        result.missing_shards_unconfirmed = missing_shards_unconfirmed
         return result
 
 
@@ -114,6 +124,7 @@ class ChangePage:
     changes: list[Change]
     cursor: str
     missing_shards: Sequence[int]
+    missing_shards_unconfirmed: bool = False
 
 
 class Schema(TypedDict):
@@ -253,10 +264,15 @@ def decode_changes(
             change.record.embedding = UNREAD_EMBEDDING
         if not with_payload or change.superseded:
             change.record.payload = UNCHANGED
-    return ChangePage(changes, response["cursor"], response["missing_shards"])
+    return ChangePage(changes, response["cursor"], *decode_missing_shards(response))
+
+
+def decode_missing_shards(response: Mapping[str, Any]) -> tuple[Sequence[int], bool]:
+    """Return `missing_shards` and `missing_shards_unconfirmed`."""
+    return response["missing_shards"], response.get("missing_shards_unconfirmed", False)
 
 
 def decode_page(response: Mapping[str, Any], with_embedding: bool) -> Records:
     """Convert the response of a query or search."""
     records = decode_records(response["records"], with_embedding)
-    return Records(records, response.get("next_cursor"), response["missing_shards"])
+    return Records(records, response.get("next_cursor"), *decode_missing_shards(response))
