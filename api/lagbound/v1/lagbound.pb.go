@@ -4617,9 +4617,7 @@ type ReadBackupRequest struct {
 	// Route describes hashes.
 	FirstHash uint64 `protobuf:"varint,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	// The call fails with NOT_FOUND if the cursor's snapshot is lost.
-	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The caller knows keyword_list values. Without it, a cluster with such a field refuses the call.
-	SupportsLists bool `protobuf:"varint,3,opt,name=supports_lists,json=supportsLists,proto3" json:"supports_lists,omitempty"`
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4666,13 +4664,6 @@ func (x *ReadBackupRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
-}
-
-func (x *ReadBackupRequest) GetSupportsLists() bool {
-	if x != nil {
-		return x.SupportsLists
-	}
-	return false
 }
 
 type ReadBackupResponse struct {
@@ -6038,12 +6029,11 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x13.lagbound.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
 	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\x12<\n" +
-	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"q\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"J\n" +
 	"\x11ReadBackupRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
-	"\x0esupports_lists\x18\x03 \x01(\bR\rsupportsLists\"\xa2\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xa2\x01\n" +
 	"\x12ReadBackupResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
