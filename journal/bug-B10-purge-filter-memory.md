@@ -14,3 +14,4 @@ The case now peaks at 95 MiB, and at 89 MiB after the restart.
 
 **Cost.** A purge with the largest filter works on two shards at a time. One of up to 1 KiB still works on 1,024.
 A scan whose filter exceeds 19 KiB may wait up to 500 ms for memory, and then gets `OVERLOADED`.
+The purge above took 7 s instead of 56 s (one run each, on four cores of a busy machine).

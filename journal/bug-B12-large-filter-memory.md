@@ -13,4 +13,4 @@ A fixed limit on a filter's bytes would have refused it on large nodes too.
 
 **Test.** `TestLargeFilterIsRefusedOnlyByANodeWithoutRoom`.
 
-**Cost.** Full 128 MiB nodes answered filters of 7 MB, and refused those of 9 MB.
+**Cost.** Full 128 MiB nodes answered filters of 6 MB, and refused those of 8 MB. A single full 512 MiB node answered the filter of 15.5 MB, and peaked at 426 MiB.
