@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
-	"golang.org/x/sys/unix"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -25,14 +24,13 @@ type listener struct {
 	// socket is nil in a simulated network, which has no accept queue.
 	socket *net.TCPListener
 	pauses *pauseDetector
-	// emptyAt is the last time at which the accept queue was seen empty.
-	emptyAt time.Time
+	queue  acceptQueue
 }
 
 // NewListener returns a listener whose connections CheckSocket can judge. socket was not bound before boundAt.
 // Unless maxCount is 0, it limits the open connections. One goroutine at a time may call Accept.
 func NewListener(socket net.Listener, boundAt time.Time, maxCount int) net.Listener {
-	l := &listener{Listener: socket, pauses: startPauseDetector(), emptyAt: boundAt}
+	l := &listener{Listener: socket, pauses: startPauseDetector(), queue: acceptQueue{openedAfter: boundAt}}
 	l.socket, _ = socket.(*net.TCPListener)
 	if maxCount > 0 {
 		l.Listener = netutil.LimitListener(socket, maxCount)
@@ -50,26 +48,22 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil || l.socket == nil {
 			return connection, err
 		}
-		return &acceptedSocket{connection, l.pauses, l.emptyAt, time.Since(l.emptyAt)}, nil
+		l.queue.acceptedCount++
+		return &acceptedSocket{connection, l.pauses, l.queue.openedAfter, time.Since(l.queue.openedAfter)}, nil
 	}
 }
 
-// pollQueue updates emptyAt, and makes the next accept time out when the next poll is due.
+// pollQueue updates queue, and makes the next accept time out when the next poll is due.
 // Its calls fail only on a closed socket, which that accept reports.
 func (l *listener) pollQueue() {
 	if l.socket == nil {
 		return
 	}
-	l.pauses.recordRunning() // A pause that has ended precedes the new emptyAt.
+	l.pauses.recordRunning() // A pause that has ended precedes the new sample.
 	now := time.Now()
 	_ = l.socket.SetDeadline(now.Add(concurrent.GetTickDelay(tickInterval)))
-	if rawSocket, err := l.socket.SyscallConn(); err == nil {
-		_ = rawSocket.Control(func(descriptor uintptr) {
-			readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-			if err == nil && readyCount == 0 {
-				l.emptyAt = now
-			}
-		})
+	if length, isKnown := measureQueue(l.socket); isKnown {
+		l.queue.recordLength(length, now)
 	}
 }
 
