@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -49,7 +50,9 @@ func (l *listener) Accept() (net.Conn, error) {
 			return connection, err
 		}
 		l.queue.acceptedCount++
-		return &acceptedSocket{connection, l.pauses, l.queue.openedAfter, time.Since(l.queue.openedAfter)}, nil
+		accepted := &acceptedSocket{Conn: connection, pauses: l.pauses, openedAfter: l.queue.openedAfter}
+		accepted.recordWait(accepted.openedAfter)
+		return accepted, nil
 	}
 }
 
@@ -75,9 +78,16 @@ func (l *listener) Close() error {
 type acceptedSocket struct {
 	net.Conn
 	pauses *pauseDetector
-	// The client connected after openedAfter, and at most maxQueueWait before the accept.
-	openedAfter  time.Time
-	maxQueueWait time.Duration
+	// The client connected after openedAfter.
+	openedAfter time.Time
+	// isOutdated is set once the socket may have been unread for more than maxSocketWait.
+	isOutdated atomic.Bool
+}
+
+func (s *acceptedSocket) recordWait(start time.Time) {
+	if time.Since(start) > maxSocketWait {
+		s.isOutdated.Store(true)
+	}
 }
 
 // CloseWrite lets net/http deliver a response before it closes a socket with unread data.
@@ -95,11 +105,19 @@ func WithSocket(ctx context.Context, socket net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, socket)
 }
 
+// RecordWait tells CheckSocket that the request of ctx has been blocked since start. A server calls it after
+// a step without a timeout, such as authorization, which reads a file.
+func RecordWait(ctx context.Context, start time.Time) {
+	if socket, exists := ctx.Value(socketKey{}).(*acceptedSocket); exists {
+		socket.recordWait(start)
+	}
+}
+
 // CheckSocket returns an error if the request of ctx may have waited for more than maxSocketWait.
 // It then does so for all later requests of that socket, which the server should close.
 func CheckSocket(ctx context.Context) error {
 	socket, _ := ctx.Value(socketKey{}).(*acceptedSocket)
-	if socket == nil || socket.maxQueueWait <= maxSocketWait && !socket.pauses.hasPausedSince(socket.openedAfter) {
+	if socket == nil || !socket.isOutdated.Load() && !socket.pauses.hasPausedSince(socket.openedAfter) {
 		return nil
 	}
 	return apierror.New(apierror.Unavailable,

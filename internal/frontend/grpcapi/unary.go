@@ -57,7 +57,7 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 }
 
 func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
-	ctx := stream.Context()
+	ctx, start := stream.Context(), time.Now()
 	expectedClusterID := strings.Join(metadata.ValueFromIncomingContext(ctx, lagboundv1.ClusterHeader), ",")
 	if err := auth.CheckCluster(expectedClusterID, m.server.getClusterID()); err != nil {
 		return err
@@ -68,6 +68,7 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	if m.role >= auth.Write {
 		socket := getConnection(ctx).socket
 		ctx = inflight.WithSocket(ctx, socket)
+		inflight.RecordWait(ctx, start)
 		if err := inflight.CheckSocket(ctx); err != nil {
 			_ = socket.Close() // Fails only if already closed.
 			return err

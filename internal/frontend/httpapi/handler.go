@@ -94,6 +94,9 @@ func (h *handler) dispatch(e *exchange) error {
 		return err
 	}
 	e.requests = route.requests
+	start := time.Now()
+	authorizationError := h.config.Tokens.Authorize(e.request.Header.Get("Authorization"), route.role)
+	inflight.RecordWait(e.request.Context(), start)
 	socketError := inflight.CheckSocket(e.request.Context())
 	if socketError != nil || h.limiter.ShouldCloseAfter(route.class) {
 		// An announced close frees the slot without failing the client's next request.
@@ -102,8 +105,8 @@ func (h *handler) dispatch(e *exchange) error {
 	if err := h.checkCluster(e); err != nil {
 		return err
 	}
-	if err := h.config.Tokens.Authorize(e.request.Header.Get("Authorization"), route.role); err != nil {
-		return err
+	if authorizationError != nil {
+		return authorizationError
 	}
 	if socketError != nil && route.role >= auth.Write {
 		return socketError
