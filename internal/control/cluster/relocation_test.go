@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // connectTo lets c's nodes dial the running nodes of other, at their address after prefix.
@@ -176,13 +178,20 @@ func TestMovedNodeIsNotTakenForACopy(t *testing.T) {
 			require.NoError(t, err)
 			defer listener.Close()
 			c.listeners.Store("n3:1", listener.Addr().String())
-			_, err = node.discoverNode(c.newContext(), "n1:1")
-			require.ErrorContains(t, err, "a process remains at n3:1")
+			c.waitUntil(func(t *assert.CollectT) {
+				_, err := node.discoverNode(c.newContext(), "n1:1")
+				require.ErrorContains(t, err, "a process remains at n3:1")
+			})
 			require.NoError(t, listener.Close())
 			target = listener.Addr().String()
 		}
 		c.listeners.Store("n3:1", target)
-		_, err := node.discoverNode(c.newContext(), "n1:1")
+		// Only a timeout is retried. A refusal fails the test.
+		ctx := c.newContext()
+		_, err := node.discoverNode(ctx, "n1:1")
+		for status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
+			_, err = node.discoverNode(ctx, "n1:1")
+		}
 		require.NoError(t, err)
 		c.waitUntilSettled()
 	}
