@@ -20,8 +20,6 @@ const (
 	// A node's error margin grows with the candidates read, up to maxMarginFactor: the more lie within it, the
 	// likelier is a larger error among those that follow.
 	maxMarginFactor = 2
-	// The first batch reaches this many margins beyond its last result, whose own distance is not yet exact.
-	firstBatchMarginFactor = 1.5
 	// After maxTieCount consecutive records at one exact distance, the following candidates count as their duplicates.
 	maxTieCount = 128
 )
@@ -102,7 +100,9 @@ func (r *searchRanking) computeMarginFactor(last, frontier rank, seen *distanceE
 	if margin > distanceTolerance*math.Abs(float64(last.distance)) || seen.lowest < -maxMarginFactor*margin {
 		return vector.ComputeAlignedMarginFactor(r.dimensions)
 	}
-	return min(maxMarginFactor, max(1, float64(seen.count)/float64(2*r.rerankCount)))
+	// One record may be that far ahead by chance, but hardly several.
+	minFactor := max(0.5, 1/math.Sqrt(float64(r.K)))
+	return min(maxMarginFactor, max(minFactor, float64(seen.count)/float64(2*r.rerankCount)))
 }
 
 // isStillImproving reports whether a hit came so late that the codes cannot have
