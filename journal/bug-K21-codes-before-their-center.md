@@ -1,0 +1,14 @@
+# K21: searches missed records that were indexed before their group had a center
+
+**Found by** a review of the documented limits.
+
+**How it showed.** Among 40,000 records in 40 tight, distant groups, 45 of 400 searches for one of the first 200 records by its own embedding missed it.
+
+**Cause.** Such a record has a plain code, whose rounding error exceeds the group's radius. The graph and the cells hold it far from its neighbors.
+
+**Fix.** A search near a center also measures every plain code within five steps of that center. The first searches near it build that list in slices,
+and a compaction updates it. With more than 1,024 such codes, the search measures every match. Nothing is stored, so older indexes gain too.
+
+**Test.** `TestSearchFindsRecordsThatPrecedeTheirCenter` fails without the fix. `TestCoarseSlotsFollowTheirCopies` covers compaction.
+
+**Cost.** One pass over the codes for each center after a start, and at most about 1 MiB. A query that is near no center pays nothing.
