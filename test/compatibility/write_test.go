@@ -220,8 +220,9 @@ func (w *fixtureWriter) forceStoreCheckpoint() {
 	initial, err := os.Stat(path)
 	require.NoError(w.t, err)
 	// The ids differ, because the cleaner removes overwritten payloads without a checkpoint.
-	// The store packs them to 7/8 of their size.
-	for batchIndex := range 25 {
+	// The store packs them to 7/8 of their size. If a shard has moved back to the node and so caused
+	// a checkpoint, the first 32 MiB go to a blob segment from before it, which does not count.
+	for batchIndex := range 37 {
 		request := &lagboundv1.WriteRequest{}
 		for i := range 50 {
 			request.Operations = append(request.Operations, &lagboundv1.Operation{

@@ -38,7 +38,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/shard/statemachine/operation.go", "!operation.Upsert && !target.exists:", "false:"},
 		}},
 		{checker.P1, "purge-keeps-a-match", findFault(t, "kill-minority"), []patch{
-			{"internal/shard/statemachine/purge.go", "target.exists && p.Filter", "target.exists && key[1]%8 != 0 && p.Filter"},
+			{"internal/shard/statemachine/purge.go", "target.exists && filter", "target.exists && key[1]%8 != 0 && filter"},
 		}},
 		{checker.P2, "bounded-query-ignores-lag", pauseAllBuilders, []patch{
 			{"internal/shard/freshness.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
@@ -85,7 +85,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 func listPlantedFeatureBugs(t *testing.T) []plantedBug {
 	return []plantedBug{
 		{checker.P2, "partial-result-lists-no-shard", killTwoFault, []patch{
-			{"internal/coordinator/session.go", "return slices.Compact(missingShards), nil", "return nil, nil"},
+			{"internal/coordinator/missing_shards.go", "return slices.Compact(missingShards), nil", "return nil, nil"},
 		}},
 		{checker.P2, "facet-lacks-the-count-of-a-node", findFault(t, "kill-minority"), []patch{
 			{"internal/coordinator/facets.go", "min(3*tally.Limit+32, extraCount/len(tallies))", "0"},

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -265,19 +266,22 @@ func TestMixedFilesAreRefusedOrRecoveredExactly(t *testing.T) {
 
 // A checkpoint's entries may come from commits after its position.
 func TestCheckpointRequiresTheCommitsDuringItsWrite(t *testing.T) {
-	fs, history := vfs.NewCrashableMem(), newShardHistory(1, 1, record.FullRange)
-	opened := openTestStore(t, fs)
-	history.commitSteps(t, opened, 0, 2)
-	require.NoError(t, opened.Flush())
-	older := copyFiles(t, fs)
-	defer failpoint.SetHook(func(name string) {
-		if name == "store-checkpoint/before-flush" {
-			history.commitSteps(t, opened, 2, 3)
-		}
-	})()
-	require.NoError(t, errors.Join(opened.saveCheckpoint(), opened.Close()))
-	mixed := mixFiles(copyFiles(t, fs), older, false, func(path string) bool { return path == partPrefixes[0] })
-	_, err := Open(newTestConfig(t, mixed.newFS(t)))
-	require.ErrorIs(t, err, ErrCorrupt)
-	require.ErrorContains(t, err, checkpointName+" requires")
+	synctest.Test(t, func(t *testing.T) {
+		fs, history := vfs.NewCrashableMem(), newShardHistory(1, 1, record.FullRange)
+		opened := openTestStore(t, fs)
+		history.commitSteps(t, opened, 0, 2)
+		require.NoError(t, opened.Flush())
+		synctest.Wait() // The maintenance goroutine reads what saveCheckpoint writes.
+		older := copyFiles(t, fs)
+		defer failpoint.SetHook(func(name string) {
+			if name == "store-checkpoint/before-flush" {
+				history.commitSteps(t, opened, 2, 3)
+			}
+		})()
+		require.NoError(t, errors.Join(opened.saveCheckpoint(), opened.Close()))
+		mixed := mixFiles(copyFiles(t, fs), older, false, func(path string) bool { return path == partPrefixes[0] })
+		_, err := Open(newTestConfig(t, mixed.newFS(t)))
+		require.ErrorIs(t, err, ErrCorrupt)
+		require.ErrorContains(t, err, checkpointName+" requires")
+	})
 }
