@@ -71,3 +71,23 @@ func TestRemovedReplicaKeepsItsDataUntilAMajorityHasIt(t *testing.T) {
 	c.start(2)
 	c.waitUntilDestroyed(4)
 }
+
+func TestRecoveryKeepsAReplicaWhoseRemovalIsPending(t *testing.T) {
+	c, successors := startCluster(t, 1, 2, 3, 4), []nodeID{4, 5, 6}
+	c.write("value")
+	c.requireAgreement([]nodeID{1, 2, 3, 4}, "value")
+	c.crash(4)
+	c.moveGroup(threeNodes, nil)
+	c.crash(threeNodes...)
+	c.start(successors...)
+	g := c.getGroup(4)
+	require.NoError(t, g.host.RemoveGroup(testGroup, 5))
+
+	require.NoError(t, g.host.BanNodes(threeNodes))
+	require.False(t, g.tryRemoval(t.Context()), "every peer is banned")
+	_, err := g.ForceMembership(c.scanLastEntry(4), []nodeID{4}, []byte("forced"))
+	require.NoError(t, err)
+	c.moveGroup(successors, nil)
+	c.requireAgreement(successors, "value", "forced")
+	require.False(t, g.tryRemoval(t.Context()), "the replica is a voter again")
+}

@@ -98,7 +98,7 @@ func TestLateLogReadOfARemovedReplicaDoesNotStopTheHost(t *testing.T) {
 	c.write("value")
 	g := c.getGroup(1)
 	_, last := g.log.GetBounds()
-	require.NoError(t, g.host.RemoveGroup(testGroup, g.replicaID+1))
+	g.step(replica.Remove{})
 	c.waitUntil("the replica is destroyed", func() bool { return g.host.findGroup(testGroup) == nil })
 	g.readLog(replica.Read{Low: last.Index, High: last.Index + 1, MaxBytes: 1 << 10, Term: g.GetStatus().Term})
 	require.NoError(t, g.host.ctx.Err())

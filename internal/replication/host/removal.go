@@ -13,7 +13,7 @@ import (
 // Such a replica may hold committed entries that its group has lost. Group.mutex guards it.
 type removalCheck struct {
 	isStarted bool
-	// peers may have a replica of the group, although they are neither known members nor in the target.
+	// peers are all nodes that may have had a replica of the group since the check started.
 	peers []transport.NodeID
 }
 
@@ -47,15 +47,15 @@ func (g *Group) listRemovalPeers() (nodes []transport.NodeID, isStopped bool) {
 	for _, member := range g.status.Members {
 		nodes = append(nodes, member.Node)
 	}
-	return slices.DeleteFunc(listDistinctNodes(nodes, g.target.Nodes, g.removal.peers), func(node transport.NodeID) bool {
-		return node == g.host.config.Transport.NodeID() || g.host.IsBanned(node)
-	}), g.stopErr != nil
+	g.removal.peers = listDistinctNodes(nodes, g.target.Nodes, g.removal.peers)
+	isLocal := func(node transport.NodeID) bool { return node == g.host.config.Transport.NodeID() }
+	return slices.DeleteFunc(slices.Clone(g.removal.peers), isLocal), g.stopErr != nil
 }
 
 // tryRemoval reports whether the replica has stopped.
 func (g *Group) tryRemoval(ctx context.Context) bool {
 	nodes, isStopped := g.listRemovalPeers()
-	if !isStopped && (len(nodes) == 0 || g.isHeldByMajority(ctx, nodes)) {
+	if !isStopped && (len(nodes) == 0 || g.isHeldByMajority(ctx, slices.DeleteFunc(nodes, g.host.IsBanned))) {
 		g.step(replica.Remove{})
 		return true
 	}
@@ -90,7 +90,9 @@ func (g *Group) isHeldByMajority(ctx context.Context, nodes []transport.NodeID) 
 			return false
 		}
 		g.beginRemoval(next.voters...)
-		if next.isUnsupported || next.GetLast().Index >= own.GetLast().Index {
+		// A recovery from a log that lacks the removal makes the replica a voter again.
+		isVoter := slices.Contains(next.voters, g.host.config.Transport.NodeID())
+		if next.isUnsupported || !isVoter && next.GetLast().Index >= own.GetLast().Index {
 			holders[next.node] = next.peerHistory
 		}
 		if containsMajority(holders) {
