@@ -193,3 +193,19 @@ func TestNodeThatMissedTheUpgradeReturns(t *testing.T) {
 	c.waitUntilUpgraded()
 	c.Converge()
 }
+
+func TestLastOutdatedNodeIsDecommissioned(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{nodeCount: 5, binary: *previousBinary}) // Each node is a voter of the metadata.
+	c.OmitsUpserts.Store(true)
+	c.StartWorkload()
+	outdated := c.nodes[0]
+	for _, node := range c.getNodes(outdated) {
+		node.upgrade(currentBinary)
+		c.WaitUntilRepaired()
+	}
+	c.decommission(outdated.Name, func() *testNode { return c.nodes[1] })
+	outdated.isDecommissioned.Store(true)
+	c.Converge()
+}

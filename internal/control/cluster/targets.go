@@ -32,6 +32,9 @@ func (m *Manager) applyTargets(state *State) (lastErr error) {
 		if group == nil {
 			continue
 		}
+		if id == MetadataGroup {
+			group.SetServing(true) // The metadata has no index that a move could wait for.
+		}
 		group.SetTarget(shard.Target, departed, shard.PreferredLeader)
 		group.SetObservedVoters(shard.ObservedIndex, shard.Members)
 		// A retired node leaves its data directory as it is.
