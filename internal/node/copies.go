@@ -10,7 +10,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/copycheck"
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -19,7 +21,7 @@ const markInterval = 10 * time.Second
 
 var errStartCanceled = errors.New("a shutdown was requested during the start")
 
-var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 1}
+var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 2, OldestVersion: 1}
 
 // checkForCopy sets n.directory.isCopy, and fails if the original node is running.
 // It precedes every message to a peer, and every write to the Raft log.
@@ -63,15 +65,27 @@ func (d *dataDirectory) detectCopy(raftDirectory copycheck.Directory) error {
 	if err != nil {
 		return err
 	}
-	_, err = d.fs.Stat(d.getPath(unconfirmedName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	d.isCopy = isCopy || err == nil
-	if !d.isCopy {
+	content, err := safefile.ReadBytes(d.fs, d.getPath(unconfirmedName), unconfirmedFormat)
+	d.isCopy = isCopy || !errors.Is(err, fs.ErrNotExist)
+	switch {
+	case !d.isCopy:
 		return nil
+	case isCopy || errors.Is(err, safefile.ErrCorrupt):
+		// A repair may have followed the recovery of the groups that a copied marker lists.
+		return d.saveCopyMarker(nil)
 	}
-	return safefile.WriteBytes(d.fs, d.getPath(unconfirmedName), unconfirmedFormat, nil)
+	for reader := wire.NewDecoder(content); len(reader.Remaining()) > 0 && err == nil; err = reader.Err() {
+		d.forcedGroups = append(d.forcedGroups, membership.GroupID(reader.ReadUvarint()))
+	}
+	return err
+}
+
+func (d *dataDirectory) saveCopyMarker(forcedGroups []membership.GroupID) error {
+	var content []byte
+	for _, id := range forcedGroups {
+		content = wire.AppendUvarints(content, uint64(id))
+	}
+	return safefile.WriteBytes(d.fs, d.getPath(unconfirmedName), unconfirmedFormat, content)
 }
 
 // confirmCopy makes the next start an ordinary restart.

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // The data directory holds a lock file, the data of the node's current identity,
@@ -40,6 +41,8 @@ type dataDirectory struct {
 	isNew bool
 	// isCopy means that the node started on a copy that its peers had not confirmed.
 	isCopy bool
+	// forcedGroups are the groups that a recovery had continued from that copy before this start.
+	forcedGroups []membership.GroupID
 }
 
 func lockDataDirectory(fileSystem vfs.FS, root string) (*dataDirectory, error) {

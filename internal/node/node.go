@@ -124,7 +124,9 @@ func (n *node) start(ctx context.Context, sockets listeners) error {
 		return err
 	}
 	if n.directory.isCopy {
-		n.host.RequireConfirmation(n.cluster.GetCopyMetadata(), n.confirmCopy)
+		n.host.RequireConfirmation(n.cluster.GetCopyMetadata(), host.CopyMarker{
+			ForcedGroups: n.directory.forcedGroups, Save: n.directory.saveCopyMarker, Remove: n.confirmCopy,
+		})
 	}
 	if err := n.cluster.Start(n.host); err != nil {
 		return err

@@ -78,3 +78,23 @@ func TestCopyWithoutReplicasDoesNotConfirmItself(t *testing.T) {
 	waitForLog(t, restored, "is set aside")
 	c.requireHealthy(10)
 }
+
+func TestRecoveredCopyServesAfterAnImmediateRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	c.putRecords("a", 10)
+	c.requireHealthy(10)
+	for _, node := range c.nodes {
+		node.Kill()
+	}
+	replaceDirectory(t, survivor.DataDirectory, copyDataDirectory(t, survivor))
+	require.NoError(t, survivor.Start())
+	c.waitUntilCopyAwaits(survivor, "n[23] n[23]")
+	c.recoverWithout(survivor, lost...)
+	survivor.Kill()
+	require.NoError(t, survivor.Start())
+	require.NoError(t, survivor.WaitUntilReady(newContext(t)))
+	c.replaceDisks(lost...)
+	c.requireHealthy(10)
+}

@@ -245,7 +245,7 @@ func (c *cluster) openProcess(node nodeID) *process {
 	p.host, err = Open(config)
 	require.NoError(c.t, err)
 	if slices.Contains(c.copiedNodes, node) {
-		p.host.RequireConfirmation(&c.copyMetadata, func() error { return nil })
+		p.host.RequireConfirmation(&c.copyMetadata, CopyMarker{Remove: func() error { return nil }})
 	}
 	c.startStoredGroup(p)
 	go p.transport.Serve() //nolint:errcheck // A failure makes the test time out.

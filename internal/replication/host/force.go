@@ -128,7 +128,10 @@ func (g *Group) ForceMembership(last wal.EntryID, survivors []transport.NodeID, 
 	if index == 0 {
 		return 0, fmt.Errorf("the log of group %d no longer ends at index %d of term %d", g.id, last.Index, last.Term)
 	}
-	return index, g.host.log.Sync()
+	if err := g.host.log.Sync(); err != nil {
+		return 0, err
+	}
+	return index, g.host.startup.recordForcedGroup(g.id)
 }
 
 // BanNodes durably refuses all further messages and snapshots from nodes. Each of

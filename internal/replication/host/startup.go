@@ -24,10 +24,12 @@ type startupCheck struct {
 	hasCompleted atomic.Bool
 	// isLogNew means that this process created the log, so it cannot be a copy.
 	isLogNew bool
-	// isUnconfirmedCopy is set from RequireConfirmation until onCopyConfirmed has returned.
+	// isUnconfirmedCopy is set from RequireConfirmation until marker.Remove has returned.
 	isUnconfirmedCopy atomic.Bool
-	onCopyConfirmed   func() error
 	metadata          CopyMetadata
+	// markerMutex guards marker, and is held during its calls.
+	markerMutex sync.Mutex
+	marker      CopyMarker
 	// copyConfirmedBy are those of confirmedBy that have had no newer metadata than this node.
 	copyConfirmedBy atomic.Pointer[map[transport.NodeID]bool]
 

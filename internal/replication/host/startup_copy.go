@@ -25,6 +25,16 @@ type CopyMetadata interface {
 	Refresh(ctx context.Context) error
 }
 
+// CopyMarker is the durable record of an unconfirmed copy.
+type CopyMarker struct {
+	// ForcedGroups are the groups that a recovery has continued from this copy.
+	ForcedGroups []membership.GroupID
+	// Save stores ForcedGroups for the next start on the same files.
+	Save func(forcedGroups []membership.GroupID) error
+	// Remove is called once no voter is awaited, and its error stops the host.
+	Remove func() error
+}
+
 // SetObservedVoters gives the replica its group's committed voters at index, so
 // that a copy does not wait for a node that the group has removed since.
 func (g *Group) SetObservedVoters(index uint64, voters []transport.NodeID) {
@@ -101,6 +111,27 @@ func (c *startupCheck) countCopyConfirmations(ctx context.Context) {
 	}
 }
 
+// recordForcedGroup does nothing unless the log is an unconfirmed copy.
+func (c *startupCheck) recordForcedGroup(id membership.GroupID) error {
+	c.markerMutex.Lock()
+	defer c.markerMutex.Unlock()
+	if !c.isUnconfirmedCopy.Load() || slices.Contains(c.marker.ForcedGroups, id) {
+		return nil
+	}
+	forcedGroups := append(slices.Clip(c.marker.ForcedGroups), id)
+	if err := c.marker.Save(forcedGroups); err != nil {
+		return err
+	}
+	c.marker.ForcedGroups = forcedGroups
+	return nil
+}
+
+func (c *startupCheck) isForced(id membership.GroupID) bool {
+	c.markerMutex.Lock()
+	defer c.markerMutex.Unlock()
+	return slices.Contains(c.marker.ForcedGroups, id)
+}
+
 // checkCopy reports whether every replica that the node has, or may have had, is confirmed.
 // Those that it has do not wait for a metadata leader, whose election may need them.
 func (h *Host) checkCopy(ctx context.Context) bool {
@@ -109,6 +140,7 @@ func (h *Host) checkCopy(ctx context.Context) bool {
 	var check replica.CheckCopy
 	check.ClusterNodes, check.ReplicaCount = h.startup.metadata.ListMembers()
 	for _, g := range groups {
+		check.IsForced = h.startup.isForced(g.id)
 		awaited = append(awaited, g.advanceCopyCheck(check)...)
 	}
 	for _, node := range awaited {
@@ -127,17 +159,18 @@ func (h *Host) runCopyCheck(ctx context.Context) {
 	if h.ctx.Err() != nil {
 		return // A handshake may have found the copy outdated.
 	}
-	if err := h.startup.onCopyConfirmed(); err != nil {
+	h.startup.markerMutex.Lock()
+	defer h.startup.markerMutex.Unlock()
+	if err := h.startup.marker.Remove(); err != nil {
 		h.fail(err)
 		return
 	}
 	h.startup.isUnconfirmedCopy.Store(false)
 }
 
-// RequireConfirmation declares that the log is a copy, which may be out of date. Call it before
-// StartGroup. onConfirmed is called once no voter is awaited, and its error stops the host.
-func (h *Host) RequireConfirmation(metadata CopyMetadata, onConfirmed func() error) {
-	h.startup.metadata, h.startup.onCopyConfirmed = metadata, onConfirmed
+// RequireConfirmation declares that the log is a copy, which may be out of date. Call it before StartGroup.
+func (h *Host) RequireConfirmation(metadata CopyMetadata, marker CopyMarker) {
+	h.startup.metadata, h.startup.marker = metadata, marker
 	h.startup.copyConfirmedBy.Store(&map[transport.NodeID]bool{})
 	h.startup.isUnconfirmedCopy.Store(true)
 }

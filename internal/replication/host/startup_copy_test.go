@@ -134,3 +134,17 @@ func TestCopyCountsNoVoterThatHasNewerMetadata(t *testing.T) {
 	c.copyMetadata.isOutdated.Store(false)
 	c.requireAgreement(threeNodes, "value")
 }
+
+func TestCopyThatARecoveryRemovedAwaitsOnlyTheRemainingVoter(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(2, 3)
+	c.copiedNodes, c.copyMetadata.voters = []nodeID{2}, threeNodes
+	c.start(2)
+	c.requireAwaitedVoters(2, 3)
+
+	g := c.getGroup(2)
+	g.SetObservedVoters(g.GetStatus().AppliedIndex+1, []nodeID{1})
+	awaited, _ := g.host.GetCopyStatus()
+	require.Empty(t, awaited)
+}

@@ -182,6 +182,8 @@ type (
 		// ClusterNodes are all members of the cluster, whose shards should have ReplicaCount voters.
 		ClusterNodes []transport.NodeID
 		ReplicaCount int
+		// IsForced means that a Force on this copy has given up whatever only other nodes have.
+		IsForced bool
 	}
 	// Suspend discards Raft's volatile state and cancels Effects.Apply. Once the
 	// pending writes are durable, the caller may change the log and the state machine.

@@ -29,8 +29,6 @@ type restoredState struct {
 
 	hasPassedCopyCheck bool
 	lastCopyCheck      CheckCopy
-	// isForced means that a Force has given up whatever only other nodes have.
-	isForced bool
 	// observedVoters are the group's voters at observedIndex.
 	observedVoters []transport.NodeID
 	observedIndex  uint64
@@ -73,15 +71,17 @@ func (r *Replica) HasPassedCopyCheck() bool { return r.restored.hasPassedCopyChe
 
 // ListAwaitedVoters returns the voters that have yet to confirm a copied log. If the known ones are no
 // majority of the replica count, as after a recovery, a repair may have made any node a voter since.
+// A voter that has left its group awaits only the known ones, as a node without a replica does.
 func (r *Replica) ListAwaitedVoters(environment Environment) []transport.NodeID {
 	if !environment.IsLogCopy || r.HasPassedCopyCheck() || errors.Is(r.stopErr, errRemoved) {
 		return nil
 	}
-	voters := r.listVoterNodes()
+	voters, hasLeft := r.listVoterNodes(), false
 	if r.restored.observedIndex > r.applied.Index {
+		hasLeft = slices.Contains(voters, r.config.Node) && !slices.Contains(r.restored.observedVoters, r.config.Node)
 		voters = r.restored.observedVoters
 	}
-	if check := &r.restored.lastCopyCheck; 2*len(voters) <= check.ReplicaCount && !r.restored.isForced {
+	if check := &r.restored.lastCopyCheck; 2*len(voters) <= check.ReplicaCount && !check.IsForced && !hasLeft {
 		voters = check.ClusterNodes
 	}
 	return r.excludeConfirmed(slices.Clone(voters), environment)
