@@ -102,7 +102,8 @@ func (e *fileExporter) rewindPartial(resume bool) error {
 		return err
 	case !found && info.Size() > 0:
 		return fmt.Errorf("%s exists but has no checkpoint, so move or delete it", path)
-	case !found || !resume:
+	// publishFile renames or empties the partial file before it deletes the checkpoint.
+	case !found || !resume || e.state.HasLastPage && info.Size() == 0:
 		e.state = exportState{Fingerprint: fingerprint}
 		if err := e.checkpoint.saveState(e.state); err != nil {
 			return err

@@ -88,3 +88,19 @@ func TestParquetExportThatWasKilledBeforeItsLastDeletionBlocksNoOther(t *testing
 	_, err = ExportFile(t.Context(), config, path, false)
 	require.NoError(t, err)
 }
+
+func TestExportThatWasKilledBeforeDeletingItsCheckpointResumes(t *testing.T) {
+	for _, format := range []rowformat.Format{rowformat.JSONLines, rowformat.Parquet} {
+		config, path := newExportConfig(t, format), filepath.Join(t.TempDir(), "output")
+		// The existing file stops the export after its last checkpoint.
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		_, err := ExportFile(t.Context(), config, path, false)
+		require.ErrorContains(t, err, "--overwrite")
+		require.NoError(t, os.Truncate(path+".partial", 0))
+
+		config.Overwrite = true
+		recordCount, err := ExportFile(t.Context(), config, path, true)
+		require.NoError(t, err)
+		require.EqualValues(t, 3000, recordCount)
+	}
+}

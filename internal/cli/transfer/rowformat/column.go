@@ -76,11 +76,23 @@ func findColumn(names []string, name string) int {
 
 // resolveColumn returns the destination of the column called name.
 func (o *ReadOptions) resolveColumn(name string) (column, error) {
+	return o.resolveColumnWith(findColumn, name)
+}
+
+// differByFieldPrefix matches names such as price and fields.price. If a row has both, a flag selects only one.
+func differByFieldPrefix(first, second string) bool {
+	first, isFirstPrefixed := strings.CutPrefix(first, fieldPrefix)
+	second, isSecondPrefixed := strings.CutPrefix(second, fieldPrefix)
+	return isFirstPrefixed != isSecondPrefixed && strings.EqualFold(first, second)
+}
+
+// resolveColumnWith is resolveColumn, and looks name up in the column flags with findIndex.
+func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, name string) (column, error) {
 	isNested := strings.HasPrefix(name, fieldPrefix)
-	if findColumn(o.IgnoredColumns, name) >= 0 || isNested && findName(o.IgnoredColumns, "fields") >= 0 {
+	if findIndex(o.IgnoredColumns, name) >= 0 || isNested && findName(o.IgnoredColumns, "fields") >= 0 {
 		return column{}, nil
 	}
-	if index := findColumn(o.PayloadColumns, name); index >= 0 {
+	if index := findIndex(o.PayloadColumns, name); index >= 0 {
 		return column{payloadMemberRole, o.PayloadColumns[index]}, nil
 	}
 	if role, isReserved := reservedRoles[normalizeName(name)]; isReserved {
@@ -120,7 +132,8 @@ func (o *ReadOptions) checkIgnoredColumns(names []string) error {
 			continue
 		}
 		for _, other := range names {
-			if other != name && findColumn([]string{other}, name) == 0 && findColumn(o.IgnoredColumns, name) >= 0 {
+			if other != name && !differByFieldPrefix(other, name) &&
+				findColumn([]string{other}, name) == 0 && findColumn(o.IgnoredColumns, name) >= 0 {
 				return fmt.Errorf("columns %q and %q both match --ignore-columns: rename one, or list both", other, name)
 			}
 		}
@@ -132,7 +145,11 @@ func (o *ReadOptions) checkIgnoredColumns(names []string) error {
 func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
 	columns := make([]column, len(names))
 	for index, name := range names {
-		resolved, err := o.resolveColumn(name)
+		findIndex := findColumn
+		if slices.ContainsFunc(names, func(other string) bool { return differByFieldPrefix(other, name) }) {
+			findIndex = findName
+		}
+		resolved, err := o.resolveColumnWith(findIndex, name)
 		if err != nil {
 			return nil, err
 		}

@@ -197,3 +197,34 @@ func TestIgnoredNameMatchesOneColumn(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestPayloadLinesOfAMalformedObjectAreNeverRows(t *testing.T) {
+	const inner = `{"id":"other","price":1}`
+	for _, lines := range [][]string{
+		{`{"id":"a","price":NaN,"payload":[`, inner, "", " ]}"},
+		{`{"id":"a","price":NaN,"payload":[`, inner + ",", `{"unknown":1}`, ",", inner, "]}"},
+		{`{"id":"a","price":NaN,"payload":`, "{", inner[1:], "}"},
+		{`{"id":"a","payload":[`, inner, ",NaN]}"},
+	} {
+		records, err := readRecords(JSONLines, strings.Join(lines, "\n"), newOptions(t, record.DefaultFieldTypes))
+		require.Empty(t, records, lines)
+		require.ErrorContains(t, err, "is part of a malformed object", lines)
+	}
+}
+
+func TestColumnFlagsDistinguishAColumnFromItsPrefixedField(t *testing.T) {
+	for format, data := range map[Format]string{
+		CSV: "id,price,fields.price\na,1,2", JSONLines: `{"id":"a","price":1,"fields":{"price":2}}`,
+	} {
+		for name, expectedPrice := range map[string]int64{"price": 2, "fields.price": 1} {
+			options := newOptions(t, record.DefaultFieldTypes)
+			for _, flag := range []*[]string{&options.IgnoredColumns, &options.PayloadColumns} {
+				*flag = []string{name}
+				records, err := readRecords(format, data, options)
+				require.NoError(t, err, data)
+				require.Equal(t, expectedPrice, records[0].Fields["price"].GetInt64(), data)
+				*flag = nil
+			}
+		}
+	}
+}

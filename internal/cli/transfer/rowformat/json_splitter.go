@@ -17,6 +17,8 @@ type jsonSplitter struct {
 	lineNumber int64
 	// unreadLines precede the rest of lines.
 	unreadLines [][]byte
+	// mayBeInValue is set from a syntax error until a value is known to be outside the malformed one.
+	mayBeInValue bool
 }
 
 func newJSONSplitter(input io.Reader) jsonSplitter {
@@ -59,6 +61,7 @@ func (s *jsonSplitter) joinLines(firstLine []byte) ([]byte, error) {
 	firstNumber, lines := s.lineNumber, [][]byte{slices.Clone(firstLine)}
 	source := &continuationReader{splitter: s, lines: lines, rest: lines[0], byteCount: len(firstLine)}
 	_, err := jsontext.NewDecoder(source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)).ReadValue()
+	s.mayBeInValue = s.mayBeInValue || err != nil
 	switch {
 	case source.err != nil:
 		return nil, source.err
@@ -72,6 +75,29 @@ func (s *jsonSplitter) joinLines(firstLine []byte) ([]byte, error) {
 	}
 	s.unreadLines, s.lineNumber = append(source.lines[1:], s.unreadLines...), firstNumber
 	return nil, nil
+}
+
+// checkTopLevel fails if the value that starts at lineNumber, and was just read, is nested in a malformed one.
+// A comma or a closing bracket follows every nested value.
+func (s *jsonSplitter) checkTopLevel(lineNumber int64) error {
+	for s.mayBeInValue {
+		line, err := s.readLine()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		text := bytes.TrimSpace(line)
+		if len(text) == 0 {
+			continue
+		}
+		if bytes.ContainsAny(text[:1], ",]}") {
+			return fmt.Errorf("line %d is part of a malformed object that continues at line %d", lineNumber, s.lineNumber)
+		}
+		s.unreadLines, s.mayBeInValue = slices.Insert(s.unreadLines, 0, slices.Clone(line)), false
+		s.lineNumber--
+	}
+	return nil
 }
 
 // continuationReader takes a further line only when it has returned all of the previous one.

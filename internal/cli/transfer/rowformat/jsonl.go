@@ -74,6 +74,11 @@ func (r *jsonLinesReader) ReadRow() (Row, error) {
 				row, isPage = r.decodeObject(bytes.TrimSpace(joined))
 			}
 		}
+		if row.Err == nil {
+			if err := r.splitter.checkTopLevel(r.lineNumber); err != nil {
+				return Row{}, err
+			}
+		}
 		if !isPage {
 			return row, nil
 		}
@@ -186,6 +191,12 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 		}
 		if len(r.columns) < maxCachedKeyCount && len(member.key) <= 256 {
 			r.columns[member.key] = destination
+		}
+	}
+	isAlias := func(other jsonMember) bool { return differByFieldPrefix(other.key, member.key) }
+	if (destination.role == ignoredRole || destination.role == payloadMemberRole) && slices.ContainsFunc(r.members, isAlias) {
+		if destination, err = r.options.resolveColumnWith(findName, member.key); err != nil {
+			return err
 		}
 	}
 	if destination.role == ignoredRole {
