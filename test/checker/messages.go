@@ -42,7 +42,8 @@ func (w *Write) encode() *lagboundv1.Operation {
 		}
 	}
 	operation.Embedding, operation.Payload = content.Embedding.GenerateVector(), content.Payload
-	operation.ClearEmbedding = (w.Kind == Put || w.Parts&EmbeddingPart != 0) && content.Embedding == 0
+	isConditionalPut := w.Kind == Put && operation.GetIfVersion() > 0
+	operation.ClearEmbedding = (isConditionalPut || w.Parts&EmbeddingPart != 0) && content.Embedding == 0
 	operation.ClearPayload = w.Parts&PayloadPart != 0 && content.Payload == ""
 	return operation
 }
@@ -66,8 +67,9 @@ func decodeRecord(record *lagboundv1.Record) Record {
 	if record.HasEmbedding() {
 		decoded.Content.Embedding = identifyEmbedding(record.Embedding)
 	}
-	if record.HasPayload() {
-		decoded.Content.Payload = record.Payload
+	// Every request asks for payloads, so only the Go client may mark one as unread.
+	if !record.GetPayloadOmitted() {
+		decoded.Content.Payload = record.GetPayload()
 	}
 	return decoded
 }
