@@ -11,6 +11,9 @@ import (
 // It fails with CursorExpired once those changes are past retention.
 func (c *Client) ReadChanges(ctx context.Context, request *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
 	response, err := call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.ReadChanges, request)
+	if c.config.DisableChangeMarks {
+		return response, err
+	}
 	for _, change := range response.GetChanges() {
 		markUnreadParts(request, change)
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	// DisableRouting sends requests only to Endpoints, never directly to other
 	// nodes. Use it when the nodes are behind a proxy.
 	DisableRouting bool
+	// DisableChangeMarks makes ReadChanges return the node's response without adding marks of unread parts.
+	DisableChangeMarks bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a

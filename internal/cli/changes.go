@@ -49,7 +49,12 @@ func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
 			return fmt.Errorf("--cursor-file: %w", err)
 		}
 	}
-	connection, err := c.connect()
+	config, err := c.buildClientConfig()
+	if err != nil {
+		return err
+	}
+	config.DisableRouting, config.DisableChangeMarks = true, true
+	connection, err := client.New(config)
 	if err != nil {
 		return err
 	}
@@ -117,9 +122,6 @@ func (c *changesCommand) formatChanges(changes []*lagboundv1.Change) []byte {
 		changed := change.GetRecord()
 		switch {
 		case c.JSON:
-			if change.GetSuperseded() {
-				changed.Payload = "" // As in the API's response.
-			}
 			// JSON has line breaks only as whitespace, which a payload may contain.
 			line := jsonapi.AppendChange(nil, change)
 			lines = append(lines, bytes.ReplaceAll(bytes.ReplaceAll(line, []byte("\n"), []byte(" ")), []byte("\r"), []byte(" "))...)

@@ -38,3 +38,17 @@ func TestCursorFileAdvancesOnlyAfterTheOutputIsSynced(t *testing.T) {
 		require.NoError(t, os.Remove(cursorPath))
 	}
 }
+
+func TestChangesPrintsNoPayloadThatTheNodeOmitted(t *testing.T) {
+	changes := []*lagboundv1.Change{{Record: &lagboundv1.Record{Id: "a"}}}
+	startFakeNode(t, &lagboundv1.ReadChangesResponse{Cursor: "next", Changes: changes}, nil)
+	output, err := os.Create(filepath.Join(t.TempDir(), "changes.jsonl"))
+	require.NoError(t, err)
+	defer output.Close()
+	// The failed sync ends the command after one page.
+	arguments := []string{"changes", "--json", "--cursor-file", output.Name() + ".cursor"}
+	require.Equal(t, exitFailure, Run(arguments, strings.NewReader(""), unsyncableFile{output}, io.Discard))
+	printed, err := os.ReadFile(output.Name())
+	require.NoError(t, err)
+	require.Contains(t, string(printed), `{"id":"a","version":0,"fields":{}}`)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -213,17 +214,19 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 
 // addPage adds as many of page's changes as the limit allows, and advances position.
 func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.ScanChangesResponse) error {
-	schema := r.coordinator.cluster.GetState().Schema
+	state := r.coordinator.cluster.GetState()
+	// A node of an earlier release would store UnreadPayload if a consumer wrote it back.
+	marksPayload := !r.request.WithPayload && state.IsUpgraded(statemachine.Version4)
 	for _, logged := range page.Changes {
 		if len(r.changes) == r.limit {
 			return nil
 		}
 		base := record.Record{ID: logged.Id, Version: logged.Version, Fields: logged.Fields, Payload: logged.Payload}
-		message, err := request.NewRecordMessage(schema, base, logged.Embedding)
+		message, err := request.NewRecordMessage(state.Schema, base, logged.Embedding)
 		if err != nil {
 			return err
 		}
-		if !r.request.WithPayload && !logged.Deleted {
+		if marksPayload && !logged.Deleted {
 			message.Payload = lagboundv1.UnreadPayload
 		}
 		r.changes = append(r.changes, &lagboundv1.Change{

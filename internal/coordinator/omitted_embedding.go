@@ -2,19 +2,18 @@ package coordinator
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 var errOmittedEmbedding = apierror.New(apierror.InvalidArgument,
 	"the put has if_version and no embedding, so it would erase the stored one, which reads omit by default: "+
-		"read with with_embedding, or use a patch, which keeps the embedding unless it clears it")
+		"read with with_embedding, or use a patch without upsert, which keeps the embedding unless it clears it")
 
 // conditionalPut is a put without an embedding that replaces one version of a record.
 type conditionalPut struct {
@@ -23,49 +22,63 @@ type conditionalPut struct {
 	ifVersion uint64
 }
 
+// isPutWithoutEmbedding also recognizes the patch to which a client converts a put that keeps the payload.
+func isPutWithoutEmbedding(message *lagboundv1.Operation) bool {
+	if message.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
+		return len(message.Embedding) == 0 && !message.ClearEmbedding
+	}
+	return message.Upsert && message.ReplaceFields && message.ClearEmbedding && message.Payload == "" && !message.ClearPayload
+}
+
 // failOmittedEmbeddings ends the conditional puts that would remove an embedding without clear_embedding.
 // The check does not race with other writes, because a put applies only to the version that was checked.
 func (c *Coordinator) failOmittedEmbeddings(ctx context.Context, messages []*lagboundv1.Operation, operations []operation) {
-	table, putsByShard := c.router.GetTable(), map[int][]conditionalPut(nil)
+	var puts []conditionalPut
 	for i, message := range messages {
-		if operations[i].err == nil && message.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT &&
-			message.GetIfVersion() > 0 && len(message.Embedding) == 0 && !message.ClearEmbedding {
-			if putsByShard == nil {
-				putsByShard = map[int][]conditionalPut{}
-			}
-			shardIndex := table.FindIndex(operations[i].hash)
-			put := conditionalPut{&operations[i], record.NewKey(message.Id), message.GetIfVersion()}
-			putsByShard[shardIndex] = append(putsByShard[shardIndex], put)
+		if operations[i].err == nil && message.GetIfVersion() > 0 && isPutWithoutEmbedding(message) {
+			puts = append(puts, conditionalPut{&operations[i], record.NewKey(message.Id), message.GetIfVersion()})
 		}
 	}
-	if putsByShard == nil {
-		return
-	}
-	groups := slices.Collect(maps.Values(putsByShard))
-	concurrent.RunParallel(len(groups), func(i int) {
-		if err := c.checkConditionalPuts(ctx, groups[i]); err != nil {
-			for _, put := range groups[i] {
+	for len(puts) > 0 {
+		failures, err := c.checkConditionalPuts(ctx, puts)
+		if err == nil {
+			return
+		}
+		// An unreadable shard fails only its own puts, and the others are checked again.
+		putCount, table := len(puts), c.router.GetTable()
+		puts = slices.DeleteFunc(puts, func(put conditionalPut) bool {
+			hash := put.operation.hash
+			index := slices.IndexFunc(failures, func(failure routing.Failure) bool { return failure.Range.Contains(hash) })
+			if index >= 0 {
+				put.operation.fail(routing.NewShardError(table.FindShard(hash).ID, failures[index].Error))
+			}
+			return index >= 0
+		})
+		if len(puts) == putCount {
+			for _, put := range puts {
 				put.operation.fail(apierror.From(err, apierror.Unavailable))
 			}
+			return
 		}
-	})
+	}
 }
 
-// checkConditionalPuts takes the puts of one shard, so that an unavailable shard fails only its own.
-func (c *Coordinator) checkConditionalPuts(ctx context.Context, puts []conditionalPut) error {
+// checkConditionalPuts uses one session, which bounds the memory for all shards. An error comes with the failed ranges.
+func (c *Coordinator) checkConditionalPuts(ctx context.Context, puts []conditionalPut) ([]routing.Failure, error) {
 	session, err := c.startSession()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer session.memory.release()
 	keys := make([]record.Key, len(puts))
 	for i, put := range puts {
 		keys[i] = put.key
 	}
-	return session.readRecords(ctx, baseRead{keys: keys}, func(i int, base record.Record, _ *peerpb.StoredRecord) error {
+	err = session.readRecords(ctx, baseRead{keys: keys}, func(i int, base record.Record, _ *peerpb.StoredRecord) error {
 		if base.HasEmbedding && base.Version == puts[i].ifVersion {
 			puts[i].operation.fail(errOmittedEmbedding)
 		}
 		return nil
 	})
+	return session.failures, err
 }

@@ -35,7 +35,9 @@ func (o *Operation) KeepUnreadParts() *Operation {
 	}
 	patch := proto.CloneOf(o)
 	if isPut {
-		patch.Op, patch.Upsert, patch.ReplaceFields = OperationKind_OPERATION_KIND_PATCH, true, true
+		patch.Op, patch.ReplaceFields = OperationKind_OPERATION_KIND_PATCH, true
+		// With a positive IfVersion, Upsert tells a node that ClearEmbedding stands for an omitted embedding.
+		patch.Upsert = o.GetIfVersion() == 0 || !o.ClearEmbedding
 		patch.ClearEmbedding = o.ClearEmbedding || len(o.Embedding) == 0
 		patch.ClearPayload = o.ClearPayload || o.Payload == ""
 	}

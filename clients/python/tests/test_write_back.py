@@ -9,7 +9,8 @@ import numpy as np
 import orjson
 import pytest
 
-from lagbound import Client, InvalidArgumentError
+from lagbound import UNCHANGED, Client, InvalidArgumentError, Put
+from lagbound._operations import encode_operation
 
 
 @pytest.mark.parametrize(
@@ -36,3 +37,22 @@ def test_conditional_put_cannot_omit_a_stored_embedding(client: Client) -> None:
     version = client.put("a", embedding=[1, 2, 3, 4])
     with pytest.raises(InvalidArgumentError, match="would erase"):
         client.put("a", fields={"price": 2}, if_version=version)
+    with pytest.raises(InvalidArgumentError, match="would erase"):
+        client.put("a", payload=UNCHANGED, if_version=version)
+
+
+def test_serialized_mark_is_not_sent() -> None:
+    # A node before release 0.5.0 would store it.
+    assert b"payload" not in encode_operation(Put("a", payload=json.loads(json.dumps(UNCHANGED))))
+
+
+@pytest.mark.xfail(strict=True, reason="a payload that equals the mark keeps the stored one")
+def test_payload_that_equals_the_mark_is_stored(client: Client) -> None:
+    client.put("a", payload="$lagbound:unread")
+    assert client.get("a").payload == "$lagbound:unread"
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="orjson refuses a subclass of float")
+def test_orjson_serializes_a_number_that_keeps_its_digits(client: Client) -> None:
+    client.put("a", payload=orjson.Fragment("0.10000000000000001"))
+    assert orjson.loads(orjson.dumps(client.get("a").payload)) == 0.1

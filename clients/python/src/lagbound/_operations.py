@@ -79,7 +79,7 @@ def _convert_content(operation: Put | Patch) -> dict[str, object]:
         content["embedding"] = None
     elif not isinstance(operation.embedding, Unchanged) and not _has_unread_embedding(operation):
         content["embedding"] = convert_embeddings("embedding", operation.embedding, 1)
-    if operation.payload is not UNCHANGED:
+    if not (isinstance(operation.payload, str) and operation.payload == UNCHANGED):
         content["payload"] = operation.payload
     if isinstance(operation, Patch):
         if operation.upsert:

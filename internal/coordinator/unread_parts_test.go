@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+func TestFeedReturnsUnreadPayloadOnlyAfterTheUpgrade(t *testing.T) {
+	f := newFixture(t, 1)
+	for entryVersion, expected := range map[uint32]string{
+		statemachine.ListsVersion: "", statemachine.Version4: lagboundv1.UnreadPayload,
+	} {
+		state := f.metadata.state.Load().Clone()
+		state.Nodes[0].EntryVersion = entryVersion
+		f.metadata.state.Store(state)
+		reader := changeReader{coordinator: f.Coordinator, request: &lagboundv1.ReadChangesRequest{}, limit: 1}
+		page := &peerpb.ScanChangesResponse{Changes: []*peerpb.LoggedChange{{Id: []byte("a")}}}
+		require.NoError(t, reader.addPage(&request.ChangePosition{}, page))
+		require.Equal(t, expected, reader.changes[0].Record.Payload, "entry version %d", entryVersion)
+	}
+}
+
+// writeAndSetConditions applies operations, and makes each conditional on its resulting version.
+func (f *fixture) writeAndSetConditions(operations ...*lagboundv1.Operation) {
+	for _, operation := range operations {
+		result := f.writeBatch("", operation)[0]
+		require.Nil(f.t, result.Error)
+		operation.IfVersion = &result.Version
+	}
+}
+
+func TestConditionalPutsOfManyShardsShareOneRead(t *testing.T) {
+	f := newFixture(t, 24)
+	var puts []*lagboundv1.Operation
+	for _, id := range listIDs(0, 1000) {
+		put := newPut(id, 1)
+		put.Payload = `"` + strings.Repeat("x", 60_000) + `"`
+		f.writeAndSetConditions(put)
+		put.Payload = ""
+		puts = append(puts, put)
+	}
+	f.mustWrite(puts...)
+}
+
+func TestFailedReadEndsOnlyTheConditionalPutsOfItsShard(t *testing.T) {
+	f := newFixture(t, 3)
+	puts := []*lagboundv1.Operation{
+		newPut(f.findIDs(1, 1)[0], 1), newPut(f.findIDs(2, 1)[0], 1), newPut(f.findIDs(3, 1)[0], 1, 1, 2, 3, 4),
+	}
+	f.writeAndSetConditions(puts...)
+	puts[2].Embedding = nil
+	f.change(func(data *fakeData) {
+		data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
+			if shard.id == 1 {
+				return apierror.New(apierror.Overloaded, "busy")
+			}
+			return nil
+		}
+	})
+	require.Equal(t, []apierror.Code{apierror.Overloaded, 0, apierror.InvalidArgument}, listCodes(f.writeBatch("", puts...)))
+}
+
+func TestConvertedConditionalPutCannotOmitAStoredEmbedding(t *testing.T) {
+	f, put := newFixture(t, 1), newPut("a", 1, 1, 2, 3, 4)
+	f.writeAndSetConditions(put)
+	put.Embedding, put.Payload = nil, lagboundv1.UnreadPayload
+	require.Equal(t, apierror.InvalidArgument, f.writeBatch("", put.KeepUnreadParts())[0].Error.GetCode())
+	put.ClearEmbedding = true
+	f.mustWrite(put.KeepUnreadParts())
+}
