@@ -22,3 +22,14 @@ copies. So a rare record that differs from such copies by less than a step can s
 
 **Cost.** A search that becomes exact may read every match. With 40,000 records, the reported case took about 130 ms, as it did for its wrong answer,
 and a weight of 100,000 took 260 ms. Both include about 20 ms of the test's own scan. The peer protocol has one new field.
+
+Ordinary embeddings pay for the margin. The table has one node's CPU µs per search in `lagbound bench`, on 8 cores of an idle AMD EPYC, in three alternating
+runs without and with the fixes of W7, W8, W19, K21 and B5. The medians changed by -4% to +13%.
+
+| records | unfiltered, before | after | the mix, before | after |
+|---|---|---|---|---|
+| 500,000 x 64, `cosine` | 249-271 | 252-270 | 351-402 | 370-401 |
+| 500,000 x 64, `dot` | 315-398 | 370-417 | 403-510 | 447-482 |
+| 200,000 x 768, `cosine` | 416-469 | 455-511 | 562-623 | 635-658 |
+
+Starting at a whole margin made 25% of the `dot` searches scan twice, and cost 25% more CPU. With half a margin 8% do, and 2% did without any.
