@@ -46,7 +46,7 @@ func isWidenedInteger(text string) bool {
 }
 
 func needsApostrophe(text string) bool {
-	return text == "" || text == "id" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
+	return text == "" || strings.EqualFold(trimMark(text), "id") || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
 		convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -84,6 +86,16 @@ func TestConcatenatedTablesKeepTheirColumns(t *testing.T) {
 	records, err := readRecords(CSV, first+"b,ID,seller\nc,s2,id", options)
 	require.NoError(t, err)
 	require.Len(t, records, 3)
+}
+
+func TestNoExportedRecordLooksLikeAHeader(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	for id, seller := range map[string]string{"id": "seller", "payload": "ID", "Id": "price"} {
+		exported := []*lagboundv1.Record{{Id: id, Fields: client.Fields{"seller": client.Keyword(seller)}}}
+		records, err := readRecords(CSV, writeRecords(t, CSV, options.Schema, exported), options)
+		require.NoError(t, err)
+		require.Equal(t, []string{id, seller}, []string{records[0].Id, records[0].Fields["seller"].GetKeyword()})
+	}
 }
 
 func TestStrayQuotesMergeNoRows(t *testing.T) {
