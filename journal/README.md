@@ -125,6 +125,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Model review of replication, reads and search](review-replication-and-search.md)
 - [Model review of lists, filters, facets, pages and groups](review-results-pages.md)
 - [Review of the storage code and of index compaction](review-storage.md)
+- [Recorded and suspected faults without a test](open-suspicions.md)
 
 ## Bugs
 
@@ -141,6 +142,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L11: in Python, a retry of only the failed operations applied them twice](bug-L11-python-partial-retry.md)
 - [L12: the command line altered its arguments](bug-L12-invalid-utf8-arguments.md)
 - [L13: a write-back erased the parts that were not read](bug-L13-unread-parts.md)
+- [L14: a node of 0.3.0 dropped parts of gRPC requests during an upgrade](bug-L14-dropped-grpc-fields.md)
 - [L15: a line of a payload was imported as a row](bug-L15-payload-line-imported-as-row.md)
 - [L16: import swapped columns and merged rows](bug-L16-import-misreads-csv.md)
 - [L17: `import --resume` after more than 10 minutes overwrote other clients' edits](bug-L17-late-import-resume.md)
@@ -162,6 +164,13 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L33: an import of a slow stream did not save its progress](bug-L33-slow-stream-progress.md)
 - [L34: after `recover`, a revived expiry schedule could not be cleared in time](bug-L34-expiry-clear-after-recover.md)
 - [L35: `restore --no-expiry` kept the schedule that an interrupted restore had set](bug-L35-restore-no-expiry.md)
+- [L36: a client switched to a copy that never held all its endpoints](bug-L36-client-switches-to-a-copy.md)
+- [L37: writes that waited for a hung tokens file were applied again](bug-L37-hung-tokens-file.md)
+- [L38: `recover` destroyed a last replica whose removal was pending](bug-L38-pending-removal-after-recover.md)
+- [L39: a node of 0.4.0 stored the feed's payload mark](bug-L39-old-node-stores-feed-mark.md)
+- [L40: a value that equals a mark is not stored (open)](bug-L40-value-taken-for-mark.md)
+- [L41: a conditional put with an unread payload erased the embedding](bug-L41-converted-put-erases-embedding.md)
+- [L42: a line of a malformed object was imported as a row](bug-L42-malformed-row-payload-line.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -169,6 +178,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W5: `recover` reused the ID of a lost field](bug-W5-recover-reuses-field-id.md)
 - [W6: nodes with one `--join` list formed two clusters](bug-W6-two-clusters-from-one-join-list.md)
 - [W7: one huge embedding made `dot` searches return no records](bug-W7-huge-embedding.md)
+- [W8: one large component of the query took recall to 0.19-0.40](bug-W8-dominant-query-component.md)
 - [W9: import stored wrong numbers from a DuckDB Parquet V2 file](bug-W9-parquet-int32-deltas.md)
 - [W10: import stored wrong keywords](bug-W10-import-corrupts-keywords.md)
 - [W11: the Python client stored missing values as data](bug-W11-python-stores-missing-values.md)
@@ -177,13 +187,21 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W14: retries and search cursors took two ids with one 64-bit hash for one](bug-W14-colliding-ids.md)
 - [W15: a reused idempotency key applied a different operation on the same id](bug-W15-reused-idempotency-key.md)
 - [W16: `missing_shards` omitted the children of splits](bug-W16-missing-child-shards.md)
+- [W17: a minority showed a wrong record total](bug-W17-stale-record-total.md)
+- [W18: the dashboard showed false values](bug-W18-dashboard-values.md)
+- [W19: recall was 0.41 if the query used only the records' small dimensions](bug-W19-unequal-record-scales.md)
 - [W20: the dry run of `recover` reported a paused survivor as current](bug-W20-dry-run-after-pause.md)
 - [W21: import misread three kinds of unusual files](bug-W21-import-misreads-text.md)
+- [W22: a restore that failed before its first record replaced every version when repeated](bug-W22-restore-replaces-versions.md)
+- [B5: embeddings with tied distances made each graph insert 70 times slower](bug-B5-tied-distances.md)
 - [B8: refusals took memory quadratic in the shard count](bug-B8-refusal-memory.md)
 - [B9: shards applied their logs without a common memory bound](bug-B9-apply-memory.md)
 - [B10: a purge held its decoded filter once for each shard](bug-B10-purge-filter-memory.md)
 - [B11: the keys of skipped JSON objects were in no budget](bug-B11-nested-json-memory.md)
+- [B12: the copies of one large filter exceeded the memory limit](bug-B12-large-filter-memory.md)
+- [B13: during an upgrade from 0.3.0, one entry copied 1,000 large records](bug-B13-upgrade-patch-memory.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
+- [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
 - [H2: a few seconds of stale DNS pinned peer calls to the wrong node](bug-H2-stale-dns-pins-peer-calls.md)
 - [H6: a failed restore left the cluster refusing all writes](bug-H6-failed-restore-blocks-writes.md)
@@ -193,13 +211,38 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H17: a copy made a healthy original set its data aside](bug-H17-copy-displaces-original.md)
 - [H22: with `--replicas 1`, adding a node stopped queries and writes](bug-H22-single-replica-move.md)
 - [H25: Python's `verify()` ignored every timeout while its endpoint was paused](bug-H25-python-verify-hangs.md)
+- [H26: one partitioned endpoint limited a feed consumer to about 100 changes a second](bug-H26-feed-at-isolated-endpoint.md)
 - [H27: after `recover` undid a split, a feed cursor was `UNAVAILABLE` without end](bug-H27-cursor-after-lost-split.md)
+- [H30: a shard with a silent majority limited the whole feed to 250 changes a second](bug-H30-silent-shard-throttles-feed.md)
+- [H31: lost nodes whose `--join` named only each other never joined](bug-H31-empty-seeds-never-join.md)
+- [H32: a damaged node whose seed was decommissioned was never repaired](bug-H32-damaged-node-never-joins.md)
+- [H33: one down endpoint blocks a running client after a move (open)](bug-H33-client-refused-after-move.md)
+- [H34: a node whose former peer port served clients never started](bug-H34-former-peer-port-serves-clients.md)
+- [H35: a cluster with a list refused the `backup` command of 0.4.0](bug-H35-old-backup-refused.md)
+- [H36: a node refused new writes while its accept queue was never empty](bug-H36-busy-accept-queue.md)
+- [H37: the last node of an earlier release could not be decommissioned](bug-H37-last-outdated-node-stays.md)
+- [H38: after `recover`, a copy still awaited the lost nodes](bug-H38-recovered-copy-awaits-lost-nodes.md)
+- [H39: `backup` and `export` need the metadata group (open)](bug-H39-backup-needs-metadata-majority.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R6: an exact search with `group_by` got HTTP 413](bug-R6-grouped-search-413.md)
 - [R7: an exact search among duplicates got HTTP 413](bug-R7-exact-search-ties-413.md)
+- [R10: waiting feed consumers filled request memory](bug-R10-waiting-consumers-memory.md)
+- [R11: one oversized operation failed other callers' operations in a `Batcher`](bug-R11-oversized-operation.md)
+- [R14: the dashboard hid problems, and some input locked it](bug-R14-dashboard-states.md)
+- [R15: changes expired while their shard was unavailable](bug-R15-retention-during-outage.md)
+- [R17: with `allow_partial`, one partitioned endpoint emptied the results of a healthy cluster](bug-R17-partial-result-at-isolated-endpoint.md)
+- [R18: the repeat of a `recover` whose response was lost failed](bug-R18-repeated-recover.md)
+- [R19: an idle cluster refused a batch of conditional puts](bug-R19-conditional-batch-overloaded.md)
+- [R20: a killed export could not be resumed](bug-R20-killed-export-cannot-resume.md)
+- [R21: no flag could tell `price` from `fields.price`](bug-R21-ignored-column-hides-field.md)
+- [R22: orjson refuses a number that keeps its digits (open)](bug-R22-exact-float-breaks-orjson.md)
+- [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
+- [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
 - [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
+- [T0: CI failed on a busy machine](bug-T0-ci-fails-on-a-busy-machine.md)
+- [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

@@ -1,0 +1,30 @@
+# Recorded and suspected faults without a test
+
+Model testers collected these from the documents, the journal and the code of 0.4.0. They have no script.
+*Stated* means that a document or a journal entry admits it.
+
+| id | fault | evidence |
+|---|---|---|
+| K5 | A split while any node runs 0.3.0 can leave the child's records on one disk, or the child without a leader. | stated |
+| K7 | Scheduled expiry deletes live records if a majority of clocks is ahead, or if a creation time was mostly in the future at one check. | stated |
+| K10 | Without conditional writes in S3, two backups to one location both succeed and one is kept. | stated |
+| K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. With `--replicas 1`, a directory without metadata is set aside. | stated |
+| K13 | After `recover`, "lost" nodes that reach only each other acknowledge writes that are discarded. `recover` refuses survivors that missed a split. | stated |
+| K14 | A divergence that is not found before a split is copied to all of the child's replicas. A wrong majority replaces the right replica. | suspected |
+| K15 | The order of syncs in a snapshot install has no assertion. (41 block write errors and 113 power losses under load lost nothing.) | suspected |
+| K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
+| K18 | Replicas that differ without an agreeing majority keep answering, and are never repaired. Digests omit saved results and retained changes. | stated |
+| K23 | `verify` skips the index rows of a child that splits off during it, and passes 1 in 256 rows that differ only in version. | stated |
+| K25 | After a suspend that stops the monotonic clock, a replica answers bounded queries from an index that is older than the bound. | suspected |
+| K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
+| K32 | When records exceed the memory limit, purges are accepted and wait without end, and the change log grows. It also grows while index checkpoints fail. | stated |
+| K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |
+| K36 | Two backups that faults delayed were ended after 2 minutes, and `verify` did not finish on 60 and 200 nodes. Whether they hang is unknown: see H20 and H21. | observed |
+| K39 | One client's legal large filter, or a connection flood, makes other clients' reads fail. | stated |
+| K40 | The brief promises every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
+| K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
+| K42 | Some memory has no budget: gRPC buffers before admission, decoded requests, peers' responses, graph traversals, and scans above their whole budget. B8 to B12 were a part of it. | suspected |
+| K44 | A batch of existing keywords gets `CAPACITY_EXCEEDED` as if they were new. `index drop` returns keyword memory to records only after a restart. | stated |
+| K45 | The backup of a full 0.3.0 cluster does not fit in 0.4.0 with the same memory. | stated |
+| K46 | A restarted node defers tombstone sweeps for all its shards while any one has no leader. | suspected |
+| K48 | A JSON Lines export changes line breaks in a payload. One operation with invalid UTF-8 fails a whole batch. Other documents disagree too. | stated |

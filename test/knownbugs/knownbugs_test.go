@@ -1,0 +1,130 @@
+// Package knownbugs runs the expected-failure test of each open bug: the scripts named scripts/ID_*.py.
+package knownbugs
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// violationExitStatus is VIOLATION_EXIT_STATUS of scripts/support.py.
+	violationExitStatus    = 3
+	scriptTimeout          = 15 * time.Minute
+	previousBinaryVariable = "LAGBOUND_PREVIOUS_BINARY"
+)
+
+var (
+	binaryPath = flag.String("binary", "", "the absolute path of the lagbound binary that the scripts run")
+
+	violationLine     = regexp.MustCompile(`(?m)^BUG: .+`)
+	deterministicLine = regexp.MustCompile(`(?m)^# Deterministic\.$`)
+	requiredPathLine  = regexp.MustCompile(`(?m)^# Requires (/\S+)\.$`)
+	knownIssueLink    = regexp.MustCompile(`\]\(test/knownbugs/(scripts/[^)]+)\)`)
+)
+
+func listScripts(t *testing.T) []string {
+	paths, err := filepath.Glob("scripts/[a-z][0-9]*.py")
+	require.NoError(t, err)
+	return paths
+}
+
+// checkOutcome returns the violation that a script reported, which is empty if a race did not occur.
+// It returns an error if the setup failed, or if a deterministic script found no violation.
+func checkOutcome(exitStatus int, output string, isDeterministic bool) (violation string, err error) {
+	violation = violationLine.FindString(output)
+	switch {
+	case exitStatus == violationExitStatus && violation != "":
+		return violation, nil
+	case exitStatus != 0 || violation != "":
+		return "", fmt.Errorf("the script ended with exit status %d, and without a verdict", exitStatus)
+	case isDeterministic:
+		return "", errors.New("the script passed unexpectedly: replace it with a regular test, and update README.md")
+	default:
+		return "", nil
+	}
+}
+
+func TestKnownBugs(t *testing.T) {
+	if *binaryPath == "" {
+		t.Skip("needs -binary, which test/knownbugs/check passes")
+	}
+	if os.Geteuid() != 0 && os.Getenv("CI") != "true" {
+		t.Skip("needs root, for namespaces and mounts")
+	}
+	for _, path := range listScripts(t) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
+			t.Parallel()
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			for _, match := range requiredPathLine.FindAllStringSubmatch(string(source), -1) {
+				if _, err := os.Stat(match[1]); err != nil {
+					t.Skipf("needs a kernel that provides %s", match[1])
+				}
+			}
+			if strings.Contains(string(source), previousBinaryVariable) && os.Getenv(previousBinaryVariable) == "" {
+				t.Skip("needs " + previousBinaryVariable)
+			}
+			exitStatus, output := runScript(t, path)
+			violation, err := checkOutcome(exitStatus, output, deterministicLine.Match(source))
+			require.NoError(t, err, output)
+			if violation == "" {
+				t.Skip("the race did not occur in this run")
+			}
+			t.Log("expected failure:", violation)
+		})
+	}
+}
+
+// runScript uses new namespaces, so that the script's ports, mounts and processes end with it.
+func runScript(t *testing.T, path string) (exitStatus int, output string) {
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--kill-child", "--mount-proc",
+		"sh", "-c", `ip link set lo up && python3 -B -u "$@"`, "sh", path, *binaryPath)
+	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+	text, err := command.CombinedOutput()
+	require.NotNil(t, command.ProcessState, "unshare did not start: %v", err)
+	return command.ProcessState.ExitCode(), string(text)
+}
+
+func TestOnlyAReportedViolationIsExpected(t *testing.T) {
+	for _, test := range []struct {
+		exitStatus               int
+		output                   string
+		isDeterministic, isError bool
+	}{
+		{exitStatus: violationExitStatus, output: "loaded\nBUG: 3 records are missing", isDeterministic: true},
+		{exitStatus: 0, output: "OK: 0 records are missing"},
+		{exitStatus: 0, output: "OK: 0 records are missing", isDeterministic: true, isError: true},
+		{exitStatus: 0, output: "BUG: 3 records are missing", isError: true},
+		{exitStatus: 1, output: "BUG: 3 records are missing\nAssertionError", isError: true},
+		{exitStatus: violationExitStatus, output: "loaded", isError: true},
+		{exitStatus: -1, isError: true},
+	} {
+		_, err := checkOutcome(test.exitStatus, test.output, test.isDeterministic)
+		require.Equal(t, test.isError, err != nil, "%+v", test)
+	}
+}
+
+func TestReadmeListsEveryScript(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	var listed []string
+	for _, match := range knownIssueLink.FindAllStringSubmatch(string(readme), -1) {
+		listed = append(listed, match[1])
+	}
+	slices.Sort(listed)
+	require.ElementsMatch(t, listScripts(t), slices.Compact(listed))
+}

@@ -1,0 +1,43 @@
+"""Functions that several reproduction scripts use."""
+
+import atexit
+import json
+import os
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from typing import NoReturn, TypeVar
+
+from cluster import JSON, Cluster
+
+T = TypeVar("T")
+VIOLATION_EXIT_STATUS = 3  # An uncaught exception, which is a failed setup, gives 1.
+
+
+def exit_with_verdict(has_bug: int) -> NoReturn:
+    sys.exit(VIOLATION_EXIT_STATUS if has_bug else 0)
+
+
+def wait_until(predicate: Callable[[], T], timeout: float) -> T | None:
+    """Returns the first true value of predicate, or None after timeout seconds."""
+    deadline = time.time() + timeout
+    while time.time() < deadline:
+        if value := predicate():
+            return value
+        time.sleep(0.1)
+    return None
+
+
+def write_all(cluster: Cluster, operations: list[JSON], index: int = 0, batch_size: int = 500) -> None:
+    for start in range(0, len(operations), batch_size):
+        errors = cluster.write_operations(operations[start : start + batch_size], index, timeout=90)
+        assert not errors, f"a write failed: {errors[0]}"
+
+
+def write_schema(fields: dict[str, str]) -> str:
+    """Returns the path of a schema file that is removed at exit."""
+    with tempfile.NamedTemporaryFile("w", suffix=".json", delete=False) as file:
+        json.dump({"fields": fields}, file)
+    atexit.register(os.remove, file.name)
+    return file.name
