@@ -16,10 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/ports/porttest"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -27,18 +27,22 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-const testTimeout = 60 * time.Second
+const (
+	testTimeout           = 60 * time.Second
+	connectionBufferBytes = 64 << 10
+)
 
 // testCluster runs nodes with real transports and Raft groups. Nodes advertise
-// logical addresses, which the test's dialer resolves to loopback listeners, so
+// logical addresses, which the test's dialer resolves to in-memory listeners, so
 // that an address survives a restart and parallel tests never reach each other.
+// Tests run it under synctest.Test, whose simulated clock lets no timeout expire for lack of CPU time.
 type testCluster struct {
 	t            *testing.T
 	nodes        []*testNode
 	replaceAfter time.Duration
 	pollInterval time.Duration
 	lookupHost   func(context.Context, string) ([]string, error)
-	// listeners maps a logical address to the listener's.
+	// listeners maps a logical address to its *bufconn.Listener.
 	listeners sync.Map
 }
 
@@ -107,7 +111,7 @@ func (c *testCluster) dial(ctx context.Context, address string) (net.Conn, error
 	if !isUp {
 		return nil, fmt.Errorf("nothing listens at %s", address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", listener.(string))
+	return listener.(*bufconn.Listener).DialContext(ctx)
 }
 
 func (c *testCluster) listRunningNodes() []*testNode {
@@ -171,8 +175,7 @@ func (n *testNode) wipe() {
 
 func (n *testNode) start() *testNode {
 	t := n.cluster.t
-	listener := porttest.Listen(t)
-	t.Cleanup(func() { n.crash() }) // It runs before the listener is closed.
+	listener := bufconn.Listen(connectionBufferBytes)
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.self.Name)
 	peers := transport.New(transport.Config{
 		NodeID: n.self.ID, Listener: listener, AdvertiseAddress: n.self.PeerAddress, Logger: logger, Dial: n.cluster.dial,
@@ -210,7 +213,7 @@ func (n *testNode) start() *testNode {
 	var server sync.WaitGroup
 	server.Go(func() { assert.NoError(t, peers.Serve()) })
 	address := n.self.PeerAddress
-	n.cluster.listeners.Store(address, listener.Addr().String())
+	n.cluster.listeners.Store(address, listener)
 	n.Manager, n.data, n.failures = manager, data, failures
 	n.stop = func() {
 		n.cluster.listeners.Delete(address)

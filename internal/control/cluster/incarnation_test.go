@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -62,8 +63,10 @@ func runWithAndWithoutIncarnations(t *testing.T, test func(t *testing.T, origina
 	for _, entryVersion := range []uint32{statemachine.Version4 - 1, statemachine.Version4} {
 		t.Run(fmt.Sprint("entry version ", entryVersion), func(t *testing.T) {
 			t.Parallel()
-			original := startClusterOfVersion(t, entryVersion)
-			test(t, original, original.startCopy(2))
+			synctest.Test(t, func(t *testing.T) {
+				original := startClusterOfVersion(t, entryVersion)
+				test(t, original, original.startCopy(2))
+			})
 		})
 	}
 }
@@ -91,23 +94,25 @@ func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
 
 func TestClusterAndItsCopyRefuseEachOtherWhileTheCounterpartsAreDown(t *testing.T) {
 	t.Parallel()
-	c := startClusterOfVersion(t, statemachine.Version4)
-	staging := c.startCopy(3)
-	c.nodes[2].crash()
-	staging.nodes[0].crash()
-	original, copied := c.nodes[0], staging.nodes[2]
-	for caller, recipient := range map[*testNode]*testNode{original: copied, copied: original} {
-		_, err := caller.discoverNode(c.newContext(), recipient.self.PeerAddress)
-		require.ErrorContains(t, err, "is in a copy of the cluster")
-		_, err = caller.getClientByAddress(recipient.self.PeerAddress).Poll(c.newContext(), &peerpb.PollRequest{})
-		require.ErrorContains(t, err, "belongs to cluster")
-		require.NotEqual(t, caller.self.PeerAddress, recipient.config.Transport.GetAddress(caller.self.ID))
-	}
-	require.NotEqual(t, original.GetPublicID(), copied.GetPublicID())
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		staging := c.startCopy(3)
+		c.nodes[2].crash()
+		staging.nodes[0].crash()
+		original, copied := c.nodes[0], staging.nodes[2]
+		for caller, recipient := range map[*testNode]*testNode{original: copied, copied: original} {
+			_, err := caller.discoverNode(c.newContext(), recipient.self.PeerAddress)
+			require.ErrorContains(t, err, "is in a copy of the cluster")
+			_, err = caller.getClientByAddress(recipient.self.PeerAddress).Poll(c.newContext(), &peerpb.PollRequest{})
+			require.ErrorContains(t, err, "belongs to cluster")
+			require.NotEqual(t, caller.self.PeerAddress, recipient.config.Transport.GetAddress(caller.self.ID))
+		}
+		require.NotEqual(t, original.GetPublicID(), copied.GetPublicID())
 
-	added := c.addNode()
-	added.self.EntryVersion, added.join = statemachine.Version4, []string{"n1:1", "n3:2"}
-	require.ErrorContains(t, added.start().waitForFailure(), "--join names both a cluster and a copy of it")
+		added := c.addNode()
+		added.self.EntryVersion, added.join = statemachine.Version4, []string{"n1:1", "n3:2"}
+		require.ErrorContains(t, added.start().waitForFailure(), "--join names both a cluster and a copy of it")
+	})
 }
 
 // recordLoss retires the ID of lost, as a recovery does.
@@ -122,36 +127,40 @@ func (n *testNode) recordLoss(lost Node) *State {
 
 func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
 	t.Parallel()
-	c := startClusterOfVersion(t, statemachine.Version4)
-	staging := c.startCopy(2)
-	// With n2 down, the read makes n3 a witness of the log of n1.
-	c.nodes[1].crash()
-	uncopied := c.nodes[2]
-	_, err := uncopied.Refresh(c.newContext())
-	require.NoError(t, err)
-	c.nodes[0].crash()
-	uncopied.crash()
-	uncopied.start()
-	for _, address := range []string{"n2:2", "n1:2"} {
-		_, err = uncopied.discoverNode(c.newContext(), address)
-		require.ErrorContains(t, err, "is in a copy of the cluster")
-		staging.nodes[0].recordLoss(uncopied.self)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		staging := c.startCopy(2)
+		// With n2 down, the read makes n3 a witness of the log of n1.
+		c.nodes[1].crash()
+		uncopied := c.nodes[2]
+		_, err := uncopied.Refresh(c.newContext())
+		require.NoError(t, err)
+		c.nodes[0].crash()
+		uncopied.crash()
+		uncopied.start()
+		for _, address := range []string{"n2:2", "n1:2"} {
+			_, err = uncopied.discoverNode(c.newContext(), address)
+			require.ErrorContains(t, err, "is in a copy of the cluster")
+			staging.nodes[0].recordLoss(uncopied.self)
+		}
+	})
 }
 
 func TestLostNodeLearnsOfARecoveryAfterAMove(t *testing.T) {
 	t.Parallel()
-	c := startClusterOfVersion(t, statemachine.Version4)
-	c.crashAll()
-	for _, node := range c.nodes[:2] {
-		node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
-		node.start()
-	}
-	c.waitUntilRecorded()
-	lost := c.nodes[2]
-	c.nodes[0].recordLoss(lost.self)
-	lost.join = []string{"n1:2"}
-	require.ErrorContains(t, lost.start().waitForFailure(), "is retired")
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.crashAll()
+		for _, node := range c.nodes[:2] {
+			node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
+			node.start()
+		}
+		c.waitUntilRecorded()
+		lost := c.nodes[2]
+		c.nodes[0].recordLoss(lost.self)
+		lost.join = []string{"n1:2"}
+		require.ErrorContains(t, lost.start().waitForFailure(), "is retired")
+	})
 }
 
 func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
@@ -166,53 +175,59 @@ func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startClusterOfVersion(t, statemachine.Version4)
-			firstID := c.nodes[0].GetPublicID()
-			c.crashAll()
-			for _, node := range c.nodes[:2] {
-				node.self.PeerAddress, node.join = node.self.Name+":2", test.movedJoin
-				node.start()
-			}
-			c.waitUntilRecorded()
-			require.NotEqual(t, firstID, c.nodes[0].GetPublicID())
-			c.nodes[2].self.PeerAddress, c.nodes[2].join = test.address, test.join
-			c.start().waitUntilSettled()
+			synctest.Test(t, func(t *testing.T) {
+				c := startClusterOfVersion(t, statemachine.Version4)
+				firstID := c.nodes[0].GetPublicID()
+				c.crashAll()
+				for _, node := range c.nodes[:2] {
+					node.self.PeerAddress, node.join = node.self.Name+":2", test.movedJoin
+					node.start()
+				}
+				c.waitUntilRecorded()
+				require.NotEqual(t, firstID, c.nodes[0].GetPublicID())
+				c.nodes[2].self.PeerAddress, c.nodes[2].join = test.address, test.join
+				c.start().waitUntilSettled()
+			})
 		})
 	}
 }
 
 func TestMovesOfSingleNodesKeepTheIncarnation(t *testing.T) {
 	t.Parallel()
-	c := startClusterOfVersion(t, statemachine.Version4)
-	firstID := c.nodes[0].GetPublicID()
-	for i, node := range c.nodes {
-		node.crash()
-		node.self.PeerAddress, node.join = node.self.Name+":2", []string{c.nodes[(i+1)%3].self.PeerAddress}
-		c.start().waitUntilRecorded()
-		require.Equal(t, firstID, node.GetPublicID())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		firstID := c.nodes[0].GetPublicID()
+		for i, node := range c.nodes {
+			node.crash()
+			node.self.PeerAddress, node.join = node.self.Name+":2", []string{c.nodes[(i+1)%3].self.PeerAddress}
+			c.start().waitUntilRecorded()
+			require.Equal(t, firstID, node.GetPublicID())
+		}
+	})
 }
 
 func TestOlderCopyNeverDialsAnOriginalThatJoinedLater(t *testing.T) {
 	t.Parallel()
-	c := startClusterOfVersion(t, statemachine.Version4)
-	c.crashAll()
-	older := c.nodes[0]
-	older.self.PeerAddress, older.join = "n1:2", nil
-	older.start()
-
-	// This is the state of a more recent copy of n2, which has recorded its own address.
-	state, joined := older.GetState().Clone(), Node{ID: 7, Name: "n4", PeerAddress: "n4:1"}
-	state.Version, state.Nodes = state.Version+10, append(state.Nodes, joined)
-	state.Nodes[1].PeerAddress = "n2:2"
-	encoded, err := encodeState(state)
-	require.NoError(t, err)
-	require.NoError(t, older.adoptState(encoded))
-	for range 2 {
-		older.config.Transport.SetAddress(state.Nodes[1].ID, "n2:2")
-		assert.Equal(t, []string{"n3", "n4"}, older.reviewFormerAddresses())
-		assert.Empty(t, older.config.Transport.GetAddress(joined.ID))
-		older.crash()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.crashAll()
+		older := c.nodes[0]
+		older.self.PeerAddress, older.join = "n1:2", nil
 		older.start()
-	}
+
+		// This is the state of a more recent copy of n2, which has recorded its own address.
+		state, joined := older.GetState().Clone(), Node{ID: 7, Name: "n4", PeerAddress: "n4:1"}
+		state.Version, state.Nodes = state.Version+10, append(state.Nodes, joined)
+		state.Nodes[1].PeerAddress = "n2:2"
+		encoded, err := encodeState(state)
+		require.NoError(t, err)
+		require.NoError(t, older.adoptState(encoded))
+		for range 2 {
+			older.config.Transport.SetAddress(state.Nodes[1].ID, "n2:2")
+			assert.Equal(t, []string{"n3", "n4"}, older.reviewFormerAddresses())
+			assert.Empty(t, older.config.Transport.GetAddress(joined.ID))
+			older.crash()
+			older.start()
+		}
+	})
 }

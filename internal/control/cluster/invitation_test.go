@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,52 +12,58 @@ import (
 
 func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
 	t.Parallel()
-	c, staging := newTestCluster(t, 3).initialize(), newTestCluster(t, 2)
-	member, namesake, seed := c.nodes[1], staging.nodes[1], staging.nodes[0]
-	member.crash()
-	seed.self.PeerAddress = "staging:1"
-	seed.join, namesake.join = []string{"staging:1", "n2:1"}, []string{"staging:1", "n2:1"}
-	staging.connectTo(c, "")
-	namesake.start()
-	c.connectTo(staging, "")
+	synctest.Test(t, func(t *testing.T) {
+		c, staging := newTestCluster(t, 3).initialize(), newTestCluster(t, 2)
+		member, namesake, seed := c.nodes[1], staging.nodes[1], staging.nodes[0]
+		member.crash()
+		seed.self.PeerAddress = "staging:1"
+		seed.join, namesake.join = []string{"staging:1", "n2:1"}, []string{"staging:1", "n2:1"}
+		staging.connectTo(c, "")
+		namesake.start()
+		c.connectTo(staging, "")
 
-	// The node's own loop may take one invitation, and then blocks in its join.
-	for round := range 3 {
-		_, err := c.nodes[0].getClientByAddress("n2:1").Discover(
-			c.newContext(), c.nodes[0].newDiscoverRequest(c.nodes[0].GetState(), "n2:1"))
+		// The node's own loop may take one invitation, and then blocks in its join.
+		for round := range 3 {
+			_, err := c.nodes[0].getClientByAddress("n2:1").Discover(
+				c.newContext(), c.nodes[0].newDiscoverRequest(c.nodes[0].GetState(), "n2:1"))
+			require.NoError(t, err)
+			require.NoError(t, namesake.seekCluster(round))
+		}
+		require.Nil(t, namesake.GetState())
+		created, err := seed.start().Init(staging.newContext(), &lagboundv1.InitRequest{Replicas: 2})
 		require.NoError(t, err)
-		require.NoError(t, namesake.seekCluster(round))
-	}
-	require.Nil(t, namesake.GetState())
-	created, err := seed.start().Init(staging.newContext(), &lagboundv1.InitRequest{Replicas: 2})
-	require.NoError(t, err)
-	require.True(t, created)
-	require.NotNil(t, c.nodes[0].GetState().FindNode(member.self.ID))
+		require.True(t, created)
+		require.NotNil(t, c.nodes[0].GetState().FindNode(member.self.ID))
+	})
 }
 
 func TestReplacementsThatJoinOnlyEachOtherAreInvited(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 5)
-	_, err := c.start().nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{Replicas: 5})
-	require.NoError(t, err)
-	c.waitUntilSettled()
-	for _, seed := range c.nodes[:2] {
-		seed.crash()
-		seed.wipe()
-		seed.join = []string{"n1:1", "n2:1"}
-	}
-	c.start().waitUntilSettled()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5)
+		_, err := c.start().nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{Replicas: 5})
+		require.NoError(t, err)
+		c.waitUntilSettled()
+		for _, seed := range c.nodes[:2] {
+			seed.crash()
+			seed.wipe()
+			seed.join = []string{"n1:1", "n2:1"}
+		}
+		c.start().waitUntilSettled()
+	})
 }
 
 func TestEmptiedNodeAcceptsNoInvitationFromACopy(t *testing.T) {
 	t.Parallel()
-	c := startClusterOfVersion(t, statemachine.Version4)
-	c.startCopy(2)
-	emptied := c.nodes[2]
-	emptied.crash()
-	emptied.wipe()
-	emptied.join, emptied.wasMemberOf = []string{"removed:1"}, func(*State) bool { return true }
-	emptied.start()
-	c.waitUntilSettled()
-	require.False(t, emptied.acceptsInvitation("n1:2"))
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.startCopy(2)
+		emptied := c.nodes[2]
+		emptied.crash()
+		emptied.wipe()
+		emptied.join, emptied.wasMemberOf = []string{"removed:1"}, func(*State) bool { return true }
+		emptied.start()
+		c.waitUntilSettled()
+		require.False(t, emptied.acceptsInvitation("n1:2"))
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -24,6 +25,7 @@ func incrementPurgeID(state *State) error {
 	return nil
 }
 
+// This test uses the real clock. Its writers never wait for a timer, so a simulated clock would not advance.
 func TestUpdatesApplyOnceAcrossLeaderCrashes(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 7).initialize()
@@ -61,50 +63,54 @@ func TestUpdatesApplyOnceAcrossLeaderCrashes(t *testing.T) {
 
 func TestRepeatedSwapLearnsItsOutcome(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3).initialize()
-	node, ctx := c.nodes[1], c.newContext()
-	base := node.GetState()
-	first, isApplied, err := node.swapState(ctx, base, base.Clone())
-	require.NoError(t, err)
-	require.True(t, isApplied)
-	request := &peerpb.ExchangeRequest{StateVersion: base.Version, State: node.localCopy.current.Load().data}
-	second, err := c.nodes[2].Update(ctx, incrementPurgeID)
-	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		node, ctx := c.nodes[1], c.newContext()
+		base := node.GetState()
+		first, isApplied, err := node.swapState(ctx, base, base.Clone())
+		require.NoError(t, err)
+		require.True(t, isApplied)
+		request := &peerpb.ExchangeRequest{StateVersion: base.Version, State: node.localCopy.current.Load().data}
+		second, err := c.nodes[2].Update(ctx, incrementPurgeID)
+		require.NoError(t, err)
 
-	result, err := node.exchangeWithLeader(ctx, request)
-	require.NoError(t, err)
-	require.Equal(t, second, result)
-	require.Subset(t, result.UpdateIDs, first.UpdateIDs)
-	_, isApplied, err = node.swapState(ctx, base, base.Clone())
-	require.NoError(t, err)
-	require.False(t, isApplied)
+		result, err := node.exchangeWithLeader(ctx, request)
+		require.NoError(t, err)
+		require.Equal(t, second, result)
+		require.Subset(t, result.UpdateIDs, first.UpdateIDs)
+		_, isApplied, err = node.swapState(ctx, base, base.Clone())
+		require.NoError(t, err)
+		require.False(t, isApplied)
 
-	refusal := errors.New("refused")
-	_, err = node.Update(ctx, func(state *State) error { return errors.Join(incrementPurgeID(state), refusal) })
-	require.ErrorIs(t, err, refusal)
-	_, err = node.Update(ctx, func(state *State) error {
-		state.Purges = []Purge{{Filter: make([]byte, maxStateBytes)}}
-		return nil
+		refusal := errors.New("refused")
+		_, err = node.Update(ctx, func(state *State) error { return errors.Join(incrementPurgeID(state), refusal) })
+		require.ErrorIs(t, err, refusal)
+		_, err = node.Update(ctx, func(state *State) error {
+			state.Purges = []Purge{{Filter: make([]byte, maxStateBytes)}}
+			return nil
+		})
+		requireCode(t, err, apierror.CapacityExceeded, "above the limit")
+		require.Equal(t, second, c.waitUntilSettled())
 	})
-	requireCode(t, err, apierror.CapacityExceeded, "above the limit")
-	require.Equal(t, second, c.waitUntilSettled())
 }
 
 func TestNodeRestartsWithoutMetadataLeader(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3).initialize()
-	state := c.nodes[0].GetState()
-	for _, node := range c.nodes {
-		node.crash()
-	}
-	node := c.nodes[2].start()
-	require.Equal(t, state, node.GetState())
-	_, err := node.Update(newShortContext(t), incrementPurgeID)
-	requireCode(t, err, apierror.Unavailable, "majority of its 3 voters")
-	warnings := strings.Join(node.GetWarnings(node.CollectReports(t.Context())), "\n")
-	require.Contains(t, warnings, "nodes that are down: n1, n2")
-	require.Contains(t, warnings, "only 1 of the 3 metadata voters")
-	require.Equal(t, state, c.start().waitUntilSettled())
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		state := c.nodes[0].GetState()
+		for _, node := range c.nodes {
+			node.crash()
+		}
+		node := c.nodes[2].start()
+		require.Equal(t, state, node.GetState())
+		_, err := node.Update(newShortContext(t), incrementPurgeID)
+		requireCode(t, err, apierror.Unavailable, "majority of its 3 voters")
+		warnings := strings.Join(node.GetWarnings(node.CollectReports(t.Context())), "\n")
+		require.Contains(t, warnings, "nodes that are down: n1, n2")
+		require.Contains(t, warnings, "only 1 of the 3 metadata voters")
+		require.Equal(t, state, c.start().waitUntilSettled())
+	})
 }
 
 func TestShardWithoutALeaderHasAWarning(t *testing.T) {
@@ -125,43 +131,49 @@ func TestShardWithoutALeaderHasAWarning(t *testing.T) {
 
 func TestAllAddressesChange(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 5).initialize()
-	for _, node := range c.nodes {
-		node.crash()
-		node.self.PeerAddress, node.self.GRPCAddress, node.join = node.self.Name+":2", node.self.Name+":3", []string{"n3:2"}
-	}
-	require.Equal(t, "n5:3", c.start().waitUntilSettled().FindNodeByName("n5").GRPCAddress)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5).initialize()
+		for _, node := range c.nodes {
+			node.crash()
+			node.self.PeerAddress, node.self.GRPCAddress, node.join = node.self.Name+":2", node.self.Name+":3", []string{"n3:2"}
+		}
+		require.Equal(t, "n5:3", c.start().waitUntilSettled().FindNodeByName("n5").GRPCAddress)
+	})
 }
 
 func TestWipedSeedReplacesItsRetiredID(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3).initialize()
-	seed := c.nodes[0]
-	seed.crash()
-	previousID, previousDisk := seed.self.ID, seed.fs
-	seed.wipe()
-	state := c.start().waitUntilSettled()
-	require.Equal(t, []transport.NodeID{previousID}, state.RetiredNodes)
-	require.Len(t, state.Nodes, 3)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		seed := c.nodes[0]
+		seed.crash()
+		previousID, previousDisk := seed.self.ID, seed.fs
+		seed.wipe()
+		state := c.start().waitUntilSettled()
+		require.Equal(t, []transport.NodeID{previousID}, state.RetiredNodes)
+		require.Len(t, state.Nodes, 3)
 
-	retired := c.addNode()
-	retired.self.ID, retired.self.Name, retired.fs = previousID, seed.self.Name, previousDisk
-	require.ErrorIs(t, retired.start().waitForFailure(), replica.ErrStaleDisk)
-	require.Equal(t, state, c.waitUntilSettled())
+		retired := c.addNode()
+		retired.self.ID, retired.self.Name, retired.fs = previousID, seed.self.Name, previousDisk
+		require.ErrorIs(t, retired.start().waitForFailure(), replica.ErrStaleDisk)
+		require.Equal(t, state, c.waitUntilSettled())
+	})
 }
 
 func TestLiveNodeKeepsItsName(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3).initialize()
-	duplicate := c.addNode()
-	duplicate.self.Name = "n2"
-	err := duplicate.start().waitForFailure()
-	require.ErrorIs(t, err, ErrJoinRefused)
-	require.ErrorContains(t, err, "the name n2 belongs to the live node at n2:1")
-	require.Empty(t, c.waitUntilSettled().RetiredNodes)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		duplicate := c.addNode()
+		duplicate.self.Name = "n2"
+		err := duplicate.start().waitForFailure()
+		require.ErrorIs(t, err, ErrJoinRefused)
+		require.ErrorContains(t, err, "the name n2 belongs to the live node at n2:1")
+		require.Empty(t, c.waitUntilSettled().RetiredNodes)
 
-	c.nodes[1].crash()
-	require.Equal(t, []transport.NodeID{c.nodes[1].self.ID}, duplicate.start().cluster.waitUntilSettled().RetiredNodes)
+		c.nodes[1].crash()
+		require.Equal(t, []transport.NodeID{c.nodes[1].self.ID}, duplicate.start().cluster.waitUntilSettled().RetiredNodes)
+	})
 }
 
 func TestReplacementKeepsEveryMajority(t *testing.T) {
@@ -209,60 +221,68 @@ func (c *testCluster) waitForCopysets(copysetCount int) {
 
 func TestClusterGrowsBySplitsAndMoves(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3).initialize()
-	for range 3 {
-		c.addNode().start()
-	}
-	c.waitForCopysets(2)
-	require.Len(t, c.nodes[0].GetState().Metadata.Members, 5)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		for range 3 {
+			c.addNode().start()
+		}
+		c.waitForCopysets(2)
+		require.Len(t, c.nodes[0].GetState().Metadata.Members, 5)
+	})
 }
 
 // TestSplitSurvivesPowerLoss is not parallel, because the failpoint hook is global.
 func TestSplitSurvivesPowerLoss(t *testing.T) {
-	c := newTestCluster(t, 3).initialize()
-	for range 3 {
-		c.addNode()
-	}
-	disks := captureDisksAt(t, c, "cluster/split-reserved")
-	c.start()
-	c.restartFrom(<-disks)
-	c.waitForCopysets(2)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		for range 3 {
+			c.addNode()
+		}
+		disks := captureDisksAt(t, c, "cluster/split-reserved")
+		c.start()
+		c.restartFrom(<-disks)
+		c.waitForCopysets(2)
+	})
 }
 
 func TestLostLeaderIsReplacedAndCleansUpOnReturn(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 4)
-	c.replaceAfter = 2 * time.Second
-	leader := c.initialize().waitForLeader()
-	leader.crash()
-	state := c.waitUntilSettled()
-	require.Len(t, state.Metadata.Members, 3)
-	require.False(t, slices.ContainsFunc(state.listGroups(), func(shard *Shard) bool { return shard.hasReplica(leader.self.ID) }))
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 4)
+		c.replaceAfter = 2 * time.Second
+		leader := c.initialize().waitForLeader()
+		leader.crash()
+		state := c.waitUntilSettled()
+		require.Len(t, state.Metadata.Members, 3)
+		require.False(t, slices.ContainsFunc(state.listGroups(), func(shard *Shard) bool { return shard.hasReplica(leader.self.ID) }))
 
-	leader.start()
-	c.waitUntil(func(t *assert.CollectT) {
-		state := leader.GetState()
-		require.Len(t, slices.DeleteFunc(slices.Clone(state.Shards), func(shard Shard) bool {
-			return !slices.Contains(shard.Target, leader.self.ID)
-		}), 3)
+		leader.start()
+		c.waitUntil(func(t *assert.CollectT) {
+			state := leader.GetState()
+			require.Len(t, slices.DeleteFunc(slices.Clone(state.Shards), func(shard Shard) bool {
+				return !slices.Contains(shard.Target, leader.self.ID)
+			}), 3)
+		})
+		c.waitUntilSettled()
 	})
-	c.waitUntilSettled()
 }
 
 func TestDecommissionOfTheLeader(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 4).initialize()
-	leader := c.waitForLeader()
-	requireCode(t, leader.Decommission(c.newContext(), "n9"), apierror.NotFound, `no node called "n9"`)
-	require.NoError(t, leader.Decommission(c.newContext(), leader.self.Name))
-	require.Empty(t, leader.data.listContents())
-	require.ErrorIs(t, leader.waitForFailure(), ErrDecommissioned)
-	require.ErrorIs(t, leader.start().waitForFailure(), ErrDecommissioned)
-	require.Len(t, c.waitUntilSettled().Nodes, 3)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 4).initialize()
+		leader := c.waitForLeader()
+		requireCode(t, leader.Decommission(c.newContext(), "n9"), apierror.NotFound, `no node called "n9"`)
+		require.NoError(t, leader.Decommission(c.newContext(), leader.self.Name))
+		require.Empty(t, leader.data.listContents())
+		require.ErrorIs(t, leader.waitForFailure(), ErrDecommissioned)
+		require.ErrorIs(t, leader.start().waitForFailure(), ErrDecommissioned)
+		require.Len(t, c.waitUntilSettled().Nodes, 3)
 
-	remaining := c.listRunningNodes()[0]
-	require.NoError(t, remaining.Decommission(c.newContext(), leader.self.Name))
-	requireCode(t, remaining.Decommission(c.newContext(), remaining.self.Name), apierror.InvalidArgument, "would leave 2 live nodes")
+		remaining := c.listRunningNodes()[0]
+		require.NoError(t, remaining.Decommission(c.newContext(), leader.self.Name))
+		requireCode(t, remaining.Decommission(c.newContext(), remaining.self.Name), apierror.InvalidArgument, "would leave 2 live nodes")
+	})
 }
 
 // suspendPublishing stops the leader's publish loop from updating one node that is not a metadata voter.
@@ -281,26 +301,30 @@ func (c *testCluster) suspendPublishing() (leader, stale *testNode) {
 
 func TestSchemaChangeReachesEveryNodeBeforeUpdateReturns(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 6).initialize()
-	leader, stale := c.suspendPublishing()
-	c.waitUntil(func(t *assert.CollectT) {
-		expected, err := leader.Update(c.newContext(), func(state *State) error {
-			state.Schema.Version++
-			return nil
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 6).initialize()
+		leader, stale := c.suspendPublishing()
+		c.waitUntil(func(t *assert.CollectT) {
+			expected, err := leader.Update(c.newContext(), func(state *State) error {
+				state.Schema.Version++
+				return nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, expected.Schema, stale.GetState().Schema)
 		})
-		require.NoError(t, err)
-		require.Equal(t, expected.Schema, stale.GetState().Schema)
 	})
 }
 
 func TestCollectReportsFetchesAStateThatWasNotPublished(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 6).initialize()
-	leader, stale := c.suspendPublishing()
-	expected, err := leader.Update(c.newContext(), incrementPurgeID)
-	require.NoError(t, err)
-	c.waitUntil(func(t *assert.CollectT) {
-		stale.CollectReports(c.t.Context())
-		require.Equal(t, expected.NextPurgeID, stale.GetState().NextPurgeID)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 6).initialize()
+		leader, stale := c.suspendPublishing()
+		expected, err := leader.Update(c.newContext(), incrementPurgeID)
+		require.NoError(t, err)
+		c.waitUntil(func(t *assert.CollectT) {
+			stale.CollectReports(c.t.Context())
+			require.Equal(t, expected.NextPurgeID, stale.GetState().NextPurgeID)
+		})
 	})
 }

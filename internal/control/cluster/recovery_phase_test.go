@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,18 +18,20 @@ func TestRecoveryCancelsRunningPurges(t *testing.T) {
 
 func TestNodeThatRecoveredMetadataLacksIsRetired(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3).initialize()
-	recovered, joined := c.waitUntilSettled().Clone(), c.addNode().start()
-	c.waitUntilSettled()
-	recovered.Version += recoveryVersionGap
-	encoded, err := encodeState(recovered)
-	require.NoError(t, err)
-	require.ErrorContains(t, joined.adoptState(encoded), "does not list node")
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		recovered, joined := c.waitUntilSettled().Clone(), c.addNode().start()
+		c.waitUntilSettled()
+		recovered.Version += recoveryVersionGap
+		encoded, err := encodeState(recovered)
+		require.NoError(t, err)
+		require.ErrorContains(t, joined.adoptState(encoded), "does not list node")
 
-	recovered.RecoveredVersion = recovered.Version
-	encoded, err = encodeState(recovered)
-	require.NoError(t, err)
-	require.ErrorIs(t, joined.adoptState(encoded), replica.ErrStaleDisk)
-	require.ErrorIs(t, joined.waitForFailure(), replica.ErrStaleDisk)
-	require.False(t, recovered.WasReplaced(joined.self.ID), "its data must be kept")
+		recovered.RecoveredVersion = recovered.Version
+		encoded, err = encodeState(recovered)
+		require.NoError(t, err)
+		require.ErrorIs(t, joined.adoptState(encoded), replica.ErrStaleDisk)
+		require.ErrorIs(t, joined.waitForFailure(), replica.ErrStaleDisk)
+		require.False(t, recovered.WasReplaced(joined.self.ID), "its data must be kept")
+	})
 }

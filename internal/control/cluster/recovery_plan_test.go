@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,16 +85,18 @@ func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {
 
 func TestRecoveryWaitsForASurvivorWhoseRaftHasStopped(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 5).initialize()
-	c.waitUntilSettled()
-	request := &lagboundv1.RecoverRequest{}
-	for _, node := range c.nodes[2:] {
-		node.crash()
-		request.LostNodes = append(request.LostNodes, node.self.Name)
-	}
-	require.NoError(t, c.nodes[1].host.Close())
-	_, err := c.nodes[0].Recover(c.newContext(), request)
-	require.ErrorContains(t, err, c.nodes[1].self.Name+" did not")
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5).initialize()
+		c.waitUntilSettled()
+		request := &lagboundv1.RecoverRequest{}
+		for _, node := range c.nodes[2:] {
+			node.crash()
+			request.LostNodes = append(request.LostNodes, node.self.Name)
+		}
+		require.NoError(t, c.nodes[1].host.Close())
+		_, err := c.nodes[0].Recover(c.newContext(), request)
+		require.ErrorContains(t, err, c.nodes[1].self.Name+" did not")
+	})
 }
 
 // A leader of term 4 has committed an entry of term 2, in place of the one of term 3.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -9,16 +10,18 @@ import (
 
 func TestAbandonedReservationIsReleased(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3).initialize()
-	_, err := c.nodes[0].Update(c.newContext(), func(state *State) error {
-		state.Restore = Restore{BackupID: "b1", Unconfirmed: true}
-		return nil
-	})
-	require.NoError(t, err)
-	c.nodes[0].crash()
-	c.waitUntil(func(t *assert.CollectT) {
-		state, err := c.nodes[1].Refresh(c.newContext())
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		_, err := c.nodes[0].Update(c.newContext(), func(state *State) error {
+			state.Restore = Restore{BackupID: "b1", Unconfirmed: true}
+			return nil
+		})
 		require.NoError(t, err)
-		require.NoError(t, state.CheckWritable())
+		c.nodes[0].crash()
+		c.waitUntil(func(t *assert.CollectT) {
+			state, err := c.nodes[1].Refresh(c.newContext())
+			require.NoError(t, err)
+			require.NoError(t, state.CheckWritable())
+		})
 	})
 }
