@@ -1,6 +1,6 @@
 # B13: during an upgrade from 0.3.0, one entry copied 1,000 large records
 
-**Found by** a model tester of the known issues (K29).
+**Found by** a model tester of the known issues.
 
 **How it showed.** While one of three 128 MiB nodes ran 0.3.0, batches of price patches of 16 KiB records took every node above 440 MiB.
 

@@ -13,6 +13,6 @@ and a compaction updates it. With more than 1,024 such codes, the search measure
 
 **Cost.** One pass over the codes for each center after a start, and at most about 1 MiB. A query that is near no center pays nothing.
 
-**Open.** The entry also lists a recall of 0.9495 in one class of 20,000,000 x 768 isotropic records, and 0.90 for page 100 alone among 5,000,000.
+**Open.** [Performance](../docs/performance.md#where-it-falls-short) also lists a recall of 0.9495 in one class of 20,000,000 x 768 isotropic records, and 0.90 for page 100 alone among 5,000,000.
 With 400,000 x 768, page 100 had 1.000. Lowering the planner's `toleratedShare` from 0.072 to 0.06 may raise both, but slows every scan of cells.
 It is unmeasured, because the build of the large index exceeded the 7 minutes that it was given, so the constant is unchanged.

@@ -25,7 +25,7 @@ their class. `orjson` even serialized Python's `UNCHANGED` as the payload `1`.
 the API promises. The same holds for `import --mode replace` of rows without embeddings.
 
 **Tests.** `TestConditionalPutCannotOmitAStoredEmbedding`, `TestPlainPutKeepsThePayloadThatTheFeedOmitted`, `TestGoClientKeepsUnreadPartsOnWriteBack` and
-Python's `test_write_back.py`. The original script treats the refusal of its two plain puts as a failed setup.
+Python's `test_write_back.py`. The tester's script treats the refusal of its two plain puts as a failed setup.
 
 **Cost.** One key read for each conditional put without an embedding, which was not timed. Removing an embedding conditionally needs a patch, or
 `clear_embedding` in a gRPC batch. Go programs test for content with `HasEmbedding` and `HasPayload` instead of a length. The two marks cannot be stored by a write.

@@ -15,13 +15,13 @@ outlives every replica. Two histories conflict unless one can be a prefix of the
   metadata. All now go through `host/removal.go`, which destroys the data only once a majority of the voters report its entries.
 - An append from before the recipient's first entry is compared with its history too.
 
-The history is not in the applied state, as the report had suggested. Replicas that upgrade at different times would disagree on
+The history is not in the applied state. Replicas that upgrade at different times would disagree on
 it, and earlier releases could not read their snapshots.
 
 **What remains.** Terms that an earlier release has truncated, or more than 1,024 terms back, are unknown, and conflict with nothing.
 A crash between a snapshot's install and the write of its history leaves that replica with the later terms only.
 
-**Tests.** All four in `internal/replication/host/history_test.go` failed before the fix. The original script no longer loses a
+**Tests.** All four in `internal/replication/host/history_test.go` failed before the fix. The tester's script no longer loses a
 write, because of [L25](bug-L25-volume-snapshot-votes.md). It was also run with the image rolled back in place, in both its modes.
 
 **Cost.** A removed replica stays on disk while its group has no reachable majority. One more sync per snapshot, and 16 bytes of

@@ -16,10 +16,10 @@ because an ordinary reboot or remount changes them.
 **What cannot be detected.** A rollback in place, or onto a device without any ID. Take two histories. In A, n1 loses power at the
 moment of the snapshot, and nothing more is acknowledged. In B, n0 and n1 acknowledge more writes, and n1 is rolled back. In both,
 n1 and n2 then start while n0 is down. Their disks and devices are equal in A and B, and no message tells them apart, because
-only n0 knows. So they act alike. In A, one node of three has failed, and the brief requires them to serve. They therefore serve
+only n0 knows. So they act alike. In A, one node of three has failed, and the fault model requires them to serve. They therefore serve
 in B. Only state outside the volume could differ, and a node has no other storage.
 
 **Tests.** `TestUnchangedFilesOnAnotherVolumeAreACopy` uses model sysfs trees, and five of its cases fail without the comparison.
-The original script uses real loop devices. Cloud volumes, LVM, Btrfs and ZFS were not available to test.
+The tester's script uses real loop devices. Cloud volumes, LVM, Btrfs and ZFS were not available to test.
 
 **Cost.** A node whose volume was migrated while it was stopped waits for all voters once. The anchor has version 2.

@@ -14,7 +14,7 @@ and the shards still hold that count. Otherwise it raises the version floor abov
 The command calls `FinishRestore` on every path and checks its count, so it also fails against a node of 0.4.0.
 
 **Test.** `TestRestoreLoadsTheMissingRecordsAfterARecovery` failed before the fix. `TestBeginRestoreCompletesAnInterruptedFinish` asserted the
-wrong inference, and now interrupts a real `FinishRestore`. The original script counts records during the restore, which [W4](bug-W4-reads-during-restore.md)
+wrong inference, and now interrupts a real `FinishRestore`. The tester's script counts records during the restore, which [W4](bug-W4-reads-during-restore.md)
 now refuses. With that one informational count taken from `status`, it passed three times with 60,000 records.
 
 **Cost.** Metadata state version 3. Each batch of restored records reads the metadata linearizably. Until every node is upgraded,

@@ -1,6 +1,6 @@
 # W16: `missing_shards` omitted the children of splits
 
-**Found by** a model tester of leads.
+**Found by** a model tester of suspected faults.
 
 **How it showed.** A node was cut off, and two shards split afterwards. Its answer to a count with `allow_partial` was
 `{"count": 0, "missing_shards": [1, 2, 3]}`, while shards 4 and 5 held 244 records.

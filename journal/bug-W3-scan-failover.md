@@ -1,6 +1,6 @@
 # W3: a scan that resumed at another replica missed records
 
-**Found by** a model tester of leads.
+**Found by** a model tester of suspected faults.
 
 **How it showed.** An exact search needed more than 32,768 candidates from a node, which was paused after it had sent them.
 4 of 11 answers lacked 3 to 16 of the 100 nearest records, although no record changed.

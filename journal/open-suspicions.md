@@ -21,7 +21,7 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |
 | K36 | Two backups that faults delayed were ended after 2 minutes, and `verify` did not finish on 60 and 200 nodes. Whether they hang is unknown: see H20 and H21. | observed |
 | K39 | One client's legal large filter, or a connection flood, makes other clients' reads fail. | stated |
-| K40 | The brief promises every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
+| K40 | The goal is every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
 | K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
 | K42 | Some memory has no budget: gRPC buffers before admission, decoded requests, peers' responses, graph traversals, and scans above their whole budget. B8 to B12 were a part of it. | suspected |
 | K44 | A batch of existing keywords gets `CAPACITY_EXCEEDED` as if they were new. `index drop` returns keyword memory to records only after a restart. | stated |

@@ -1,4 +1,4 @@
-"""Pauses one of three nodes while it reclaims the tombstones of an 8% purge (FAULT-5).
+"""Pauses one of three nodes while it reclaims the tombstones of an 8% purge.
 
 Usage: python3 r5_pause_during_sweep_keeps_tombstones.py LAGBOUND [--control]
 --control pauses the node for the same time, but from before the purge.
