@@ -51,7 +51,7 @@ func (s *search) searchCells(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor)
 
 func (c *cellSearch) openCursor(neighbors []hnsw.Neighbor) {
 	x := c.index
-	if !x.cells.isComplete {
+	if !c.canUseCells() {
 		return
 	}
 	c.distances = slices.Grow(c.distances[:0], len(c.request.Embedding))[:len(c.request.Embedding)]

@@ -22,11 +22,12 @@ const (
 // cellIndex is the index's partition into cells. It can be computed again, so an index
 // whose records need its memory gives it up, and searches cost more until there is room.
 type cellIndex struct {
-	// Index.mutex guards the next four fields. partition may be nil.
+	// Index.mutex guards the next five fields. partition may be nil.
 	partition *cells.Partition
 	columns   []cells.Column
 	// isComplete says that every row with an embedding is in a cell, apart from those of the running Apply.
 	isComplete bool
+	staleTags  staleTags
 	// moves holds the rows that went from one cell to another.
 	moves editLog
 
@@ -252,5 +253,5 @@ func (x *Index) isRowCellValid(workerIndex int, row uint32) bool {
 	if c.partition == nil || c.partition.GetCell(row) == cells.NoCell {
 		return !hasSlot || !c.isComplete
 	}
-	return hasSlot && c.partition.IsRowValid(workerIndex, row)
+	return hasSlot && c.partition.IsRowValid(workerIndex, row, uint64(c.staleTags.fields))
 }

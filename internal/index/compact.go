@@ -2,7 +2,7 @@ package index
 
 import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
-	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
 const (
@@ -10,6 +10,8 @@ const (
 	movesPerSlice = 64
 	// A compaction starts when it would add more than minGainEighths to the unassigned memory.
 	minGainEighths = 1
+	// The move of a keyword with more than maxRetaggedRows rows leaves their tags to RefreshTags.
+	maxRetaggedRows = 4096
 )
 
 // Compact runs one slice of a compaction if one is due, and reports whether it had work to do. A compaction moves
@@ -20,7 +22,8 @@ func (x *Index) Compact() (hasWorked bool, err error) {
 	if x.isClosed.Load() || x.saved.isWriting.Load() || !x.isCompacting && !x.isCompactionDue() {
 		return false, nil
 	}
-	for _, runStep := range []func() (bool, error){x.compactKeywords, x.compactRows, x.compactSlots} {
+	compactKeywords := func() (bool, error) { return x.compactKeywords(failpoint.Vary(maxRetaggedRows, 1)) }
+	for _, runStep := range []func() (bool, error){compactKeywords, x.RefreshTags, x.compactRows, x.compactSlots} {
 		x.isCompacting, err = runStep()
 		if x.isCompacting || err != nil {
 			break
@@ -36,26 +39,28 @@ func (x *Index) isCompactionDue() bool {
 	return freeBytes > x.computeUnassignedBytes(graph)*failpoint.Vary[int64](minGainEighths, 0)/8
 }
 
-// compactKeywords changes the IDs of keywords, and so the tags of their rows.
-func (x *Index) compactKeywords() (hasWorked bool, err error) {
-	var rows []uint32
+// compactKeywords changes the IDs of keywords, and so the tags of their rows. It updates those of the keywords with
+// at most maxRowCount rows.
+func (x *Index) compactKeywords(maxRowCount int) (hasWorked bool, err error) {
+	var moves fieldindex.KeywordMoves
 	hasCompleteCells := x.cells.isComplete
 	for {
 		err = x.runExclusive(func() error {
 			if !hasWorked {
-				rows, hasWorked = x.table.CompactKeywords(movesPerSlice)
+				moves, hasWorked = x.table.CompactKeywords(movesPerSlice, maxRowCount)
+				x.markTagsStale(moves.UnlistedFields)
 			}
-			count := min(len(rows), walkRowsPerSlice)
-			for _, row := range rows[:count] {
+			count := min(len(moves.Rows), walkRowsPerSlice)
+			for _, row := range moves.Rows[:count] {
 				x.edits.add(row)
-				x.updateRowInCells(row, ^record.FieldSet(0), false)
+				x.updateRowInCells(row, moves.ListedFields, false)
 			}
 			// A search that starts now would miss the rows that still have old tags.
-			rows = rows[count:]
-			x.cells.isComplete = hasCompleteCells && len(rows) == 0
+			moves.Rows = moves.Rows[count:]
+			x.cells.isComplete = hasCompleteCells && len(moves.Rows) == 0
 			return nil
 		})
-		if err != nil || len(rows) == 0 {
+		if err != nil || len(moves.Rows) == 0 {
 			return hasWorked, err
 		}
 	}

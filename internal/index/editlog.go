@@ -25,6 +25,9 @@ func (l *editLog) add(row uint32) {
 	l.position++
 }
 
+// invalidateReaders makes appendSince fail for every earlier position.
+func (l *editLog) invalidateReaders() { l.position += editLogCapacity + 1 }
+
 // appendSince appends the rows logged from position start on. It reports false
 // if some have been overwritten.
 func (l *editLog) appendSince(rows []uint32, start uint64) (_ []uint32, ok bool) {

@@ -115,7 +115,9 @@ func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
 			}
 			require.NoError(t, x.Apply(changes))
 			require.NoError(t, x.runExclusive(func() error {
-				x.table.CompactKeywords(500)
+				for range 500 {
+					x.table.CompactKeywords(1, 0)
+				}
 				return nil
 			}))
 		}}

@@ -120,7 +120,7 @@ func (s *search) makePlans() error {
 		s.plan = planner.Search{
 			Dimensions: len(s.request.Embedding), RowCount: s.index.table.GetRowCount(),
 			MatchCount: matchCount, ListingNanoseconds: s.collection.cost * walkRowNanoseconds,
-			Limit: s.request.Limit, Ef: s.request.Ef, SkippedShare: s.request.SkippedShare, HasCells: s.index.cells.isComplete,
+			Limit: s.request.Limit, Ef: s.request.Ef, SkippedShare: s.request.SkippedShare, HasCells: s.canUseCells(),
 		}
 		for _, value := range s.request.Embedding {
 			if value != 0 {

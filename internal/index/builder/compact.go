@@ -6,9 +6,16 @@ import "time"
 const compactionSlice = 2 * time.Millisecond
 
 // advanceCompaction compacts the index until a reader waits, or for compactionSlice. It reports whether work is left.
-func (r *run) advanceCompaction() (hasMoreWork bool, err error) {
+// A backlog or a checkpoint pauses the moves, but not the refresh of tags, which searches need.
+func (r *run) advanceCompaction(isBacklogged bool) (hasMoreWork bool, err error) {
 	for start := time.Now(); ; {
-		hasMoreWork, err = r.index.Compact()
+		hasMoreWork = false
+		if !isBacklogged {
+			hasMoreWork, err = r.index.Compact()
+		}
+		if err == nil && !hasMoreWork {
+			hasMoreWork, err = r.index.RefreshTags()
+		}
 		if err != nil || !hasMoreWork || len(r.builder.urgent) > 0 || time.Since(start) >= compactionSlice {
 			return hasMoreWork, err
 		}

@@ -214,8 +214,8 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 				return false, err
 			}
 		}
-		if !hasRecovered && !isBacklogged {
-			hasRecovered, err = r.advanceCompaction()
+		if !hasRecovered {
+			hasRecovered, err = r.advanceCompaction(isBacklogged)
 			if err != nil {
 				return false, err
 			}

@@ -14,8 +14,9 @@ type checkScratch struct {
 }
 
 // IsRowValid reports whether row is at a used position of an open cell, with the code of its embedding and with
-// its tags. Only the writer's workers may call it.
-func (p *Partition) IsRowValid(workerIndex int, row uint32) bool {
+// its tags apart from those in staleColumnMask, which is like the mask of UpdateTags.
+// Only the writer's workers may call it.
+func (p *Partition) IsRowValid(workerIndex int, row uint32, staleColumnMask uint64) bool {
 	position, exists := p.findPosition(row)
 	if !exists || int(position) >= p.blocks.GetLimit()*blockRows || p.rows.Get(position) != row {
 		return false
@@ -29,6 +30,9 @@ func (p *Partition) IsRowValid(workerIndex int, row uint32) bool {
 	b.positions[0] = row
 	p.prefetchPositions([]uint32{position})
 	for i, c := range p.columns {
+		if c.isInMask(staleColumnMask) {
+			continue
+		}
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
 		isMissing := func(tag uint16) bool { return c.selectCells(id, 1<<(id%cellsPerWord), []TagRange{{First: tag}}) == 0 }
 		if c.tags.Items[position] != b.tags[0] || slices.ContainsFunc(p.listSummaryTags(&b.summaryTags, i, position), isMissing) {

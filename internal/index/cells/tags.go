@@ -43,6 +43,8 @@ func countSummaryWords(cellCount, bucketCount int) int {
 	return (cellCount + cellsPerWord - 1) / cellsPerWord * bucketCount
 }
 
+func (c Column) isInMask(columnMask uint64) bool { return columnMask>>(c.ID%64)&1 != 0 }
+
 func (c Column) estimateBytes(positionCount, cellCount, bucketCount int) int64 {
 	size := memory.EstimateArrayBytes(2 * int64(positionCount))
 	if c.IsSummarized {
@@ -168,7 +170,7 @@ func (p *Partition) UpdateTags(row uint32, columnMask uint64) {
 	id, b := p.owners.Items[position/blockRows], &p.batch
 	b.positions[0] = row
 	for i, c := range p.columns {
-		if columnMask>>(c.ID%64)&1 == 0 {
+		if !c.isInMask(columnMask) {
 			continue
 		}
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])

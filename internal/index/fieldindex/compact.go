@@ -2,6 +2,8 @@ package fieldindex
 
 import (
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // CompactRows gives up to maxMoveCount of the highest rows the lowest free numbers, and releases the memory above
@@ -83,25 +85,53 @@ func (d *dictionary) mergeBuckets(maxMoveCount int) bool {
 	return d.bucketCount < oldCount
 }
 
-// CompactKeywords moves up to maxMoveCount of the highest keyword cells, and reports whether it made progress.
-// It returns the rows whose tags have changed.
-func (t *Table) CompactKeywords(maxMoveCount int) (changedRows []uint32, hasShrunk bool) {
-	hasShrunk = t.cells.compactBlocks(maxMoveCount, func(from, to uint32) {
-		moved := t.cells.get(to)
-		if moved.continuation != noKeyword {
-			t.cells.get(moved.continuation).setPredecessor(to)
+// KeywordMoves describes the tags that a call of CompactKeywords has changed.
+type KeywordMoves struct {
+	// Rows have new tags in ListedFields. A row may occur several times.
+	Rows         []uint32
+	ListedFields record.FieldSet
+	// Any row may have new tags in UnlistedFields.
+	UnlistedFields record.FieldSet
+
+	referenceCount int
+}
+
+// CompactKeywords moves up to maxMoveCount of the highest keyword cells, and reports whether it made progress. It stops
+// after the keyword with which it has rewritten maxReferencesPerCall references. It lists only the rows of keywords
+// that have at most maxListedCount.
+func (t *Table) CompactKeywords(maxMoveCount, maxListedCount int) (moves KeywordMoves, hasShrunk bool) {
+	const maxReferencesPerCall = 256
+	followMove := func(from, to uint32) { t.renumberCell(from, to, maxListedCount, &moves) }
+	for range maxMoveCount {
+		if moves.referenceCount >= maxReferencesPerCall || !t.cells.compactBlocks(1, followMove) {
+			break
 		}
-		if moved.referenceCount == 0 {
-			t.cells.get(moved.getPredecessor()).continuation = to
-			return
+		hasShrunk = true
+	}
+	return moves, hasShrunk
+}
+
+func (t *Table) renumberCell(from, to uint32, maxListedCount int, moves *KeywordMoves) {
+	moved := t.cells.get(to)
+	if moved.continuation != noKeyword {
+		t.cells.get(moved.continuation).setPredecessor(to)
+	}
+	if moved.referenceCount == 0 {
+		t.cells.get(moved.getPredecessor()).continuation = to
+		return
+	}
+	moves.referenceCount += int(moved.referenceCount)
+	for _, c := range t.columns {
+		switch {
+		case c.dictionary == nil || !c.dictionary.renumberKeyword(from, to):
+		case int(moved.referenceCount) > maxListedCount:
+			moves.UnlistedFields |= record.NewFieldSet(c.field.ID)
+			c.index.renumberKeyword(from, to, func(uint32) {})
+		default:
+			moves.ListedFields |= record.NewFieldSet(c.field.ID)
+			c.index.renumberKeyword(from, to, func(row uint32) { moves.Rows = append(moves.Rows, row) })
 		}
-		for _, c := range t.columns {
-			if c.dictionary != nil && c.dictionary.renumberKeyword(from, to) {
-				changedRows = c.index.renumberKeyword(changedRows, from, to)
-			}
-		}
-	})
-	return changedRows, hasShrunk
+	}
 }
 
 // renumberKeyword reports false if the keyword with ID from belongs to another dictionary.
@@ -116,8 +146,8 @@ func (d *dictionary) renumberKeyword(from, to uint32) bool {
 	return true
 }
 
-// renumberKeyword replaces a keyword's ID in the separators and in the column, and appends its rows.
-func (x *orderedIndex) renumberKeyword(rows []uint32, from, to uint32) []uint32 {
+// renumberKeyword replaces a keyword's ID in the separators and in the column, and visits its rows.
+func (x *orderedIndex) renumberKeyword(from, to uint32, visitRow func(row uint32)) {
 	replaceID := func(id *uint32) bool {
 		if *id != from {
 			return false
@@ -133,11 +163,11 @@ func (x *orderedIndex) renumberKeyword(rows []uint32, from, to uint32) []uint32 
 		replaceID(&x.getSeparator(at).keywordID)
 		for _, entry := range x.getEntries(at) {
 			if id, row := x.getKeywordID(entry); replaceID(id) {
-				rows = append(rows, row)
+				visitRow(row)
 			}
 		}
 		if next := x.getNextSeparator(at); next == nil || next.keywordID != from {
-			return rows
+			return
 		}
 		at.leafIndex++
 		if at.leafIndex == x.root[at.pageIndex].leafCount {
