@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -26,6 +27,9 @@ const rowRefreshFactor = 1
 
 var errCellsDropped = errors.New("the cells were dropped during the checkpoint, for lack of memory")
 
+// ErrCheckpointAborted reports that ReleaseMemory ran before a checkpoint had read the whole index.
+var ErrCheckpointAborted = errors.New("the checkpoint was aborted, because writes need a compaction")
+
 // savedIndex describes the last committed checkpoint, apart from the graph.
 type savedIndex struct {
 	rows itemlog.Log
@@ -33,8 +37,27 @@ type savedIndex struct {
 	cells *cells.Logs
 	// slice is the scratch memory of checkpoints.
 	slice []byte
-	// isWriting is true from BeginCheckpoint to the end of WriteLogs.
+	// isWriting is true from BeginCheckpoint to the end of WriteLogs, or to abortCheckpoint.
 	isWriting atomic.Bool
+	// readMutex is held while a checkpoint reads the index, and never during I/O.
+	readMutex sync.Mutex
+}
+
+// abortCheckpoint makes the checkpoint in progress, if any, fail before it reads the index again.
+func (s *savedIndex) abortCheckpoint() {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	s.isWriting.Store(false)
+}
+
+func (s *savedIndex) readUnlessAborted(read func()) error {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	if !s.isWriting.Load() {
+		return ErrCheckpointAborted
+	}
+	read()
+	return nil
 }
 
 // Checkpoint saves what has changed since the previous one, while the index keeps changing. After Load, applying
@@ -77,7 +100,7 @@ func (x *Index) BeginCheckpoint() *Checkpoint {
 func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func() error) error) (manifest []byte, err error) {
 	x, writer := c.index, &itemlog.Writer{Directory: directory, Sequence: c.sequence, TakeTurn: takeTurn}
 	defer x.saved.isWriting.Store(false)
-	writer.Slice, writer.WorkerCount = x.getCheckpointSlice(), c.workerCount
+	writer.Slice, writer.WorkerCount, writer.Guard = x.getCheckpointSlice(), c.workerCount, x.saved.readUnlessAborted
 	cellManifest, err := c.writeCells(*writer)
 	if err != nil {
 		return nil, err
@@ -94,8 +117,7 @@ func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func()
 		return nil, err
 	}
 	err = takeTurn(func() error {
-		manifest = c.appendFields(wire.AppendUvarints(nil, uint64(c.sequence)))
-		return nil
+		return x.saved.readUnlessAborted(func() { manifest = c.appendFields(wire.AppendUvarints(nil, uint64(c.sequence))) })
 	})
 	manifest = x.saved.rows.AppendPending(manifest)
 	return append(wire.AppendBytes(manifest, cellManifest), graphManifest...), err

@@ -12,6 +12,8 @@ const (
 	minGainEighths = 1
 	// The move of a keyword with more than maxRetaggedRows rows leaves their tags to RefreshTags.
 	maxRetaggedRows = 4096
+	// ReleaseMemory has a lower limit, so that its time follows the bytes that it releases.
+	maxUrgentlyRetaggedRows = 4
 )
 
 // Compact runs one slice of a compaction if one is due, and reports whether it had work to do. A compaction moves
@@ -23,7 +25,23 @@ func (x *Index) Compact() (hasWorked bool, err error) {
 		return false, nil
 	}
 	compactKeywords := func() (bool, error) { return x.compactKeywords(failpoint.Vary(maxRetaggedRows, 1)) }
-	for _, runStep := range []func() (bool, error){compactKeywords, x.RefreshTags, x.compactRows, x.compactSlots} {
+	return x.runCompactionStep(compactKeywords, x.RefreshTags, x.compactRows, x.compactSlots)
+}
+
+// ReleaseMemory is Compact for changes that wait for memory. It aborts a checkpoint in progress, and leaves
+// most tags to RefreshTags. It is a writer method.
+func (x *Index) ReleaseMemory() (hasWorked bool, err error) {
+	if x.isClosed.Load() || !x.isCompacting && !x.isCompactionDue() {
+		return false, nil
+	}
+	x.saved.abortCheckpoint()
+	compactKeywords := func() (bool, error) { return x.compactKeywords(maxUrgentlyRetaggedRows) }
+	return x.runCompactionStep(compactKeywords, x.compactRows, x.compactSlots)
+}
+
+// runCompactionStep runs steps in order until one has work to do.
+func (x *Index) runCompactionStep(steps ...func() (bool, error)) (hasWorked bool, err error) {
+	for _, runStep := range steps {
 		x.isCompacting, err = runStep()
 		if x.isCompacting || err != nil {
 			break

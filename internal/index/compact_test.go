@@ -234,3 +234,40 @@ func TestMoveLogFollowsChainsOfMoves(t *testing.T) {
 	log.seal().moves = []rowMove{{12, 1}, {7, 2}, {9, 6}}
 	require.Equal(t, []uint32{1, 2}, log.appendMovedBelow(nil, 10, 20))
 }
+
+// The graph's slices run beside the writer, so the abort may come at any moment.
+func TestCheckpointAfterAnAbortedOneIsExact(t *testing.T) {
+	useSmallSlices(t)
+	const keyCount = 5000
+	config, directory := newListConfig(t, 8, 64<<20), itemlogtest.NewDirectory()
+	x, m := newIndex(t, config), newModel(1, config.Schema, keyCount)
+	for round := range 6 {
+		require.NoError(t, x.Apply(m.generateChanges(2*keyCount, 0)))
+		saveCheckpoint(t, x, directory, func() {})
+		require.NoError(t, x.Apply(m.generateChanges(keyCount/2, 80)))
+		var writer sync.WaitGroup
+		startCompaction := sync.OnceFunc(func() {
+			writer.Go(func() {
+				x.isCompacting = true
+				_, _ = x.ReleaseMemory()
+				compactAndReclaim(t, x)
+			})
+		})
+		checkpoint := x.BeginCheckpoint()
+		checkpoint.RunBesideWriter = func(copySlice func() error) error {
+			startCompaction()
+			return copySlice()
+		}
+		_, err := checkpoint.WriteLogs(directory, func(copySlice func() error) error {
+			if round%2 == 0 {
+				startCompaction()
+			}
+			writer.Wait()
+			return copySlice()
+		})
+		writer.Wait()
+		require.ErrorIs(t, err, ErrCheckpointAborted)
+		require.Equal(t, len(m.rows), x.table.GetRowLimit())
+		m.requireSameRows(t, loadCheckpoint(t, config, saveCheckpoint(t, x, directory, func() {})))
+	}
+}

@@ -1,8 +1,8 @@
 // Package index is a node's in-memory index: a row table with field indexes, a
 // vector graph and cells. It answers searches, queries and counts.
 //
-// Apply, ApplyAndReclaim, FillFields, FillCells, Compact, RefreshTags, VisitHints, Reclaim, ReclaimUntil, SetFields,
-// SetWorkerCount, CheckStructure and BeginCheckpoint are writer methods: one goroutine
+// Apply, ApplyAndReclaim, FillFields, FillCells, Compact, ReleaseMemory, RefreshTags, VisitHints, Reclaim,
+// ReclaimUntil, SetFields, SetWorkerCount, CheckStructure and BeginCheckpoint are writer methods: one goroutine
 // calls them at a time. All other methods may run on any goroutine, concurrently with the writer.
 //
 // The writer and the readers share one lock, which each holds for a short slice

@@ -3,12 +3,14 @@ package builder_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
@@ -162,4 +164,67 @@ func checkServingIndexIsKept(t *testing.T, restarts bool) {
 		return stats.RecordCapacity >= stats.RowCount
 	}, waitTimeout, time.Millisecond)
 	require.Equal(t, epoch, node.feeds[0].GetProgress().Epoch)
+}
+
+// newKeywordPuts returns puts of the records from start up to end, each with a unique keyword of 250 bytes.
+func newKeywordPuts(start, end int) (puts []record.Operation) {
+	for number := start; number < end; number++ {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
+		puts = append(puts, put)
+	}
+	return puts
+}
+
+func newDeletes(start, end int) (deletes []record.Operation) {
+	for number := start; number < end; number++ {
+		deletes = append(deletes, machinetest.NewOperation(record.Delete, fmt.Sprint(number)))
+	}
+	return deletes
+}
+
+func TestStalledCheckpointDoesNotWithholdFreedMemory(t *testing.T) {
+	const budgetBytes, keywordCount, embeddingCount = 4 << 20, 6_000, 10_000
+	fs := vfs.NewMem()
+	node := startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	defer func() { node.close() }()
+	node.applyInBatches(newKeywordPuts(0, keywordCount))
+	node.waitUntilIndexed()
+	epoch := node.feeds[0].GetProgress().Epoch
+
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	reportStall, resume := sync.OnceFunc(func() { close(stalled) }), sync.OnceFunc(func() { close(resumed) })
+	defer failpoint.SetHook(func(name string) {
+		if name == "checkpoint/before-sync" {
+			reportStall()
+			<-resumed
+		}
+	})()
+	defer resume()
+	go func(b *builder.Builder) { _ = b.SaveCheckpoint(t.Context()) }(node.builder)
+	<-stalled
+
+	operations := newDeletes(0, keywordCount)
+	for number := range embeddingCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Embedding = put.Embedding.AppendValues([]float32{100, float32(number % 100), float32(number / 100), 0, 0, 0, 0, 0})
+		operations = append(operations, put)
+	}
+	node.applyInBatches(operations)
+	node.requireIndexedWithoutReset(epoch)
+
+	resume()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	node.close()
+	node = startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
+	node.requireConsistent()
+}
+
+// requireIndexedWithoutReset waits until the first feed has no lag, and fails if it leaves epoch.
+func (n *testNode) requireIndexedWithoutReset(epoch uint64) {
+	require.Eventually(n.t, func() bool {
+		progress := n.feeds[0].GetProgress()
+		return progress.Lag == 0 || progress.Epoch != epoch
+	}, waitTimeout, time.Millisecond)
+	require.Equal(n.t, epoch, n.feeds[0].GetProgress().Epoch)
 }

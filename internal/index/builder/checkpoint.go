@@ -47,9 +47,11 @@ func (r *run) saveCheckpoints() error {
 		err := r.saveCheckpoint(r.ctx)
 		previous = time.Now()
 		// The change log is kept until a checkpoint succeeds, so a failure loses nothing.
-		// The next attempt is never urgent, because it may fill the disk again.
+		// The next attempt is never urgent, because it may fill the disk again, or pause the compaction that aborted it.
 		if err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
-			config.Logger.Warn("could not write the index checkpoint", "error", err)
+			if !errors.Is(err, index.ErrCheckpointAborted) {
+				config.Logger.Warn("could not write the index checkpoint", "error", err)
+			}
 			concurrent.Sleep(r.ctx, config.CheckpointInterval)
 		}
 	}

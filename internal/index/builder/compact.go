@@ -1,17 +1,28 @@
 package builder
 
-import "time"
+import (
+	"errors"
+	"time"
 
-// compactionSlice outweighs the fixed cost of a turn.
-const compactionSlice = 2 * time.Millisecond
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index"
+)
+
+const (
+	// compactionSlice outweighs the fixed cost of a turn.
+	compactionSlice = 2 * time.Millisecond
+	// Changes that lack memory are tried again once minReleasedBytes are released.
+	minReleasedBytes = 2 << 20
+)
 
 // advanceCompaction compacts the index until a reader waits, or for compactionSlice. It reports whether work is left.
 // A backlog or a checkpoint pauses the moves, but not the refresh of tags, which searches need.
 func (r *run) advanceCompaction(isBacklogged bool) (hasMoreWork bool, err error) {
 	for start := time.Now(); ; {
 		hasMoreWork = false
-		if !isBacklogged {
+		if !isBacklogged || r.isCompactionUrgent {
 			hasMoreWork, err = r.index.Compact()
+			r.isCompactionUrgent = r.isCompactionUrgent && hasMoreWork
 		}
 		if err == nil && !hasMoreWork {
 			hasMoreWork, err = r.index.RefreshTags()
@@ -22,18 +33,29 @@ func (r *run) advanceCompaction(isBacklogged bool) (hasMoreWork bool, err error)
 	}
 }
 
-// finishCompaction compacts and sweeps until neither has work, and reports whether that released memory.
-func (r *run) finishCompaction() bool {
+// compactAndApply applies changes that have failed for lack of memory. It compacts at most about twice as much as
+// they need, and leaves the rest to advanceCompaction.
+func (r *run) compactAndApply(changes []index.Change) error {
+	r.isCompactionUrgent = true
+	for targetBytes := int64(minReleasedBytes); ; targetBytes *= 2 {
+		hasReachedTarget := r.releaseMemory(targetBytes)
+		if err := r.index.Apply(changes); !hasReachedTarget || !errors.Is(err, memory.ErrExhausted) {
+			return err
+		}
+	}
+}
+
+// releaseMemory compacts and sweeps until it has released targetBytes. It reports false if it runs out of work first.
+func (r *run) releaseMemory(targetBytes int64) bool {
 	budget := r.builder.config.Index.Budget
-	usedBytes := budget.Used()
-	for r.ctx.Err() == nil {
-		hasWorked, err := r.index.Compact()
-		if err != nil || !hasWorked && r.index.GetStats().TombstoneCount == 0 {
-			break
+	for maxUsedBytes := budget.Used() - targetBytes; budget.Used() > maxUsedBytes; {
+		hasWorked, err := r.index.ReleaseMemory()
+		if err != nil || r.ctx.Err() != nil || !hasWorked && r.index.GetStats().TombstoneCount == 0 {
+			return false
 		}
 		for isSwept := hasWorked; !isSwept && r.ctx.Err() == nil; {
 			isSwept = r.index.Reclaim(maxSweepSlice)
 		}
 	}
-	return budget.Used() < usedBytes
+	return true
 }

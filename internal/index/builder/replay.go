@@ -192,8 +192,8 @@ func (r *run) applyChanges(changes []index.Change) error {
 			err = r.index.Apply(changes)
 		}
 	}
-	if errors.Is(err, memory.ErrExhausted) && r.finishCompaction() {
-		err = r.index.Apply(changes)
+	if errors.Is(err, memory.ErrExhausted) {
+		err = r.compactAndApply(changes)
 	}
 	if errors.Is(err, memory.ErrExhausted) && len(changes) > 1 && r.index.GetStats().SpareSlotCount > 0 {
 		// An edited embedding needs its new slot before it frees the old one.

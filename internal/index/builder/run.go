@@ -41,6 +41,8 @@ type run struct {
 	background backgroundShare
 	backfill   backfill
 	catchUp    catchUp
+	// isCompactionUrgent says that changes have lacked memory, so the compaction continues under a backlog.
+	isCompactionUrgent bool
 	// busyTime sums the turns that a restart from the checkpoint would repeat.
 	busyTime time.Duration
 

@@ -38,7 +38,8 @@ func (s *ChangeSet) Initialize(budget *memory.Budget, maxItems int) (err error) 
 // Grow makes the first itemCount items accessible, or returns memory.ErrExhausted.
 func (s *ChangeSet) Grow(itemCount int) error { return s.words.Grow(countWords(itemCount)) }
 
-// Truncate removes the items from itemCount up to oldItemCount, and releases their memory. It must not overlap a Write.
+// Truncate removes the items from itemCount up to oldItemCount, and releases their memory.
+// It must not overlap a Write, unless Writer.Guard refuses all further reads.
 func (s *ChangeSet) Truncate(itemCount, oldItemCount int) {
 	for i := itemCount / itemsPerWord; i < countWords(oldItemCount); i++ {
 		kept := uint64(1)<<max(0, itemCount-i*itemsPerWord) - 1

@@ -44,6 +44,9 @@ type Writer struct {
 	Sequence uint32
 	// TakeTurn calls work while the arrays do not change. No I/O happens within it.
 	TakeTurn func(work func() error) error
+	// Guard, if not nil, encloses every read of a Source, within a turn or not. If it returns an error
+	// instead of calling read, Write fails and uses the Source no further.
+	Guard func(read func()) error
 	// Slice is optional scratch memory. One call of TakeTurn copies up to its length.
 	Slice []byte
 	// WorkerCount is the maximum parallelism within a turn.
@@ -66,7 +69,10 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	refreshCount := min(debt, baseRefreshCount+maxGarbagePerChange*source.RefreshFactor*source.ChangedCount)
 	s.refreshDebt = debt - refreshCount
 
-	replacingCount := source.Changes.CountSealed(log.committed.itemCount)
+	var replacingCount int
+	if err := w.readSource(func() { replacingCount = source.Changes.CountSealed(log.committed.itemCount) }); err != nil {
+		return err
+	}
 	for kind, items := range [segmentKindCount]*selection{
 		replacingKind: {refreshCount: refreshCount, changedCount: replacingCount},
 		extendingKind: {nextChanged: uint32(log.committed.itemCount), changedCount: source.ChangedCount - replacingCount},
@@ -80,20 +86,34 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	return nil
 }
 
+func (w *Writer) readSource(read func()) error {
+	if w.Guard != nil {
+		return w.Guard(read)
+	}
+	read()
+	return nil
+}
+
 func (w *Writer) writeItems(kind int, items *selection, appendItem func([]byte, uint32) []byte) (err error) {
 	output := segmentWriter{
 		directory: w.Directory, state: items.state, tailID: &items.state.tailIDs[kind],
 		minBytes: failpoint.Vary[int64](minSegmentBytes, 1),
 	}
 	defer func() { err = errors.Join(err, output.closeFile()) }()
-	if w.Slice == nil && items.hasMore() {
+	var hasMore bool
+	if err := w.readSource(func() { hasMore = items.hasMore() }); err != nil {
+		return err
+	}
+	if w.Slice == nil && hasMore {
 		w.Slice = make([]byte, MinSliceBytes)
 	}
-	for maxBytes := failpoint.Vary(max(len(w.Slice), MinSliceBytes), 1<<10); items.hasMore(); {
+	for maxBytes := failpoint.Vary(max(len(w.Slice), MinSliceBytes), 1<<10); hasMore; {
 		var parts []slicePart
 		err := w.TakeTurn(func() error {
-			parts = w.copySlice(items, appendItem, maxBytes)
-			return nil
+			return w.readSource(func() {
+				parts = w.copySlice(items, appendItem, maxBytes)
+				hasMore = items.hasMore()
+			})
 		})
 		for i := 0; err == nil && i < len(parts); i++ {
 			err = output.writePart(&parts[i])
