@@ -54,6 +54,12 @@ func (s *sweepSchedule) canWait(now time.Time, stats index.Stats, isBacklogged b
 	return stats.SpareSlotCount >= stats.TombstoneCount/2 && now.Before(s.restUntil)
 }
 
+// recordSlice limits the rest, because the time from start to end may include a pause of the process.
+func (s *sweepSchedule) recordSlice(start, end time.Time) {
+	s.lastSlice = end.Sub(start)
+	s.restUntil = end.Add(sweepRestFactor * min(s.lastSlice, maxSweepSlice))
+}
+
 // advanceSweep runs one slice of the sweep if one is due. Under a backlog the
 // slice lasts as long as the batch before it did, so both make progress.
 // Otherwise a waiting reader ends it.
@@ -72,7 +78,6 @@ func (r *run) advanceSweep(batchTime time.Duration, isBacklogged bool) (hasWorke
 		r.sweep.lastDone = time.Now()
 	}
 	failpoint.Reach("builder/after-repair")
-	r.sweep.lastSlice = time.Since(start)
-	r.sweep.restUntil = time.Now().Add(sweepRestFactor * r.sweep.lastSlice)
+	r.sweep.recordSlice(start, time.Now())
 	return true
 }

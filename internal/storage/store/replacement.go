@@ -13,7 +13,11 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 )
 
-const viewPollInterval = time.Millisecond
+const (
+	viewPollInterval = time.Millisecond
+	// maxSlicePause limits the wait after a slice, whose duration may include a pause of the process.
+	maxSlicePause = 50 * time.Millisecond
+)
 
 // replacement is a committed change of whole ranges, which is too large for an
 // undo list. New views read it instead of the directory. When the older views
@@ -159,5 +163,5 @@ func (s *Store) editDirectoryAndPause(change func()) {
 		change()
 		duration = time.Since(start)
 	})
-	concurrent.Sleep(s.ctx, duration)
+	concurrent.Sleep(s.ctx, min(duration, maxSlicePause))
 }
