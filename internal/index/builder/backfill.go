@@ -3,6 +3,7 @@ package builder
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
@@ -33,8 +34,18 @@ type backfill struct {
 	// feeds have reached these states, and so replaced the rows that it skipped.
 	targets   []*store.ShardState
 	isScanned bool
-	retryAt   time.Time
+	// suspension is not nil while the index has no columns for Fields, for lack of memory.
+	suspension *suspension
 }
+
+// suspension says when a backfill that has released its memory starts again.
+type suspension struct {
+	// requiredBytes is above the available memory with which the backfill has failed.
+	requiredBytes int64
+	retryAt       time.Time
+}
+
+func (b *backfill) holdsMemory() bool { return b.Fields != 0 && b.suspension == nil }
 
 // updateFieldStatus publishes a changed copy of the status. It is a writer method.
 func (r *run) updateFieldStatus(change func(*FieldStatus)) {
@@ -54,39 +65,83 @@ func (r *run) startFields(saved backfillPosition) error {
 
 // applySchema adds and drops columns if the schema has changed.
 func (r *run) applySchema() error {
-	schema, pass := r.builder.schema.Load(), &r.backfill
-	if schema == pass.schema {
+	if schema := r.builder.schema.Load(); schema != r.backfill.schema {
+		return r.indexFields(schema)
+	}
+	return nil
+}
+
+// indexFields gives the index the columns of schema, and starts the backfill of the added ones.
+func (r *run) indexFields(schema *record.Schema) error {
+	fields, pass := schema.ListIndexedFields(), &r.backfill
+	next := record.CollectFieldIDs(fields)
+	pending := next &^ record.CollectFieldIDs(r.index.GetFields())
+	// An empty index needs no backfill. A field that is being built stays pending, because it may not fit.
+	if r.index.GetStats().RowCount == 0 {
+		pending &= schema.Building | pass.Fields
+	}
+	pass.schema, pass.Fields, pass.suspension = schema, pass.Fields&next, nil
+	if pending != 0 {
+		*pass = backfill{schema: schema, backfillPosition: backfillPosition{Fields: pass.Fields | pending}}
+	}
+	if err := r.setColumns(fields); errors.Is(err, memory.ErrExhausted) && pass.holdsMemory() {
+		return r.suspendBackfill()
+	} else if err != nil {
+		return err
+	}
+	r.publishBackfill()
+	return nil
+}
+
+func (r *run) setColumns(fields []record.Field) error {
+	previous, next := record.CollectFieldIDs(r.index.GetFields()), record.CollectFieldIDs(fields)
+	if previous == next {
 		return nil
 	}
-	fields := schema.ListIndexedFields()
-	previous, next := record.CollectFieldIDs(r.index.GetFields()), record.CollectFieldIDs(fields)
-	added := next &^ previous
 	// Readers must learn of a change before the index has it.
 	r.updateFieldStatus(func(status *FieldStatus) {
-		status.Complete, status.Pending = status.Complete&next, status.Pending|added
+		status.Complete, status.Pending = status.Complete&next, status.Pending|next&^previous
 		for id := range record.FieldID(record.MaxFieldCount) {
 			if (previous ^ next).Contains(id) {
 				status.changeCounts[id]++
 			}
 		}
 	})
-	if previous != next {
-		// A column without values takes little memory, so a failure is rare, and
-		// replacing the index is then the way to make room.
-		if err := r.index.SetFields(fields); err != nil {
-			return err
-		}
+	return r.index.SetFields(fields)
+}
+
+// suspendBackfill drops the columns of the pending fields. To stop the pass would not stop their growth: every
+// change brings its record's stored values, for which admission has not charged it.
+func (r *run) suspendBackfill() error {
+	// Each attempt starts with a part in retryGrowthDivisor more memory, so that there are few.
+	const retryGrowthDivisor = 16
+	pass, previousBytes := &r.backfill, r.index.GetStats().KeywordBytesAvailable
+	isPending := func(field record.Field) bool { return pass.Fields.Contains(field.ID) }
+	if err := r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), isPending)); err != nil {
+		return err
 	}
-	pass.schema, pass.Fields = schema, pass.Fields&next
-	if added != 0 && r.index.GetStats().RowCount > 0 {
-		*pass = backfill{schema: schema, backfillPosition: backfillPosition{Fields: pass.Fields | added}}
-	}
-	r.publishBackfill("")
+	releasedBytes := r.index.GetStats().KeywordBytesAvailable - previousBytes
+	*pass = backfill{schema: pass.schema, backfillPosition: backfillPosition{Fields: pass.Fields}, suspension: &suspension{
+		requiredBytes: releasedBytes + releasedBytes/retryGrowthDivisor + fieldReserveBytes,
+		retryAt:       time.Now().Add(blockedRetryDelay),
+	}}
+	r.publishBackfill()
 	return nil
 }
 
-func (r *run) publishBackfill(blockedReason string) {
-	pass := &r.backfill
+// suspendBackfillIfFull keeps half of fieldReserveBytes for writes.
+func (r *run) suspendBackfillIfFull() error {
+	if r.backfill.holdsMemory() && r.index.GetStats().KeywordBytesAvailable < fieldReserveBytes/2 {
+		return r.suspendBackfill()
+	}
+	return nil
+}
+
+func (r *run) publishBackfill() {
+	pass, blockedReason := &r.backfill, ""
+	if pass.suspension != nil {
+		blockedReason = fmt.Sprintf("it needs at least %d bytes of free index memory", pass.suspension.requiredBytes)
+	}
 	r.updateFieldStatus(func(status *FieldStatus) {
 		status.SchemaVersion, status.BlockedReason = pass.schema.Version, blockedReason
 		status.Complete, status.Pending = record.CollectFieldIDs(r.index.GetFields())&^pass.Fields, pass.Fields
@@ -94,33 +149,31 @@ func (r *run) publishBackfill(blockedReason string) {
 	})
 }
 
-// advanceBackfill fills one slice of rows, or completes the pending fields.
+// advanceBackfill fills one slice of rows, completes the pending fields, or ends a suspension.
 func (r *run) advanceBackfill() (hasWorked bool, err error) {
-	pass := &r.backfill
-	if pass.Fields == 0 || time.Now().Before(pass.retryAt) {
+	switch pass := &r.backfill; {
+	case pass.Fields == 0:
 		return false, nil
-	}
-	if pass.isScanned {
+	case pass.suspension != nil:
+		if time.Now().Before(pass.suspension.retryAt) || r.index.GetStats().KeywordBytesAvailable < pass.suspension.requiredBytes {
+			return false, nil
+		}
+		return true, r.indexFields(pass.schema)
+	case pass.isScanned:
 		if !r.builder.hasReached(pass.targets) {
 			return false, nil
 		}
 		*pass = backfill{schema: pass.schema}
-		r.publishBackfill("")
-		return true, nil
+	default:
+		if err = r.fillSlice(); errors.Is(err, memory.ErrExhausted) {
+			err = r.suspendBackfill()
+		}
 	}
-	if err = r.fillSlice(); errors.Is(err, memory.ErrExhausted) {
-		pass.retryAt = time.Now().Add(blockedRetryDelay)
-		r.publishBackfill(err.Error())
-		return false, nil
-	}
-	r.publishBackfill("")
+	r.publishBackfill()
 	return true, err
 }
 
 func (r *run) fillSlice() error {
-	if available := r.index.GetStats().KeywordBytesAvailable; available < fieldReserveBytes/2 {
-		return fmt.Errorf("%w: the index has %d bytes free, and keeps %d for writes", memory.ErrExhausted, available, fieldReserveBytes/2)
-	}
 	pass, last, isFinal := &r.backfill, r.backfill.Cursor, true
 	var states []*store.ShardState
 	r.batch.reset()
@@ -135,7 +188,10 @@ func (r *run) fillSlice() error {
 		})
 	})
 	if err == nil {
-		err = r.index.FillFields(r.batch.changes)
+		err = r.fillFields()
+	}
+	if errors.Is(err, memory.ErrExhausted) {
+		err = r.compactAndRetry(r.fillFields)
 	}
 	if err != nil {
 		return err
@@ -144,6 +200,9 @@ func (r *run) fillSlice() error {
 	pass.Cursor, pass.isScanned, pass.targets = last, isFinal, states
 	return nil
 }
+
+// fillFields leaves the batch intact for another attempt.
+func (r *run) fillFields() error { return r.index.FillFields(slices.Clone(r.batch.changes)) }
 
 // hasReached reports whether every feed has indexed the changes up to states, or
 // will have before it is ready.

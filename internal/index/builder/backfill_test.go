@@ -1,6 +1,7 @@
 package builder_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
@@ -83,4 +85,58 @@ func TestReadIsVoidIfItsFieldIsDroppedAndAddedMeanwhile(t *testing.T) {
 	require.ErrorIs(t, node.builder.ReadIndex(1, replaceField), builder.ErrFieldIncomplete)
 	require.NoError(t, node.builder.ReadIndex(2, replaceField))
 	node.requireConsistent()
+}
+
+func TestWaitingBackfillDoesNotExhaustTheIndex(t *testing.T) {
+	const budgetBytes, recordCount, keywordField = 8 << 20, 20_000, record.FieldSet(2)
+	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, budgetBytes)
+	defer node.close()
+	node.waitUntilIndexed()
+	node.setDroppedFields(keywordField)
+	node.applyInBatches(newKeywordPuts(0, recordCount))
+	node.waitUntilIndexed()
+	epoch := node.feeds[0].GetProgress().Epoch
+	node.setDroppedFields(0)
+	node.waitUntilBackfillBlocked()
+
+	var patches []record.Operation
+	for number := range recordCount {
+		patch := machinetest.NewOperation(record.Patch, fmt.Sprint(number))
+		patch.Fields = patch.Fields.Append(0, record.NewInt64(1))
+		patches = append(patches, patch)
+	}
+	node.applyInBatches(patches)
+	node.requireIndexedWithoutReset(epoch)
+	require.Equal(t, allFields&^keywordField, node.builder.GetFieldStatus().Complete)
+
+	node.applyInBatches(newDeletes(recordCount/4, recordCount))
+	node.waitUntilFieldsComplete()
+	node.requireConsistent()
+}
+
+func (n *testNode) waitUntilBackfillBlocked() {
+	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().BlockedReason != "" }, waitTimeout, time.Millisecond)
+}
+
+func TestRebuildOmitsAnUnfinishedFieldThatDoesNotFit(t *testing.T) {
+	fs := vfs.NewMem()
+	node := startNode(t, fs)
+	defer node.close()
+	node.applyInBatches(newKeywordPuts(0, 20_000))
+	node.builder.Close()
+
+	schema := *machinetest.Schema
+	schema.Building = record.NewFieldSet(1)
+	node.builder = builder.New(builder.Config{
+		FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: newErrorLogger(t),
+		Index: index.Config{Schema: &schema, Budget: memory.NewBudget("index", 8<<20), Workers: 2},
+	})
+	node.feeds[0] = node.builder.Attach(node.state)
+	node.builder.Start()
+	require.Eventually(t, func() bool {
+		progress := node.feeds[0].GetProgress()
+		return progress.Ready || progress.IndexFull
+	}, waitTimeout, time.Millisecond)
+	require.False(t, node.feeds[0].GetProgress().IndexFull)
+	node.waitUntilBackfillBlocked()
 }

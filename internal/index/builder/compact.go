@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/index"
 )
 
 const (
@@ -33,13 +32,13 @@ func (r *run) advanceCompaction(isBacklogged bool) (hasMoreWork bool, err error)
 	}
 }
 
-// compactAndApply applies changes that have failed for lack of memory. It compacts at most about twice as much as
-// they need, and leaves the rest to advanceCompaction.
-func (r *run) compactAndApply(changes []index.Change) error {
+// compactAndRetry repeats a write that has failed for lack of memory. It compacts at most about twice as much as
+// the write needs, and leaves the rest to advanceCompaction.
+func (r *run) compactAndRetry(write func() error) error {
 	r.isCompactionUrgent = true
 	for targetBytes := int64(minReleasedBytes); ; targetBytes *= 2 {
 		hasReachedTarget := r.releaseMemory(targetBytes)
-		if err := r.index.Apply(changes); !hasReachedTarget || !errors.Is(err, memory.ErrExhausted) {
+		if err := write(); !hasReachedTarget || !errors.Is(err, memory.ErrExhausted) {
 			return err
 		}
 	}

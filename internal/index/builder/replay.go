@@ -177,9 +177,20 @@ func (r *run) readSteps(target *batch, steps []replayStep, limits batchLimits) (
 	return weight, err
 }
 
-// applyChanges applies changes, after a sweep or a compaction if it needs their memory.
-// It returns memory.ErrExhausted only if live rows fill the index.
+// applyChanges returns memory.ErrExhausted only if live rows fill the index without their pending fields.
 func (r *run) applyChanges(changes []index.Change) error {
+	err := r.reclaimAndApply(changes)
+	if !errors.Is(err, memory.ErrExhausted) || !r.backfill.holdsMemory() {
+		return err
+	}
+	if err := r.suspendBackfill(); err != nil {
+		return err
+	}
+	return r.reclaimAndApply(changes)
+}
+
+// reclaimAndApply applies changes, after a sweep or a compaction if it needs their memory.
+func (r *run) reclaimAndApply(changes []index.Change) error {
 	apply := r.index.Apply
 	if r.sweep.isDue(time.Now(), r.index.GetStats()) {
 		apply = r.index.ApplyAndReclaim
@@ -193,13 +204,13 @@ func (r *run) applyChanges(changes []index.Change) error {
 		}
 	}
 	if errors.Is(err, memory.ErrExhausted) {
-		err = r.compactAndApply(changes)
+		err = r.compactAndRetry(func() error { return r.index.Apply(changes) })
 	}
 	if errors.Is(err, memory.ErrExhausted) && len(changes) > 1 && r.index.GetStats().SpareSlotCount > 0 {
 		// An edited embedding needs its new slot before it frees the old one.
-		err = r.applyChanges(changes[:len(changes)/2])
+		err = r.reclaimAndApply(changes[:len(changes)/2])
 		if err == nil {
-			err = r.applyChanges(changes[len(changes)/2:])
+			err = r.reclaimAndApply(changes[len(changes)/2:])
 		}
 	}
 	return err

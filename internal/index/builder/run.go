@@ -192,7 +192,7 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err := r.updateCatchUp(); err != nil {
+	if err := errors.Join(r.suspendBackfillIfFull(), r.updateCatchUp()); err != nil {
 		return false, err
 	}
 	hasSwept := r.advanceSweep(time.Since(start), isBacklogged || r.catchUp.isActive)
