@@ -62,13 +62,10 @@ func TestIndexIsDroppedAndBuiltAgainWhileANodeIsDown(t *testing.T) {
 	})
 }
 
-func TestIndexThatDoesNotFitIsRefused(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: 128 << 20}, 1)
-	// The stored keywords of a dropped index take more than all index memory.
-	c.requireSuccess("index drop seller")
+// putLongSellers writes records with distinct sellers, and waits until a count includes them.
+func (c *testCluster) putLongSellers(recordCount uint64) {
 	var operations []*lagboundv1.Operation
-	for i := range c.getStatus().Nodes[0].RecordCapacity * 2 / 3 {
+	for i := range recordCount {
 		seller := client.Keyword(fmt.Sprint(i, strings.Repeat("x", 245)))
 		operations = append(operations, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(i), Fields: map[string]*lagboundv1.Value{"seller": seller}})
 		if len(operations) == 1000 {
@@ -77,8 +74,32 @@ func TestIndexThatDoesNotFitIsRefused(t *testing.T) {
 		}
 	}
 	c.requireSuccess("count")
+}
+
+func TestIndexThatDoesNotFitIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: 128 << 20}, 1)
+	// The stored keywords of a dropped index take more than all index memory.
+	c.requireSuccess("index drop seller")
+	c.putLongSellers(c.getStatus().Nodes[0].RecordCapacity * 2 / 3)
 	c.requireFailure("index add seller keyword", "CAPACITY_EXCEEDED")
 	require.Contains(t, c.requireSuccess("status"), "seller is dropped")
+}
+
+func TestNodeThatMissedAnAddWarnsOfItsWaitingBackfill(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 256 << 20}, 1)
+	c.requireSuccess("index drop seller")
+	c.putLongSellers(50_000)
+	c.requireConsistent()
+	small := c.GetNodes()[2]
+	require.NoError(t, small.Stop(t.Context()))
+	c.requireSuccess("index add seller keyword")
+	small.MemoryLimit = 128 << 20
+	require.NoError(t, small.Start())
+	c.waitUntil("status warns of the backfill", func() bool {
+		return strings.Contains(strings.Join(c.getStatus().Warnings, "\n"), "the index backfill on node")
+	})
 }
 
 func TestExpiryRunsOncePerDueTimeAcrossFailovers(t *testing.T) {

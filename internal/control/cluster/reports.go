@@ -112,6 +112,11 @@ func (s *State) getSlowCause(node transport.NodeID, reports map[transport.NodeID
 	return cause
 }
 
+// DescribeBlockedBackfill returns the warning for a node whose backfill is waiting.
+func DescribeBlockedBackfill(name, reason string) string {
+	return fmt.Sprintf("the index backfill on node %s is waiting: %s; drop an index, delete records or add nodes", name, reason)
+}
+
 func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string) {
 	for _, id := range report.GetFencedGroups() {
 		group := fmt.Sprintf("shard %d", id)
@@ -129,6 +134,9 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 			warnings = append(warnings, subject+" differs from another, and no majority agrees: answers may be wrong, "+
 				"and no replica is copied or replaced; start the shard's other nodes, or choose the replica to keep")
 		}
+	}
+	if reason := report.GetBackfillBlockedReason(); reason != "" {
+		warnings = append(warnings, DescribeBlockedBackfill(name, reason))
 	}
 	if report.GetLacksCells() {
 		warnings = append(warnings, fmt.Sprintf("filtered searches on node %s are slow until it has built their index, "+

@@ -2,7 +2,6 @@ package schemachange
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -105,7 +104,7 @@ func (m *Manager) DescribeIndexes(ctx context.Context, state *cluster.State) (in
 	}
 	for _, node := range state.Nodes {
 		if reason := collected[node.ID].GetBlockedReason(); reason != "" {
-			warnings = append(warnings, fmt.Sprintf("the index backfill on node %s is waiting: %s; drop an index, delete records or add nodes", node.Name, reason))
+			warnings = append(warnings, cluster.DescribeBlockedBackfill(node.Name, reason))
 		}
 	}
 	return indexes, warnings

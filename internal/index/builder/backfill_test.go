@@ -140,3 +140,21 @@ func TestRebuildOmitsAnUnfinishedFieldThatDoesNotFit(t *testing.T) {
 	require.False(t, node.feeds[0].GetProgress().IndexFull)
 	node.waitUntilBackfillBlocked()
 }
+
+func TestEstimateExtrapolatesAKeywordThatOneListRepeats(t *testing.T) {
+	const recordCount, keywordBytes = 20_000, 250
+	node := startNode(t, vfs.NewMem())
+	defer node.close()
+	field := record.Field{ID: 2, Type: record.KeywordList}
+	var puts []record.Operation
+	for number := range recordCount {
+		put, keyword := machinetest.NewOperation(record.Put, fmt.Sprint(number)), fmt.Sprintf("%*d", keywordBytes, number)
+		put.Fields = put.Fields.Append(field.ID, record.NewKeywordList(keyword, keyword))
+		puts = append(puts, put)
+	}
+	node.applyInBatches(puts)
+	node.waitUntilIndexed()
+	requiredBytes, _, err := node.builder.EstimateField(field)
+	require.NoError(t, err)
+	require.Greater(t, requiredBytes, int64(recordCount*keywordBytes))
+}

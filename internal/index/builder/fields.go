@@ -78,6 +78,9 @@ func (b *Builder) ReadIndex(fields record.FieldSet, read func(*index.Index) erro
 // withStableFields calls task if no field is pending, and fails if the fields change meanwhile.
 func (r *run) withStableFields(task func() error) error {
 	before := r.fieldStatus.Load()
+	if before.BlockedReason != "" {
+		return fmt.Errorf("%w; the backfill is waiting: %s", ErrFieldIncomplete, before.BlockedReason)
+	}
 	if before.Pending != 0 {
 		return ErrFieldIncomplete
 	}
@@ -100,8 +103,10 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 		return 0, 0, err
 	}
 	type keywordSample struct {
-		count uint32
-		cost  uint16
+		// firstRecord is the number of the first record with the keyword, and isShared says that another has it too.
+		firstRecord int32
+		cost        uint16
+		isShared    bool
 	}
 	stats, recordCount, listBytes, samples := current.GetStats(), 0, int64(0), map[uint64]keywordSample{}
 	err = b.config.Store.WithView(func(view *store.View) error {
@@ -109,7 +114,12 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 			value := stored.Fields.Get(field.ID)
 			for keyword := range value.Keywords() {
 				hash := xxhash.Sum64(keyword)
-				samples[hash] = keywordSample{samples[hash].count + 1, uint16(fieldindex.GetKeywordCost(len(keyword)))}
+				sample, exists := samples[hash]
+				if !exists {
+					sample = keywordSample{firstRecord: int32(recordCount), cost: uint16(fieldindex.GetKeywordCost(len(keyword)))}
+				}
+				sample.isShared = sample.firstRecord != int32(recordCount)
+				samples[hash] = sample
 			}
 			listBytes += int64(fieldindex.GetListCost(value.CountElements()))
 			recordCount++
@@ -122,8 +132,8 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 	requiredBytes += listBytes * int64(stats.RowCount) / int64(max(1, recordCount))
 	for _, sample := range samples {
 		cost := int64(sample.cost)
-		if sample.count == 1 {
-			// Values seen once give the rate at which further records bring new ones.
+		if !sample.isShared {
+			// Values of a single record give the rate at which further records bring new ones.
 			cost = cost * int64(max(stats.RowCount, recordCount)) / int64(recordCount)
 		}
 		requiredBytes += cost

@@ -2516,6 +2516,8 @@ type NodeReport struct {
 	KeywordsFull bool `protobuf:"varint,11,opt,name=keywords_full,json=keywordsFull,proto3" json:"keywords_full,omitempty"`
 	// The index is filling its cells, or has no memory for them.
 	LacksCells bool `protobuf:"varint,70,opt,name=lacks_cells,json=lacksCells,proto3" json:"lacks_cells,omitempty"`
+	// Why the backfill of a field's index is waiting, or empty.
+	BackfillBlockedReason string `protobuf:"bytes,85,opt,name=backfill_blocked_reason,json=backfillBlockedReason,proto3" json:"backfill_blocked_reason,omitempty"`
 	// The free disk space that new replicas may take.
 	SpareDiskBytes *uint64 `protobuf:"varint,60,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"`
 	// The mean size of a record on disk, without garbage.
@@ -2674,6 +2676,13 @@ func (x *NodeReport) GetLacksCells() bool {
 		return x.LacksCells
 	}
 	return false
+}
+
+func (x *NodeReport) GetBackfillBlockedReason() string {
+	if x != nil {
+		return x.BackfillBlockedReason
+	}
+	return ""
 }
 
 func (x *NodeReport) GetSpareDiskBytes() uint64 {
@@ -2926,7 +2935,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"diskWindow\x88\x01\x01\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\x83\b\n" +
+	"\f_disk_window\"\xbb\b\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2948,7 +2957,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	" \x01(\bR\bdiskFull\x12#\n" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12\x1f\n" +
 	"\vlacks_cells\x18F \x01(\bR\n" +
-	"lacksCells\x12-\n" +
+	"lacksCells\x126\n" +
+	"\x17backfill_blocked_reason\x18U \x01(\tR\x15backfillBlockedReason\x12-\n" +
 	"\x10spare_disk_bytes\x18< \x01(\x04H\x00R\x0espareDiskBytes\x88\x01\x01\x12!\n" +
 	"\frecord_bytes\x18= \x01(\x04R\vrecordBytes\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +

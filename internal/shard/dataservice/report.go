@@ -75,6 +75,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	report.ApplyDelayUs = min(data.Replicas.GetApplyDelay(), s.schedulerDelay.GetP99()).Microseconds()
 	report.ScanDelayUs = s.scans.delay.GetDelay(time.Now()).Microseconds()
 	report.LacksCells = stats.LacksCells
+	report.BackfillBlockedReason = data.Builder.GetFieldStatus().BlockedReason
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 
 	// Keys are hashed, so a shard's share of records and of work follows its range.
