@@ -2,10 +2,12 @@
 package ports
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
+	"syscall"
 )
 
 const (
@@ -46,13 +48,25 @@ func checkPorts(firstPort int) (addresses [portsPerNode]string, err error) {
 			return addresses, fmt.Errorf("port %d is out of range, expected a base port that keeps every port from 1 to %d", port, math.MaxUint16)
 		}
 		addresses[i] = fmt.Sprintf("127.0.0.1:%d", port)
-		listener, err := net.Listen("tcp", addresses[i])
-		if err != nil {
+		if err := checkPort(port); err != nil {
 			return addresses, fmt.Errorf("port %d is not available, so stop the process that uses it or choose another --base-port: %w", port, err)
-		}
-		if err := listener.Close(); err != nil {
-			return addresses, err
 		}
 	}
 	return addresses, nil
+}
+
+// checkPort binds a loopback socket to port, and closes it. It holds syscall.ForkLock, because a child process
+// would keep the port until its exec. It avoids net.Listen, which takes that lock again on macOS.
+func checkPort(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}),
+		syscall.Close(socket),
+	)
 }
