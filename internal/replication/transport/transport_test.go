@@ -18,6 +18,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/ports/porttest"
 )
 
 type testNode struct {
@@ -36,9 +37,7 @@ func (n *testNode) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckReque
 }
 
 func startNode(t *testing.T, config Config) *testNode {
-	var err error
-	config.Listener, err = net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	config.Listener = porttest.Listen(t)
 	node := &testNode{Transport: New(config)}
 	grpc_health_v1.RegisterHealthServer(node, node)
 	result := make(chan error, 1)
