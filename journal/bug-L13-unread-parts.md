@@ -11,7 +11,7 @@ their class. `orjson` even serialized Python's `UNCHANGED` as the payload `1`.
 **Fix.**
 
 - The marks are values. In Go they are the embedding `[-7.401e37]` and the payload `"$lagbound:unread"`, which the client and the nodes convert to a patch.
-  In Python they are any empty float32 array (or `[]` with `if_version`) and the same string. The feed returns that payload in every protocol.
+  In Python they are any empty float32 array (or `[]` with `if_version`) and the same string. The feed returns that payload in every protocol. [L40](bug-L40-value-taken-for-mark.md) later replaced these values.
 - The coordinator refuses a put that has an `if_version` and no embedding if that version has one. It reads the record first. That needs no new
   log entry, so it holds at each upgraded node at once, and it cannot race, because the put applies to that version only.
 

@@ -77,3 +77,18 @@ func TestConvertedConditionalPutCannotOmitAStoredEmbedding(t *testing.T) {
 	put.ClearEmbedding = true
 	f.mustWrite(put.KeepUnreadParts())
 }
+
+func TestValuesThatResembleMarksAreContent(t *testing.T) {
+	f, put := newFixture(t, 1), newPut("a", 1)
+	put.Payload = `"$lagbound:unread"`
+	f.mustWrite(put)
+	response, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: []string{"a"}})
+	require.NoError(t, err)
+	require.Equal(t, put.Payload, response.Records[0].Record.Payload)
+	require.True(t, (&lagboundv1.Record{Embedding: lagboundv1.NewUnreadEmbedding()[:1]}).HasEmbedding())
+}
+
+func TestSearchRefusesAnUnreadEmbedding(t *testing.T) {
+	_, err := newFixture(t, 1).Search(t.Context(), &lagboundv1.SearchRequest{Embedding: lagboundv1.NewUnreadEmbedding()})
+	require.ErrorContains(t, err, "read without with_embedding")
+}

@@ -1,21 +1,24 @@
 package lagboundv1
 
-import "google.golang.org/protobuf/proto"
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // UnreadPayload is the JSON text that stands for a payload that was not read. A write with it keeps the stored payload.
-const UnreadPayload = `"$lagbound:unread"`
+// It has 128 random bits, so no other payload equals it by accident.
+const UnreadPayload = `"$lagbound:unread:ca0d96d97428dacf32be0d080f039561"`
 
-// unreadEmbeddingElement is finite, so that every serialization keeps it.
-const unreadEmbeddingElement = -7.401e37
+// unreadEmbedding is finite, so that every serialization keeps it, and random, so that no embedding equals it by accident.
+var unreadEmbedding = []float32{-7.401593e37, 2.918467e-31, -5.063829e23, -8.274051e-19, 3.645718e29}
 
 // NewUnreadEmbedding returns the value that stands for an embedding that was not read.
 // A write with it keeps the stored embedding.
-func NewUnreadEmbedding() []float32 { return []float32{unreadEmbeddingElement} }
+func NewUnreadEmbedding() []float32 { return slices.Clone(unreadEmbedding) }
 
 // IsUnreadEmbedding reports whether embedding equals NewUnreadEmbedding().
-func IsUnreadEmbedding(embedding []float32) bool {
-	return len(embedding) == 1 && embedding[0] == unreadEmbeddingElement
-}
+func IsUnreadEmbedding(embedding []float32) bool { return slices.Equal(embedding, unreadEmbedding) }
 
 // HasEmbedding reports whether r holds an embedding, as opposed to none or an unread one.
 func (r *Record) HasEmbedding() bool {

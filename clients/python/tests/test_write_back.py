@@ -2,6 +2,7 @@
 
 import copy
 import json
+import pickle
 from collections.abc import Callable
 from typing import Any
 
@@ -46,13 +47,30 @@ def test_serialized_mark_is_not_sent() -> None:
     assert b"payload" not in encode_operation(Put("a", payload=json.loads(json.dumps(UNCHANGED))))
 
 
-@pytest.mark.xfail(strict=True, reason="a payload that equals the mark keeps the stored one")
-def test_payload_that_equals_the_mark_is_stored(client: Client) -> None:
+def test_empty_array_is_refused_unless_it_is_the_mark(client: Client) -> None:
+    cursor = client.read_changes().cursor
+    client.put("a", embedding=[1, 2, 3, 4])
+    with pytest.raises(InvalidArgumentError, match="embedding"):
+        client.put("a", embedding=np.empty(0, np.float32))
+    unread = client.read_changes(cursor).changes[0].record.embedding
+    for copied in (np.array(unread), copy.deepcopy(unread), pickle.loads(pickle.dumps(unread))):
+        client.put("a", embedding=copied)
+        np.testing.assert_array_equal(client.get("a").embedding, [1, 2, 3, 4])
+
+
+def test_payload_that_resembles_the_mark_is_stored(client: Client) -> None:
     client.put("a", payload="$lagbound:unread")
     assert client.get("a").payload == "$lagbound:unread"
 
 
-@pytest.mark.xfail(strict=True, raises=TypeError, reason="orjson refuses a subclass of float")
 def test_orjson_serializes_a_number_that_keeps_its_digits(client: Client) -> None:
     client.put("a", payload=orjson.Fragment("0.10000000000000001"))
     assert orjson.loads(orjson.dumps(client.get("a").payload)) == 0.1
+
+
+def test_number_that_keeps_its_digits_behaves_as_a_float(client: Client) -> None:
+    client.put("a", payload=orjson.Fragment("0.10000000000000001"))
+    number = client.get("a").payload
+    for convert in (repr, str, hash, bool, json.dumps, "{:.3f}".format):
+        assert convert(number) == convert(0.1)
+    assert np.array([number]).dtype == np.float64

@@ -122,6 +122,8 @@ func ParseSearch(schema *record.Schema, clusterID uint64, message *lagboundv1.Se
 	switch hasEmbedding := len(message.Embedding) > 0; {
 	case hasEmbedding && message.LikeId != "":
 		err = newInvalidError("embedding and like_id are both set, expected exactly one")
+	case lagboundv1.IsUnreadEmbedding(message.Embedding):
+		err = newInvalidError("embedding is that of a record that was read without with_embedding: set it, or use like_id")
 	case hasEmbedding:
 		err = validateEmbedding(schema, message.Embedding)
 	case message.LikeId != "":

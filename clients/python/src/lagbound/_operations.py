@@ -67,8 +67,9 @@ Operation: TypeAlias = Put | Patch | Delete
 
 def _has_unread_embedding(operation: Put | Patch) -> bool:
     # JSON turns an unread embedding into []. Outside a write-back, that is more likely a mistake.
-    is_empty_list = isinstance(operation.embedding, list) and not operation.embedding
-    return bool(operation.if_version) if is_empty_list else is_unread_embedding(operation.embedding)
+    embedding = operation.embedding
+    is_empty = not embedding if isinstance(embedding, list) else getattr(embedding, "size", 1) == 0
+    return is_unread_embedding(embedding) or (is_empty and bool(operation.if_version))
 
 
 def _convert_content(operation: Put | Patch) -> dict[str, object]:

@@ -6,6 +6,7 @@ import enum
 import json
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from contextvars import ContextVar
 from decimal import Decimal
 from typing import Any, Final, Literal, TypeAlias
 
@@ -21,11 +22,28 @@ Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
+_IS_ENCODING_REQUEST = ContextVar("is_encoding_request", default=False)
 
-class _ExactFloat(float):
-    """A JSON number that float64 rounds. It keeps its text, so that a write does not change it."""
+
+class _ExactFloat(float, enum.ReprEnum):
+    """A JSON number that float64 rounds. It keeps its text, so that a write does not change it.
+
+    It is an enumeration without members, because orjson refuses every other subclass of float.
+    """
 
     text: str
+    _value_: object
+
+    @property
+    def value(self) -> Any:  # noqa: ANN401
+        """What serializers encode: the text in a request, and a plain float elsewhere."""
+        return orjson.Fragment(self.text) if _IS_ENCODING_REQUEST.get() else float(self)
+
+    def __repr__(self) -> str:
+        return repr(float(self))
+
+    def __reduce_ex__(self, protocol: object) -> tuple[object, tuple[str]]:
+        return _parse_float, (self.text,)
 
 
 def _parse_float(text: str) -> float:
@@ -35,8 +53,9 @@ def _parse_float(text: str) -> float:
     with contextlib.suppress(ArithmeticError):  # Decimal limits the exponent.
         if Decimal(repr(float(text))) == Decimal(text):
             return float(text)
-    number = _ExactFloat(text)
-    number.text = text
+    number = float.__new__(_ExactFloat, text)
+    number.text = number._name_ = text
+    number._value_ = float(text)
     return number
 
 
@@ -51,25 +70,24 @@ class Unchanged(enum.StrEnum):
     Its value is the API's mark of an unread payload, so it survives serialization.
     """
 
-    UNCHANGED = "$lagbound:unread"
+    UNCHANGED = "$lagbound:unread:ca0d96d97428dacf32be0d080f039561"
 
 
 UNCHANGED: Final = Unchanged.UNCHANGED
 
-# The embedding of a record that was read without `with_embedding`.
-UNREAD_EMBEDDING: Final = np.empty(0, np.float32)
+# The embedding of a record that was read without `with_embedding`. Copies and pickles keep
+# the metadata, which distinguishes it from an array that is empty by mistake.
+UNREAD_EMBEDDING: Final = np.empty(0, np.dtype(np.float32, metadata={"lagbound": "unread"}))
 
 
 def is_unread_embedding(embedding: object) -> bool:
     """Report whether `embedding` equals UNREAD_EMBEDDING, with which a write keeps the part."""
     if not isinstance(embedding, np.ndarray):
         return False
-    return bool(embedding.shape == (0,) and embedding.dtype == np.float32)
+    return bool(embedding.size == 0 and embedding.dtype.metadata == UNREAD_EMBEDDING.dtype.metadata)
 
 
 def _convert_unsupported(value: object) -> object:
-    if isinstance(value, _ExactFloat):
-        return orjson.Fragment(value.text)
     # tolist would turn a date with nanoseconds into an integer.
     if isinstance(value, np.ndarray) and (value.dtype.kind == "M" or value.dtype.names):
         return list(value) if value.ndim else value[()]
@@ -117,10 +135,13 @@ def _reject_implicit_null(path: str, value: object) -> None:
 
 def encode_json(members: Mapping[str, object]) -> bytes:
     """Serialize an object, whose `members` may contain NumPy arrays and scalars."""
+    token = _IS_ENCODING_REQUEST.set(True)
     try:
         data = orjson.dumps(members, _convert_unsupported, orjson.OPT_SERIALIZE_NUMPY)
     except orjson.JSONEncodeError as error:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
+    finally:
+        _IS_ENCODING_REQUEST.reset(token)
     for name, value in members.items():
         _reject_implicit_null(name, value)
     return data
