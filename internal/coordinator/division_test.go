@@ -131,3 +131,12 @@ func TestGroupedPagesWithManySparesNeedBoundedMemory(t *testing.T) {
 		require.Equal(t, expected, f.searchAllPages(message, func([]string) {}))
 	}
 }
+
+// A node of release 0.3.0 limits no group, so a page that cannot fill reads every match.
+func TestGroupedSearchOfOutdatedNodesNeedsBoundedMemory(t *testing.T) {
+	f := newFixture(t, 1)
+	f.loadSellers(20_000, func(i int) string { return fmt.Sprint("s", i%10) })
+	f.limitRequestMemory()
+	groupBy := &lagboundv1.GroupBy{Field: "seller", Limit: new(uint32(2))}
+	require.Equal(t, listIDs(0, 20), f.searchOrigin(&lagboundv1.SearchRequest{K: new(uint32(24)), GroupBy: groupBy}))
+}
