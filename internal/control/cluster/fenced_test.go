@@ -47,3 +47,14 @@ func TestEmptyNodeDoesNotRelyOnAFencedReplica(t *testing.T) {
 	err := state.admitNode(Node{ID: 13, Name: state.Nodes[2].Name}, 3, state.listUnavailablePeers(3, reports))
 	require.ErrorContains(t, err, "1 live replicas of 3")
 }
+
+func TestEmptyNodeDoesNotRelyOnAnUnconfirmedCopy(t *testing.T) {
+	state, reports := newReportedShard()
+	delete(reports, 3)
+	admitEmptyNode := func() error {
+		return state.Clone().admitNode(Node{ID: 13, Name: state.Nodes[2].Name}, 3, state.listUnavailablePeers(3, reports))
+	}
+	require.NoError(t, admitEmptyNode())
+	reports[2].AwaitedVoters = []uint64{3}
+	require.ErrorContains(t, admitEmptyNode(), "1 live replicas of 3")
+}

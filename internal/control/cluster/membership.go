@@ -109,10 +109,12 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().data}, nil
 }
 
-// listUnavailablePeers returns the nodes without a report, and those that are fenced in a group where node votes.
+// listUnavailablePeers returns the nodes without a report, the unconfirmed copies,
+// and the nodes that are fenced in a group where node votes.
 func (s *State) listUnavailablePeers(node transport.NodeID, reports map[transport.NodeID]*peerpb.NodeReport) []transport.NodeID {
 	return slices.DeleteFunc(listNodeIDs(s.Nodes), func(peer transport.NodeID) bool {
-		return reports[peer] != nil && !slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
+		canVote := reports[peer] != nil && len(reports[peer].AwaitedVoters) == 0
+		return canVote && !slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
 			return isFenced(reports[peer], shard.ID) && slices.Contains(shard.Members, peer) && slices.Contains(shard.Members, node)
 		})
 	})
