@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +18,7 @@ import (
 )
 
 var (
-	identityFormat   = safefile.Format{Name: "identity", Version: 1}
+	identityFormat   = safefile.Format{Name: "identity", Version: 2, OldestVersion: 1}
 	retirementFormat = safefile.Format{Name: "retirement", Version: 1}
 )
 
@@ -27,12 +28,17 @@ type identity struct {
 	NodeID transport.NodeID `json:"node_id"`
 }
 
-func (d *dataDirectory) readIdentity(path string) (stored identity, err error) {
-	content, err := safefile.ReadBytes(d.fs, path, identityFormat)
+func (d *dataDirectory) readIdentity(path string) (stored identity, version uint32, err error) {
+	var content []byte
+	err = safefile.Read(d.fs, path, identityFormat, func(reader io.Reader) (err error) {
+		version = safefile.GetVersion(reader)
+		content, err = io.ReadAll(reader)
+		return err
+	})
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
 	}
-	return stored, err
+	return stored, version, err
 }
 
 // loadIdentity reads the identity, or chooses a new one if the directory is
@@ -44,7 +50,8 @@ func (d *dataDirectory) loadIdentity(name string) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if d.identity, err = d.readIdentity(d.getPath(identityName)); errors.Is(err, fs.ErrNotExist) {
+	var version uint32
+	if d.identity, version, err = d.readIdentity(d.getPath(identityName)); errors.Is(err, fs.ErrNotExist) {
 		if state, err := d.readClusterState(); state != nil {
 			return fmt.Errorf("%w: %s is missing", safefile.ErrCorrupt, d.getPath(identityName))
 		} else if err != nil {
@@ -65,6 +72,10 @@ func (d *dataDirectory) loadIdentity(name string) error {
 		if len(slices.DeleteFunc(entries, copycheck.IsMarkerFile)) == 0 {
 			return fmt.Errorf("%w: %s is missing or empty", safefile.ErrCorrupt, d.getPath(part))
 		}
+	}
+	// An earlier release reads the identity first, and then refuses the directory before it writes to it.
+	if version < identityFormat.Version {
+		return d.writeIdentity()
 	}
 	return nil
 }
@@ -87,6 +98,10 @@ func (d *dataDirectory) saveIdentity() error {
 	if !d.isNew {
 		return nil
 	}
+	return d.writeIdentity()
+}
+
+func (d *dataDirectory) writeIdentity() error {
 	content, err := json.Marshal(d.identity)
 	if err != nil {
 		return err
@@ -101,7 +116,7 @@ func (d *dataDirectory) retireIdentity(reason error) error {
 
 // findRetiredNodeID returns the ID of the node that wrote the retired data at path, or 0 if it is unreadable.
 func (d *dataDirectory) findRetiredNodeID(path string) transport.NodeID {
-	if stored, err := d.readIdentity(d.fs.PathJoin(path, identityName)); err == nil {
+	if stored, _, err := d.readIdentity(d.fs.PathJoin(path, identityName)); err == nil {
 		return stored.NodeID
 	}
 	stored, err := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName))
