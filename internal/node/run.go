@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -128,7 +129,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 	case errors.Is(err, cluster.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):
 		return err
 	case errors.Is(err, replica.ErrStaleDisk), errors.Is(err, replica.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
-		if n.hasOnlyCopy() {
+		if n.hasOnlyCopy(err) {
 			return fmt.Errorf("the data in %s is damaged, and the cluster has no other replica: %w", n.config.DataDirectory, err)
 		}
 		logger.Error("the node's data is damaged or out of date, so it is set aside and copied again from other replicas", "error", err)
@@ -147,10 +148,18 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 }
 
 // hasOnlyCopy reads the disk, because damage is often found before the state is loaded.
-func (n *node) hasOnlyCopy() bool {
+func (n *node) hasOnlyCopy(failure error) bool {
 	state, err := n.directory.readClusterState()
 	if err != nil {
 		n.config.Logger.Warn("could not read the cluster's replica count", "error", err)
 	}
-	return state != nil && state.ReplicaCount == 1
+	if state == nil {
+		return false
+	}
+	// A recovery can leave a shard with one voter. On a stale disk, the recorded voters are outdated.
+	self := state.FindNodeByName(n.config.Name)
+	isSoleVoter := func(shard cluster.Shard) bool {
+		return self != nil && len(shard.Members) == 1 && shard.Members[0] == self.ID
+	}
+	return state.ReplicaCount == 1 || !errors.Is(failure, replica.ErrStaleDisk) && slices.ContainsFunc(state.Shards, isSoleVoter)
 }

@@ -51,21 +51,22 @@ func (w *fixtureWriter) splitShard() {
 // markSplitIncomplete sets the child's ParentID in both metadata files of a stopped node.
 // A single replica clears it within one poll, so no kill reliably leaves it set.
 func markSplitIncomplete(t *testing.T, directory string) {
-	rewriteFile := func(name string, convertContent func([]byte) []byte) {
-		path, format := filepath.Join(directory, metadataPath, name), safefile.Format{Name: name, Version: 1}
+	rewriteFile := func(name string, version uint32, convertContent func([]byte) []byte) {
+		path, format := filepath.Join(directory, metadataPath, name), safefile.Format{Name: name, Version: version}
 		content, err := safefile.ReadBytes(vfs.Default, path, format)
 		require.NoError(t, err)
 		require.NoError(t, safefile.WriteBytes(vfs.Default, path, format, convertContent(content)))
 	}
-	rewriteFile("cluster-state", func(content []byte) []byte {
+	rewriteFile("cluster-state", 1, func(content []byte) []byte {
 		file := &peerpb.LocalCopy{}
 		require.NoError(t, proto.Unmarshal(content, file))
 		file.State = setParentID(t, file.State)
 		return encodeMessage(t, file)
 	})
-	rewriteFile("cluster-register", func(content []byte) []byte {
+	rewriteFile("cluster-register", 2, func(content []byte) []byte {
 		decoder := wire.NewDecoder(content)
-		applied := wire.AppendBytes(nil, decoder.ReadBytes())
+		stampCounter := wire.AppendUvarints(nil, decoder.ReadUvarint())
+		applied := wire.AppendBytes(stampCounter, decoder.ReadBytes())
 		return append(applied, setParentID(t, decoder.Remaining())...)
 	})
 }

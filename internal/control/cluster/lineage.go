@@ -19,7 +19,7 @@ func (s *encodedState) getStamp() lineage.Stamp {
 }
 
 func (v *registerValue) getStamp() lineage.Stamp {
-	return lineage.Stamp{Epoch: v.state.ClusterID, Counter: v.applied.Index}
+	return lineage.Stamp{Epoch: v.state.ClusterID, Counter: v.stampCounter}
 }
 
 // checkLineage returns safefile.ErrCorrupt if a file that Open loaded is older than

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
 )
 
-var registerFormat = safefile.Format{Name: "cluster-register", Version: 1}
+var registerFormat = safefile.Format{Name: "cluster-register", Version: 2, OldestVersion: 1}
 
 // register is the metadata group's state machine. A command is an encoded State,
 // which replaces the value if it has the next version, or comes from a recovery.
@@ -34,6 +35,8 @@ type register struct {
 type registerValue struct {
 	applied membership.AppliedState
 	state   *encodedState
+	// stampCounter rises with each value that this node stores, also when a recovery has lowered applied.Index.
+	stampCounter uint64
 }
 
 func (v *registerValue) GetState() membership.AppliedState { return v.applied }
@@ -65,7 +68,9 @@ func (r *register) storeValue(value *registerValue) error {
 		return err
 	}
 	m := r.manager
-	content := append(wire.AppendBytes(nil, applied), value.state.data...)
+	witnessed := m.host.GetWitness().GetWitnessedStamp(lineage.OwnerClusterRegister)
+	value.stampCounter = max(value.applied.Index, witnessed.Counter+1)
+	content := append(wire.AppendBytes(wire.AppendUvarints(nil, value.stampCounter), applied), value.state.data...)
 	if err := safefile.WriteBytes(m.config.FS, m.getPath(registerFormat), registerFormat, content); err != nil {
 		return err
 	}
@@ -94,7 +99,14 @@ func (r *register) Destroy() error {
 
 // readRegister returns nil if the node has no replica of the metadata group.
 func readRegister(fileSystem vfs.FS, directory string) (*registerValue, error) {
-	content, err := safefile.ReadBytes(fileSystem, fileSystem.PathJoin(directory, registerFormat.Name), registerFormat)
+	var content []byte
+	var version uint32
+	path := fileSystem.PathJoin(directory, registerFormat.Name)
+	err := safefile.Read(fileSystem, path, registerFormat, func(reader io.Reader) (err error) {
+		version = safefile.GetVersion(reader)
+		content, err = io.ReadAll(reader)
+		return err
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -102,11 +114,21 @@ func readRegister(fileSystem vfs.FS, directory string) (*registerValue, error) {
 		return nil, err
 	}
 	value, decoder := &registerValue{}, wire.NewDecoder(content)
+	if version > 1 {
+		value.stampCounter = decoder.ReadUvarint()
+	}
 	if err := value.applied.UnmarshalBinary(decoder.ReadBytes()); err != nil {
 		return nil, err
 	}
 	if value.state, err = decodeState(decoder.Remaining()); err != nil {
 		return nil, err
+	}
+	if version == 1 {
+		value.stampCounter = value.applied.Index
+		// Version 1 was stamped with its index, so the Raft log may hold a stamp of the history that was lost.
+		if value.state.RecoveredVersion > 0 {
+			value.stampCounter = math.MaxUint64
+		}
 	}
 	return value, nil
 }
