@@ -154,7 +154,7 @@ func (c *cluster) listNodes() (nodes []nodeID) {
 }
 
 func (c *cluster) getGroup(node nodeID) *Group {
-	if p := c.getProcess(node); p != nil {
+	if p := c.getProcess(node); p != nil && p.host != nil {
 		return p.host.GetGroup(testGroup)
 	}
 	return nil

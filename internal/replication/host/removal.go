@@ -13,6 +13,9 @@ import (
 // Such a replica may hold committed entries that its group has lost. Group.mutex guards it.
 type removalCheck struct {
 	isStarted bool
+	startTerm uint64
+	// mayBeUndone is set once a recovery may have made the replica a member again.
+	mayBeUndone bool
 	// peers are all nodes that may have had a replica of the group since the check started.
 	peers []transport.NodeID
 }
@@ -30,6 +33,7 @@ func (g *Group) beginRemovalLocked(peers ...transport.NodeID) {
 	if g.removal.isStarted {
 		return
 	}
+	g.removal.startTerm = g.status.Term
 	g.removal.isStarted = g.host.tasks.Start(func(ctx context.Context) {
 		for !g.tryRemoval(ctx) && concurrent.Sleep(ctx, replica.ResponsiveTicks*g.host.config.TickInterval) {
 			g.logger.Debug("the removed replica keeps its data until a majority of its group has its entries")
@@ -50,6 +54,17 @@ func (g *Group) listRemovalPeers() (nodes []transport.NodeID, isStopped bool) {
 	g.removal.peers = listDistinctNodes(nodes, g.target.Nodes, g.removal.peers)
 	isLocal := func(node transport.NodeID) bool { return node == g.host.config.Transport.NodeID() }
 	return slices.DeleteFunc(slices.Clone(g.removal.peers), isLocal), g.stopErr != nil
+}
+
+// checkRemovalUndone updates and returns removalCheck.mayBeUndone.
+func (g *Group) checkRemovalUndone() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// Metadata that predates a recovery can also start the check after it.
+	if g.status.HasRecoverySince(g.removal.startTerm) || g.status.Leader != 0 && g.status.HasRecoverySince(0) {
+		g.removal.mayBeUndone = true
+	}
+	return g.removal.mayBeUndone
 }
 
 // tryRemoval reports whether the replica has stopped.
@@ -100,7 +115,8 @@ func (g *Group) isHeldByMajority(ctx context.Context, nodes []transport.NodeID) 
 		}
 	}
 	// During an upgrade, the group may have only nodes that cannot compare histories.
-	return len(holders) > 0 && !slices.ContainsFunc(nodes, func(node transport.NodeID) bool { return holders[node].History != nil })
+	return !g.checkRemovalUndone() && len(holders) > 0 &&
+		!slices.ContainsFunc(nodes, func(node transport.NodeID) bool { return holders[node].History != nil })
 }
 
 // containsMajority reports whether holders has a majority of the voters that one of them reports.
