@@ -1,6 +1,10 @@
 package cluster
 
-import "slices"
+import (
+	"context"
+	"net"
+	"slices"
+)
 
 // noInvitedName is a DiscoverRequest.InvitedName that no command line can give a node.
 const noInvitedName = "\x00"
@@ -44,22 +48,39 @@ func (m *Manager) acceptsInvitation(inviter string) bool {
 	inspections, _ := callInParallel(m.lifetime, callTimeout, append([]string{inviter}, seeds...), m.inspectAddress)
 	state := inspections[inviter].state
 	// A copy of the cluster has the same node IDs, but not this node's address.
-	isExpected := state != nil && state.hasMemberAt(m.config.Self.PeerAddress, m.config.Self)
+	isExpected := state != nil && m.isMemberAddress(state.State, m.config.Self.PeerAddress, m.config.Self)
 	if isExpected && m.config.WasMemberOf != nil && m.config.WasMemberOf(state.State) {
 		return true
 	}
 	return !slices.ContainsFunc(seeds, func(seed string) bool {
 		node := inspections[seed].node
-		return node.ID != m.config.Self.ID && (state == nil || !state.hasMemberAt(seed, node))
+		return node.ID != m.config.Self.ID && (state == nil || !m.isMemberAddress(state.State, seed, node))
 	})
 }
 
-// hasMemberAt reports whether address leads to a member or its replacement. running answered there, or is zero.
-func (s *State) hasMemberAt(address string, running Node) bool {
-	return slices.ContainsFunc(s.Nodes, func(member Node) bool {
-		if running.ID == 0 {
-			return member.PeerAddress == address
-		}
-		return member.PeerAddress == running.PeerAddress && member.Name == running.Name
-	})
+// isMemberAddress reports whether address leads to a member or its replacement. running answered there, or is zero.
+func (m *Manager) isMemberAddress(state *State, address string, running Node) bool {
+	if running.ID != 0 {
+		return slices.ContainsFunc(state.Nodes, func(member Node) bool {
+			return member.PeerAddress == running.PeerAddress && member.Name == running.Name
+		})
+	}
+	aliases := m.listAddressAliases(address)
+	return slices.ContainsFunc(state.Nodes, func(member Node) bool { return slices.Contains(aliases, member.PeerAddress) })
+}
+
+// listAddressAliases returns address, and the addresses to which its host name resolves.
+func (m *Manager) listAddressAliases(address string) []string {
+	aliases := []string{address}
+	name, port, err := net.SplitHostPort(address)
+	if err != nil || m.config.LookupHost == nil {
+		return aliases
+	}
+	ctx, cancel := context.WithTimeout(m.lifetime, callTimeout)
+	defer cancel()
+	hosts, _ := m.config.LookupHost(ctx, name) // Discovery logs a name that does not resolve.
+	for _, host := range hosts {
+		aliases = append(aliases, net.JoinHostPort(host, port))
+	}
+	return aliases
 }

@@ -1,9 +1,12 @@
 package cluster
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -65,5 +68,25 @@ func TestEmptiedNodeAcceptsNoInvitationFromACopy(t *testing.T) {
 		emptied.start()
 		c.waitUntilSettled()
 		require.False(t, emptied.acceptsInvitation("n1:2"))
+	})
+}
+
+func TestReplacementIsInvitedIfJoinHasAStoppedMembersHostName(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5)
+		c.lookupHost = func(_ context.Context, name string) ([]string, error) {
+			return []string{strings.TrimSuffix(name, ".example")}, nil
+		}
+		_, err := c.start().nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{Replicas: 5})
+		require.NoError(t, err)
+		c.waitUntilSettled()
+		c.nodes[1].crash()
+		replacement := c.nodes[0]
+		replacement.crash()
+		replacement.wipe()
+		replacement.join = []string{"n1:1", "n2.example:1"}
+		replacement.start()
+		c.waitUntil(func(t *assert.CollectT) { require.NotNil(t, replacement.GetState()) })
 	})
 }
