@@ -217,6 +217,8 @@ func TestPayloadLinesOfAMalformedObjectAreNeverRows(t *testing.T) {
 		{`{"id":"a","price":NaN,"payload":[`, inner + ",", `{"unknown":1}`, ",", inner, "]}"},
 		{`{"id":"a","price":NaN,"payload":`, "{", inner[1:], "}"},
 		{`{"id":"a","payload":[`, inner, ",NaN]}"},
+		{`{"id":"b"}{"id":"a","payload":[`, inner, "]}"},
+		{`{"id":"b","payload":[`, `]}{"id":"a","payload":[`, inner, "]}"},
 	} {
 		records, err := readRecords(JSONLines, strings.Join(lines, "\n"), newOptions(t, record.DefaultFieldTypes))
 		require.Empty(t, records, lines)
@@ -238,5 +240,18 @@ func TestColumnFlagsDistinguishAColumnFromItsPrefixedField(t *testing.T) {
 				*flag = nil
 			}
 		}
+	}
+}
+
+func TestNullMemberIsDistinguishedFromItsPrefixedField(t *testing.T) {
+	for name, data := range map[string]string{
+		"price":        `{"id":"a","price":null,"fields":{"price":2},"unknown":null}`,
+		"fields.price": `{"id":"a","price":2,"fields":{"price":null}}`,
+	} {
+		options := newOptions(t, record.DefaultFieldTypes)
+		options.Mode, options.IgnoredColumns = Replace, []string{name}
+		records, err := readRecords(JSONLines, data, options)
+		require.NoError(t, err, data)
+		require.EqualValues(t, 2, records[0].Fields["price"].GetInt64(), data)
 	}
 }

@@ -60,14 +60,17 @@ func (s *jsonSplitter) readLine() (line []byte, err error) {
 func (s *jsonSplitter) joinLines(firstLine []byte) ([]byte, error) {
 	firstNumber, lines := s.lineNumber, [][]byte{slices.Clone(firstLine)}
 	source := &continuationReader{splitter: s, lines: lines, rest: lines[0], byteCount: len(firstLine)}
-	_, err := jsontext.NewDecoder(source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)).ReadValue()
-	s.mayBeInValue = s.mayBeInValue || err != nil
+	decoder := jsontext.NewDecoder(source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	_, err := decoder.ReadValue()
+	joined := slices.Concat(source.lines...)
+	// Text after the value may start another one.
+	s.mayBeInValue = s.mayBeInValue || err != nil || len(bytes.TrimSpace(joined[decoder.InputOffset():])) > 0
 	switch {
 	case source.err != nil:
 		return nil, source.err
 	case source.nonBlankCount == 0:
 	case err == nil:
-		return slices.Concat(source.lines...), nil
+		return joined, nil
 	// After a truncated row, the next whole row may fit as a value, but the one after it is a syntax error.
 	case errors.Is(err, io.ErrUnexpectedEOF) || source.nonBlankCount > 2 || bytes.HasPrefix(lines[0], pagePrefix):
 		return nil, fmt.Errorf("line %d starts an object that is still unclosed or malformed at line %d",

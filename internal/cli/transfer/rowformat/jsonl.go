@@ -137,6 +137,10 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 		if isNested && (member.key == "version" || member.key == "distance") {
 			continue
 		}
+		// Only in a patch does null clear a value.
+		if member.value == jsonNull && r.options.Mode == Replace {
+			continue
+		}
 		if err := r.setMember(member, builder); err != nil {
 			return err
 		}
@@ -174,8 +178,8 @@ func (r *jsonLinesReader) readObject(keyPrefix string) (isNested bool, err error
 		if err != nil {
 			return false, err
 		}
-		// In a patch, null clears a value. A null fields object names no field.
-		if value.Kind() != 'n' || r.options.Mode != Replace && key != "fields" {
+		// A null fields object names no field.
+		if value.Kind() != 'n' || key != "fields" {
 			r.members = append(r.members, jsonMember{key, string(value)})
 		}
 	}
