@@ -42,15 +42,14 @@ func (s *Service) execute(
 
 // writeProposal is a write that was divided by the operation limit of its replica.
 type writeProposal struct {
-	replica    *shard.Replica
-	isElastic  bool
-	firstPart  *shard.Proposal
-	laterParts []*statemachine.Write
+	replica   *shard.Replica
+	isElastic bool
+	firstPart *shard.Proposal
 }
 
 func (s *Service) proposeWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *writeProposal {
-	parts := write.Divide(replica.GetOperationLimit())
-	return &writeProposal{replica, isElastic, s.propose(replica, parts[0], isElastic), parts[1:]}
+	part := write.TakeNextPart(&statemachine.Result{}, replica.GetOperationLimit())
+	return &writeProposal{replica, isElastic, s.propose(replica, part, isElastic)}
 }
 
 // waitForWrite proposes each later part once its predecessor is applied, so that a refusal cannot reorder operations.
@@ -62,8 +61,10 @@ func (s *Service) waitForWrite(
 	if refusal != nil {
 		return result, refusal
 	}
-	for _, part := range proposal.laterParts {
-		if result.IsTruncated() || ctx.Err() != nil {
+	operationCount := statemachine.CountOperations(write)
+	for len(result.Versions) < operationCount && !result.IsTruncated() && ctx.Err() == nil {
+		part := write.TakeNextPart(&result, proposal.replica.GetOperationLimit())
+		if part == nil {
 			break
 		}
 		next, refusal := s.waitForResult(ctx, keyRange, s.propose(proposal.replica, part, proposal.isElastic))
@@ -74,6 +75,6 @@ func (s *Service) waitForWrite(
 		}
 		result.Append(next)
 	}
-	result.DeferRemaining(statemachine.CountOperations(write))
+	result.DeferRemaining(operationCount)
 	return result, nil
 }

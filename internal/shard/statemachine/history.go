@@ -158,14 +158,17 @@ func (h *history) checkReuse(i int) *apierror.Error {
 // applyInOrder applies operation, unless an earlier one on its id has failed.
 func (h *history) applyInOrder(t *transaction, operation *record.Operation) (outcome, *apierror.Error) {
 	if cause := h.failures[operation.Key].cause; cause != nil {
-		return outcome{}, apierror.New(cause.Code,
-			"an earlier operation on id %q in this batch failed: %s", operation.ID, cause.Message)
+		return outcome{}, newEarlierFailureError(operation, cause)
 	}
 	applied, failure := t.applyOperation(operation)
 	if failure != nil {
 		h.recordFailure(operation.Key, idFailure{cause: failure})
 	}
 	return applied, failure
+}
+
+func newEarlierFailureError(operation *record.Operation, cause *apierror.Error) *apierror.Error {
+	return apierror.New(cause.Code, "an earlier operation on id %q in this batch failed: %s", operation.ID, cause.Message)
 }
 
 func (h *history) recordFailure(key record.Key, failure idFailure) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -28,21 +29,33 @@ func CountOperations(command Command) int {
 	}
 }
 
-// Divide returns writes of at most operationLimit operations that have the effect of w if they are applied in order.
-func (w *Write) Divide(operationLimit int) []*Write {
-	if len(w.operations) <= operationLimit {
-		return []*Write{w}
+// TakeNextPart returns a write of at most operationLimit operations that follow those in result, or nil after the last.
+// A part does not know the failures of earlier parts, so operations on those ids are added to result as failed instead.
+func (w *Write) TakeNextPart(result *Result, operationLimit int) *Write {
+	if len(result.Versions) == 0 && len(w.operations) <= operationLimit {
+		return w
 	}
-	var parts []*Write
-	for start, offset := 0, 0; start < len(w.operations); start += operationLimit {
-		end := min(start+operationLimit, len(w.operations))
-		// NewWrite has accepted these operations before.
-		part, _ := NewWrite(w.encoded[offset:w.ends[end-1]], w.idempotencyKey, sliceOptional(w.ordinals, start, end))
-		part.Deadline, part.savesFullResults = w.Deadline, w.savesFullResults
-		part.hasSuccessors = sliceOptional(w.hasSuccessors, start, end)
-		parts, offset = append(parts, part), w.ends[end-1]
+	causes := map[record.Key]*apierror.Error{}
+	for _, failure := range slices.Backward(result.Errors) {
+		causes[w.operations[failure.Index].Key] = failure.Error
 	}
-	return parts
+	start := len(result.Versions)
+	for ; start < len(w.operations) && causes[w.operations[start].Key] != nil; start++ {
+		operation := &w.operations[start]
+		result.appendFailure(newEarlierFailureError(operation, causes[operation.Key]))
+	}
+	end := start
+	for end < len(w.operations) && end-start < operationLimit && causes[w.operations[end].Key] == nil {
+		end++
+	}
+	if start == end {
+		return nil
+	}
+	// NewWrite has accepted these operations before.
+	part, _ := NewWrite(w.sliceEncoded(start, end), w.idempotencyKey, sliceOptional(w.ordinals, start, end))
+	part.Deadline, part.savesFullResults = w.Deadline, w.savesFullResults
+	part.hasSuccessors = sliceOptional(w.hasSuccessors, start, end)
+	return part
 }
 
 // sliceOptional returns the elements from start to end that values has.
@@ -67,8 +80,12 @@ func (r *Result) IsTruncated() bool {
 
 // DeferRemaining extends r to operationCount operations, with those that it lacks to be proposed again.
 func (r *Result) DeferRemaining(operationCount int) {
-	for i := len(r.Versions); i < operationCount; i++ {
-		r.Errors = append(r.Errors, OperationError{Index: i, Error: errDeferred})
-		r.Versions, r.Found = append(r.Versions, 0), append(r.Found, false)
+	for len(r.Versions) < operationCount {
+		r.appendFailure(errDeferred)
 	}
+}
+
+func (r *Result) appendFailure(cause *apierror.Error) {
+	r.Errors = append(r.Errors, OperationError{Index: len(r.Versions), Error: cause})
+	r.Versions, r.Found = append(r.Versions, 0), append(r.Found, false)
 }

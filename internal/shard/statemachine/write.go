@@ -81,11 +81,16 @@ func (w *Write) getOperationID(i int) operationID {
 }
 
 func (w *Write) computeFingerprint(i int) uint32 {
-	start := 0
-	if i > 0 {
-		start = w.ends[i-1]
+	return crc32.Checksum(w.sliceEncoded(i, i+1), castagnoli)
+}
+
+// sliceEncoded returns the encoding of the operations from start to before end.
+func (w *Write) sliceEncoded(start, end int) []byte {
+	offset := 0
+	if start > 0 {
+		offset = w.ends[start-1]
 	}
-	return crc32.Checksum(w.encoded[start:w.ends[i]], castagnoli)
+	return w.encoded[offset:w.ends[end-1]]
 }
 
 // GetRange returns the smallest range that contains all the keys.
