@@ -103,6 +103,10 @@ func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error
 	if i.state.IsComplete && (isFragment || bytes.Equal(i.state.FirstDigest, first.firstDigest)) {
 		return i.checkSameCluster(ctx)
 	}
+	// Such a stream may be the error message of a producer whose next attempt needs the checkpoint.
+	if i.state.IsComplete && i.Input.stream != nil && len(first.updates) == 0 && len(i.state.SampleIDs) > 0 {
+		return fmt.Errorf("%w: none of the first %d rows is valid: %s", ErrNotResumable, first.rowCount, first.rejections[0].Cause)
+	}
 	if i.state.IsComplete {
 		err = i.startNewRun()
 	}

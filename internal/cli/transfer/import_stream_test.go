@@ -72,3 +72,22 @@ func TestCheckpointCoversWrittenBatchesWhileTheStreamStalls(t *testing.T) {
 		return err == nil && state.Finished.RowCount == resumedRowCount && len(state.Sent) == 0
 	}, 30*time.Second, 10*time.Millisecond)
 }
+
+func TestProducerErrorMessageKeepsTheCheckpoint(t *testing.T) {
+	f := newResumeFixture(t)
+	allRows := f.rows
+	f.rows, _, _ = strings.Cut(allRows, "m2000,")
+	_, err := f.runImport()
+	require.NoError(t, err)
+	f.prices["m7"] = 2 * importedPrice
+
+	f.rows = "id,price\nservice unavailable\n"
+	_, err = f.runImport()
+	require.ErrorIs(t, err, ErrNotResumable)
+
+	f.rows = allRows
+	summary, err := f.runImport()
+	require.NoError(t, err)
+	require.EqualValues(t, 2000, summary.ResumedCount)
+	require.Zero(t, f.regressionCount)
+}
