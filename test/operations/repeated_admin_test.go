@@ -87,3 +87,26 @@ func TestAbandonedRequestWithoutAKeyUndoesNoLaterRequest(t *testing.T) {
 	sendRequest(paused, http.MethodPut, schedule)
 	require.NotNil(t, getExpiry())
 }
+
+func TestAbandonedPurgeDoesNotStartAfterItsRepeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	const body = `{"filter":{"seller":"a","category":"b","price":{"lt":5}}}`
+	createPurge := func(node *localcluster.Node) (response string) {
+		waitUntil(t, func(collect *assert.CollectT) {
+			var status int
+			status, response = c.sendRequest(http.MethodPost, node.GetURL("/v1/purges"), "", body)
+			require.Equal(collect, http.StatusOK, status, response)
+		})
+		return response
+	}
+
+	paused := c.nodes[0]
+	pauseAndWait(t, paused)
+	abandoned := dialHTTP(t, paused)
+	abandoned.sendRequest(http.MethodPost, "/v1/purges", "", body)
+	repeated := createPurge(c.nodes[1])
+	require.NoError(t, paused.Signal(syscall.SIGCONT))
+	require.Equal(t, http.StatusServiceUnavailable, abandoned.readStatus())
+	require.NotEqual(t, repeated, createPurge(paused))
+}

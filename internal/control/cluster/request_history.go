@@ -87,7 +87,7 @@ func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error
 		return err
 	}
 	return apierror.New(apierror.Unavailable,
-		"another request for the same schedule, index, node or restore may be newer than this one; send it again if it still applies")
+		"another request for the same schedule, index, node, restore or purge filter may be newer than this one; send it again if it still applies")
 }
 
 // appendToHistory returns a copy of the last maxLength elements of history followed by id.

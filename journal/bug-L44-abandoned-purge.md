@@ -1,0 +1,17 @@
+# L44: an abandoned purge request started after its repeat was done
+
+**Found by** a model tester of the fix of L3.
+
+**How it showed.** A purge request waited in the socket of a node that was paused for 2.3 s, and the node did not learn that its client had left. The client repeated the purge at another node,
+waited until it was done, and wrote 200 matching records. The first node resumed, and deleted them all.
+
+**Cause.** The check for overtaken administrative requests omitted `CreatePurge`.
+
+**Fix.** A purge is such a request, and its filter is the subject. It gets `UNAVAILABLE` if a purge with the same filter has overtaken it.
+
+**What remains.** Like a write with an unknown outcome, a purge that is not repeated with the same filter may still start late.
+
+**Test.** `TestAbandonedPurgeDoesNotStartAfterItsRepeat`.
+
+**Cost.** The fix needs every node upgraded. A silent node delays the creation of a purge by 500 ms. Of two concurrent purges with one filter, one may get a retryable error.
+Purges count toward the 256 requests that the metadata remembers.
