@@ -126,7 +126,8 @@ func (c *client) startCall(
 	header := binary.LittleEndian.AppendUint64(make([]byte, 0, 160), call.id)
 	header = wire.AppendUvarints(header, uint64(timeout.Microseconds()), uint64(c.relayTo))
 	header = wire.AppendBytes(wire.AppendBytes(header, method), c.encodeIdentity())
-	if err := withEncoding(request, func(body []byte) error { return member.sendFrame(calls.stream, header, body) }); err != nil {
+	send := func(body []byte) error { return member.sendFrame(calls.stream, header, body) }
+	if err := c.transport.withRequestEncoding(request, send); err != nil {
 		if calls.removeCall(call.id) {
 			call = Call{}
 		}

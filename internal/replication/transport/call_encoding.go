@@ -7,7 +7,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
 )
+
+const largeRequestBytes = 1 << 20
 
 type responseKind byte
 
@@ -53,6 +57,17 @@ func withEncoding(message any, use func([]byte) error) error {
 		return status.Errorf(codes.Internal, "encode a peer message: %v", err)
 	}
 	return use(data)
+}
+
+// withRequestEncoding is withEncoding for one large request at a time. No budget counts
+// an encoding, and a caller may send one request to many peers at once. use must not block.
+func (t *Transport) withRequestEncoding(request any, use func([]byte) error) error {
+	if message, isMessage := request.(proto.Message); isMessage && proto.Size(message) > largeRequestBytes {
+		t.encodingMutex.Lock()
+		defer t.encodingMutex.Unlock()
+		memory.CollectExcessGarbage()
+	}
+	return withEncoding(request, use)
 }
 
 func decodeMessage(data []byte, message any) error {
