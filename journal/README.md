@@ -168,9 +168,15 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L37: writes that waited for a hung tokens file were applied again](bug-L37-hung-tokens-file.md)
 - [L38: `recover` destroyed a last replica whose removal was pending](bug-L38-pending-removal-after-recover.md)
 - [L39: a node of 0.4.0 stored the feed's payload mark](bug-L39-old-node-stores-feed-mark.md)
-- [L40: a value that equals a mark is not stored (open)](bug-L40-value-taken-for-mark.md)
+- [L40: a value was taken for the mark of an unread part](bug-L40-value-taken-for-mark.md)
 - [L41: a conditional put with an unread payload erased the embedding](bug-L41-converted-put-erases-embedding.md)
 - [L42: a line of a malformed object was imported as a row](bug-L42-malformed-row-payload-line.md)
+- [L43: a divided batch applied an operation after a failure on its id](bug-L43-divided-batch-failure.md)
+- [L44: an abandoned purge request started after its repeat was done](bug-L44-abandoned-purge.md)
+- [L45: a producer's error message discarded the checkpoint of a piped import](bug-L45-producer-error-message.md)
+- [L46: during an upgrade, the repair after `recover` destroyed the recovered replica](bug-L46-recovered-replica-during-upgrade.md)
+- [L47: a null in an ignored column erased the field of that name](bug-L47-null-column-erases-field.md)
+- [L48: a payload line was imported as a row after two objects on one line](bug-L48-joined-objects-payload-line.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -193,13 +199,17 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W20: the dry run of `recover` reported a paused survivor as current](bug-W20-dry-run-after-pause.md)
 - [W21: import misread three kinds of unusual files](bug-W21-import-misreads-text.md)
 - [W22: a restore that failed before its first record replaced every version when repeated](bug-W22-restore-replaces-versions.md)
+- [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B5: embeddings with tied distances made each graph insert 70 times slower](bug-B5-tied-distances.md)
+- [B6: patches during a waiting backfill stopped all index queries](bug-B6-waiting-backfill-outage.md)
+- [B7: a checkpoint withheld memory that admission had offered](bug-B7-checkpoint-blocks-compaction.md)
 - [B8: refusals took memory quadratic in the shard count](bug-B8-refusal-memory.md)
 - [B9: shards applied their logs without a common memory bound](bug-B9-apply-memory.md)
 - [B10: a purge held its decoded filter once for each shard](bug-B10-purge-filter-memory.md)
 - [B11: the keys of skipped JSON objects were in no budget](bug-B11-nested-json-memory.md)
 - [B12: the copies of one large filter exceeded the memory limit](bug-B12-large-filter-memory.md)
 - [B13: during an upgrade from 0.3.0, one entry copied 1,000 large records](bug-B13-upgrade-patch-memory.md)
+- [B14: a large filter was encoded for many peers at once](bug-B14-concurrent-peer-encodings.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -208,7 +218,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H7: the sole survivor of a recovery refused every request](bug-H7-sole-survivor-refuses-requests.md)
 - [H13: `decommission` of a running node with a full disk never returned](bug-H13-decommission-of-full-node.md)
 - [H14: a learner with slow syncs was never promoted](bug-H14-slow-learner.md)
+- [H15: an empty node joined although a shard had no majority](bug-H15-empty-node-counts-a-copy.md)
+- [H16: a restart after `recover` set aside the only copy of a shard](bug-H16-recovered-register-lineage.md)
 - [H17: a copy made a healthy original set its data aside](bug-H17-copy-displaces-original.md)
+- [H19: a refused start of an earlier release changed the directory](bug-H19-refused-downgrade.md)
 - [H22: with `--replicas 1`, adding a node stopped queries and writes](bug-H22-single-replica-move.md)
 - [H25: Python's `verify()` ignored every timeout while its endpoint was paused](bug-H25-python-verify-hangs.md)
 - [H26: one partitioned endpoint limited a feed consumer to about 100 changes a second](bug-H26-feed-at-isolated-endpoint.md)
@@ -223,12 +236,16 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H37: the last node of an earlier release could not be decommissioned](bug-H37-last-outdated-node-stays.md)
 - [H38: after `recover`, a copy still awaited the lost nodes](bug-H38-recovered-copy-awaits-lost-nodes.md)
 - [H39: `backup` and `export` need the metadata group (open)](bug-H39-backup-needs-metadata-majority.md)
+- [H40: a replacement refused its invitation if `--join` had a host name of a stopped member](bug-H40-seed-names-block-replacement.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
+- [R5: a pause during a sweep stopped reclamation for twice its length](bug-R5-pause-suspends-sweep.md)
 - [R6: an exact search with `group_by` got HTTP 413](bug-R6-grouped-search-413.md)
 - [R7: an exact search among duplicates got HTTP 413](bug-R7-exact-search-ties-413.md)
+- [R9: `group_by` got HTTP 413 during an upgrade from 0.3.0](bug-R9-grouped-search-during-upgrade.md)
 - [R10: waiting feed consumers filled request memory](bug-R10-waiting-consumers-memory.md)
 - [R11: one oversized operation failed other callers' operations in a `Batcher`](bug-R11-oversized-operation.md)
+- [R12: a node that missed `index add` waited without a warning](bug-R12-waiting-backfill-warning.md)
 - [R14: the dashboard hid problems, and some input locked it](bug-R14-dashboard-states.md)
 - [R15: changes expired while their shard was unavailable](bug-R15-retention-during-outage.md)
 - [R17: with `allow_partial`, one partitioned endpoint emptied the results of a healthy cluster](bug-R17-partial-result-at-isolated-endpoint.md)
@@ -236,7 +253,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R19: an idle cluster refused a batch of conditional puts](bug-R19-conditional-batch-overloaded.md)
 - [R20: a killed export could not be resumed](bug-R20-killed-export-cannot-resume.md)
 - [R21: no flag could tell `price` from `fields.price`](bug-R21-ignored-column-hides-field.md)
-- [R22: orjson refuses a number that keeps its digits (open)](bug-R22-exact-float-breaks-orjson.md)
+- [R22: orjson refused a number that keeps its digits](bug-R22-exact-float-breaks-orjson.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
