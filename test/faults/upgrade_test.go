@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -207,5 +208,22 @@ func TestLastOutdatedNodeIsDecommissioned(t *testing.T) {
 	}
 	c.decommission(outdated.Name, func() *testNode { return c.nodes[1] })
 	outdated.isDecommissioned.Store(true)
+	c.Converge()
+}
+
+func TestUpgradedReplacementIsInvitedByOutdatedNodes(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.OmitsUpserts.Store(true)
+	c.StartWorkload()
+	node := c.nodes[0]
+	require.NoError(t, node.stop())
+	manifestPath := filepath.Join(node.DataDirectory, "current", "store", "log", "manifest")
+	require.NoError(t, os.WriteFile(manifestPath, []byte("damaged"), 0o600))
+	// No peer answers at the HTTP address, as at that of a decommissioned seed.
+	node.Binary, node.Join = currentBinary, []string{node.HTTPAddress}
+	node.start()
+	c.WaitUntilRepaired()
 	c.Converge()
 }

@@ -25,9 +25,14 @@ func (i inspection) isAtRecordedAddress() bool {
 
 // inspectAddress reaches a node of any cluster, which does not learn this one's address.
 func (m *Manager) inspectAddress(ctx context.Context, address string) (inspection, error) {
+	return m.inspectAddressSince(ctx, address, 0)
+}
+
+// inspectAddressSince also gets the state of a node of release 0.3.0, if it is newer than a stateVersion above 0.
+func (m *Manager) inspectAddressSince(ctx context.Context, address string, stateVersion uint64) (inspection, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{})
+	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{StateVersion: stateVersion})
 	result := inspection{node: newNode(response.GetNode()), clusterID: response.GetClusterId()}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)

@@ -46,7 +46,11 @@ func (m *Manager) acceptsInvitation(inviter string) bool {
 	}
 	// An address that does not answer may be another node's.
 	inspections, _ := callInParallel(m.lifetime, callTimeout, append([]string{inviter}, seeds...), m.inspectAddress)
-	state := inspections[inviter].state
+	member := inspections[inviter]
+	if member.clusterID != 0 && member.state == nil {
+		member, _ = m.inspectAddressSince(m.lifetime, inviter, 1) // The next invitation asks again.
+	}
+	state := member.state
 	// A copy of the cluster has the same node IDs, but not this node's address.
 	isExpected := state != nil && m.isMemberAddress(state.State, m.config.Self.PeerAddress, m.config.Self)
 	if isExpected && m.config.WasMemberOf != nil && m.config.WasMemberOf(state.State) {
