@@ -237,6 +237,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H38: after `recover`, a copy still awaited the lost nodes](bug-H38-recovered-copy-awaits-lost-nodes.md)
 - [H39: `backup` and `export` need the metadata group (open)](bug-H39-backup-needs-metadata-majority.md)
 - [H40: a replacement refused its invitation if `--join` had a host name of a stopped member](bug-H40-seed-names-block-replacement.md)
+- [H41: an emptied, upgraded node refused the invitation of its 0.3.0 cluster](bug-H41-old-inviter-refused.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R5: a pause during a sweep stopped reclamation for twice its length](bug-R5-pause-suspends-sweep.md)
@@ -254,6 +255,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R20: a killed export could not be resumed](bug-R20-killed-export-cannot-resume.md)
 - [R21: no flag could tell `price` from `fields.price`](bug-R21-ignored-column-hides-field.md)
 - [R22: orjson refused a number that keeps its digits](bug-R22-exact-float-breaks-orjson.md)
+- [R23: a legal filter gets HTTP 413 on a small node (open)](bug-R23-legal-filter-is-refused.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
