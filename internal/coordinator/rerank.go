@@ -22,6 +22,9 @@ const (
 	maxMarginFactor = 2
 	// After maxTieCount consecutive records at one exact distance, the following candidates count as their duplicates.
 	maxTieCount = 128
+	// Errors beyond maxMarginFactor indicate aligned rounding if one in maxReadsPerLargeError records has one.
+	// Rarer ones are those of stale embeddings.
+	maxReadsPerLargeError = 32
 )
 
 // errUnranked ends an approximate search whose codes cannot rank the records. An exact search follows.
@@ -33,6 +36,8 @@ type distanceErrors struct {
 	lowest, secondLowest float64
 	// highest omits the errors that are too large for rounding, which are those of stale embeddings.
 	highest float64
+	// largeErrorCount records were more than maxMarginFactor margins nearer than their candidates.
+	largeErrorCount int
 	// The last tieCount records had the exact distance tiedDistance.
 	tieCount     int
 	tiedDistance float32
@@ -48,6 +53,10 @@ func (e *distanceErrors) addRecord(candidate rank, distance float32) {
 	e.count, e.lowest, e.secondLowest = e.count+1, min(e.lowest, value), min(e.secondLowest, max(e.lowest, value))
 	if value <= maxRoundingMargins*float64(candidate.errorMargin) {
 		e.highest = max(e.highest, value)
+	}
+	// Nodes of earlier releases report no margin.
+	if candidate.errorMargin > 0 && value < -maxMarginFactor*float64(candidate.errorMargin) {
+		e.largeErrorCount++
 	}
 	if distance != e.tiedDistance {
 		e.tieCount, e.tiedDistance = 0, distance
@@ -96,8 +105,8 @@ func (r *searchRanking) mayMisorder(last, next rank, seen *distanceErrors) bool 
 // computeMarginFactor returns the multiple of the error margin by which frontier must follow last. The margin assumes
 // independent errors. They may be aligned instead, as when all components that matter are rounded to 0.
 func (r *searchRanking) computeMarginFactor(last, frontier rank, seen *distanceErrors) float64 {
-	margin := float64(frontier.errorMargin)
-	if margin > distanceTolerance*math.Abs(float64(last.distance)) || seen.lowest < -maxMarginFactor*margin {
+	if float64(frontier.errorMargin) > distanceTolerance*math.Abs(float64(last.distance)) ||
+		seen.count < maxReadsPerLargeError*seen.largeErrorCount {
 		return vector.ComputeAlignedMarginFactor(r.dimensions)
 	}
 	// One record may be that far ahead by chance, but hardly several.

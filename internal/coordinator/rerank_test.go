@@ -8,6 +8,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -54,4 +56,32 @@ func TestOnlyUnrankedSearchesBecomeExact(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyFrequentLargeErrorsWidenTheMargin(t *testing.T) {
+	const maxReadCount = 2500
+	ranking := &searchRanking{Search: &request.Search{K: 10}, rerankCount: 14, metric: vector.Cosine, dimensions: 768}
+	// The frontier is 4 margins behind the result. Aligned errors would reach 16.
+	last, frontier := rank{distance: 0.1}, rank{distance: 0.104, errorMargin: 0.001}
+	readUntilFinal := func(largeErrorCount int) (readCount int, err error) {
+		progress := readProgress{distanceErrors: newDistanceErrors()}
+		for isFinal := false; !isFinal && err == nil && progress.readCount < maxReadCount; {
+			distance := frontier.distance + float32(progress.readCount%2)*1e-5
+			if progress.readCount < largeErrorCount {
+				distance -= 0.008
+			}
+			progress.distanceErrors.addRecord(frontier, distance)
+			progress.readCount, progress.matchCount = progress.readCount+1, progress.matchCount+1
+			isFinal, err = ranking.isResultFinal(last, frontier, progress)
+		}
+		return progress.readCount, err
+	}
+	// An unindexed edit that moves a record nearer has such an error.
+	for _, editedCount := range []int{1, 10} {
+		readCount, err := readUntilFinal(editedCount)
+		require.NoError(t, err)
+		require.LessOrEqual(t, readCount, 40*editedCount)
+	}
+	_, err := readUntilFinal(maxReadCount)
+	require.ErrorIs(t, err, errUnranked)
 }
