@@ -28,7 +28,7 @@ const (
 type Controller struct {
 	policy    Policy
 	laggards  laggardSet
-	disk      diskLedger
+	ledger    ledger
 	readDelay readDelayLimit
 	// pacer spaces all writes, and bulkDeletes only those.
 	pacer, bulkDeletes pacer
@@ -49,11 +49,12 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 		c.policy.RecordLimit = previousRecordLimit
 	}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
-	if leader.exceedsApplyBacklog(maxApplyBacklog/2) || c.isWindowHalfUsed(c.policy.Limit, leader.getAdmittedWeight()) {
+	c.ledger.update(leader, c.policy.serving)
+	if leader.exceedsApplyBacklog(maxApplyBacklog/2) ||
+		c.isWindowHalfUsed(c.policy.Limit, c.getEffectiveWeight(leader.getAdmittedWeight())) {
 		c.RecordOverload(now)
 	}
 	c.readDelay.update(now, &c.policy)
-	c.disk.update(leader.getAdmittedWeight(), c.policy.IndexedWeight)
 }
 
 // RecordOverload notes that more writes arrive than the shard can take, so that they yield to reads.
@@ -66,8 +67,16 @@ func (c *Controller) GetPolicy() *Policy { return &c.policy }
 // overshoot a limit on work by its own weight, so that large ones are not starved. The
 // limits on memory and disk are exact instead.
 func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) Decision {
+	decision := c.applyRules(now, leader, request)
+	if decision.Action == Admit {
+		c.ledger.charge(leader, request, c.policy.serving)
+	}
+	return decision
+}
+
+func (c *Controller) applyRules(now time.Time, leader LeaderState, request Request) Decision {
 	policy := &c.policy
-	admitted := Decision{Shortage: Shortage{KeywordsFull: !policy.allowsKeywords(request), DiskFull: request.Bytes > policy.DiskWindow}}
+	admitted := Decision{Shortage: Shortage{KeywordsFull: !policy.allowsKeywords(request), DiskFull: request.getDiskBytes() > policy.DiskWindow}}
 	switch {
 	case request.Weight == 0:
 		return admitted
@@ -90,7 +99,7 @@ func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) 
 	if decision := c.checkSpace(admittedWeight, request); decision.Action != Admit {
 		return decision
 	}
-	if decision := c.checkWindow(now, admittedWeight, request); decision.Action != Admit {
+	if decision := c.checkWindow(now, c.getEffectiveWeight(admittedWeight), request); decision.Action != Admit {
 		return decision
 	}
 	paced := c.chargeRate(now, admittedWeight, request)
@@ -98,7 +107,6 @@ func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) 
 		return paced
 	}
 	admitted.Delay = paced.Delay
-	c.disk.admittedBytes += request.Bytes
 	if request.isBulkDelete() {
 		c.bulkDeletes = pacer{now, request.Weight}
 	}
@@ -120,14 +128,15 @@ func (c *Controller) recordArrival(now time.Time, request Request) {
 // checkSpace holds back a request that fits the replicas' keyword memory and disks,
 // but not beside the admitted writes that their reports do not yet reflect.
 func (c *Controller) checkSpace(admittedWeight uint64, request Request) Decision {
-	policy := &c.policy
+	policy, diskBytes := &c.policy, request.getDiskBytes()
 	var reason Reason
 	var isLarge bool
 	switch {
 	case policy.isKeywordMemoryPending(admittedWeight, request):
 		reason, isLarge = IndexLag, request.Weight > policy.KeywordWindow/minRequestsPerWindow
-	case !request.IsDeleteOnly && request.Bytes <= policy.DiskWindow && c.disk.getUnreportedBytes() > policy.DiskWindow-request.Bytes:
-		reason, isLarge = DiskBacklog, request.Bytes > policy.DiskWindow/minRequestsPerWindow
+	case !request.IsDeleteOnly && diskBytes <= policy.DiskWindow &&
+		c.ledger.getUnreported(policy.IndexedWeight).bytes > policy.DiskWindow-diskBytes:
+		reason, isLarge = DiskBacklog, diskBytes > policy.DiskWindow/minRequestsPerWindow
 	default:
 		return Decision{}
 	}

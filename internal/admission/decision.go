@@ -8,6 +8,10 @@ type Request struct {
 	Weight uint64
 	// Bytes is the command's size in the log.
 	Bytes uint64
+	// RewrittenBytes is the size of the stored fields that the command writes again.
+	RewrittenBytes uint64
+	// Work is what the index must do for the command, given the stored records.
+	Work Work
 	// KeywordBytes is the index memory that the keywords take if all are new, or 0 if
 	// that is unknown. It matters only if Weight exceeds Policy.KeywordWindow.
 	KeywordBytes uint64
@@ -18,10 +22,17 @@ type Request struct {
 	Waited time.Duration
 }
 
+func (r Request) getDiskBytes() uint64 { return r.Bytes + r.RewrittenBytes }
+
+// GetCharge returns what the request adds to LeaderState.PendingCharge once it is admitted.
+func (r Request) GetCharge() Charge { return Charge{r.Work, r.getDiskBytes()} }
+
 // LeaderState is what a shard's leader knows without a report.
 type LeaderState struct {
 	// AppliedWeight is the shard's cumulative weight. PendingWeight is admitted but not yet applied.
 	AppliedWeight, PendingWeight uint64
+	// PendingCharge sums the requests of PendingWeight.
+	PendingCharge Charge
 	// ApplyRate is the weight per second that the leader can apply.
 	ApplyRate float64
 	// LastRead is when the node last served a read.

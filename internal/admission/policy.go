@@ -25,6 +25,7 @@ type Report struct {
 	Serving       bool
 	IndexedWeight uint64
 	Window        uint64
+	WorkWindow    Work
 	DrainRate     float64
 	// RecordLimit is 0 while the replica's index is not loaded.
 	RecordLimit uint64
@@ -69,6 +70,10 @@ type Policy struct {
 	KeywordBytes uint64
 	// ApplyDelay and ScanDelay are the highest of the serving voters, apart from slow machines.
 	ApplyDelay, ScanDelay time.Duration
+
+	// Work must fit the windows of requiredCount of the serving voters.
+	serving       []Report
+	requiredCount int
 }
 
 func (p *Policy) getFloorRate() float64 { return floorShare * p.DrainRate }
@@ -120,7 +125,8 @@ func newPolicy(reports []Report, voterCount int) Policy {
 	slices.Sort(diskWindows)
 	policy.DiskWindow = diskWindows[max(len(diskWindows)-majority, 0)]
 	slices.SortFunc(serving, func(a, b Report) int { return cmp.Compare(b.getLimit(), a.getLimit()) })
-	slowest := serving[min(majority, len(serving))-1]
+	policy.serving, policy.requiredCount = serving, min(majority, len(serving))
+	slowest := serving[policy.requiredCount-1]
 	policy.HasServingReplica = true
 	policy.Limit, policy.ElasticLimit = slowest.getLimit(), slowest.getElasticLimit()
 	policy.IndexedWeight, policy.Window, policy.DrainRate = slowest.IndexedWeight, slowest.Window, slowest.DrainRate

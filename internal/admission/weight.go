@@ -5,7 +5,8 @@
 // Work is measured in weight, which accumulates over a shard's life. Each
 // replica reports the weight that its index has reached, and a window: the
 // weight that it can drain in a fraction of the lag bound. A leader admits writes
-// while they stay inside the windows of a majority.
+// while they stay inside the windows of a majority. A rate of weight holds only for
+// the mix that it was measured on, so each kind of Work has a window too.
 package admission
 
 import (
@@ -58,8 +59,8 @@ type Meter struct {
 func (m *Meter) Record(weight uint64, busy time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.weight += float64(weight)
 	// One stall, such as a process pause, may halve the estimate but not erase it.
+	m.weight += float64(weight) * float64(meterHorizon) / float64(max(busy, meterHorizon))
 	m.busy += min(busy, meterHorizon)
 	if m.busy > meterHorizon {
 		m.weight *= float64(meterHorizon) / float64(m.busy)

@@ -21,24 +21,39 @@ type Load struct {
 	// DrainRate is the weight per second that the replica can apply and index,
 	// with tombstone reclamation included.
 	DrainRate float64
+	WorkRates WorkRates
 	// CompactionDebt rises from 0 to 1 as the base store approaches a stall.
 	CompactionDebt float64
+}
+
+// getBacklogSeconds returns the time that the replica's backlog may take to drain.
+func (l Load) getBacklogSeconds() float64 {
+	target := targetLagFraction * l.LagBound.Seconds()
+	// A lag above the target shows that a rate is too high: close the window
+	// by the time the lag is twice the target.
+	return target * min(max(2-l.Lag.Seconds()/target, 0), 1)
+}
+
+// ComputeWorkWindow returns the amount of each kind that may be admitted, if it is the only kind,
+// beyond what the replica has indexed. Each amount is at least 1.
+func ComputeWorkWindow(load Load) (window Work) {
+	for kind, rate := range load.WorkRates {
+		window[kind] = max(uint64(rate*load.getBacklogSeconds()), 1)
+	}
+	return window
 }
 
 // ComputeWindow returns the weight that may be admitted beyond what the replica
 // has indexed.
 func ComputeWindow(load Load) uint64 {
-	target := targetLagFraction * load.LagBound.Seconds()
-	// A lag above the target shows that DrainRate is too high: close the window
-	// by the time the lag is twice the target.
-	lagFactor := min(max(2-load.Lag.Seconds()/target, 0), 1)
-	if lagFactor == 0 {
+	backlogSeconds := load.getBacklogSeconds()
+	if backlogSeconds == 0 {
 		return 0
 	}
 	// The cube matters because a window still passes the full rate until it
 	// shrinks to the weight admitted between two reports.
 	headroom := 1 - load.CompactionDebt
-	window := load.DrainRate * target * lagFactor * headroom * headroom * headroom
+	window := load.DrainRate * backlogSeconds * headroom * headroom * headroom
 	return max(uint64(window), minWindow)
 }
 

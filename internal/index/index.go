@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -78,6 +79,7 @@ type Index struct {
 
 	batch   batch
 	yielder concurrent.Yielder
+	meters  admission.WorkMeters
 }
 
 // New returns an empty index.

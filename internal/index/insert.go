@@ -115,9 +115,11 @@ func (x *Index) linkEmbeddings(changes []netChange) error {
 	}
 	defer clear(b.embeddings)
 	b.newSlots = slices.Grow(b.newSlots[:0], len(changes))[:len(changes)]
+	start, liveCount := time.Now(), x.graph.GetStats().LiveCount
 	if err := x.graph.InsertBatch(b.embeddings, b.hints, b.newSlots); err != nil {
 		return err
 	}
+	x.recordGraphWork(x.graph.GetStats().LiveCount-liveCount, time.Since(start))
 	for i, slot := range b.newSlots {
 		changes[i].slot = slot
 	}

@@ -33,8 +33,8 @@ func (x *Index) writeOtherRows() error {
 	return x.writeRows(writes)
 }
 
-// writeRows applies changes to the table and the links, a slice at a time.
-func (x *Index) writeRows(changes []netChange) error {
+// writeSlices applies changes to the table and the links, a slice at a time.
+func (x *Index) writeSlices(changes []netChange) error {
 	for len(changes) > 0 {
 		var err error
 		length := min(len(changes), changesPerParallelSlice)

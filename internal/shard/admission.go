@@ -57,7 +57,7 @@ func (s *Set) GetApplyDelay() (delay time.Duration) {
 	return delay
 }
 
-// Propose submits command for admission and then for the log, without blocking.
+// Propose submits command for admission and then for the log. It blocks only to read stored records.
 // Proposal.Wait returns a refusal.
 func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal {
 	proposal := &Proposal{command: command, done: make(chan struct{}), submittedAt: time.Now()}
@@ -71,6 +71,12 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 		close(proposal.done)
 		return proposal
 	}
+	estimate, err := statemachine.EstimateCost(command, r.set.config.Builder.GetSchema(), r.set.config.Store)
+	if err != nil {
+		r.finishProposal(proposal, apierror.New(apierror.Unavailable, "shard %d could not read a stored record: %v", r.id, err))
+		return proposal
+	}
+	proposal.request.Work, proposal.request.RewrittenBytes = estimate.Work, estimate.RewrittenBytes
 	p := &r.proposer
 	p.mutex.Lock()
 	action := r.decideLocked(proposal)
@@ -117,6 +123,7 @@ func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
 		proposal.shortage, proposal.dueAt = decision.Shortage, now.Add(decision.Delay)
 		p.queue = append(p.queue, proposal)
 		p.pendingWeight += request.Weight
+		p.pendingCharge = p.pendingCharge.Add(request.GetCharge())
 	case admission.Wait:
 		r.scheduleDecisionLocked(now.Add(decision.Delay))
 	case admission.Refuse:
@@ -151,7 +158,7 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 
 func (r *Replica) getLeaderStateLocked() admission.LeaderState {
 	return admission.LeaderState{
-		AppliedWeight: r.GetState().Weight, PendingWeight: r.proposer.pendingWeight,
+		AppliedWeight: r.GetState().Weight, PendingWeight: r.proposer.pendingWeight, PendingCharge: r.proposer.pendingCharge,
 		ApplyRate: r.GetApplyRate(), LastRead: *r.set.lastRead.Load(),
 	}
 }

@@ -98,8 +98,9 @@ type proposer struct {
 	decisionTimer  *time.Timer
 	// queue holds the admitted commands that are not yet in an entry.
 	queue []*Proposal
-	// pendingWeight sums the commands that are queued or in flight.
+	// pendingWeight and pendingCharge sum the commands that are queued or in flight.
 	pendingWeight uint64
+	pendingCharge admission.Charge
 	inFlightCount int
 	// nextEntryAt is when a small entry may be proposed. timer fires then.
 	nextEntryAt time.Time
@@ -250,6 +251,7 @@ func (r *Replica) completeEntry(proposals []*Proposal, result any, err error) bo
 				r.id, proposal.request.Weight, p.pendingWeight)
 		}
 		p.pendingWeight -= proposal.request.Weight
+		p.pendingCharge = p.pendingCharge.Subtract(proposal.request.GetCharge())
 		if err != nil {
 			r.finishProposal(proposal, r.convertProposalError(err))
 		} else {

@@ -152,6 +152,14 @@ func (b *Builder) GetIndexStats() index.Stats {
 // GetDrainRate returns the admission weight per second that the builder can index.
 func (b *Builder) GetDrainRate() float64 { return b.meter.GetRate() }
 
+// GetWorkRates returns the index's rates, which are zero until it is loaded.
+func (b *Builder) GetWorkRates() admission.WorkRates {
+	if current := b.run.Load(); current != nil {
+		return current.index.GetWorkRates()
+	}
+	return admission.WorkRates{}
+}
+
 // SaveCheckpoint writes a checkpoint now, so that the next start replays little.
 func (b *Builder) SaveCheckpoint(ctx context.Context) error {
 	return b.withRun(ctx, func(ctx context.Context, current *run) error { return current.saveCheckpoint(ctx) })

@@ -2351,6 +2351,9 @@ type ReplicaReport struct {
 	// The bytes of commands beyond indexed_weight that fit the shard's share of the
 	// free disk. Release 0.3.0 sets only NodeReport.disk_full.
 	DiskWindow *uint64 `protobuf:"varint,15,opt,name=disk_window,json=diskWindow,proto3,oneof" json:"disk_window,omitempty"`
+	// For each kind of admission.Work, the amount that may be admitted beyond
+	// indexed_weight. Releases before 0.5.0 send none.
+	WorkWindows []uint64 `protobuf:"varint,22,rep,packed,name=work_windows,json=workWindows,proto3" json:"work_windows,omitempty"`
 	// The replica differs from the majority of its shard.
 	Diverged bool `protobuf:"varint,20,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The replica differs from another, and no majority agrees.
@@ -2478,6 +2481,13 @@ func (x *ReplicaReport) GetDiskWindow() uint64 {
 		return *x.DiskWindow
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetWorkWindows() []uint64 {
+	if x != nil {
+		return x.WorkWindows
+	}
+	return nil
 }
 
 func (x *ReplicaReport) GetDiverged() bool {
@@ -2913,7 +2923,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"newShardId\"D\n" +
 	"\rSplitResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetReportRequest\"\xad\x04\n" +
+	"\x10GetReportRequest\"\xd0\x04\n" +
 	"\rReplicaReport\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12 \n" +
@@ -2932,7 +2942,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rentry_version\x18\v \x01(\rR\fentryVersion\x12#\n" +
 	"\rkeyword_bytes\x18\f \x01(\x04R\fkeywordBytes\x12$\n" +
 	"\vdisk_window\x18\x0f \x01(\x04H\x00R\n" +
-	"diskWindow\x88\x01\x01\x12\x1a\n" +
+	"diskWindow\x88\x01\x01\x12!\n" +
+	"\fwork_windows\x18\x16 \x03(\x04R\vworkWindows\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
 	"\f_disk_window\"\xbb\b\n" +

@@ -79,7 +79,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 
 	// Keys are hashed, so a shard's share of records and of work follows its range.
-	totalFraction := 0.0
+	totalFraction, workRates := 0.0, data.Builder.GetWorkRates()
 	for _, replica := range replicas {
 		totalFraction += replica.GetState().Range.Fraction()
 	}
@@ -88,12 +88,13 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		share := state.Range.Fraction() / totalFraction
 		load := admission.Load{
 			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt,
-			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()),
+			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()), WorkRates: workRates.Scale(share),
 		}
+		workWindow := admission.ComputeWorkWindow(load)
 		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
 			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
 			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
-			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion,
+			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion, WorkWindows: workWindow[:],
 			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
 			RecordLimit:   uint64(share * float64(stats.RecordCapacity)),
 			DiskWindow:    new(uint64(share * float64(diskWindow))),

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // An entry commits atomically, and an operation of a few bytes copies all fields of its record several times.
@@ -29,5 +30,7 @@ func (t *transaction) isEntryFull() bool {
 }
 
 func (t *transaction) countFieldBytes(target *row) {
-	t.entryFieldBytes += max(0, len(target.record.Fields)-uncountedFieldBytes)
+	t.entryFieldBytes += getCountedFieldBytes(target.record.Fields)
 }
+
+func getCountedFieldBytes(fields record.Fields) int { return max(0, len(fields)-uncountedFieldBytes) }

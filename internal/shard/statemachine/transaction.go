@@ -96,7 +96,10 @@ func (t *transaction) closeView() {
 
 // prefetchRows announces the reads of the records that commands name.
 func (t *transaction) prefetchRows(commands ...Command) {
-	var keys []record.Key
+	t.getView().Prefetch(listKeys(commands...), store.Parts{})
+}
+
+func listKeys(commands ...Command) (keys []record.Key) {
 	for _, command := range commands {
 		switch command := command.(type) {
 		case *Write:
@@ -107,7 +110,7 @@ func (t *transaction) prefetchRows(commands ...Command) {
 			keys = append(keys, command.Keys...)
 		}
 	}
-	t.getView().Prefetch(keys, store.Parts{})
+	return keys
 }
 
 // accessRow makes the row of key available to getRow, and counts it toward the entry's limit.

@@ -1,0 +1,93 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// The kinds of index work. Their relative costs depend on the schema, the data and the machine,
+// so each has its own measured rate, which work of the other kinds cannot raise.
+// Their order is part of the peer protocol.
+const (
+	// GraphWork is the insertion of new embeddings, by ComputeGraphWork.
+	GraphWork = iota
+	// ChangedEntryWork is the addition and removal of field entries, by ComputeEntryWork.
+	ChangedEntryWork
+	// UnchangedEntryWork is the comparison of the other entries of a changed record, by ComputeEntryWork.
+	UnchangedEntryWork
+	workKindCount
+)
+
+// These divisors make initialRate low enough for each kind.
+const dimensionsPerWork, entriesPerWork = 8, 4
+
+// Work holds an amount of each kind.
+type Work [workKindCount]uint64
+
+// WorkRates holds the amount of each kind that an index completes in a second spent only on that kind.
+type WorkRates [workKindCount]float64
+
+// Scale returns the rates multiplied by factor.
+func (r WorkRates) Scale(factor float64) WorkRates {
+	for kind := range r {
+		r[kind] *= factor
+	}
+	return r
+}
+
+// WorkMeters holds a Meter for each kind.
+type WorkMeters [workKindCount]Meter
+
+// GetRates returns the rate of each meter.
+func (m *WorkMeters) GetRates() (rates WorkRates) {
+	for kind := range m {
+		rates[kind] = m[kind].GetRate()
+	}
+	return rates
+}
+
+// ComputeGraphWork returns the work of inserting one embedding without a hint.
+func ComputeGraphWork(dimensions int) uint64 {
+	return uint64(max(dimensions/dimensionsPerWork, embeddingWeight))
+}
+
+// ComputeEntryWork returns the work of entryCount entries.
+func ComputeEntryWork(entryCount int) uint64 {
+	return uint64(entryCount+entriesPerWork-1) / entriesPerWork
+}
+
+// CountEntries returns the number of index entries of value: one for a scalar, and one for each list element.
+func CountEntries(value record.Value) int {
+	if value.IsAbsent() {
+		return 0
+	}
+	return max(value.CountElements(), 1)
+}
+
+// computeUsage returns the fraction of window that w fills. The kinds share the index's time, so their
+// fractions add up. A kind with a window of 0, as from a node before release 0.5.0, is not limited.
+func (w Work) computeUsage(window Work) (usage float64) {
+	for kind, amount := range w {
+		if window[kind] > 0 {
+			usage += float64(amount) / float64(window[kind])
+		}
+	}
+	return usage
+}
+
+// getEffectiveWeight raises admittedWeight until it fills the same fraction of the majority's window
+// as the unindexed work fills of the majority's work windows.
+func (c *Controller) getEffectiveWeight(admittedWeight uint64) uint64 {
+	policy := &c.policy
+	if !policy.HasServingReplica {
+		return admittedWeight
+	}
+	usages := make([]float64, 0, 8)
+	for i := range policy.serving {
+		report := &policy.serving[i]
+		usages = append(usages, c.ledger.getUnreported(report.IndexedWeight).work.computeUsage(report.WorkWindow))
+	}
+	slices.Sort(usages)
+	return max(admittedWeight, policy.IndexedWeight+uint64(usages[policy.requiredCount-1]*float64(policy.Window)))
+}

@@ -1,0 +1,103 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newWorkReport returns a report whose weight window was measured on very cheap work.
+func newWorkReport(indexedWeight uint64, window Work) Report {
+	const unlimited = 1 << 40
+	return Report{
+		Serving: true, IndexedWeight: indexedWeight, WorkWindow: window,
+		Window: unlimited, DrainRate: unlimited, KeywordWindow: unlimited, DiskWindow: unlimited,
+	}
+}
+
+// admitUntilRefusal leaves the admitted requests pending, and stops after 1,000.
+func admitUntilRefusal(controller *Controller, leader *LeaderState, request Request) (count int) {
+	for ; count < 1000 && controller.Decide(testStart, *leader, request).Action == Admit; count++ {
+		leader.PendingWeight += request.Weight
+		leader.PendingCharge = leader.PendingCharge.Add(request.GetCharge())
+	}
+	return count
+}
+
+func TestLagBoundHoldsAfterAbruptChangesOfTheMix(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		load := Load{LagBound: testLagBound}
+		for kind := range load.WorkRates {
+			load.WorkRates[kind] = float64(int(1000) << random.IntN(8))
+		}
+		var controller Controller
+		var indexedAt []time.Time
+		now, idleAt, indexedCount := testStart, testStart, 0
+		for range 8 {
+			request, cost := Request{Weight: 1}, time.Duration(0)
+			for _, kind := range random.Perm(workKindCount)[random.IntN(workKindCount):] {
+				request.Work[kind] = 100
+				cost += convertToDuration(100, load.WorkRates[kind])
+			}
+			for step := range 500 {
+				now = now.Add(testStep)
+				for indexedCount < len(indexedAt) && !indexedAt[indexedCount].After(now) {
+					indexedCount++
+				}
+				leader := LeaderState{AppliedWeight: uint64(len(indexedAt))}
+				if step%10 == 0 {
+					controller.Update(now, leader, []Report{newWorkReport(uint64(indexedCount), ComputeWorkWindow(load))}, 1)
+				}
+				for i := 0; i < 20 && controller.Decide(now, leader, request).Action == Admit; i++ {
+					idleAt = now.Add(max(idleAt.Sub(now), 0) + cost)
+					indexedAt = append(indexedAt, idleAt)
+					leader.AppliedWeight++
+				}
+				require.Less(t, idleAt.Sub(now), testLagBound/2, "seed %d", seed)
+				require.True(t, idleAt.After(now), "seed %d: the index is idle in an overload", seed)
+			}
+		}
+	}
+}
+
+func TestWorkMustFitTheWindowsOfAMajority(t *testing.T) {
+	request := Request{Weight: 1, Work: Work{GraphWork: 16}}
+	for expected, windows := range map[int][]uint64{8: {16, 128, 256}, 16: {16, 0, 256}, 1000: {16, 0, 0}} {
+		var reports []Report
+		for _, window := range windows {
+			reports = append(reports, newWorkReport(0, Work{GraphWork: window}))
+		}
+		require.Equal(t, expected, admitUntilRefusal(newController(reports...), &LeaderState{ApplyRate: 1e9}, request))
+	}
+}
+
+func TestWorkIsChargedUntilItIsAppliedAndIndexed(t *testing.T) {
+	var controller Controller
+	leader := LeaderState{ApplyRate: 1e9}
+	countAdmitted := func(indexedWeight uint64) int {
+		controller.Update(testStart, leader, []Report{newWorkReport(indexedWeight, Work{ChangedEntryWork: 128})}, 1)
+		return admitUntilRefusal(&controller, &leader, Request{Weight: 1, Work: Work{ChangedEntryWork: 16}})
+	}
+	require.Equal(t, 8, countAdmitted(0))
+	leader.AppliedWeight = 1000
+	require.Zero(t, countAdmitted(1000), "the weight of removed lists does not release pending work")
+	leader = LeaderState{ApplyRate: 1e9, AppliedWeight: 2000}
+	require.Zero(t, countAdmitted(1000))
+	require.Equal(t, 8, countAdmitted(2000))
+}
+
+func TestRewrittenBytesCountAgainstTheDiskWindow(t *testing.T) {
+	patch := Request{Weight: 1, Bytes: 10, RewrittenBytes: 240}
+	require.Equal(t, 4, admitUntilRefusal(newController(newDiskReport(1000)), &LeaderState{ApplyRate: 1e9}, patch))
+}
+
+func TestMeterDoesNotOverstateTheRateOfLongPeriods(t *testing.T) {
+	var meter Meter
+	for range 10 {
+		meter.Record(4*initialRate, 4*time.Second)
+	}
+	require.InEpsilon(t, initialRate, meter.GetRate(), 0.01)
+}

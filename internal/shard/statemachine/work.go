@@ -1,0 +1,119 @@
+package statemachine
+
+import (
+	"bytes"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+// Within these limits of a schema, weight describes the work on any record's fields, so no record is read.
+const maxNarrowFieldCount, maxNarrowFieldsBytes = 8, 1024
+
+// Estimate is what a command will cost beyond its log entry.
+type Estimate struct {
+	Work admission.Work
+	// RewrittenBytes is the size of the stored fields that patches write again.
+	RewrittenBytes uint64
+}
+
+// EstimateCost compares command with the records that source holds now.
+func EstimateCost(command Command, schema *record.Schema, source *store.Store) (Estimate, error) {
+	e := estimator{schema: schema, maxFieldsBytes: schema.ComputeMaxFieldsBytes()}
+	var err error
+	if len(schema.Fields) <= maxNarrowFieldCount && e.maxFieldsBytes <= maxNarrowFieldsBytes {
+		err = e.addCommand(command)
+	} else {
+		err = source.WithView(func(view *store.View) error {
+			e.view = view
+			return e.addCommand(command)
+		})
+	}
+	e.Work[admission.ChangedEntryWork] = admission.ComputeEntryWork(e.changedCount)
+	e.Work[admission.UnchangedEntryWork] = admission.ComputeEntryWork(e.unchangedCount)
+	return e.Estimate, err
+}
+
+type estimator struct {
+	Estimate
+	schema         *record.Schema
+	maxFieldsBytes int
+	// view is nil for a narrow schema.
+	view *store.View
+	// changedCount and unchangedCount count index entries.
+	changedCount, unchangedCount int
+	// entryFieldBytes is that of a transaction in which the command has an entry to itself.
+	entryFieldBytes int
+}
+
+// addCommand omits the operations that apply will defer, because they are admitted again.
+func (e *estimator) addCommand(command Command) (err error) {
+	if e.view != nil {
+		e.view.Prefetch(listKeys(command), store.Parts{})
+	}
+	switch command := command.(type) {
+	case *Write:
+		for i := 0; i < len(command.operations) && err == nil && e.entryFieldBytes < maxEntryFieldBytes; i++ {
+			err = e.readAndAddOperation(&command.operations[i])
+		}
+	case *Purge:
+		for i := 0; i < len(command.Keys) && err == nil && e.entryFieldBytes < maxEntryFieldBytes; i++ {
+			err = e.readAndAddOperation(&record.Operation{Kind: record.Delete, Key: command.Keys[i]})
+		}
+	case *Restore:
+		for i := 0; command.Records != nil && i < len(command.Records.operations); i++ {
+			e.addOperation(&command.Records.operations[i], nil)
+		}
+	}
+	return err
+}
+
+func (e *estimator) readAndAddOperation(operation *record.Operation) error {
+	var stored record.Record
+	if e.view != nil {
+		encoded, err := e.view.GetRecord(operation.Key)
+		if err == nil && encoded != nil {
+			stored, err = record.DecodeRecord(encoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	e.addOperation(operation, stored.Fields)
+	return nil
+}
+
+func (e *estimator) addOperation(operation *record.Operation, stored record.Fields) {
+	if len(operation.Embedding) > 0 {
+		e.Work[admission.GraphWork] += admission.ComputeGraphWork(e.schema.Dimensions)
+	}
+	keepsFields := operation.Kind == record.Patch && !operation.ReplaceFields
+	if e.view == nil {
+		if keepsFields {
+			e.RewrittenBytes += uint64(e.maxFieldsBytes)
+		}
+		return
+	}
+	e.entryFieldBytes += getCountedFieldBytes(stored)
+	omittedCount := 0
+	for _, value := range stored.All() {
+		omittedCount += admission.CountEntries(value)
+	}
+	for id, value := range operation.Fields.All() {
+		previous := stored.Get(id)
+		previousCount := admission.CountEntries(previous)
+		omittedCount -= previousCount
+		if value.Type == previous.Type && value.Int64 == previous.Int64 && bytes.Equal(value.Keyword, previous.Keyword) {
+			e.unchangedCount += previousCount
+		} else {
+			e.changedCount += previousCount + admission.CountEntries(value)
+		}
+	}
+	if keepsFields {
+		e.unchangedCount += omittedCount
+		e.RewrittenBytes += uint64(len(stored))
+	} else {
+		e.changedCount += omittedCount
+	}
+}

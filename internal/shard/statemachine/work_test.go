@@ -1,0 +1,56 @@
+package statemachine_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+)
+
+func TestCommandsAreChargedForTheRecordsThatTheyTouch(t *testing.T) {
+	const length = record.MaxListLength
+	schema := &record.Schema{Dimensions: 768, Fields: []record.Field{
+		{Type: record.Int64}, {Type: record.Keyword}, {Type: record.KeywordList},
+	}}
+	shard, put := newTestShard(t), newListOperation(record.Put, "a", slices.Repeat([]string{"element"}, length)...)
+	shard.write("", put)
+	estimateCost := func(command statemachine.Command) statemachine.Estimate {
+		estimate, err := statemachine.EstimateCost(command, schema, shard.store)
+		require.NoError(t, err)
+		return estimate
+	}
+	patch := newPriceOperation(record.Patch, "a", 1)
+	for name, test := range map[string]struct {
+		command                                      statemachine.Command
+		changedCount, unchangedCount, rewrittenBytes int
+	}{
+		"price patch":  {machinetest.NewWrite(t, "", patch), 1, length, len(put.Fields)},
+		"list patch":   {machinetest.NewWrite(t, "", newListOperation(record.Patch, "a", "x")), length + 1, 0, len(put.Fields)},
+		"repeated put": {machinetest.NewWrite(t, "", put), 0, length, 0},
+		"smaller put":  {machinetest.NewWrite(t, "", newPriceOperation(record.Put, "a", 1)), length + 1, 0, 0},
+		"delete":       {machinetest.NewWrite(t, "", newDelete("a"), newDelete("absent")), length, 0, 0},
+		"purge":        {&statemachine.Purge{Keys: []record.Key{put.Key}}, length, 0, 0},
+	} {
+		require.Equal(t, statemachine.Estimate{RewrittenBytes: uint64(test.rewrittenBytes), Work: admission.Work{
+			admission.ChangedEntryWork:   admission.ComputeEntryWork(test.changedCount),
+			admission.UnchangedEntryWork: admission.ComputeEntryWork(test.unchangedCount),
+		}}, estimateCost(test.command), name)
+	}
+
+	patch.Fields = nil
+	large := machinetest.NewWrite(t, "", slices.Repeat([]record.Operation{patch}, record.MaxBatchSize)...)
+	estimate := estimateCost(large)
+	appliedCount := shard.apply(large).Errors[0].Index
+	require.EqualValues(t, appliedCount*len(put.Fields), estimate.RewrittenBytes, "deferred operations are not charged")
+
+	put.Embedding = make(record.Embedding, 4*schema.Dimensions)
+	write := machinetest.NewWrite(t, "", put)
+	for _, command := range []statemachine.Command{write, &statemachine.Restore{Records: write}} {
+		require.Equal(t, admission.ComputeGraphWork(768), estimateCost(command).Work[admission.GraphWork])
+	}
+}
