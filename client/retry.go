@@ -93,6 +93,9 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 	remote := rpc[Request, Response]{method: method, request: guardFilter(request), kind: policy.kind}
 	retries := retrier{client: c}
 	silenceTimeout := initialSilenceTimeout
+	if policy.isAtMostOnce {
+		silenceTimeout = maxSilenceTimeout // No retry follows an abandoned attempt.
+	}
 	var target *endpoint
 	var failure *Error
 	mayBeApplied := false
@@ -104,7 +107,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 			result = remote.sendMonitored(ctx, target, silenceTimeout)
 			if time.Since(attemptStart) >= silenceTimeout {
 				// A growing timeout lets the call finish on a slow network or a starved node.
-				silenceTimeout = min(2*silenceTimeout, 2*probeTimeout)
+				silenceTimeout = min(2*silenceTimeout, maxSilenceTimeout)
 			}
 		} else {
 			result = remote.sendHedged(ctx, c.pool, target)
