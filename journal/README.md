@@ -256,6 +256,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R21: no flag could tell `price` from `fields.price`](bug-R21-ignored-column-hides-field.md)
 - [R22: orjson refused a number that keeps its digits](bug-R22-exact-float-breaks-orjson.md)
 - [R23: a legal filter gets HTTP 413 on a small node (open)](bug-R23-legal-filter-is-refused.md)
+- [R24: one unindexed edit made an ordinary search read thousands of records](bug-R24-pending-edit-makes-search-exact.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)

@@ -38,7 +38,7 @@ def send_batches(
     return dict(codes)
 
 
-def measure_lag(cluster: Cluster, run_load: Callable[[], object], existing_id: str = "m0") -> int:
+def measure_lag(cluster: Cluster, run_load: Callable[[], object]) -> int:
     """Writes a marker record every 200 ms during run_load, and queries until every acknowledged marker is returned."""
     acknowledged_at: dict[str, float] = {}
     delays: dict[str, float] = {}
@@ -57,7 +57,7 @@ def measure_lag(cluster: Cluster, run_load: Callable[[], object], existing_id: s
         while not is_done.wait(0.2):
             for shard in cluster.get_status().get("shards", []):
                 shard_lags.append(min(replica["index_lag_ms"] for replica in shard["replicas"]) / 1000)
-            if (status := cluster.send_request("GET", f"/v1/records/{existing_id}")[0]) != 200:
+            if (status := cluster.send_request("GET", "/v1/records/m0")[0]) != 200:
                 failed_reads.append(status)
 
     with ThreadPoolExecutor(3) as pool, contextlib.ExitStack() as cleanup:
