@@ -71,6 +71,7 @@ var scaleCases = []struct {
 	{distribution{"some_huge", vector.L2, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
 	{distribution{"some_huge", vector.Dot, 64, newScaling(5e37, 1, 0.005)}, keepPoint},
 	{distribution{"timestamp", vector.Cosine, 64, addTimestamp}, addTimestamp},
+	{distribution{"timestamp", vector.L2, 64, addTimestamp}, addTimestamp},
 	{distribution{"first_huge", vector.L2, 64, scaleFirstRecords}, keepPoint},
 	{distribution{"huge_query", vector.Dot, 64, newScaling(1e-10, 1, 1)}, newScaling(5e37, 1, 1)},
 	{distribution{"tiny_query", vector.Dot, 64, keepPoint}, newScaling(1e-42, 1, 1)},
