@@ -199,6 +199,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W20: the dry run of `recover` reported a paused survivor as current](bug-W20-dry-run-after-pause.md)
 - [W21: import misread three kinds of unusual files](bug-W21-import-misreads-text.md)
 - [W22: a restore that failed before its first record replaced every version when repeated](bug-W22-restore-replaces-versions.md)
+- [W23: a search for a rare, small component has a recall of 0.17 (open)](bug-W23-ties-hide-rare-components.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B5: embeddings with tied distances made each graph insert 70 times slower](bug-B5-tied-distances.md)
 - [B6: patches during a waiting backfill stopped all index queries](bug-B6-waiting-backfill-outage.md)
