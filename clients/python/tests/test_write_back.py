@@ -2,7 +2,9 @@
 
 import copy
 import json
+import math
 import pickle
+import statistics
 from collections.abc import Callable
 from typing import Any
 
@@ -74,3 +76,32 @@ def test_number_that_keeps_its_digits_behaves_as_a_float(client: Client) -> None
     for convert in (repr, str, hash, bool, json.dumps, "{:.3f}".format):
         assert convert(number) == convert(0.1)
     assert np.array([number]).dtype == np.float64
+
+
+def test_statistics_accepts_a_number_that_keeps_its_digits(client: Client) -> None:
+    client.put("a", payload=orjson.Fragment("[0.10000000000000001, 5.5]"))
+    numbers = client.get("a").payload
+    assert statistics.variance(numbers) == statistics.variance([0.1, 5.5])
+    client.put("a", payload=statistics.mean(numbers))
+    assert client.get("a").payload == 2.8
+    for value in (math.nan, math.inf):
+        with pytest.raises(InvalidArgumentError, match="JSON has no NaN"):
+            client.put("a", payload=statistics.mean([*numbers, value]))
+        with pytest.raises(InvalidArgumentError, match="JSON has no NaN"):
+            client.put("a", payload=type(numbers[0])(value))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+def test_unread_embedding_survives_astype(client: Client, dtype: str) -> None:
+    client.put("a", embedding=[1, 2, 3, 4])
+    record = client.read(["a"])[0]
+    assert record is not None
+    assert record.embedding is not None
+    client.put("a", embedding=record.embedding.astype(dtype))
+    np.testing.assert_array_equal(client.get("a").embedding, [1, 2, 3, 4])
+
+
+def test_conditional_write_refuses_an_empty_matrix(client: Client) -> None:
+    version = client.put("a", embedding=[1, 2, 3, 4])
+    with pytest.raises(InvalidArgumentError, match=r"shape \(0, 4\)"):
+        client.patch("a", embedding=np.empty((0, 4)), if_version=version)

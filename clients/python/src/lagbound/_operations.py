@@ -68,8 +68,8 @@ Operation: TypeAlias = Put | Patch | Delete
 def _has_unread_embedding(operation: Put | Patch) -> bool:
     # JSON turns an unread embedding into []. Outside a write-back, that is more likely a mistake.
     embedding = operation.embedding
-    is_empty = not embedding if isinstance(embedding, list) else getattr(embedding, "size", 1) == 0
-    return is_unread_embedding(embedding) or (is_empty and bool(operation.if_version))
+    shape = (len(embedding),) if isinstance(embedding, list) else getattr(embedding, "shape", None)
+    return is_unread_embedding(embedding) or (shape == (0,) and bool(operation.if_version))
 
 
 def _convert_content(operation: Put | Patch) -> dict[str, object]:

@@ -28,11 +28,19 @@ _IS_ENCODING_REQUEST = ContextVar("is_encoding_request", default=False)
 class _ExactFloat(float, enum.ReprEnum):
     """A JSON number that float64 rounds. It keeps its text, so that a write does not change it.
 
-    It is an enumeration without members, because orjson refuses every other subclass of float.
+    It is an enumeration, because orjson refuses every other subclass of float.
     """
+
+    # A call of the class reaches _missing_ only if it has a member. No argument equals NaN.
+    UNUSED = float("nan")
 
     text: str
     _value_: object
+
+    @classmethod
+    def _missing_(cls, value: Any) -> "_ExactFloat":  # noqa: ANN401
+        """Convert `value` as float does: the statistics module calls type(number)(result)."""
+        return _create_exact_float(repr(float(value)))
 
     @property
     def value(self) -> Any:  # noqa: ANN401
@@ -46,6 +54,13 @@ class _ExactFloat(float, enum.ReprEnum):
         return _parse_float, (self.text,)
 
 
+def _create_exact_float(text: str) -> _ExactFloat:
+    number = float.__new__(_ExactFloat, text)
+    number.text = number._name_ = text
+    number._value_ = float(text)
+    return number
+
+
 def _parse_float(text: str) -> float:
     # Float64 keeps 15 decimal digits.
     if len(text) <= 16 and "e" not in text and "E" not in text:
@@ -53,10 +68,7 @@ def _parse_float(text: str) -> float:
     with contextlib.suppress(ArithmeticError):  # Decimal limits the exponent.
         if Decimal(repr(float(text))) == Decimal(text):
             return float(text)
-    number = float.__new__(_ExactFloat, text)
-    number.text = number._name_ = text
-    number._value_ = float(text)
-    return number
+    return _create_exact_float(text)
 
 
 # orjson would round integers outside 64 bits, and reject numbers outside float64.
@@ -75,16 +87,22 @@ class Unchanged(enum.StrEnum):
 
 UNCHANGED: Final = Unchanged.UNCHANGED
 
-# The embedding of a record that was read without `with_embedding`. Copies and pickles keep
-# the metadata, which distinguishes it from an array that is empty by mistake.
-UNREAD_EMBEDDING: Final = np.empty(0, np.dtype(np.float32, metadata={"lagbound": "unread"}))
+
+class _UnreadEmbedding(np.ndarray[Any, np.dtype[np.float32]]):
+    """The embedding of a record that was read without `with_embedding`."""
+
+
+# Its class or its metadata distinguishes it from an array that is empty by mistake.
+# astype keeps only the class, and np.array only the metadata.
+UNREAD_EMBEDDING: Final = _UnreadEmbedding(0, np.dtype(np.float32, metadata={"lagbound": "unread"}))
 
 
 def is_unread_embedding(embedding: object) -> bool:
     """Report whether `embedding` equals UNREAD_EMBEDDING, with which a write keeps the part."""
-    if not isinstance(embedding, np.ndarray):
+    if not isinstance(embedding, np.ndarray) or embedding.size > 0:
         return False
-    return bool(embedding.size == 0 and embedding.dtype.metadata == UNREAD_EMBEDDING.dtype.metadata)
+    has_metadata = bool(embedding.dtype.metadata == UNREAD_EMBEDDING.dtype.metadata)
+    return has_metadata or isinstance(embedding, _UnreadEmbedding)
 
 
 def _convert_unsupported(value: object) -> object:
@@ -104,7 +122,9 @@ def _convert_unsupported(value: object) -> object:
 
 def _reject_implicit_null(path: str, value: object) -> None:
     """Reject the values other than None that orjson encodes as null, or as the earliest date."""
-    if isinstance(value, str | int | _ExactFloat):
+    # The text 1e999 is valid JSON, unlike inf and nan.
+    is_json_number = isinstance(value, _ExactFloat) and value.text[-1].isdigit()
+    if is_json_number or isinstance(value, str | int):
         return
     if isinstance(value, float | np.floating) and not math.isfinite(value):
         raise InvalidArgumentError(
