@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,24 +14,27 @@ import (
 )
 
 func TestStatusCountsRecordsOnceAndMarksDownNodes(t *testing.T) {
-	f := newFixture(t, 3)
-	f.loadListings(100)
-	f.change(func(data *fakeData) { data.splitShard(0); data.paused[3] = true })
-	status, err := f.Status(t.Context(), &lagboundv1.StatusRequest{})
-	require.NoError(t, err)
-	require.EqualValues(t, 100, status.RecordCount)
-	require.Empty(t, status.MissingShards)
-	require.EqualValues(t, 4, status.TombstoneCount)
-	require.EqualValues(t, 2, status.MaxIndexLagMs)
-	require.Equal(t, lagboundv1.NodeState_NODE_STATE_DOWN, status.Nodes[2].State)
-	require.EqualValues(t, 4, status.Nodes[2].ReplicaCount)
-	var leaders []string
-	for _, shard := range status.Shards {
-		leaders = append(leaders, shard.Leader)
-		require.Equal(t, lagboundv1.ReplicaState_REPLICA_STATE_SERVING, shard.Replicas[0].State)
-		require.Equal(t, lagboundv1.ReplicaState_REPLICA_STATE_DOWN, shard.Replicas[2].State)
-	}
-	require.Equal(t, []string{"n1", "n2", "", "n1"}, leaders)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.loadListings(100)
+		f.change(func(data *fakeData) { data.splitShard(0); data.paused[3] = true })
+		status, err := f.Status(t.Context(), &lagboundv1.StatusRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, 100, status.RecordCount)
+		require.Empty(t, status.MissingShards)
+		require.EqualValues(t, 4, status.TombstoneCount)
+		require.EqualValues(t, 2, status.MaxIndexLagMs)
+		require.Equal(t, lagboundv1.NodeState_NODE_STATE_DOWN, status.Nodes[2].State)
+		require.EqualValues(t, 4, status.Nodes[2].ReplicaCount)
+		var leaders []string
+		for _, shard := range status.Shards {
+			leaders = append(leaders, shard.Leader)
+			require.Equal(t, lagboundv1.ReplicaState_REPLICA_STATE_SERVING, shard.Replicas[0].State)
+			require.Equal(t, lagboundv1.ReplicaState_REPLICA_STATE_DOWN, shard.Replicas[2].State)
+		}
+		require.Equal(t, []string{"n1", "n2", "", "n1"}, leaders)
+	})
 }
 
 func TestStatusNamesTheShardsThatItsRecordCountOmits(t *testing.T) {
@@ -51,68 +55,85 @@ func TestStatusNamesTheShardsThatItsRecordCountOmits(t *testing.T) {
 }
 
 func TestGetRoutesNamesCurrentLeaders(t *testing.T) {
-	f := newFixture(t, 3)
-	f.change(func(data *fakeData) { data.shards[0].electLeader(3) })
-	response, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
-	require.NoError(t, err)
-	require.Len(t, response.Routes, 3)
-	require.Equal(t, "address3", response.Routes[0].GrpcAddress)
-	require.Equal(t, f.metadata.state.Load().Shards[1].Range.First, response.Routes[1].FirstHash)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.change(func(data *fakeData) { data.shards[0].electLeader(3) })
+		response, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+		require.NoError(t, err)
+		require.Len(t, response.Routes, 3)
+		require.Equal(t, "address3", response.Routes[0].GrpcAddress)
+		require.Equal(t, f.metadata.state.Load().Shards[1].Range.First, response.Routes[1].FirstHash)
+	})
 }
 
 func TestVerifyComparesReplicasThroughSplit(t *testing.T) {
-	f := newFixture(t, 3)
-	f.loadListings(100)
-	f.change(func(data *fakeData) { data.splitShard(1) })
-	response, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
-	require.NoError(t, err)
-	require.Equal(t, (&lagboundv1.VerifyResponse{Consistent: true, RecordCount: 100}).String(), response.String())
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.loadListings(100)
+		f.change(func(data *fakeData) { data.splitShard(1) })
+		response, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.Equal(t, (&lagboundv1.VerifyResponse{Consistent: true, RecordCount: 100}).String(), response.String())
 
-	f.change(func(data *fakeData) { data.diverged[2] = true })
-	response, err = f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
-	require.NoError(t, err)
-	require.Equal(t, (&lagboundv1.VerifyResponse{RecordCount: 100, StaleCount: 1, DivergedReplicaCount: 4}).String(), response.String())
+		f.change(func(data *fakeData) { data.diverged[2] = true })
+		response, err = f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.Equal(t, (&lagboundv1.VerifyResponse{RecordCount: 100, StaleCount: 1, DivergedReplicaCount: 4}).String(), response.String())
+	})
 }
 
 func TestVerifyRetriesLostChecksumUnderNewID(t *testing.T) {
-	f := newFixture(t, 1)
-	f.retryTimeout = retryTimeout // A third of it passes between two attempts.
-	f.change(func(data *fakeData) {
-		data.afterCall = func(fakeCall) error {
-			data.afterCall = nil
-			return errors.New("connection reset")
-		}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.change(func(data *fakeData) {
+			data.afterCall = func(fakeCall) error {
+				data.afterCall = nil
+				return errors.New("connection reset")
+			}
+		})
+		response, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.True(t, response.Consistent)
+		calls := takeCalls[*peerpb.StartChecksumRequest](f)[1]
+		require.Len(t, calls, 2)
+		require.NotEqual(t, calls[0].ChecksumId, calls[1].ChecksumId)
 	})
-	response, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
-	require.NoError(t, err)
-	require.True(t, response.Consistent)
-	calls := takeCalls[*peerpb.StartChecksumRequest](f)[1]
-	require.Len(t, calls, 2)
-	require.NotEqual(t, calls[0].ChecksumId, calls[1].ChecksumId)
 }
 
 func TestVerifyFailsIfReplicaIsUnreachable(t *testing.T) {
-	f := newFixture(t, 3)
-	f.retryTimeout = 300 * time.Millisecond
-	f.transports[3].Close()
-	f.change(func(data *fakeData) { data.shards[2].electLeader(1) })
-	_, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
-	require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "node n3")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.retryTimeout = 300 * time.Millisecond
+		f.transports[3].Close()
+		f.change(func(data *fakeData) { data.shards[2].electLeader(1) })
+		_, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "node n3")
+	})
 }
 
 func TestDecommissionReportsBadNames(t *testing.T) {
-	f := newFixture(t, 1)
-	_, err := f.Decommission(t.Context(), &lagboundv1.DecommissionRequest{})
-	requireCode(t, apierror.InvalidArgument, err)
-	_, err = f.Decommission(t.Context(), &lagboundv1.DecommissionRequest{Name: "n9"})
-	requireCode(t, apierror.NotFound, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		_, err := f.Decommission(t.Context(), &lagboundv1.DecommissionRequest{})
+		requireCode(t, apierror.InvalidArgument, err)
+		_, err = f.Decommission(t.Context(), &lagboundv1.DecommissionRequest{Name: "n9"})
+		requireCode(t, apierror.NotFound, err)
+	})
 }
 
 func TestGetRoutesOmitsTheOldAddressOfAMovedLeader(t *testing.T) {
-	f := newFixture(t, 1)
-	f.transports[1].SetAddress(1, "moved:1")
-	response, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
-	require.NoError(t, err)
-	require.Len(t, response.Routes, 1)
-	require.Empty(t, response.Routes[0].GrpcAddress)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.transports[1].SetAddress(1, "moved:1")
+		response, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+		require.NoError(t, err)
+		require.Len(t, response.Routes, 1)
+		require.Empty(t, response.Routes[0].GrpcAddress)
+	})
 }

@@ -46,17 +46,20 @@ func TestOnlyConcurrentQueriesOfALargeClusterWait(t *testing.T) {
 }
 
 func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
-	f := newFixture(t, 15)
-	f.loadListings(200)
-	f.deleteUnindexed(50)
-	routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
-	require.NoError(t, err)
-	require.EqualValues(t, 1000, routes.GetQueryTurnUs())
-	f.change(func(data *fakeData) { data.paused[4] = true })
-	f.batcher.busyUntil = time.Now().Add(time.Hour)
-	concurrent.RunParallel(20, func(int) {
-		response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
-		assert.NoError(t, err)
-		assert.Equal(t, listIDs(50, 60), extractIDs(response.GetRecords()))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 15)
+		f.loadListings(200)
+		f.deleteUnindexed(50)
+		routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, 1000, routes.GetQueryTurnUs())
+		f.change(func(data *fakeData) { data.paused[4] = true })
+		f.batcher.busyUntil = time.Now().Add(time.Hour)
+		concurrent.RunParallel(20, func(int) {
+			response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
+			assert.NoError(t, err)
+			assert.Equal(t, listIDs(50, 60), extractIDs(response.GetRecords()))
+		})
 	})
 }

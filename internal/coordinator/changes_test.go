@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -44,65 +45,77 @@ func (f *fixture) openFeed(isRefused func(context.Context, *peerpb.ScanChangesRe
 }
 
 func TestPagesDoNotWaitAgainForASilentShard(t *testing.T) {
-	const pageCount = 20
-	f := newFixture(t, 3)
-	var callCount atomic.Int64
-	request := f.openFeed(func(ctx context.Context, request *peerpb.ScanChangesRequest) bool {
-		if request.Range.First == 0 && callCount.Add(1) > 3 {
-			<-ctx.Done()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const pageCount = 20
+		f := newFixture(t, 3)
+		var callCount atomic.Int64
+		request := f.openFeed(func(ctx context.Context, request *peerpb.ScanChangesRequest) bool {
+			if request.Range.First == 0 && callCount.Add(1) > 3 {
+				<-ctx.Done()
+			}
+			return request.Range.First == 0
+		})
+		for range pageCount {
+			f.changeLog.lastSequence.Add(1)
+			page, err := f.ReadChanges(t.Context(), request)
+			require.NoError(t, err)
+			require.Len(t, page.Changes, 2)
+			require.Equal(t, []uint64{1}, page.MissingShards)
+			require.Less(t, callCount.Load(), int64(pageCount))
+			request.Cursor = page.Cursor
 		}
-		return request.Range.First == 0
-	})
-	for range pageCount {
-		f.changeLog.lastSequence.Add(1)
+		f.changeLog.isRefused.Store(nil)
 		page, err := f.ReadChanges(t.Context(), request)
 		require.NoError(t, err)
-		require.Len(t, page.Changes, 2)
-		require.Equal(t, []uint64{1}, page.MissingShards)
-		require.Less(t, callCount.Load(), int64(pageCount))
-		request.Cursor = page.Cursor
-	}
-	f.changeLog.isRefused.Store(nil)
-	page, err := f.ReadChanges(t.Context(), request)
-	require.NoError(t, err)
-	require.Len(t, page.Changes, pageCount)
+		require.Len(t, page.Changes, pageCount)
+	})
 }
 
 func TestLongPollEndsIfNoShardAnswers(t *testing.T) {
-	f := newFixture(t, 3)
-	request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool { return true })
-	request.WaitMs = 30_000
-	ctx, cancel := context.WithTimeout(t.Context(), 29*time.Second)
-	defer cancel()
-	_, err := f.ReadChanges(ctx, request)
-	require.NoError(t, ctx.Err())
-	require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "no leader")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool { return true })
+		request.WaitMs = 30_000
+		ctx, cancel := context.WithTimeout(t.Context(), 29*time.Second)
+		defer cancel()
+		_, err := f.ReadChanges(ctx, request)
+		require.NoError(t, ctx.Err())
+		require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "no leader")
+	})
 }
 
 func TestConsumersWithoutChangesHoldNoPageMemory(t *testing.T) {
-	f := newFixture(t, 3)
-	request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
-		assert.Zero(t, f.budget.Used())
-		return false
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
+			assert.Zero(t, f.budget.Used())
+			return false
+		})
+		_, err := f.ReadChanges(t.Context(), request)
+		require.NoError(t, err)
 	})
-	_, err := f.ReadChanges(t.Context(), request)
-	require.NoError(t, err)
 }
 
 func TestPagesLeaveHalfOfTheRequestMemory(t *testing.T) {
-	f := newFixture(t, 3)
-	request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
-		time.Sleep(5 * time.Millisecond)
-		assert.LessOrEqual(t, f.budget.Used(), f.budget.Limit()/2)
-		return false
-	})
-	f.changeLog.lastSequence.Add(1)
-	var consumers sync.WaitGroup
-	for range 32 {
-		consumers.Go(func() {
-			_, err := f.ReadChanges(t.Context(), request)
-			assert.NoError(t, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
+			time.Sleep(5 * time.Millisecond)
+			assert.LessOrEqual(t, f.budget.Used(), f.budget.Limit()/2)
+			return false
 		})
-	}
-	consumers.Wait()
+		f.changeLog.lastSequence.Add(1)
+		var consumers sync.WaitGroup
+		for range 32 {
+			consumers.Go(func() {
+				_, err := f.ReadChanges(t.Context(), request)
+				assert.NoError(t, err)
+			})
+		}
+		consumers.Wait()
+	})
 }

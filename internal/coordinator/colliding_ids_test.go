@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,26 +12,29 @@ import (
 )
 
 func TestSearchPagesTellIDsWithOneHashApart(t *testing.T) {
-	f, ids := newFixture(t, 1), []string{"a", "akgmclolckgkmilj", "egggfgjeahihbeen"}
-	for i, id := range ids {
-		f.mustWrite(newPut(id, 1, float32(i), 0, 0, 0))
-	}
-	requirePage := func(cursor, expectedID string) string {
-		response, err := f.Search(t.Context(),
-			&lagboundv1.SearchRequest{Embedding: make([]float32, 4), K: new(uint32(1)), Exact: true, Cursor: cursor})
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, ids := newFixture(t, 1), []string{"a", "akgmclolckgkmilj", "egggfgjeahihbeen"}
+		for i, id := range ids {
+			f.mustWrite(newPut(id, 1, float32(i), 0, 0, 0))
+		}
+		requirePage := func(cursor, expectedID string) string {
+			response, err := f.Search(t.Context(),
+				&lagboundv1.SearchRequest{Embedding: make([]float32, 4), K: new(uint32(1)), Exact: true, Cursor: cursor})
+			require.NoError(t, err)
+			require.Equal(t, []string{expectedID}, extractIDs(response.Records))
+			return response.NextCursor
+		}
+		cursorBeforeUpgrade := requirePage("", ids[0])
+		_, err := f.cluster.Update(t.Context(), func(state *cluster.State) error {
+			state.Nodes[0].EntryVersion = statemachine.Version4
+			return nil
+		})
 		require.NoError(t, err)
-		require.Equal(t, []string{expectedID}, extractIDs(response.Records))
-		return response.NextCursor
-	}
-	cursorBeforeUpgrade := requirePage("", ids[0])
-	_, err := f.cluster.Update(t.Context(), func(state *cluster.State) error {
-		state.Nodes[0].EntryVersion = statemachine.Version4
-		return nil
+		requirePage(cursorBeforeUpgrade, ids[1])
+		cursor := ""
+		for _, id := range ids {
+			cursor = requirePage(cursor, id)
+		}
 	})
-	require.NoError(t, err)
-	requirePage(cursorBeforeUpgrade, ids[1])
-	cursor := ""
-	for _, id := range ids {
-		cursor = requirePage(cursor, id)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,41 +33,44 @@ func (c *staleCluster) Refresh(context.Context) (*cluster.State, error) {
 }
 
 func TestStaleSchemaNeverDropsOrMisreportsAField(t *testing.T) {
-	f := newFixture(t, 3)
-	oldState := f.cluster.GetState()
-	_, err := f.cluster.Update(t.Context(), func(state *cluster.State) error {
-		state.Schema.Version++
-		return state.Schema.AddField("size", "int64")
-	})
-	require.NoError(t, err)
-	put := &lagboundv1.PutRequest{Id: "a", Fields: map[string]*lagboundv1.Value{"size": newInt64(42)}}
-	_, err = f.Put(t.Context(), put)
-	require.NoError(t, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		oldState := f.cluster.GetState()
+		_, err := f.cluster.Update(t.Context(), func(state *cluster.State) error {
+			state.Schema.Version++
+			return state.Schema.AddField("size", "int64")
+		})
+		require.NoError(t, err)
+		put := &lagboundv1.PutRequest{Id: "a", Fields: map[string]*lagboundv1.Value{"size": newInt64(42)}}
+		_, err = f.Put(t.Context(), put)
+		require.NoError(t, err)
 
-	stale := &staleCluster{Cluster: f.cluster}
-	service := Service{New(Config{
-		Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget, Logger: slog.New(slog.DiscardHandler),
-	})}
-	defer service.Close()
-	for name, call := range map[string]func() error{
-		"get": func() error {
-			found, err := service.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
-			require.True(t, err != nil || found.Record.Fields["size"].GetInt64() == 42)
-			return err
-		},
-		"put": func() error {
-			_, err := service.Put(t.Context(), put)
-			return err
-		},
-		"count": func() error {
-			_, err := service.Count(t.Context(), &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"size": {Eq: newInt64(42)}}})
-			return err
-		},
-	} {
-		stale.local.Store(oldState)
-		stale.isPartitioned = true
-		requireCode(t, apierror.Unavailable, call())
-		stale.isPartitioned = false
-		require.NoError(t, call(), name)
-	}
+		stale := &staleCluster{Cluster: f.cluster}
+		service := Service{New(Config{
+			Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget, Logger: slog.New(slog.DiscardHandler),
+		})}
+		defer service.Close()
+		for name, call := range map[string]func() error{
+			"get": func() error {
+				found, err := service.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+				require.True(t, err != nil || found.Record.Fields["size"].GetInt64() == 42)
+				return err
+			},
+			"put": func() error {
+				_, err := service.Put(t.Context(), put)
+				return err
+			},
+			"count": func() error {
+				_, err := service.Count(t.Context(), &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"size": {Eq: newInt64(42)}}})
+				return err
+			},
+		} {
+			stale.local.Store(oldState)
+			stale.isPartitioned = true
+			requireCode(t, apierror.Unavailable, call())
+			stale.isPartitioned = false
+			require.NoError(t, call(), name)
+		}
+	})
 }

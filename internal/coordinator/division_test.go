@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,91 +53,109 @@ func TestLongScanFindsRecordThatMovesBehindItsEnd(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newStaleFixture(t)
-			f.runAfterLongestScan(func(data *fakeData, _ fakeCall) error {
-				// The first ten listings get the prices and embeddings of m0 to m9.
-				for i, id := range listIDs(staleCount, staleCount+10) {
-					row := data.frozenIndex[record.NewKey(fmt.Sprint("m", i))]
-					row.base.ID = []byte(id)
-					data.rows[record.NewKey(id)], data.frozenIndex[record.NewKey(id)] = row, row
-				}
-				return nil
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newStaleFixture(t)
+				f.runAfterLongestScan(func(data *fakeData, _ fakeCall) error {
+					// The first ten listings get the prices and embeddings of m0 to m9.
+					for i, id := range listIDs(staleCount, staleCount+10) {
+						row := data.frozenIndex[record.NewKey(fmt.Sprint("m", i))]
+						row.base.ID = []byte(id)
+						data.rows[record.NewKey(id)], data.frozenIndex[record.NewKey(id)] = row, row
+					}
+					return nil
+				})
+				require.Equal(t, listIDs(staleCount, staleCount+10), listFirstIDs(f))
 			})
-			require.Equal(t, listIDs(staleCount, staleCount+10), listFirstIDs(f))
 		})
 	}
 }
 
 func TestLongScanFailsOverToAReplicaWithOtherLowerBounds(t *testing.T) {
-	f := newStaleFixture(t)
-	expected := listIDs(staleCount, staleCount+10)
-	f.runAfterLongestScan(func(data *fakeData, call fakeCall) error {
-		if call.node == 1 {
-			return apierror.New(apierror.Unavailable, "node 1 has failed")
-		}
-		// The other nodes' codes give these records a lower bound of 0.
-		for _, id := range expected {
-			data.frozenIndex[record.NewKey(id)] = data.frozenIndex[record.NewKey("m0")]
-		}
-		return nil
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newStaleFixture(t)
+		expected := listIDs(staleCount, staleCount+10)
+		f.runAfterLongestScan(func(data *fakeData, call fakeCall) error {
+			if call.node == 1 {
+				return apierror.New(apierror.Unavailable, "node 1 has failed")
+			}
+			// The other nodes' codes give these records a lower bound of 0.
+			for _, id := range expected {
+				data.frozenIndex[record.NewKey(id)] = data.frozenIndex[record.NewKey("m0")]
+			}
+			return nil
+		})
+		require.Equal(t, expected, f.searchOrigin(&lagboundv1.SearchRequest{Exact: true}))
 	})
-	require.Equal(t, expected, f.searchOrigin(&lagboundv1.SearchRequest{Exact: true}))
 }
 
 // limitRequestMemory makes scans end at about 2,000 candidates in all.
 func (f *fixture) limitRequestMemory() { f.budget = memory.NewBudget("requests", 1<<20) }
 
 func TestDividedQueryPagesListEveryRecordOnce(t *testing.T) {
-	const deletedCount, recordCount = 6000, 6025
-	f := newFixture(t, 5)
-	f.loadListings(recordCount)
-	f.deleteUnindexed(deletedCount)
-	f.limitRequestMemory()
-	expected := listIDs(deletedCount, recordCount)
-	require.Equal(t, expected, f.queryAllPages(&lagboundv1.QueryRequest{OrderBy: byPrice, Limit: new(uint32(5))}, func() {}))
-	require.ElementsMatch(t, expected, f.queryAllPages(&lagboundv1.QueryRequest{Limit: new(uint32(20))}, func() {}))
-	require.Equal(t, expected, f.searchAllPages(&lagboundv1.SearchRequest{}, func([]string) {}))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const deletedCount, recordCount = 6000, 6025
+		f := newFixture(t, 5)
+		f.loadListings(recordCount)
+		f.deleteUnindexed(deletedCount)
+		f.limitRequestMemory()
+		expected := listIDs(deletedCount, recordCount)
+		require.Equal(t, expected, f.queryAllPages(&lagboundv1.QueryRequest{OrderBy: byPrice, Limit: new(uint32(5))}, func() {}))
+		require.ElementsMatch(t, expected, f.queryAllPages(&lagboundv1.QueryRequest{Limit: new(uint32(20))}, func() {}))
+		require.Equal(t, expected, f.searchAllPages(&lagboundv1.SearchRequest{}, func([]string) {}))
+	})
 }
 
 func TestExactSearchAmongTiesNeedsBoundedMemory(t *testing.T) {
-	f, ids := newFixture(t, 1), listIDs(0, 25_000)
-	var operations []*lagboundv1.Operation
-	for _, id := range ids {
-		operations = append(operations, newPut(id, 1, 1, 0, 0, 0))
-	}
-	f.mustWrite(operations...)
-	f.limitRequestMemory()
-	slices.SortFunc(ids, func(a, b string) int { return record.NewKey(a).Compare(record.NewKey(b)) })
-	require.Equal(t, ids[:10], f.searchOrigin(&lagboundv1.SearchRequest{Exact: true}))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, ids := newFixture(t, 1), listIDs(0, 25_000)
+		var operations []*lagboundv1.Operation
+		for _, id := range ids {
+			operations = append(operations, newPut(id, 1, 1, 0, 0, 0))
+		}
+		f.mustWrite(operations...)
+		f.limitRequestMemory()
+		slices.SortFunc(ids, func(a, b string) int { return record.NewKey(a).Compare(record.NewKey(b)) })
+		require.Equal(t, ids[:10], f.searchOrigin(&lagboundv1.SearchRequest{Exact: true}))
+	})
 }
 
 // Each seller's first listings are deleted, so its group needs many spares, also on later pages.
 func TestGroupedPagesWithManySparesNeedBoundedMemory(t *testing.T) {
-	const sellerCount, listingsPerSeller, deletedCount = 30, 300, 200
-	f := newFixture(t, 1)
-	f.loadSellers(sellerCount*listingsPerSeller, func(i int) string { return fmt.Sprint("s", i/listingsPerSeller) })
-	f.upgradeNodes()
-	var expected []string
-	f.change(func(data *fakeData) {
-		for ids := range slices.Chunk(listIDs(0, sellerCount*listingsPerSeller), listingsPerSeller) {
-			for _, id := range ids[:deletedCount] {
-				delete(data.rows, record.NewKey(id))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const sellerCount, listingsPerSeller, deletedCount = 30, 300, 200
+		f := newFixture(t, 1)
+		f.loadSellers(sellerCount*listingsPerSeller, func(i int) string { return fmt.Sprint("s", i/listingsPerSeller) })
+		f.upgradeNodes()
+		var expected []string
+		f.change(func(data *fakeData) {
+			for ids := range slices.Chunk(listIDs(0, sellerCount*listingsPerSeller), listingsPerSeller) {
+				for _, id := range ids[:deletedCount] {
+					delete(data.rows, record.NewKey(id))
+				}
+				expected = append(expected, ids[deletedCount])
 			}
-			expected = append(expected, ids[deletedCount])
+		})
+		f.limitRequestMemory()
+		for _, isExact := range []bool{true, false} {
+			message := &lagboundv1.SearchRequest{K: new(uint32(12)), Exact: isExact, GroupBy: &lagboundv1.GroupBy{Field: "seller"}}
+			require.Equal(t, expected, f.searchAllPages(message, func([]string) {}))
 		}
 	})
-	f.limitRequestMemory()
-	for _, isExact := range []bool{true, false} {
-		message := &lagboundv1.SearchRequest{K: new(uint32(12)), Exact: isExact, GroupBy: &lagboundv1.GroupBy{Field: "seller"}}
-		require.Equal(t, expected, f.searchAllPages(message, func([]string) {}))
-	}
 }
 
 // A node of release 0.3.0 limits no group, so a page that cannot fill reads every match.
 func TestGroupedSearchOfOutdatedNodesNeedsBoundedMemory(t *testing.T) {
-	f := newFixture(t, 1)
-	f.loadSellers(20_000, func(i int) string { return fmt.Sprint("s", i%10) })
-	f.limitRequestMemory()
-	groupBy := &lagboundv1.GroupBy{Field: "seller", Limit: new(uint32(2))}
-	require.Equal(t, listIDs(0, 20), f.searchOrigin(&lagboundv1.SearchRequest{K: new(uint32(24)), GroupBy: groupBy}))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.loadSellers(20_000, func(i int) string { return fmt.Sprint("s", i%10) })
+		f.limitRequestMemory()
+		groupBy := &lagboundv1.GroupBy{Field: "seller", Limit: new(uint32(2))}
+		require.Equal(t, listIDs(0, 20), f.searchOrigin(&lagboundv1.SearchRequest{K: new(uint32(24)), GroupBy: groupBy}))
+	})
 }

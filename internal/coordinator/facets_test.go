@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,45 +36,48 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 		"nearly distinct sellers":        {recordCount: 30000, sellerCount: 1 << 28, roundCount: 3, isIncomplete: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, random, counts := newFixture(t, 7), rand.New(rand.NewPCG(1, 2)), map[string]uint64{}
-			zipf := rand.NewZipf(random, 1.2, 1, 1<<20)
-			f.loadSellers(test.recordCount, func(int) string {
-				seller := fmt.Sprint("s", zipf.Uint64())
-				if test.sellerCount > 0 {
-					seller = fmt.Sprint("s", random.IntN(test.sellerCount))
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f, random, counts := newFixture(t, 7), rand.New(rand.NewPCG(1, 2)), map[string]uint64{}
+				zipf := rand.NewZipf(random, 1.2, 1, 1<<20)
+				f.loadSellers(test.recordCount, func(int) string {
+					seller := fmt.Sprint("s", zipf.Uint64())
+					if test.sellerCount > 0 {
+						seller = fmt.Sprint("s", random.IntN(test.sellerCount))
+					}
+					counts[seller]++
+					return seller
+				})
+				f.change(func(data *fakeData) {
+					for key, row := range data.rows {
+						data.rows[key] = fakeRow{base: row.base}
+					}
+				})
+				f.upgradeNodes()
+				response, err := f.Facets(t.Context(), newSellerFacet(10))
+				require.NoError(t, err)
+				require.EqualValues(t, test.recordCount, response.Count)
+				require.EqualValues(t, test.recordCount-10, response.Facets["price"].Buckets[1].Count)
+				require.Equal(t, test.isIncomplete, slices.Equal(response.IncompleteFacets, []string{"seller"}))
+				var sellers []string
+				for _, bucket := range response.Facets["seller"].Buckets {
+					sellers = append(sellers, bucket.GetValue())
+					require.Equal(t, counts[bucket.GetValue()], bucket.Count)
 				}
-				counts[seller]++
-				return seller
-			})
-			f.change(func(data *fakeData) {
-				for key, row := range data.rows {
-					data.rows[key] = fakeRow{base: row.base}
+				expected := slices.Collect(maps.Keys(counts))
+				if test.isIncomplete {
+					expected = slices.Clone(sellers)
 				}
+				slices.SortFunc(expected, func(a, b string) int {
+					return cmp.Or(cmp.Compare(counts[b], counts[a]), strings.Compare(a, b))
+				})
+				require.Equal(t, expected[:10], sellers)
+				limits := map[uint32]bool{}
+				for _, call := range slices.Concat(slices.Collect(maps.Values(takeCalls[*peerpb.FacetsRequest](f)))...) {
+					limits[call.Facets[len(call.Facets)-1].Limit] = true
+				}
+				require.LessOrEqual(t, len(limits), test.roundCount)
 			})
-			f.upgradeNodes()
-			response, err := f.Facets(t.Context(), newSellerFacet(10))
-			require.NoError(t, err)
-			require.EqualValues(t, test.recordCount, response.Count)
-			require.EqualValues(t, test.recordCount-10, response.Facets["price"].Buckets[1].Count)
-			require.Equal(t, test.isIncomplete, slices.Equal(response.IncompleteFacets, []string{"seller"}))
-			var sellers []string
-			for _, bucket := range response.Facets["seller"].Buckets {
-				sellers = append(sellers, bucket.GetValue())
-				require.Equal(t, counts[bucket.GetValue()], bucket.Count)
-			}
-			expected := slices.Collect(maps.Keys(counts))
-			if test.isIncomplete {
-				expected = slices.Clone(sellers)
-			}
-			slices.SortFunc(expected, func(a, b string) int {
-				return cmp.Or(cmp.Compare(counts[b], counts[a]), strings.Compare(a, b))
-			})
-			require.Equal(t, expected[:10], sellers)
-			limits := map[uint32]bool{}
-			for _, call := range slices.Concat(slices.Collect(maps.Values(takeCalls[*peerpb.FacetsRequest](f)))...) {
-				limits[call.Facets[len(call.Facets)-1].Limit] = true
-			}
-			require.LessOrEqual(t, len(limits), test.roundCount)
 		})
 	}
 }
@@ -146,25 +150,28 @@ func TestFacetTallyClaimsOnlyWhatIsTrue(t *testing.T) {
 }
 
 func TestFacetsNeedUpgradedNodesAndSurviveRefusals(t *testing.T) {
-	f := newFixture(t, 5)
-	f.loadSellers(500, func(int) string { return "s" })
-	_, err := f.Facets(t.Context(), newSellerFacet(1))
-	require.Contains(t, requireCode(t, apierror.InvalidArgument, err).Message, "no upgrade of n1")
-	f.upgradeNodes()
-	var lostCount uint64
-	f.change(func(data *fakeData) {
-		lostCount = data.countRows(data.shards[1].keyRange)
-		data.refuse = func(node transport.NodeID, shard *fakeShard) *apierror.Error {
-			if shard.id == 2 || node != shard.members[2] {
-				return apierror.New(apierror.Unavailable, "injected")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 5)
+		f.loadSellers(500, func(int) string { return "s" })
+		_, err := f.Facets(t.Context(), newSellerFacet(1))
+		require.Contains(t, requireCode(t, apierror.InvalidArgument, err).Message, "no upgrade of n1")
+		f.upgradeNodes()
+		var lostCount uint64
+		f.change(func(data *fakeData) {
+			lostCount = data.countRows(data.shards[1].keyRange)
+			data.refuse = func(node transport.NodeID, shard *fakeShard) *apierror.Error {
+				if shard.id == 2 || node != shard.members[2] {
+					return apierror.New(apierror.Unavailable, "injected")
+				}
+				return nil
 			}
-			return nil
-		}
+		})
+		request := newSellerFacet(1)
+		request.AllowPartial = true
+		response, err := f.Facets(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{2}, response.MissingShards)
+		require.Equal(t, 500-lostCount, response.Facets["seller"].Buckets[0].Count)
 	})
-	request := newSellerFacet(1)
-	request.AllowPartial = true
-	response, err := f.Facets(t.Context(), request)
-	require.NoError(t, err)
-	require.Equal(t, []uint64{2}, response.MissingShards)
-	require.Equal(t, 500-lostCount, response.Facets["seller"].Buckets[0].Count)
 }

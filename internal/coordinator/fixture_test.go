@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,11 +13,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/ports/porttest"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/control/cluster"
@@ -84,6 +85,7 @@ func (fakeCluster) Decommission(_ context.Context, name string) error {
 
 // fixture is a cluster of fake data servers with real transports. Nodes have IDs
 // from 1, and shard i is on nodes i, i+1 and i+2. The embedded coordinator is node 1's.
+// Tests run it under synctest.Test, whose simulated clock lets no timeout expire for lack of CPU time.
 type fixture struct {
 	*Coordinator
 	t          *testing.T
@@ -94,9 +96,12 @@ type fixture struct {
 	transports map[transport.NodeID]*transport.Transport
 }
 
+var processStartTime = time.Now()
+
 func newFixture(t *testing.T, nodeCount int) *fixture {
 	t.Helper()
-	t.Parallel()
+	// A simulated clock begins in 2000, but the router's timestamps count from the start of the process.
+	time.Sleep(time.Until(processStartTime))
 	schema, err := record.NewSchema(4, vector.L2, record.DefaultFieldTypes)
 	require.NoError(t, err)
 	f := &fixture{t: t, data: newFakeData(), metadata: &fakeMetadata{}, transports: map[transport.NodeID]*transport.Transport{}}
@@ -120,13 +125,21 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 
 func (f *fixture) startTransports(nodes []cluster.Node) {
 	addresses := map[transport.NodeID]string{}
+	listeners := map[string]*bufconn.Listener{}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if listener := listeners[address]; listener != nil {
+			return listener.DialContext(ctx)
+		}
+		return nil, fmt.Errorf("nothing listens at %s", address)
+	}
 	for i, node := range nodes {
-		listener := porttest.Listen(f.t)
-		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listener})
+		address := node.Name + ":1"
+		listeners[address] = bufconn.Listen(64 << 10)
+		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listeners[address], AdvertiseAddress: address, Dial: dial})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
 		peerpb.RegisterBackupServer(peer, &f.backups)
 		peerpb.RegisterChangeLogServer(peer, &f.changeLog)
-		f.transports[node.ID], addresses[node.ID] = peer, listener.Addr().String()
+		f.transports[node.ID], addresses[node.ID] = peer, address
 		nodes[i].PeerAddress = addresses[node.ID]
 		served := make(chan error, 1)
 		go func() { served <- peer.Serve() }()
@@ -153,8 +166,6 @@ func (f *fixture) startCoordinator(node transport.NodeID) *Coordinator {
 		Cluster: fakeCluster{f.metadata, f.data, node}, Transport: connectedTransport{f.transports[node]},
 		LocalData: &fakeServer{data: f.data, node: node}, Budget: budget, Logger: slog.New(slog.DiscardHandler),
 	})
-	// The fake nodes share one lock, so on a busy machine any of them can miss a probe.
-	started.retryTimeout = time.Minute
 	f.t.Cleanup(func() {
 		started.Close()
 		waitUntilReleased(f.t, budget)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -54,64 +55,79 @@ func TestMissingShardsIncludeTheChildOfAnUnknownSplit(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 3)
-			state := f.metadata.state.Load().Clone()
-			state.Version++
-			splitShard(state)
-			missingShards, err := f.countWithoutShards(state, 3)
-			require.NoError(t, err)
-			require.Equal(t, []uint64{3, 4}, missingShards)
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, 3)
+				state := f.metadata.state.Load().Clone()
+				state.Version++
+				splitShard(state)
+				missingShards, err := f.countWithoutShards(state, 3)
+				require.NoError(t, err)
+				require.Equal(t, []uint64{3, 4}, missingShards)
+			})
 		})
 	}
 }
 
 func TestPartialRequestFailsWithoutAnyShardOrTheMetadata(t *testing.T) {
-	_, err := newFixture(t, 3).countWithoutShards(nil, 1, 2, 3)
-	require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "could not confirm which shards exist")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		_, err := newFixture(t, 3).countWithoutShards(nil, 1, 2, 3)
+		require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "could not confirm which shards exist")
+	})
 }
 
 func TestAvailableShardsAnswerWithoutTheMetadata(t *testing.T) {
-	missingShards, err := newFixture(t, 3).countWithoutShards(nil, 3)
-	require.NoError(t, err)
-	require.Equal(t, []uint64{3}, missingShards)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		missingShards, err := newFixture(t, 3).countWithoutShards(nil, 3)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{3}, missingShards)
+	})
 }
 
 func TestMissingShardsAreUnconfirmedWithoutTheMetadata(t *testing.T) {
-	f := newFixture(t, 3)
-	f.change(func(data *fakeData) {
-		// The shard has split, and both halves have moved to nodes beyond the partition.
-		data.shards[2].members = nil
-		data.splitShard(2)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.change(func(data *fakeData) {
+			// The shard has split, and both halves have moved to nodes beyond the partition.
+			data.shards[2].members = nil
+			data.splitShard(2)
+		})
+		f.retryTimeout, f.cluster = time.Millisecond, outdatedCluster{fakeCluster{f.metadata, f.data, 1}, nil}
+		count, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{3}, count.MissingShards)
+		require.True(t, count.MissingShardsUnconfirmed)
+		page, err := f.Query(t.Context(), &lagboundv1.QueryRequest{AllowPartial: true})
+		require.NoError(t, err)
+		require.True(t, page.MissingShardsUnconfirmed)
+		hits, err := f.Search(t.Context(), &lagboundv1.SearchRequest{AllowPartial: true, Embedding: []float32{1, 0, 0, 0}})
+		require.NoError(t, err)
+		require.True(t, hits.MissingShardsUnconfirmed)
 	})
-	f.retryTimeout, f.cluster = time.Millisecond, outdatedCluster{fakeCluster{f.metadata, f.data, 1}, nil}
-	count, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
-	require.NoError(t, err)
-	require.Equal(t, []uint64{3}, count.MissingShards)
-	require.True(t, count.MissingShardsUnconfirmed)
-	page, err := f.Query(t.Context(), &lagboundv1.QueryRequest{AllowPartial: true})
-	require.NoError(t, err)
-	require.True(t, page.MissingShardsUnconfirmed)
-	hits, err := f.Search(t.Context(), &lagboundv1.SearchRequest{AllowPartial: true, Embedding: []float32{1, 0, 0, 0}})
-	require.NoError(t, err)
-	require.True(t, hits.MissingShardsUnconfirmed)
 }
 
 func TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList(t *testing.T) {
 	for name, expectedIDs := range map[string][]uint64{"confirmed": {1, 4}, "unconfirmed": {1}} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 3)
-			var state *cluster.State
-			if name == "confirmed" {
-				state = f.metadata.state.Load().Clone()
-				state.Version, state.Shards[0].SplitID = state.Version+1, 4
-			}
-			f.cluster = outdatedCluster{fakeCluster{f.metadata, f.data, 1}, state}
-			request := f.openFeed(func(_ context.Context, scan *peerpb.ScanChangesRequest) bool { return scan.Range.First == 0 })
-			f.changeLog.lastSequence.Add(1)
-			page, err := f.ReadChanges(t.Context(), request)
-			require.NoError(t, err)
-			require.Equal(t, expectedIDs, page.MissingShards)
-			require.Equal(t, state == nil, page.MissingShardsUnconfirmed)
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, 3)
+				var state *cluster.State
+				if name == "confirmed" {
+					state = f.metadata.state.Load().Clone()
+					state.Version, state.Shards[0].SplitID = state.Version+1, 4
+				}
+				f.cluster = outdatedCluster{fakeCluster{f.metadata, f.data, 1}, state}
+				request := f.openFeed(func(_ context.Context, scan *peerpb.ScanChangesRequest) bool { return scan.Range.First == 0 })
+				f.changeLog.lastSequence.Add(1)
+				page, err := f.ReadChanges(t.Context(), request)
+				require.NoError(t, err)
+				require.Equal(t, expectedIDs, page.MissingShards)
+				require.Equal(t, state == nil, page.MissingShardsUnconfirmed)
+			})
 		})
 	}
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -41,80 +42,89 @@ func afterPurgeSteps(count int, event func()) func(fakeCall) error {
 }
 
 func TestPurgeCountsExactlyThroughSplitsAndFailovers(t *testing.T) {
-	f := newFixture(t, 3)
-	f.startCoordinator(3)
-	f.loadListings(1000)
-	dryRun, err := f.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{Filter: newPriceFilter(800), DryRun: true})
-	require.NoError(t, err)
-	require.EqualValues(t, 800, dryRun.Count)
-	f.change(func(data *fakeData) {
-		data.afterCall = afterPurgeSteps(20, func() {
-			data.splitShard(0)
-			data.paused[2] = true
-			data.shards[1].electLeader(3)
-			f.metadata.leader.Store(3)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.startCoordinator(3)
+		f.loadListings(1000)
+		dryRun, err := f.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{Filter: newPriceFilter(800), DryRun: true})
+		require.NoError(t, err)
+		require.EqualValues(t, 800, dryRun.Count)
+		f.change(func(data *fakeData) {
+			data.afterCall = afterPurgeSteps(20, func() {
+				data.splitShard(0)
+				data.paused[2] = true
+				data.shards[1].electLeader(3)
+				f.metadata.leader.Store(3)
+			})
 		})
+		response := f.waitForPurge(f.startPurge(800), func(response *lagboundv1.GetPurgeResponse) bool {
+			return response.State == lagboundv1.PurgeState_PURGE_STATE_DONE
+		})
+		require.EqualValues(t, 800, response.DeletedCount)
+		require.EqualValues(t, 200, f.countListings())
 	})
-	response := f.waitForPurge(f.startPurge(800), func(response *lagboundv1.GetPurgeResponse) bool {
-		return response.State == lagboundv1.PurgeState_PURGE_STATE_DONE
-	})
-	require.EqualValues(t, 800, response.DeletedCount)
-	require.EqualValues(t, 200, f.countListings())
 }
 
 func TestCancelPurgeEndsItInEveryShard(t *testing.T) {
-	f := newFixture(t, 3)
-	f.loadListings(1000)
-	f.change(func(data *fakeData) {
-		data.afterCall = afterPurgeSteps(10, func() { data.refuse = refuseAll(apierror.Overloaded) })
-	})
-	id := f.startPurge(1000)
-	f.waitForPurge(id, func(response *lagboundv1.GetPurgeResponse) bool { return response.DeletedCount == 50 })
-	f.metadata.leader.Store(0)
-	f.change(func(data *fakeData) { data.refuse = nil })
-	for range 2 {
-		response, err := f.CancelPurge(t.Context(), &lagboundv1.CancelPurgeRequest{PurgeId: id})
-		require.NoError(t, err)
-		require.Equal(t, lagboundv1.PurgeState_PURGE_STATE_CANCELED, response.State)
-		require.Equal(t, 1000-f.countListings(), response.DeletedCount)
-	}
-	f.change(func(data *fakeData) {
-		for _, shard := range data.shards {
-			require.True(t, shard.purges[1].done)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.loadListings(1000)
+		f.change(func(data *fakeData) {
+			data.afterCall = afterPurgeSteps(10, func() { data.refuse = refuseAll(apierror.Overloaded) })
+		})
+		id := f.startPurge(1000)
+		f.waitForPurge(id, func(response *lagboundv1.GetPurgeResponse) bool { return response.DeletedCount == 50 })
+		f.metadata.leader.Store(0)
+		f.change(func(data *fakeData) { data.refuse = nil })
+		for range 2 {
+			response, err := f.CancelPurge(t.Context(), &lagboundv1.CancelPurgeRequest{PurgeId: id})
+			require.NoError(t, err)
+			require.Equal(t, lagboundv1.PurgeState_PURGE_STATE_CANCELED, response.State)
+			require.Equal(t, 1000-f.countListings(), response.DeletedCount)
 		}
+		f.change(func(data *fakeData) {
+			for _, shard := range data.shards {
+				require.True(t, shard.purges[1].done)
+			}
+		})
 	})
 }
 
 func TestPurgeJobsAreBounded(t *testing.T) {
-	f := newFixture(t, 1)
-	f.metadata.leader.Store(0)
-	cancelPurge := func(id string) {
-		_, err := f.CancelPurge(t.Context(), &lagboundv1.CancelPurgeRequest{PurgeId: id})
-		require.NoError(t, err)
-	}
-	requireRefusal := func(reason string) {
-		_, err := f.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{Filter: newPriceFilter(1)})
-		require.Contains(t, requireCode(t, apierror.Overloaded, err).Message, reason)
-	}
-	var ids []string
-	for range 16 {
-		ids = append(ids, f.startPurge(1))
-	}
-	requireRefusal("limit is 16")
-	for _, id := range ids[1:] {
-		cancelPurge(id)
-	}
-	for range 64 - 16 {
-		cancelPurge(f.startPurge(1))
-	}
-	requireRefusal("purge 1 is still running")
-	cancelPurge(ids[0])
-	for range 40 {
-		cancelPurge(f.startPurge(1))
-	}
-	require.Len(t, f.metadata.state.Load().Purges, 100)
-	for _, id := range []string{"1", "999", "text", ""} {
-		_, err := f.GetPurge(t.Context(), &lagboundv1.GetPurgeRequest{PurgeId: id})
-		requireCode(t, apierror.NotFound, err)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.metadata.leader.Store(0)
+		cancelPurge := func(id string) {
+			_, err := f.CancelPurge(t.Context(), &lagboundv1.CancelPurgeRequest{PurgeId: id})
+			require.NoError(t, err)
+		}
+		requireRefusal := func(reason string) {
+			_, err := f.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{Filter: newPriceFilter(1)})
+			require.Contains(t, requireCode(t, apierror.Overloaded, err).Message, reason)
+		}
+		var ids []string
+		for range 16 {
+			ids = append(ids, f.startPurge(1))
+		}
+		requireRefusal("limit is 16")
+		for _, id := range ids[1:] {
+			cancelPurge(id)
+		}
+		for range 64 - 16 {
+			cancelPurge(f.startPurge(1))
+		}
+		requireRefusal("purge 1 is still running")
+		cancelPurge(ids[0])
+		for range 40 {
+			cancelPurge(f.startPurge(1))
+		}
+		require.Len(t, f.metadata.state.Load().Purges, 100)
+		for _, id := range []string{"1", "999", "text", ""} {
+			_, err := f.GetPurge(t.Context(), &lagboundv1.GetPurgeRequest{PurgeId: id})
+			requireCode(t, apierror.NotFound, err)
+		}
+	})
 }

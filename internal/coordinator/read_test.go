@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -23,20 +24,23 @@ func (f *fixture) countListings() uint64 {
 }
 
 func TestGetReturnsWhatWasPut(t *testing.T) {
-	f := newFixture(t, 5)
-	fields := map[string]*lagboundv1.Value{"price": newInt64(-5), "seller": {Kind: &lagboundv1.Value_Keyword{Keyword: "é"}}}
-	put, err := f.Put(t.Context(), &lagboundv1.PutRequest{Id: "..", Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`})
-	require.NoError(t, err)
-	response, err := f.Get(t.Context(), &lagboundv1.GetRequest{Id: ".."})
-	require.NoError(t, err)
-	expected := &lagboundv1.Record{Id: "..", Version: put.Version, Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`}
-	require.Equal(t, expected.String(), response.Record.String())
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 5)
+		fields := map[string]*lagboundv1.Value{"price": newInt64(-5), "seller": {Kind: &lagboundv1.Value_Keyword{Keyword: "é"}}}
+		put, err := f.Put(t.Context(), &lagboundv1.PutRequest{Id: "..", Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`})
+		require.NoError(t, err)
+		response, err := f.Get(t.Context(), &lagboundv1.GetRequest{Id: ".."})
+		require.NoError(t, err)
+		expected := &lagboundv1.Record{Id: "..", Version: put.Version, Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`}
+		require.Equal(t, expected.String(), response.Record.String())
 
-	deleted, err := f.Delete(t.Context(), &lagboundv1.DeleteRequest{Id: ".."})
-	require.NoError(t, err)
-	require.True(t, deleted.Found)
-	_, err = f.Get(t.Context(), &lagboundv1.GetRequest{Id: ".."})
-	requireCode(t, apierror.NotFound, err)
+		deleted, err := f.Delete(t.Context(), &lagboundv1.DeleteRequest{Id: ".."})
+		require.NoError(t, err)
+		require.True(t, deleted.Found)
+		_, err = f.Get(t.Context(), &lagboundv1.GetRequest{Id: ".."})
+		requireCode(t, apierror.NotFound, err)
+	})
 }
 
 func (f *fixture) putLargeRecords(ids []string) {
@@ -48,43 +52,49 @@ func (f *fixture) putLargeRecords(ids []string) {
 }
 
 func TestReadReturnsLargeRecordsInOrderWithinBudget(t *testing.T) {
-	f := newFixture(t, 5)
-	ids := listIDs(0, 60)
-	f.putLargeRecords(ids)
-	message := &lagboundv1.ReadRequest{Ids: append([]string{"absent", "m7"}, ids...)}
-	response, err := f.Read(t.Context(), message)
-	require.NoError(t, err)
-	require.Nil(t, response.Records[0].Record)
-	for i, id := range message.Ids[1:] {
-		require.Equal(t, id, response.Records[i+1].Record.GetId())
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 5)
+		ids := listIDs(0, 60)
+		f.putLargeRecords(ids)
+		message := &lagboundv1.ReadRequest{Ids: append([]string{"absent", "m7"}, ids...)}
+		response, err := f.Read(t.Context(), message)
+		require.NoError(t, err)
+		require.Nil(t, response.Records[0].Record)
+		for i, id := range message.Ids[1:] {
+			require.Equal(t, id, response.Records[i+1].Record.GetId())
+		}
 
-	require.NoError(t, f.budget.TryReserve(30<<20))
-	_, err = f.Read(t.Context(), message)
-	requireCode(t, apierror.Overloaded, err)
-	f.budget.Release(30 << 20)
+		require.NoError(t, f.budget.TryReserve(30<<20))
+		_, err = f.Read(t.Context(), message)
+		requireCode(t, apierror.Overloaded, err)
+		f.budget.Release(30 << 20)
 
-	f.budget = memory.NewBudget("requests", 4<<20)
-	_, err = f.Read(t.Context(), message)
-	require.True(t, requireCode(t, apierror.InvalidArgument, err).TooLarge)
-	waitUntilReleased(t, f.budget)
+		f.budget = memory.NewBudget("requests", 4<<20)
+		_, err = f.Read(t.Context(), message)
+		require.True(t, requireCode(t, apierror.InvalidArgument, err).TooLarge)
+		waitUntilReleased(t, f.budget)
+	})
 }
 
 func TestLargeReadIsRefusedEarlyWithoutRoomForItsResponse(t *testing.T) {
-	f := newFixture(t, 3)
-	ids := listIDs(0, 40)
-	f.putLargeRecords(ids)
-	// The free memory holds the read, but the servers would refuse its response.
-	f.budget = memory.NewBudget("requests", 64<<20)
-	require.NoError(t, f.budget.TryReserve(44<<20))
-	_, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids})
-	requireCode(t, apierror.Overloaded, err)
-	_, err = f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids[:3]})
-	require.NoError(t, err, "a small response has a higher ceiling")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		ids := listIDs(0, 40)
+		f.putLargeRecords(ids)
+		// The free memory holds the read, but the servers would refuse its response.
+		f.budget = memory.NewBudget("requests", 64<<20)
+		require.NoError(t, f.budget.TryReserve(44<<20))
+		_, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids})
+		requireCode(t, apierror.Overloaded, err)
+		_, err = f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids[:3]})
+		require.NoError(t, err, "a small response has a higher ceiling")
 
-	f.budget.Release(4 << 20)
-	_, err = f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids})
-	require.NoError(t, err)
+		f.budget.Release(4 << 20)
+		_, err = f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: ids})
+		require.NoError(t, err)
+	})
 }
 
 func TestReadsGoAroundFailedReplicas(t *testing.T) {
@@ -109,72 +119,87 @@ func TestReadsGoAroundFailedReplicas(t *testing.T) {
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 6)
-			f.loadListings(300)
-			injectFault(f)
-			require.EqualValues(t, 300, f.countListings())
-			require.Equal(t, listIDs(0, 10), f.searchOrigin(&lagboundv1.SearchRequest{}))
-			response, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: listIDs(0, 300)})
-			require.NoError(t, err)
-			for i, id := range listIDs(0, 300) {
-				require.Equal(t, id, response.Records[i].Record.GetId())
-			}
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, 6)
+				f.loadListings(300)
+				injectFault(f)
+				require.EqualValues(t, 300, f.countListings())
+				require.Equal(t, listIDs(0, 10), f.searchOrigin(&lagboundv1.SearchRequest{}))
+				response, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: listIDs(0, 300)})
+				require.NoError(t, err)
+				for i, id := range listIDs(0, 300) {
+					require.Equal(t, id, response.Records[i].Record.GetId())
+				}
+			})
 		})
 	}
 }
 
 func TestPausedReplicaIsAvoidedAfterHedge(t *testing.T) {
-	f := newFixture(t, 3)
-	f.loadListings(10)
-	f.change(func(data *fakeData) { data.paused[1] = true })
-	for range 5 {
-		require.EqualValues(t, 10, f.countListings())
-	}
-	require.Less(t, len(takeCalls[*peerpb.CountRequest](f)[1]), 5)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.loadListings(10)
+		f.change(func(data *fakeData) { data.paused[1] = true })
+		for range 5 {
+			require.EqualValues(t, 10, f.countListings())
+		}
+		require.Less(t, len(takeCalls[*peerpb.CountRequest](f)[1]), 5)
+	})
 }
 
 func TestAllowPartialListsMissingShards(t *testing.T) {
-	f := newFixture(t, 6)
-	f.retryTimeout = 100 * time.Millisecond
-	f.loadListings(300)
-	var expectedCount uint64
-	f.change(func(data *fakeData) {
-		data.paused[2], data.paused[3], data.paused[4] = true, true, true
-		expectedCount = 300 - data.countRows(data.shards[1].keyRange)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 6)
+		f.retryTimeout = 100 * time.Millisecond
+		f.loadListings(300)
+		var expectedCount uint64
+		f.change(func(data *fakeData) {
+			data.paused[2], data.paused[3], data.paused[4] = true, true, true
+			expectedCount = 300 - data.countRows(data.shards[1].keyRange)
+		})
+		_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})
+		require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "shard 2")
+
+		count, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{2}, count.MissingShards)
+		require.Equal(t, expectedCount, count.Count)
+
+		page, err := f.Query(t.Context(), &lagboundv1.QueryRequest{AllowPartial: true, Limit: new(uint32(1000))})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{2}, page.MissingShards)
+		require.Len(t, page.Records, int(expectedCount))
 	})
-	_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})
-	require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "shard 2")
-
-	count, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
-	require.NoError(t, err)
-	require.Equal(t, []uint64{2}, count.MissingShards)
-	require.Equal(t, expectedCount, count.Count)
-
-	page, err := f.Query(t.Context(), &lagboundv1.QueryRequest{AllowPartial: true, Limit: new(uint32(1000))})
-	require.NoError(t, err)
-	require.Equal(t, []uint64{2}, page.MissingShards)
-	require.Len(t, page.Records, int(expectedCount))
 }
 
 // The index answers, and the base store then refuses.
 func TestAllowPartialCoversValidationReads(t *testing.T) {
-	f := newFixture(t, 3)
-	f.loadListings(100)
-	f.change(func(data *fakeData) {
-		data.afterCall = func(fakeCall) error {
-			data.refuse = refuseAll(apierror.Unavailable)
-			return nil
-		}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.loadListings(100)
+		f.change(func(data *fakeData) {
+			data.afterCall = func(fakeCall) error {
+				data.refuse = refuseAll(apierror.Unavailable)
+				return nil
+			}
+		})
+		response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin, AllowPartial: true})
+		require.NoError(t, err)
+		require.Empty(t, response.Records)
+		require.Equal(t, []uint64{1, 2, 3}, response.MissingShards)
 	})
-	response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin, AllowPartial: true})
-	require.NoError(t, err)
-	require.Empty(t, response.Records)
-	require.Equal(t, []uint64{1, 2, 3}, response.MissingShards)
 }
 
 func TestAllowPartialDoesNotHideOverload(t *testing.T) {
-	f := newFixture(t, 3)
-	f.change(func(data *fakeData) { data.refuse = refuseAll(apierror.Overloaded) })
-	_, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
-	requireCode(t, apierror.Overloaded, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.change(func(data *fakeData) { data.refuse = refuseAll(apierror.Overloaded) })
+		_, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+		requireCode(t, apierror.Overloaded, err)
+	})
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,24 +37,27 @@ func TestOnlyUnrankedSearchesBecomeExact(t *testing.T) {
 		"unranked":   {func(i int) float32 { return 1000 + float32(i)/1000 }, 20, 0, 15_000, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, ids := newFixture(t, 1), listIDs(0, 6000)
-			for i, id := range ids {
-				f.mustWrite(newPut(id, 0, test.getDistance(i), 0, 0, 0))
-			}
-			f.change(func(data *fakeData) {
-				data.distanceNoise, data.errorMargin = test.noise, max(0.01, test.noise)
-				data.freezeIndex()
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f, ids := newFixture(t, 1), listIDs(0, 6000)
+				for i, id := range ids {
+					f.mustWrite(newPut(id, 0, test.getDistance(i), 0, 0, 0))
+				}
+				f.change(func(data *fakeData) {
+					data.distanceNoise, data.errorMargin = test.noise, max(0.01, test.noise)
+					data.freezeIndex()
+				})
+				for _, id := range ids[:test.staleCount] {
+					f.mustWrite(newPut(id, 0, 1e6, 0, 0, 0))
+				}
+				for _, k := range []uint32{1, 10} {
+					found := f.searchOrigin(&lagboundv1.SearchRequest{K: &k})
+					require.Equal(t, ids[test.staleCount:][:min(k, 5)], found[:min(k, 5)])
+					readCount, hasExactScan := f.takeSearchCost()
+					require.LessOrEqual(t, readCount, test.maxReadCount)
+					require.Equal(t, test.isExact, hasExactScan)
+				}
 			})
-			for _, id := range ids[:test.staleCount] {
-				f.mustWrite(newPut(id, 0, 1e6, 0, 0, 0))
-			}
-			for _, k := range []uint32{1, 10} {
-				found := f.searchOrigin(&lagboundv1.SearchRequest{K: &k})
-				require.Equal(t, ids[test.staleCount:][:min(k, 5)], found[:min(k, 5)])
-				readCount, hasExactScan := f.takeSearchCost()
-				require.LessOrEqual(t, readCount, test.maxReadCount)
-				require.Equal(t, test.isExact, hasExactScan)
-			}
 		})
 	}
 }

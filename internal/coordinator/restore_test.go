@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,71 +85,89 @@ func (f *fixture) finishWithFault(onSeal func() error) error {
 func failSeal() error { return apierror.New(apierror.InvalidArgument, "injected") }
 
 func TestBeginRestoreCompletesAnInterruptedFinish(t *testing.T) {
-	f := newRestoreFixture(t, statemachine.Version4)
-	shards := f.metadata.state.Load().Shards
-	f.backups.raiseVersion(shards[1].Range, testVersionLimit-1)
-	f.requireBegin(false, false, "b1")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRestoreFixture(t, statemachine.Version4)
+		shards := f.metadata.state.Load().Shards
+		f.backups.raiseVersion(shards[1].Range, testVersionLimit-1)
+		f.requireBegin(false, false, "b1")
 
-	require.ErrorContains(t, f.finishWithFault(failSeal), "injected")
-	f.requireBegin(true, true, "")
-	for _, shard := range shards {
-		require.EqualValues(t, testVersionLimit, f.backups.raiseVersion(shard.Range, 0))
-	}
-	f.requireBegin(true, false, "")
+		require.ErrorContains(t, f.finishWithFault(failSeal), "injected")
+		f.requireBegin(true, true, "")
+		for _, shard := range shards {
+			require.EqualValues(t, testVersionLimit, f.backups.raiseVersion(shard.Range, 0))
+		}
+		f.requireBegin(true, false, "")
+	})
 }
 
 func TestInterruptedFinishLoadsAgainBeforeTheUpgrade(t *testing.T) {
-	f := newRestoreFixture(t, minVersionEntryVersion)
-	require.ErrorContains(t, f.finishWithFault(failSeal), "injected")
-	f.requireBegin(false, false, "b1")
-	require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRestoreFixture(t, minVersionEntryVersion)
+		require.ErrorContains(t, f.finishWithFault(failSeal), "injected")
+		f.requireBegin(false, false, "b1")
+		require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
+	})
 }
 
 func TestRestoreLoadsAgainIfRecordsAreLostAfterTheComparison(t *testing.T) {
-	f := newRestoreFixture(t, statemachine.Version4)
-	loseRecords := func() error {
-		f.backups.shardRecordCount.Store(9)
-		return nil
-	}
-	require.ErrorContains(t, f.finishWithFault(loseRecords), "holds only 27 records")
-	f.requireBegin(false, false, "b1")
-	require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRestoreFixture(t, statemachine.Version4)
+		loseRecords := func() error {
+			f.backups.shardRecordCount.Store(9)
+			return nil
+		}
+		require.ErrorContains(t, f.finishWithFault(loseRecords), "holds only 27 records")
+		f.requireBegin(false, false, "b1")
+		require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
+	})
 }
 
 func TestBeginRestoreIsRefusedDuringAPurge(t *testing.T) {
-	f := newFixture(t, 3)
-	state := f.metadata.state.Load().Clone()
-	state.Purges = []cluster.Purge{{ID: 7, State: cluster.PurgeRunning}}
-	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema)}
-	require.ErrorContains(t, f.reserveCluster(t.Context(), state, request), "purge 7 is running")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		state := f.metadata.state.Load().Clone()
+		state.Purges = []cluster.Purge{{ID: 7, State: cluster.PurgeRunning}}
+		request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema)}
+		require.ErrorContains(t, f.reserveCluster(t.Context(), state, request), "purge 7 is running")
+	})
 }
 
 func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
-	f := newFixture(t, 3)
-	state := f.metadata.state.Load().Clone()
-	request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 5}
-	require.NoError(t, f.reserveCluster(t.Context(), state, request))
-	f.backups.raiseVersion(state.Shards[1].Range, 9)
-	require.ErrorContains(t, f.confirmRestore(t.Context(), state.Clone(), "b1"), "upgrade it")
-	for i := range state.Nodes {
-		state.Nodes[i].EntryVersion = minVersionEntryVersion
-	}
-	require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
-	expected := cluster.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
-	require.Equal(t, expected, state.Restore)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		state := f.metadata.state.Load().Clone()
+		request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 5}
+		require.NoError(t, f.reserveCluster(t.Context(), state, request))
+		f.backups.raiseVersion(state.Shards[1].Range, 9)
+		require.ErrorContains(t, f.confirmRestore(t.Context(), state.Clone(), "b1"), "upgrade it")
+		for i := range state.Nodes {
+			state.Nodes[i].EntryVersion = minVersionEntryVersion
+		}
+		require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
+		expected := cluster.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
+		require.Equal(t, expected, state.Restore)
 
-	// A resumed restore keeps its versions, although its records have raised those of the shards.
-	f.backups.raiseVersion(state.Shards[1].Range, 10)
-	require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
-	require.Equal(t, expected, state.Restore)
+		// A resumed restore keeps its versions, although its records have raised those of the shards.
+		f.backups.raiseVersion(state.Shards[1].Range, 10)
+		require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
+		require.Equal(t, expected, state.Restore)
+	})
 }
 
 func TestBeginRestoreCompletesAnInterruptedAbort(t *testing.T) {
-	f := newRestoreFixture(t, statemachine.Version4)
-	f.backups.onSeal.Store(new(failSeal))
-	_, err := f.AbortRestore(t.Context(), &lagboundv1.AbortRestoreRequest{BackupId: "b1", IfEmpty: true})
-	require.ErrorContains(t, err, "injected")
-	f.backups.onSeal.Store(nil)
-	f.requireBegin(false, false, "b1")
-	require.Greater(t, f.metadata.state.Load().Restore.VersionFloor, uint64(testVersionLimit))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRestoreFixture(t, statemachine.Version4)
+		f.backups.onSeal.Store(new(failSeal))
+		_, err := f.AbortRestore(t.Context(), &lagboundv1.AbortRestoreRequest{BackupId: "b1", IfEmpty: true})
+		require.ErrorContains(t, err, "injected")
+		f.backups.onSeal.Store(nil)
+		f.requireBegin(false, false, "b1")
+		require.Greater(t, f.metadata.state.Load().Restore.VersionFloor, uint64(testVersionLimit))
+	})
 }

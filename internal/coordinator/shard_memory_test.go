@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,14 +10,17 @@ import (
 )
 
 func TestCountReservesMemoryForEachShard(t *testing.T) {
-	const shardCount = 4
-	f := newFixture(t, shardCount)
-	heldBytes := f.budget.Limit() - shardCount*shardBytes
-	require.NoError(t, f.budget.TryReserve(heldBytes+1))
-	defer f.budget.Release(heldBytes)
-	_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})
-	f.budget.Release(1)
-	require.ErrorContains(t, err, "OVERLOADED")
-	_, err = f.Count(t.Context(), &lagboundv1.CountRequest{})
-	require.NoError(t, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount = 4
+		f := newFixture(t, shardCount)
+		heldBytes := f.budget.Limit() - shardCount*shardBytes
+		require.NoError(t, f.budget.TryReserve(heldBytes+1))
+		defer f.budget.Release(heldBytes)
+		_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})
+		f.budget.Release(1)
+		require.ErrorContains(t, err, "OVERLOADED")
+		_, err = f.Count(t.Context(), &lagboundv1.CountRequest{})
+		require.NoError(t, err)
+	})
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,18 +16,21 @@ import (
 )
 
 func TestFeedReturnsUnreadPayloadOnlyAfterTheUpgrade(t *testing.T) {
-	f := newFixture(t, 1)
-	for entryVersion, expected := range map[uint32]string{
-		statemachine.ListsVersion: "", statemachine.Version4: lagboundv1.UnreadPayload,
-	} {
-		state := f.metadata.state.Load().Clone()
-		state.Nodes[0].EntryVersion = entryVersion
-		f.metadata.state.Store(state)
-		reader := changeReader{coordinator: f.Coordinator, request: &lagboundv1.ReadChangesRequest{}, limit: 1}
-		page := &peerpb.ScanChangesResponse{Changes: []*peerpb.LoggedChange{{Id: []byte("a")}}}
-		require.NoError(t, reader.addPage(&request.ChangePosition{}, page))
-		require.Equal(t, expected, reader.changes[0].Record.Payload, "entry version %d", entryVersion)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		for entryVersion, expected := range map[uint32]string{
+			statemachine.ListsVersion: "", statemachine.Version4: lagboundv1.UnreadPayload,
+		} {
+			state := f.metadata.state.Load().Clone()
+			state.Nodes[0].EntryVersion = entryVersion
+			f.metadata.state.Store(state)
+			reader := changeReader{coordinator: f.Coordinator, request: &lagboundv1.ReadChangesRequest{}, limit: 1}
+			page := &peerpb.ScanChangesResponse{Changes: []*peerpb.LoggedChange{{Id: []byte("a")}}}
+			require.NoError(t, reader.addPage(&request.ChangePosition{}, page))
+			require.Equal(t, expected, reader.changes[0].Record.Payload, "entry version %d", entryVersion)
+		}
+	})
 }
 
 // writeAndSetConditions applies operations, and makes each conditional on its resulting version.
@@ -39,56 +43,71 @@ func (f *fixture) writeAndSetConditions(operations ...*lagboundv1.Operation) {
 }
 
 func TestConditionalPutsOfManyShardsShareOneRead(t *testing.T) {
-	f := newFixture(t, 24)
-	var puts []*lagboundv1.Operation
-	for _, id := range listIDs(0, 1000) {
-		put := newPut(id, 1)
-		put.Payload = `"` + strings.Repeat("x", 60_000) + `"`
-		f.writeAndSetConditions(put)
-		put.Payload = ""
-		puts = append(puts, put)
-	}
-	f.mustWrite(puts...)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 24)
+		var puts []*lagboundv1.Operation
+		for _, id := range listIDs(0, 1000) {
+			put := newPut(id, 1)
+			put.Payload = `"` + strings.Repeat("x", 60_000) + `"`
+			f.writeAndSetConditions(put)
+			put.Payload = ""
+			puts = append(puts, put)
+		}
+		f.mustWrite(puts...)
+	})
 }
 
 func TestFailedReadEndsOnlyTheConditionalPutsOfItsShard(t *testing.T) {
-	f := newFixture(t, 3)
-	puts := []*lagboundv1.Operation{
-		newPut(f.findIDs(1, 1)[0], 1), newPut(f.findIDs(2, 1)[0], 1), newPut(f.findIDs(3, 1)[0], 1, 1, 2, 3, 4),
-	}
-	f.writeAndSetConditions(puts...)
-	puts[2].Embedding = nil
-	f.change(func(data *fakeData) {
-		data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
-			if shard.id == 1 {
-				return apierror.New(apierror.Overloaded, "busy")
-			}
-			return nil
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		puts := []*lagboundv1.Operation{
+			newPut(f.findIDs(1, 1)[0], 1), newPut(f.findIDs(2, 1)[0], 1), newPut(f.findIDs(3, 1)[0], 1, 1, 2, 3, 4),
 		}
+		f.writeAndSetConditions(puts...)
+		puts[2].Embedding = nil
+		f.change(func(data *fakeData) {
+			data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
+				if shard.id == 1 {
+					return apierror.New(apierror.Overloaded, "busy")
+				}
+				return nil
+			}
+		})
+		require.Equal(t, []apierror.Code{apierror.Overloaded, 0, apierror.InvalidArgument}, listCodes(f.writeBatch("", puts...)))
 	})
-	require.Equal(t, []apierror.Code{apierror.Overloaded, 0, apierror.InvalidArgument}, listCodes(f.writeBatch("", puts...)))
 }
 
 func TestConvertedConditionalPutCannotOmitAStoredEmbedding(t *testing.T) {
-	f, put := newFixture(t, 1), newPut("a", 1, 1, 2, 3, 4)
-	f.writeAndSetConditions(put)
-	put.Embedding, put.Payload = nil, lagboundv1.UnreadPayload
-	require.Equal(t, apierror.InvalidArgument, f.writeBatch("", put.KeepUnreadParts())[0].Error.GetCode())
-	put.ClearEmbedding = true
-	f.mustWrite(put.KeepUnreadParts())
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, put := newFixture(t, 1), newPut("a", 1, 1, 2, 3, 4)
+		f.writeAndSetConditions(put)
+		put.Embedding, put.Payload = nil, lagboundv1.UnreadPayload
+		require.Equal(t, apierror.InvalidArgument, f.writeBatch("", put.KeepUnreadParts())[0].Error.GetCode())
+		put.ClearEmbedding = true
+		f.mustWrite(put.KeepUnreadParts())
+	})
 }
 
 func TestValuesThatResembleMarksAreContent(t *testing.T) {
-	f, put := newFixture(t, 1), newPut("a", 1)
-	put.Payload = `"$lagbound:unread"`
-	f.mustWrite(put)
-	response, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: []string{"a"}})
-	require.NoError(t, err)
-	require.Equal(t, put.Payload, response.Records[0].Record.Payload)
-	require.True(t, (&lagboundv1.Record{Embedding: lagboundv1.NewUnreadEmbedding()[:1]}).HasEmbedding())
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, put := newFixture(t, 1), newPut("a", 1)
+		put.Payload = `"$lagbound:unread"`
+		f.mustWrite(put)
+		response, err := f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: []string{"a"}})
+		require.NoError(t, err)
+		require.Equal(t, put.Payload, response.Records[0].Record.Payload)
+		require.True(t, (&lagboundv1.Record{Embedding: lagboundv1.NewUnreadEmbedding()[:1]}).HasEmbedding())
+	})
 }
 
 func TestSearchRefusesAnUnreadEmbedding(t *testing.T) {
-	_, err := newFixture(t, 1).Search(t.Context(), &lagboundv1.SearchRequest{Embedding: lagboundv1.NewUnreadEmbedding()})
-	require.ErrorContains(t, err, "read without with_embedding")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		_, err := newFixture(t, 1).Search(t.Context(), &lagboundv1.SearchRequest{Embedding: lagboundv1.NewUnreadEmbedding()})
+		require.ErrorContains(t, err, "read without with_embedding")
+	})
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,9 +11,12 @@ import (
 )
 
 func TestWriteWithAKeyCarriesADeadline(t *testing.T) {
-	f := newFixture(t, 1)
-	require.Nil(t, f.writeBatch("key", newPut("a", 1))[0].Error)
-	require.NotNil(t, takeCalls[*peerpb.WriteRequest](f)[1][0].Deadline)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		require.Nil(t, f.writeBatch("key", newPut("a", 1))[0].Error)
+		require.NotNil(t, takeCalls[*peerpb.WriteRequest](f)[1][0].Deadline)
+	})
 }
 
 func TestDelayedClockReadingDoesNotExtendADeadline(t *testing.T) {
