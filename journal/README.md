@@ -258,6 +258,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R22: orjson refused a number that keeps its digits](bug-R22-exact-float-breaks-orjson.md)
 - [R23: a legal filter gets HTTP 413 on a small node (open)](bug-R23-legal-filter-is-refused.md)
 - [R24: one unindexed edit made an ordinary search read thousands of records](bug-R24-pending-edit-makes-search-exact.md)
+- [R25: `statistics.mean` refused a number that keeps its digits](bug-R25-exact-float-breaks-statistics.md)
+- [R26: Python refused an unread embedding after `astype`](bug-R26-converted-mark-refused.md)
+- [R27: Python took an empty matrix for an unread embedding](bug-R27-empty-matrix-acknowledged.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
