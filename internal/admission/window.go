@@ -6,6 +6,9 @@ const (
 	// targetLagFraction of the lag bound may be filled with backlog. The rest is
 	// slack for a failover and for errors in the drain rate.
 	targetLagFraction = 0.3
+	// graphWindowFraction sizes the window of GraphWork for the costliest embeddings. A leader cannot
+	// tell which get an extended code, whose insert takes up to 6 times as long as the measured ones.
+	graphWindowFraction = 0.5
 	// minWindow keeps writes moving when the rate estimate is very low.
 	minWindow = 500
 	// indexBytesPerWeight is the index memory allowed for each unit of weight. A create
@@ -37,6 +40,7 @@ func (l Load) getBacklogSeconds() float64 {
 // ComputeWorkWindow returns the amount of each kind that may be admitted, if it is the only kind,
 // beyond what the replica has indexed. Each amount is at least 1.
 func ComputeWorkWindow(load Load) (window Work) {
+	load.WorkRates[GraphWork] *= graphWindowFraction
 	for kind, rate := range load.WorkRates {
 		window[kind] = max(uint64(rate*load.getBacklogSeconds()), 1)
 	}

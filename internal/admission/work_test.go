@@ -63,6 +63,12 @@ func TestLagBoundHoldsAfterAbruptChangesOfTheMix(t *testing.T) {
 	}
 }
 
+func TestGraphWindowOfExtendedCodesDrainsWithinTheLagBound(t *testing.T) {
+	const plainRate, extendedRate = 60_000, 10_000
+	window := ComputeWorkWindow(Load{LagBound: testLagBound, WorkRates: WorkRates{GraphWork: plainRate}})
+	require.Less(t, convertToDuration(window[GraphWork], extendedRate), testLagBound)
+}
+
 func TestWorkMustFitTheWindowsOfAMajority(t *testing.T) {
 	request := Request{Weight: 1, Work: Work{GraphWork: 16}}
 	for expected, windows := range map[int][]uint64{8: {16, 128, 256}, 16: {16, 0, 256}, 1000: {16, 0, 0}} {
