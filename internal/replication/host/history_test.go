@@ -111,6 +111,13 @@ func (c *cluster) startOutdatedPeer(node nodeID) (stop func()) {
 	}
 }
 
+func (c *cluster) waitForOutdatedPeer(g *Group, node nodeID) {
+	c.waitUntil("the outdated peer answers", func() bool {
+		fetched, err := g.host.fetchHistory(c.t.Context(), node, testGroup)
+		return err == nil && fetched.isUnsupported
+	})
+}
+
 func TestOutdatedPeerCompletesARemovalOnlyWithoutARecovery(t *testing.T) {
 	for name, isRecovered := range map[string]bool{"recovered": true, "removed": false} {
 		t.Run(name, func(t *testing.T) {
@@ -122,12 +129,10 @@ func TestOutdatedPeerCompletesARemovalOnlyWithoutARecovery(t *testing.T) {
 			c.start(4)
 			defer c.startOutdatedPeer(5)()
 			g := c.getGroup(4)
-			c.waitUntil("the outdated peer answers", func() bool {
-				fetched, err := g.host.fetchHistory(t.Context(), 5, testGroup)
-				return err == nil && fetched.isUnsupported
-			})
+			c.waitForOutdatedPeer(g, 5)
 			require.NoError(t, g.host.RemoveGroup(testGroup, 5))
 			if !isRecovered {
+				g.SetObservedVoters(100, []nodeID{5})
 				g.beginRemoval(5)
 				c.waitUntilDestroyed(4)
 				return
@@ -138,4 +143,31 @@ func TestOutdatedPeerCompletesARemovalOnlyWithoutARecovery(t *testing.T) {
 			require.False(t, g.tryRemoval(t.Context()))
 		})
 	}
+}
+
+func TestOutdatedPeersCompleteARemovalOnlyAsAMajorityOfTheObservedVoters(t *testing.T) {
+	c := startCluster(t, 1, 2, 3, 4)
+	c.requireAgreement([]nodeID{1, 2, 3, 4})
+	c.crash(1, 2, 3, 4)
+	c.start(4)
+	require.NoError(t, c.getProcess(4).host.BanNodes(threeNodes))
+	_, err := c.getGroup(4).ForceMembership(c.scanLastEntry(4), []nodeID{4}, []byte("forced"))
+	require.NoError(t, err)
+	c.crash(4)
+	c.start(4)
+	c.requireAgreement([]nodeID{4}, "forced")
+	g := c.getGroup(4)
+	g.SetTarget([]nodeID{4}, nil, 0)
+	g.SetObservedVoters(100, []nodeID{1})
+	require.False(t, g.tryRemoval(t.Context()), "the replica is the only member and the only target")
+
+	defer c.startOutdatedPeer(5)()
+	c.waitForOutdatedPeer(g, 5)
+	for _, voters := range [][]nodeID{threeNodes, {1, 2, 5}, {4, 5}} {
+		g.SetObservedVoters(100, voters)
+		g.beginRemoval(5)
+		require.False(t, g.tryRemoval(t.Context()), "observed voters %v", voters)
+	}
+	g.SetObservedVoters(101, []nodeID{5})
+	c.waitUntilDestroyed(4)
 }

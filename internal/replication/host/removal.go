@@ -13,9 +13,8 @@ import (
 // Such a replica may hold committed entries that its group has lost. Group.mutex guards it.
 type removalCheck struct {
 	isStarted bool
-	startTerm uint64
-	// mayBeUndone is set once a recovery may have made the replica a member again.
-	mayBeUndone bool
+	// observedVoters are the group's voters according to the metadata.
+	observedVoters []transport.NodeID
 	// peers are all nodes that may have had a replica of the group since the check started.
 	peers []transport.NodeID
 }
@@ -33,7 +32,6 @@ func (g *Group) beginRemovalLocked(peers ...transport.NodeID) {
 	if g.removal.isStarted {
 		return
 	}
-	g.removal.startTerm = g.status.Term
 	g.removal.isStarted = g.host.tasks.Start(func(ctx context.Context) {
 		for !g.tryRemoval(ctx) && concurrent.Sleep(ctx, replica.ResponsiveTicks*g.host.config.TickInterval) {
 			g.logger.Debug("the removed replica keeps its data until a majority of its group has its entries")
@@ -51,26 +49,21 @@ func (g *Group) listRemovalPeers() (nodes []transport.NodeID, isStopped bool) {
 	for _, member := range g.status.Members {
 		nodes = append(nodes, member.Node)
 	}
-	g.removal.peers = listDistinctNodes(nodes, g.target.Nodes, g.removal.peers)
+	g.removal.peers = listDistinctNodes(nodes, g.target.Nodes, g.removal.observedVoters, g.removal.peers)
 	isLocal := func(node transport.NodeID) bool { return node == g.host.config.Transport.NodeID() }
 	return slices.DeleteFunc(slices.Clone(g.removal.peers), isLocal), g.stopErr != nil
 }
 
-// checkRemovalUndone updates and returns removalCheck.mayBeUndone.
-func (g *Group) checkRemovalUndone() bool {
+func (g *Group) getObservedVoters() []transport.NodeID {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	// Metadata that predates a recovery can also start the check after it.
-	if g.status.HasRecoverySince(g.removal.startTerm) || g.status.Leader != 0 && g.status.HasRecoverySince(0) {
-		g.removal.mayBeUndone = true
-	}
-	return g.removal.mayBeUndone
+	return g.removal.observedVoters
 }
 
 // tryRemoval reports whether the replica has stopped.
 func (g *Group) tryRemoval(ctx context.Context) bool {
 	nodes, isStopped := g.listRemovalPeers()
-	if !isStopped && (len(nodes) == 0 || g.isHeldByMajority(ctx, slices.DeleteFunc(nodes, g.host.IsBanned))) {
+	if !isStopped && g.isHeldByMajority(ctx, slices.DeleteFunc(nodes, g.host.IsBanned)) {
 		g.step(replica.Remove{})
 		return true
 	}
@@ -110,27 +103,25 @@ func (g *Group) isHeldByMajority(ctx context.Context, nodes []transport.NodeID) 
 		if next.isUnsupported || !isVoter && next.GetLast().Index >= own.GetLast().Index {
 			holders[next.node] = next.peerHistory
 		}
-		if containsMajority(holders) {
-			return true
+		for _, holder := range holders {
+			if containsMajority(holders, holder.voters) {
+				return true
+			}
 		}
 	}
-	// During an upgrade, the group may have only nodes that cannot compare histories.
-	return !g.checkRemovalUndone() && len(holders) > 0 &&
+	// During an upgrade, the group may have only nodes that report neither histories nor voters.
+	// Metadata that predates a recovery is harmless, because a majority of its voters is lost.
+	voters := g.getObservedVoters()
+	return !slices.Contains(voters, g.host.config.Transport.NodeID()) && containsMajority(holders, voters) &&
 		!slices.ContainsFunc(nodes, func(node transport.NodeID) bool { return holders[node].History != nil })
 }
 
-// containsMajority reports whether holders has a majority of the voters that one of them reports.
-func containsMajority(holders map[transport.NodeID]peerHistory) bool {
-	for _, holder := range holders {
-		holderCount := 0
-		for _, voter := range holder.voters {
-			if _, isHolder := holders[voter]; isHolder {
-				holderCount++
-			}
-		}
-		if 2*holderCount > len(holder.voters) {
-			return true
+func containsMajority(holders map[transport.NodeID]peerHistory, voters []transport.NodeID) bool {
+	holderCount := 0
+	for _, voter := range voters {
+		if _, isHolder := holders[voter]; isHolder {
+			holderCount++
 		}
 	}
-	return false
+	return 2*holderCount > len(voters)
 }

@@ -37,7 +37,11 @@ type CopyMarker struct {
 
 // SetObservedVoters gives the replica its group's committed voters at index, so
 // that a copy does not wait for a node that the group has removed since.
+// A pending removal also uses them if no peer reports any.
 func (g *Group) SetObservedVoters(index uint64, voters []transport.NodeID) {
+	g.mutex.Lock()
+	g.removal.observedVoters = voters
+	g.mutex.Unlock()
 	if g.host.startup.isUnconfirmedCopy.Load() {
 		g.step(replica.ObserveVoters{Index: index, Voters: voters})
 	}

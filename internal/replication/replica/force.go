@@ -14,9 +14,6 @@ import (
 // forcedTermGap separates a forced term from every term that an election has reached.
 const forcedTermGap = 1 << 32
 
-// HasRecoverySince reports whether a Force has continued the group after term.
-func (s Status) HasRecoverySince(term uint64) bool { return s.Term >= term+forcedTermGap }
-
 // Position is what a Force is planned from.
 type Position struct {
 	Applied membership.AppliedState

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -141,7 +142,15 @@ func (f *splitFixture) newSplit(childNode transport.NodeID) *statemachine.Split 
 	return &statemachine.Split{Range: record.FullRange, NewShardID: childID, Raft: raftState}
 }
 
+// removeReplica reports otherNode as the only voter. It has no History service, like a node of release 0.4.0.
 func (f *splitFixture) removeReplica() {
+	listener, err := new(net.ListenConfig).Listen(f.t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	voter := transport.New(transport.Config{NodeID: otherNode, Listener: listener})
+	defer voter.Close()
+	go voter.Serve() //nolint:errcheck // A failure makes the test time out.
+	f.service.config.Transport.SetAddress(otherNode, listener.Addr().String())
+	f.host.GetGroup(parentID).SetObservedVoters(1, []transport.NodeID{otherNode})
 	require.NoError(f.t, f.host.RemoveGroup(parentID, 2))
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
 		require.NoError(t, f.service.config.Store.WithDurableView(func(view *store.View) error {
