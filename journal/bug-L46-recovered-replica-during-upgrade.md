@@ -12,3 +12,5 @@ Seconds after the command had succeeded, the node destroyed that only replica.
 **Test.** `TestOutdatedPeerCompletesARemovalOnlyWithoutARecovery` failed before the fix.
 
 **Cost.** If such a replica misses a later removal, it stays until an upgraded peer reports its entries, or its node restarts.
+
+[L51](bug-L51-restart-destroys-recovered-replica.md) has since replaced this fix.

@@ -70,7 +70,18 @@ func (m *Manager) isMemberAddress(state *State, address string, running Node) bo
 		})
 	}
 	aliases := m.listAddressAliases(address)
-	return slices.ContainsFunc(state.Nodes, func(member Node) bool { return slices.Contains(aliases, member.PeerAddress) })
+	isAlias := func(other string) bool { return slices.Contains(aliases, other) }
+	var advertised []string
+	for _, member := range state.Nodes {
+		advertised = append(advertised, member.PeerAddress)
+	}
+	if slices.ContainsFunc(advertised, isAlias) {
+		return true
+	}
+	matches, _ := callInParallel(m.lifetime, callTimeout, advertised, func(_ context.Context, other string) (bool, error) {
+		return slices.ContainsFunc(m.listAddressAliases(other), isAlias), nil
+	})
+	return slices.ContainsFunc(advertised, func(other string) bool { return matches[other] })
 }
 
 // listAddressAliases returns address, and the addresses to which its host name resolves.

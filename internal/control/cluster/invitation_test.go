@@ -90,3 +90,14 @@ func TestReplacementIsInvitedIfJoinHasAStoppedMembersHostName(t *testing.T) {
 		c.waitUntil(func(t *assert.CollectT) { require.NotNil(t, replacement.GetState()) })
 	})
 }
+
+func TestSilentSeedMatchesAMembersResolvedHostName(t *testing.T) {
+	m := &Manager{lifetime: t.Context()}
+	m.config.LookupHost = func(_ context.Context, name string) ([]string, error) {
+		return map[string][]string{"n1": {"192.0.2.1"}, "n1.example": {"192.0.2.1"}, "n2": {"192.0.2.2"}}[name], nil
+	}
+	state := &State{Nodes: []Node{{PeerAddress: "n1.example:1"}}}
+	for seed, expected := range map[string]bool{"n1:1": true, "192.0.2.1:1": true, "n1:2": false, "n2:1": false} {
+		require.Equal(t, expected, m.isMemberAddress(state, seed, Node{}), seed)
+	}
+}
