@@ -201,6 +201,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W22: a restore that failed before its first record replaced every version when repeated](bug-W22-restore-replaces-versions.md)
 - [W23: a search for a rare, small component has a recall of 0.17 (open)](bug-W23-ties-hide-rare-components.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
+- [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
+- [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
+- [B4: deletes of records with many lists exceeded the lag bound](bug-B4-deletes-of-wide-records.md)
+- [B5: a window that was measured on plain codes admitted too many extended ones](bug-B5-graph-window.md)
 - [B5: embeddings with tied distances made each graph insert 70 times slower](bug-B5-tied-distances.md)
 - [B6: patches during a waiting backfill stopped all index queries](bug-B6-waiting-backfill-outage.md)
 - [B7: a checkpoint withheld memory that admission had offered](bug-B7-checkpoint-blocks-compaction.md)
@@ -224,6 +228,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H17: a copy made a healthy original set its data aside](bug-H17-copy-displaces-original.md)
 - [H19: a refused start of an earlier release changed the directory](bug-H19-refused-downgrade.md)
 - [H22: with `--replicas 1`, adding a node stopped queries and writes](bug-H22-single-replica-move.md)
+- [H23: small patches of large records used up the disk reserve](bug-H23-patches-use-disk-reserve.md)
 - [H25: Python's `verify()` ignored every timeout while its endpoint was paused](bug-H25-python-verify-hangs.md)
 - [H26: one partitioned endpoint limited a feed consumer to about 100 changes a second](bug-H26-feed-at-isolated-endpoint.md)
 - [H27: after `recover` undid a split, a feed cursor was `UNAVAILABLE` without end](bug-H27-cursor-after-lost-split.md)
