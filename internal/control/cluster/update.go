@@ -41,31 +41,37 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 // returned unchanged. The returned state may include later updates. A new schema
 // version, restore state or request ID is on every responsive node when Update returns.
 func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
-	ctx = m.discardUnorderedHistory(ctx)
+	result, mustPublish, err := m.commitUpdate(m.discardUnorderedHistory(ctx), mutate)
+	if mustPublish {
+		m.PublishAndWait(ctx)
+	}
+	return result, err
+}
+
+// commitUpdate is the part of Update that holds updateToken, so it waits only for a majority.
+func (m *Manager) commitUpdate(ctx context.Context, mutate func(*State) error) (_ *State, mustPublish bool, _ error) {
 	select {
 	case m.updateToken <- struct{}{}:
 		defer func() { <-m.updateToken }()
 	case <-ctx.Done():
-		return nil, apierror.New(apierror.Unavailable, "timed out behind another update of the cluster metadata")
+		return nil, false, apierror.New(apierror.Unavailable, "timed out behind another update of the cluster metadata")
 	}
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxConflictBackoff) {
 		base, err := m.Refresh(ctx)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		next := base.Clone()
 		if err := next.mutateOnce(ctx, mutate); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if reflect.DeepEqual(base, next) {
-			return base, nil
+			return base, false, nil
 		}
 		if result, isApplied, err := m.swapState(ctx, base, next); isApplied || err != nil {
 			hasRequest := !slices.Equal(next.RequestIDs, base.RequestIDs)
-			if isApplied && (hasRequest || next.Schema.Version != base.Schema.Version || next.Restore != base.Restore) {
-				m.PublishAndWait(ctx)
-			}
-			return result, err
+			mustPublish = hasRequest || next.Schema.Version != base.Schema.Version || next.Restore != base.Restore
+			return result, isApplied && mustPublish, err
 		}
 		waitForEvent(ctx, nil, rand.N(backoff))
 	}

@@ -1,0 +1,38 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+func TestUpdatesWaitForASilentNodeConcurrently(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		silent := c.nodes[2]
+		silent.crash()
+		c.listeners.Store(silent.self.PeerAddress, startSilentListener(t))
+		leader := c.waitForLeader()
+
+		// The clock is simulated, so the durations consist only of timeouts.
+		measureUpdates := func(updateCount int) time.Duration {
+			start := time.Now()
+			concurrent.RunParallel(updateCount, func(i int) {
+				id := NewRequestID(fmt.Sprintf("index/%d/%d", updateCount, i), 1)
+				_, err := leader.Update(WithRequestID(c.newContext(), id, leader.GetState()), incrementPurgeID)
+				assert.NoError(t, err)
+			})
+			return time.Since(start)
+		}
+		require.Positive(t, measureUpdates(1))
+		require.Less(t, measureUpdates(32), 2*pollTimeout)
+	})
+}
