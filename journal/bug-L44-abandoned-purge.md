@@ -14,4 +14,4 @@ waited until it was done, and wrote 200 matching records. The first node resumed
 **Test.** `TestAbandonedPurgeDoesNotStartAfterItsRepeat`.
 
 **Cost.** The fix needs every node upgraded. A silent node delays the creation of a purge by 500 ms. Of two concurrent purges with one filter, one may get a retryable error.
-Purges count toward the 256 requests that the metadata remembers.
+The first version of this fix caused H42 and L49.

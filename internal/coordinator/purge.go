@@ -47,7 +47,8 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 		return &lagboundv1.CreatePurgeResponse{Count: count}, nil
 	}
 	// The idempotency key is ignored, because the metadata does not keep the purge ID for a repeated attempt.
-	ctx, err = c.newAdminContext(request.WithAdminKeys(ctx, nil), "purge/"+string(filter.Encode()), message)
+	subject := cluster.PurgeSubjectPrefix + string(filter.Encode())
+	ctx, err = c.newAdminContext(request.WithAdminKeys(ctx, nil), subject, message)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -12,15 +13,23 @@ import (
 )
 
 const (
-	// requestHistoryLength bounds State.RequestIDs.
+	// requestHistoryLength bounds the purges in State.RequestIDs, and separately the other requests.
 	requestHistoryLength = 256
 	// requestSubjectMask selects the bits of a request ID that identify what the request changes.
 	requestSubjectMask = 0xffff << 48
+	// PurgeSubjectPrefix starts the subject of a request that creates a purge.
+	PurgeSubjectPrefix = "purge/"
+	// purgeRequestBit is set in the ID of such a request.
+	purgeRequestBit = 1 << 47
 )
 
 // NewRequestID returns the ID of a request with the given hash that changes subject, such as one index.
 func NewRequestID(subject string, hash uint64) uint64 {
-	return record.NewKey(subject).Hash()&requestSubjectMask | hash&^requestSubjectMask
+	id := record.NewKey(subject).Hash()&requestSubjectMask | hash&^(requestSubjectMask|purgeRequestBit)
+	if strings.HasPrefix(subject, PurgeSubjectPrefix) {
+		id |= purgeRequestBit
+	}
+	return id
 }
 
 type requestKey struct{}
@@ -68,20 +77,29 @@ func (s *State) HasRequest(ctx context.Context) bool {
 // changes nothing is recorded too, because a late attempt of it could undo a later request.
 func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error {
 	attempt, hasID := ctx.Value(requestKey{}).(requestAttempt)
-	isRecorded := func(id uint64) bool { return slices.Contains(s.RequestIDs, id) }
+	// Programs create purges at a high rate, so a purge must not evict the ID of another kind of request.
+	var history, otherIDs []uint64
+	for _, id := range s.RequestIDs {
+		if (id^attempt.id)&purgeRequestBit == 0 {
+			history = append(history, id)
+		} else {
+			otherIDs = append(otherIDs, id)
+		}
+	}
+	isRecorded := func(id uint64) bool { return slices.Contains(history, id) }
 	switch {
 	case !hasID || !s.IsUpgraded(statemachine.Version4):
 		return mutate(s)
 	case isRecorded(attempt.id):
 		return nil
-	case len(s.RequestIDs) == requestHistoryLength && !slices.ContainsFunc(attempt.knownIDs, isRecorded):
+	case len(history) == requestHistoryLength && !slices.ContainsFunc(attempt.knownIDs, isRecorded):
 		return apierror.New(apierror.Unavailable,
 			"%d other administrative requests overtook this one, so it may be outdated; send it again", requestHistoryLength)
 	}
-	isOvertaken := slices.ContainsFunc(s.RequestIDs, func(id uint64) bool {
+	isOvertaken := slices.ContainsFunc(history, func(id uint64) bool {
 		return (id^attempt.id)&requestSubjectMask == 0 && !slices.Contains(attempt.knownIDs, id)
 	})
-	s.RequestIDs = appendToHistory(s.RequestIDs, attempt.id, requestHistoryLength)
+	s.RequestIDs = slices.Concat(otherIDs, appendToHistory(history, attempt.id, requestHistoryLength))
 	unchanged := s.Clone()
 	if err := mutate(s); err != nil || !isOvertaken || reflect.DeepEqual(s, unchanged) {
 		return err

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
@@ -58,4 +59,25 @@ func TestOvertakenRequestIsRefusedOnlyIfItChangesTheSameSubject(t *testing.T) {
 	require.NoError(t, checkRequest(later))
 	require.NoError(t, checkRequest(WithPause(later, learnedAt.Add(time.Second))))
 	require.ErrorContains(t, checkRequest(WithPause(later, learnedAt.Add(-time.Second))), "may be newer")
+}
+
+func TestPurgesEvictNoOtherRequest(t *testing.T) {
+	state := newTestState(t, 3)
+	for i := range state.Nodes {
+		state.Nodes[i].EntryVersion = statemachine.Version4
+	}
+	newRequest := func(subject string, hash uint64) context.Context {
+		return WithRequestID(t.Context(), NewRequestID(subject, hash), state)
+	}
+	abandoned := newRequest(PurgeSubjectPrefix+"abandoned", 1)
+	require.NoError(t, state.mutateOnce(newRequest("expiry", math.MaxUint64), incrementPurgeID))
+	for hash := range uint64(2 * requestHistoryLength) {
+		require.NoError(t, state.mutateOnce(newRequest(PurgeSubjectPrefix+"seller", hash), incrementPurgeID))
+	}
+	require.Len(t, state.RequestIDs, requestHistoryLength+1)
+
+	expected := state.Clone()
+	require.NoError(t, state.mutateOnce(newRequest("expiry", math.MaxUint64), incrementPurgeID))
+	require.ErrorContains(t, state.mutateOnce(abandoned, incrementPurgeID), "may be outdated")
+	require.Equal(t, expected.NextPurgeID, state.NextPurgeID)
 }

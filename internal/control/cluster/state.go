@@ -70,7 +70,7 @@ type State struct {
 
 	SkippedVersions SkippedVersions `json:"skipped_versions,omitzero"`
 
-	// RequestIDs identifies the newest administrative requests, oldest first.
+	// RequestIDs identifies the newest purges and the newest other administrative requests, each oldest first.
 	RequestIDs []uint64 `json:"request_ids,omitempty"`
 }
 
