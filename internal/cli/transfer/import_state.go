@@ -43,6 +43,8 @@ type importState struct {
 	// FirstDigest is that of the first row, and IsComplete says that no row follows Finished.
 	FirstDigest []byte `json:"first_digest"`
 	IsComplete  bool   `json:"complete"`
+	// FirstID is the id of the first valid row, if the first batch has one.
+	FirstID string `json:"first_id,omitempty"`
 }
 
 // sentBatch is what is known about an unfinished batch.
@@ -99,8 +101,7 @@ func (i *importer) loadState(ctx context.Context) error {
 
 // checkFirstBatch starts a new run if the checkpoint is that of a complete import with another first row.
 func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
-	isFragment := first.mayBeTruncated && len(first.updates) == 0
-	if i.state.IsComplete && (isFragment || bytes.Equal(i.state.FirstDigest, first.firstDigest)) {
+	if i.state.IsComplete && (i.state.mayBeFirstRowPrefix(first) || bytes.Equal(i.state.FirstDigest, first.firstDigest)) {
 		return i.checkSameCluster(ctx)
 	}
 	// Such a stream may be the error message of a producer whose next attempt needs the checkpoint.
@@ -112,8 +113,19 @@ func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error
 	}
 	if i.state.Finished.RowCount == 0 || i.state.FirstDigest == nil {
 		i.state.FirstDigest = first.firstDigest
+		if len(first.updates) > 0 {
+			i.state.FirstID = first.updates[0].operation.Id
+		}
 	}
 	return err
+}
+
+// mayBeFirstRowPrefix reports whether first may be the checkpoint's first row, truncated. That can be valid CSV.
+func (s *importState) mayBeFirstRowPrefix(first *batch) bool {
+	if !first.mayBeTruncated {
+		return false
+	}
+	return len(first.updates) == 0 || s.Finished.RowCount > 0 && strings.HasPrefix(s.FirstID, first.updates[0].operation.Id)
 }
 
 func (i *importer) checkSameCluster(ctx context.Context) error {

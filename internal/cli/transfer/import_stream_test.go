@@ -91,3 +91,27 @@ func TestProducerErrorMessageKeepsTheCheckpoint(t *testing.T) {
 	require.EqualValues(t, 2000, summary.ResumedCount)
 	require.Zero(t, f.regressionCount)
 }
+
+func TestTruncatedFirstRowKeepsTheCheckpoint(t *testing.T) {
+	f := newResumeFixture(t)
+	allRows := f.rows
+	f.rows, _, _ = strings.Cut(allRows, "m2000,")
+	_, err := f.runImport()
+	require.NoError(t, err)
+	f.prices["m7"] = 2 * importedPrice
+
+	f.rows = "id,price\nm0,1"
+	_, err = f.runImport()
+	require.ErrorIs(t, err, ErrNotResumable)
+
+	f.rows = allRows
+	summary, err := f.runImport()
+	require.NoError(t, err)
+	require.EqualValues(t, 2000, summary.ResumedCount)
+	require.Zero(t, f.regressionCount)
+
+	f.rows = "id,price\nother,1"
+	_, err = f.runImport()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, f.prices["other"])
+}
