@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -12,9 +11,6 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
-
-// blockedRetryDelay separates the attempts of a backfill that lacks memory.
-const blockedRetryDelay = time.Second
 
 // backfillPosition says that the rows up to Cursor have the values of Fields, or
 // a change above their feed's watermark that brings them. A checkpoint holds it.
@@ -38,13 +34,6 @@ type backfill struct {
 	suspension *suspension
 }
 
-// suspension says when a backfill that has released its memory starts again.
-type suspension struct {
-	// requiredBytes is above the available memory with which the backfill has failed.
-	requiredBytes int64
-	retryAt       time.Time
-}
-
 func (b *backfill) holdsMemory() bool { return b.Fields != 0 && b.suspension == nil }
 
 // updateFieldStatus publishes a changed copy of the status. It is a writer method.
@@ -65,9 +54,16 @@ func (r *run) startFields(saved backfillPosition) error {
 
 // applySchema adds and drops columns if the schema has changed.
 func (r *run) applySchema() error {
-	if schema := r.builder.schema.Load(); schema != r.backfill.schema {
+	schema, pass := r.builder.schema.Load(), &r.backfill
+	if schema == pass.schema {
+		return nil
+	}
+	// Every change of the metadata brings a new schema. Only one with other fields ends a suspension.
+	if pass.suspension == nil || !slices.Equal(schema.ListIndexedFields(), pass.schema.ListIndexedFields()) {
 		return r.indexFields(schema)
 	}
+	pass.schema = schema
+	r.publishBackfill()
 	return nil
 }
 
@@ -110,37 +106,10 @@ func (r *run) setColumns(fields []record.Field) error {
 	return r.index.SetFields(fields)
 }
 
-// suspendBackfill drops the columns of the pending fields. To stop the pass would not stop their growth: every
-// change brings its record's stored values, for which admission has not charged it.
-func (r *run) suspendBackfill() error {
-	// Each attempt starts with a part in retryGrowthDivisor more memory, so that there are few.
-	const retryGrowthDivisor = 16
-	pass, previousBytes := &r.backfill, r.index.GetStats().KeywordBytesAvailable
-	isPending := func(field record.Field) bool { return pass.Fields.Contains(field.ID) }
-	if err := r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), isPending)); err != nil {
-		return err
-	}
-	releasedBytes := r.index.GetStats().KeywordBytesAvailable - previousBytes
-	*pass = backfill{schema: pass.schema, backfillPosition: backfillPosition{Fields: pass.Fields}, suspension: &suspension{
-		requiredBytes: releasedBytes + releasedBytes/retryGrowthDivisor + fieldReserveBytes,
-		retryAt:       time.Now().Add(blockedRetryDelay),
-	}}
-	r.publishBackfill()
-	return nil
-}
-
-// suspendBackfillIfFull keeps half of fieldReserveBytes for writes.
-func (r *run) suspendBackfillIfFull() error {
-	if r.backfill.holdsMemory() && r.index.GetStats().KeywordBytesAvailable < fieldReserveBytes/2 {
-		return r.suspendBackfill()
-	}
-	return nil
-}
-
 func (r *run) publishBackfill() {
 	pass, blockedReason := &r.backfill, ""
 	if pass.suspension != nil {
-		blockedReason = fmt.Sprintf("it needs at least %d bytes of free index memory", pass.suspension.requiredBytes)
+		blockedReason = fmt.Sprintf("it needs at least %d bytes of free index memory", pass.suspension.getRequiredBytes())
 	}
 	r.updateFieldStatus(func(status *FieldStatus) {
 		status.SchemaVersion, status.BlockedReason = pass.schema.Version, blockedReason
@@ -155,10 +124,7 @@ func (r *run) advanceBackfill() (hasWorked bool, err error) {
 	case pass.Fields == 0:
 		return false, nil
 	case pass.suspension != nil:
-		if time.Now().Before(pass.suspension.retryAt) || r.index.GetStats().KeywordBytesAvailable < pass.suspension.requiredBytes {
-			return false, nil
-		}
-		return true, r.indexFields(pass.schema)
+		return r.restartBackfillIfPossible()
 	case pass.isScanned:
 		if !r.builder.hasReached(pass.targets) {
 			return false, nil

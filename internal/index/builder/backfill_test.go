@@ -2,6 +2,8 @@ package builder_test
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,7 +95,7 @@ func TestWaitingBackfillDoesNotExhaustTheIndex(t *testing.T) {
 	defer node.close()
 	node.waitUntilIndexed()
 	node.setDroppedFields(keywordField)
-	node.applyInBatches(newKeywordPuts(0, recordCount))
+	node.applyInBatches(newKeywordPuts(recordCount))
 	node.waitUntilIndexed()
 	epoch := node.feeds[0].GetProgress().Epoch
 	node.setDroppedFields(0)
@@ -122,7 +124,7 @@ func TestRebuildOmitsAnUnfinishedFieldThatDoesNotFit(t *testing.T) {
 	fs := vfs.NewMem()
 	node := startNode(t, fs)
 	defer node.close()
-	node.applyInBatches(newKeywordPuts(0, 20_000))
+	node.applyInBatches(newKeywordPuts(20_000))
 	node.builder.Close()
 
 	schema := *machinetest.Schema
@@ -157,4 +159,83 @@ func TestEstimateExtrapolatesAKeywordThatOneListRepeats(t *testing.T) {
 	requiredBytes, _, err := node.builder.EstimateField(field)
 	require.NoError(t, err)
 	require.Greater(t, requiredBytes, int64(recordCount*keywordBytes))
+}
+
+// startNodeWithWaitingBackfill returns a node whose recordCount records have keywords that exceed its index memory.
+func startNodeWithWaitingBackfill(t *testing.T, recordCount int) *testNode {
+	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, 8<<20)
+	node.waitUntilIndexed()
+	node.setDroppedFields(record.NewFieldSet(1))
+	node.applyInBatches(newKeywordPuts(recordCount))
+	node.waitUntilIndexed()
+	node.setDroppedFields(0)
+	node.waitUntilBackfillBlocked()
+	return node
+}
+
+func TestWaitingBackfillResumesWhenItsValuesShrink(t *testing.T) {
+	const recordCount = 14_000
+	node := startNodeWithWaitingBackfill(t, recordCount)
+	defer node.close()
+	puts := newKeywordPuts(recordCount)
+	for i := range puts {
+		puts[i].Fields = record.Fields{}.Append(1, record.NewKeyword("short"))
+	}
+	node.applyInBatches(puts)
+	node.waitUntilFieldsComplete()
+	node.requireConsistent()
+}
+
+func TestUnchangedFieldsDoNotRestartAWaitingBackfill(t *testing.T) {
+	node := startNodeWithWaitingBackfill(t, 20_000)
+	defer node.close()
+	var sliceCount atomic.Int64
+	defer failpoint.SetHook(func(name string) {
+		if name == "builder/after-backfill" {
+			sliceCount.Add(1)
+		}
+	})()
+	schema := *node.builder.GetSchema()
+	schema.Version++
+	node.builder.SetSchema(&schema)
+	require.Eventually(t, func() bool { return node.builder.GetFieldStatus().SchemaVersion == schema.Version }, waitTimeout, time.Millisecond)
+	node.waitUntilBackfillBlocked()
+	require.Zero(t, sliceCount.Load())
+}
+
+func TestBatchThatSuspendsAListBackfillKeepsTheDrainRate(t *testing.T) {
+	const recordCount, listLength, maxDrainRate = 6000, 60, 1e12
+	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, 8<<20)
+	defer node.close()
+	schema, field := *machinetest.Schema, record.Field{ID: 2, Name: "tags", Type: record.KeywordList}
+	var puts []record.Operation
+	for number := range recordCount {
+		put, keywords := machinetest.NewOperation(record.Put, fmt.Sprint(number)), make([]string, listLength)
+		for i := range keywords {
+			keywords[i] = fmt.Sprint(number*listLength + i)
+		}
+		put.Fields = put.Fields.Append(field.ID, record.NewKeywordList(keywords...))
+		puts = append(puts, put)
+	}
+	node.applyInBatches(puts[:1])
+	node.waitUntilIndexed()
+
+	// The puts become a backlog while the backfill is stalled.
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	reportStall, resume := sync.OnceFunc(func() { close(stalled) }), sync.OnceFunc(func() { close(resumed) })
+	defer failpoint.SetHook(func(name string) {
+		if name == "builder/after-backfill" {
+			reportStall()
+			<-resumed
+		}
+	})()
+	defer resume()
+	schema.Fields = append(slices.Clone(schema.Fields), field)
+	node.builder.SetSchema(&schema)
+	<-stalled
+	node.applyInBatches(puts)
+	resume()
+	node.waitUntilBackfillBlocked()
+	node.waitUntilIndexed()
+	require.Less(t, node.builder.GetDrainRate(), maxDrainRate)
 }

@@ -166,9 +166,9 @@ func checkServingIndexIsKept(t *testing.T, restarts bool) {
 	require.Equal(t, epoch, node.feeds[0].GetProgress().Epoch)
 }
 
-// newKeywordPuts returns puts of the records from start up to end, each with a unique keyword of 250 bytes.
-func newKeywordPuts(start, end int) (puts []record.Operation) {
-	for number := start; number < end; number++ {
+// newKeywordPuts returns puts of recordCount records, each with a unique keyword of 250 bytes.
+func newKeywordPuts(recordCount int) (puts []record.Operation) {
+	for number := range recordCount {
 		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
 		put.Fields = put.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
 		puts = append(puts, put)
@@ -188,7 +188,7 @@ func TestStalledCheckpointDoesNotWithholdFreedMemory(t *testing.T) {
 	fs := vfs.NewMem()
 	node := startNodeWithBudget(t, fs, builder.Retention{}, budgetBytes)
 	defer func() { node.close() }()
-	node.applyInBatches(newKeywordPuts(0, keywordCount))
+	node.applyInBatches(newKeywordPuts(keywordCount))
 	node.waitUntilIndexed()
 	epoch := node.feeds[0].GetProgress().Epoch
 

@@ -105,7 +105,8 @@ func (r *run) replayChanges(ofReadyFeeds bool) (weight uint64, isBacklogged bool
 	failpoint.Reach("builder/before-apply")
 	listChangeCount := r.index.CountListChanges()
 	err = r.applyBatch(steps)
-	weight += admission.ComputeListWeight(r.index.CountListChanges() - listChangeCount)
+	// The count falls if the batch has suspended the backfill of a list.
+	weight += admission.ComputeListWeight(max(0, r.index.CountListChanges()-listChangeCount))
 	if errors.Is(err, memory.ErrExhausted) {
 		// The deletes that would make room may be later in the log.
 		r.builder.config.Logger.Warn("the index is out of memory, so it is reconciled with the base store", "error", err)
