@@ -90,7 +90,7 @@ func (h *Host) exchangeProbes() {
 	previous, cause := h.GetSlowCause(), monitor.detector.GetCause()
 	monitor.cause.Store(cause)
 	switch {
-	case cause == previous:
+	case cause == previous, len(members) == 0:
 	case cause != slowness.NotSlow:
 		h.config.Logger.Warn("this node is much slower than its peers, which take over its leaderships and reads", "cause", cause,
 			"delays", fmt.Sprintf("%+v", monitor.detector.GetDelays()))
