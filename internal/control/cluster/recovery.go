@@ -122,6 +122,9 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 	}
 	r.inspections = responses
 	plan, err := newRecoveryPlan(responses, r.lost)
+	if err != nil && !slices.Equal(r.state.RetiredNodes, r.manager.GetState().RetiredNodes) {
+		return nil, apierror.New(apierror.Unavailable, "nodes were retired during the request, so repeat it")
+	}
 	if err == nil && plan.isMetadataLost {
 		err = r.checkFieldSupport()
 	}

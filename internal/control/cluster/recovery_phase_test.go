@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
@@ -33,5 +34,19 @@ func TestNodeThatRecoveredMetadataLacksIsRetired(t *testing.T) {
 		require.ErrorIs(t, joined.adoptState(encoded), replica.ErrStaleDisk)
 		require.ErrorIs(t, joined.waitForFailure(), replica.ErrStaleDisk)
 		require.False(t, recovered.WasReplaced(joined.self.ID), "its data must be kept")
+	})
+}
+
+func TestRecoveryThatAnEarlierAttemptOvertakesIsRetryable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		survivor, lost := c.nodes[0], c.nodes[2]
+		lost.crash()
+		attempt, err := survivor.newRecovery([]string{lost.self.Name})
+		require.NoError(t, err)
+		survivor.recordLoss(lost.self)
+		_, err = attempt.inspectSurvivors(c.newContext())
+		requireCode(t, err, apierror.Unavailable, "repeat it")
 	})
 }
