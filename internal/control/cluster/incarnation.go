@@ -83,7 +83,7 @@ func (m *Manager) getAnonymousClient(address string) peerpb.ClusterClient {
 func (m *Manager) enterIncarnationLocked(state *State) error {
 	m.config.Logger.Info("the cluster has moved or was copied, and has a new incarnation",
 		"incarnation_id", fmt.Sprintf("%016x", state.getIncarnationID()))
-	if err := m.storeFormerAddresses(formerAddresses{}); err != nil {
+	if err := m.storeIncarnationAddress(); err != nil {
 		return err
 	}
 	m.updateTransport(nil, state)

@@ -231,3 +231,27 @@ func TestOlderCopyNeverDialsAnOriginalThatJoinedLater(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.crashAll()
+		node := c.nodes[0]
+		node.self.PeerAddress, node.join = "n1:2", nil
+		state := node.start().GetState().Clone()
+		state.Version++
+		state.Incarnations = []Incarnation{{ID: 7, FirstVersion: state.Version}}
+		for i := range state.Nodes {
+			state.Nodes[i].clearAddresses()
+		}
+		encoded, err := encodeState(state)
+		require.NoError(t, err)
+		require.NoError(t, node.adoptState(encoded))
+		for _, address := range []string{"n1:2", "n1:2", "n1:3"} {
+			node.crash()
+			node.self.PeerAddress = address
+			require.Equal(t, address != "n1:2", node.start().isDetached(), address)
+		}
+	})
+}

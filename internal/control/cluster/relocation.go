@@ -20,6 +20,9 @@ var formerAddressesFormat = safefile.Format{Name: "former-addresses", Version: 1
 // ends the need for them, because its state has none of them.
 type formerAddresses map[transport.NodeID]string
 
+// incarnationAddressKey is the key, in the file alone, of the address at which this node entered its incarnation.
+const incarnationAddressKey transport.NodeID = 0
+
 // loadFormerAddresses precedes the first use of the addresses in the stored state.
 func (m *Manager) loadFormerAddresses(state *State) error {
 	self, former := m.config.Self, formerAddresses{}
@@ -31,7 +34,11 @@ func (m *Manager) loadFormerAddresses(state *State) error {
 		return err
 	}
 	recorded := state.FindNode(self.ID)
+	incarnationAddress := former[incarnationAddressKey]
+	delete(former, incarnationAddressKey)
 	switch {
+	// The node has not moved since it entered an incarnation, which has yet to record its address.
+	case recorded != nil && recorded.PeerAddress == "" && incarnationAddress == self.PeerAddress:
 	// After a restart during one move, state may hold the new addresses of other copies.
 	case recorded != nil && recorded.PeerAddress != self.PeerAddress &&
 		(len(former) == 0 || former[self.ID] != recorded.PeerAddress):
@@ -48,11 +55,21 @@ func (m *Manager) loadFormerAddresses(state *State) error {
 }
 
 func (m *Manager) storeFormerAddresses(former formerAddresses) error {
+	m.formerAddresses.Store(&former)
+	return m.writeFormerAddresses(former)
+}
+
+// storeIncarnationAddress replaces the former addresses with this node's own.
+func (m *Manager) storeIncarnationAddress() error {
+	m.formerAddresses.Store(&formerAddresses{})
+	return m.writeFormerAddresses(formerAddresses{incarnationAddressKey: m.config.Self.PeerAddress})
+}
+
+func (m *Manager) writeFormerAddresses(former formerAddresses) error {
 	content, err := json.Marshal(former)
 	if err != nil {
 		return err
 	}
-	m.formerAddresses.Store(&former)
 	return safefile.WriteBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat, content)
 }
 
