@@ -80,6 +80,8 @@ type Index struct {
 	batch   batch
 	yielder concurrent.Yielder
 	meters  admission.WorkMeters
+	// graphSampleCount is the number of inserts and searches that were metered as graph work.
+	graphSampleCount int
 }
 
 // New returns an empty index.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (
@@ -12,6 +13,10 @@ const (
 	minSampleDivisor = 4
 	// hintedInsertsPerSearch inserts with a hint count as one without, because hints may stop at any time.
 	hintedInsertsPerSearch = 3
+	// minGraphSampleCount inserts or searches replace the initial rate of graph work.
+	minGraphSampleCount = 2048
+	// A search with sampleSearchWidth takes about as long as an insert of 768 dimensions, and longer than smaller ones.
+	sampleSearchWidth, maxSampleTombstones = 128, 1000
 )
 
 // GetWorkRates returns the measured rate of each kind of work. Any goroutine may call it.
@@ -21,8 +26,10 @@ func (x *Index) GetWorkRates() admission.WorkRates { return x.meters.GetRates() 
 func (x *Index) recordGraphWork(newCount int, busy time.Duration) {
 	hints := x.batch.hints
 	if newCount == 0 || newCount*minSampleDivisor < len(hints) {
+		x.sampleGraphWork()
 		return
 	}
+	x.graphSampleCount += newCount
 	var work uint64
 	for _, hint := range hints {
 		if len(hint) > 0 {
@@ -33,6 +40,28 @@ func (x *Index) recordGraphWork(newCount int, busy time.Duration) {
 	}
 	work *= admission.ComputeGraphWork(x.config.Schema.Dimensions) * uint64(newCount)
 	x.meters[admission.GraphWork].Record(work/uint64(hintedInsertsPerSearch*len(hints)), busy)
+}
+
+// sampleGraphWork meters searches for the batch's embeddings, until the rate has enough samples. Leaders charge
+// a repeated embedding as an insert, so a loaded index that gets only those would keep the window of the initial rate.
+// A small graph is fast to search, so it yields at most one sample for each slot.
+func (x *Index) sampleGraphWork() {
+	embeddings := x.batch.embeddings
+	count := min(len(embeddings), min(x.graph.GetStats().LiveCount, minGraphSampleCount)-x.graphSampleCount)
+	if count <= 0 {
+		return
+	}
+	startedAt := time.Now()
+	x.GetWorkerPool().Run(concurrent.Loop{Length: count, ItemLength: 1, MaxWorkers: count}, func(_, start, end int) {
+		for _, embedding := range embeddings[start:end] {
+			searcher := x.graph.AcquireSearcher(embedding)
+			searcher.Search(nil, sampleSearchWidth, maxSampleTombstones)
+			searcher.Release()
+		}
+	})
+	x.graphSampleCount += count
+	work := uint64(count) * admission.ComputeGraphWork(x.config.Schema.Dimensions)
+	x.meters[admission.GraphWork].Record(work, time.Since(startedAt))
 }
 
 // writeRows applies changes to the table and the links, and meters that.

@@ -23,3 +23,20 @@ func TestCheapChangesDoNotAffectTheRatesOfCostlyWork(t *testing.T) {
 		require.Zero(t, final[kind]-measured[kind], "kind %d", kind)
 	}
 }
+
+func TestLoadedIndexMeasuresGraphWorkOnRepeatedEmbeddings(t *testing.T) {
+	x, catalog := newIndex(t, newConfig(t, 4, 16<<20)), newCatalog(100, 4)
+	listings := make([]Change, 100)
+	for i := range listings {
+		listings[i] = catalog.generateListing(i, true)
+	}
+	require.NoError(t, x.Apply(listings))
+	loaded := loadCheckpoint(t, newConfig(t, 4, 16<<20), writeCheckpoint(t, x, func() {}))
+	initialRate := loaded.GetWorkRates()[admission.GraphWork]
+
+	require.NoError(t, loaded.Apply(listings))
+	sampledRate := loaded.GetWorkRates()[admission.GraphWork]
+	require.NotZero(t, sampledRate-initialRate)
+	require.NoError(t, loaded.Apply(listings))
+	require.Zero(t, loaded.GetWorkRates()[admission.GraphWork]-sampledRate, "sampling ends after one search for each slot")
+}
