@@ -126,6 +126,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Model review of lists, filters, facets, pages and groups](review-results-pages.md)
 - [Review of the storage code and of index compaction](review-storage.md)
 - [Recorded and suspected faults without a test](open-suspicions.md)
+- [What the fixes after 0.4.0 cost together](cost-of-fixes.md)
 
 ## Bugs
 
@@ -177,6 +178,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L46: during an upgrade, the repair after `recover` destroyed the recovered replica](bug-L46-recovered-replica-during-upgrade.md)
 - [L47: a null in an ignored column erased the field of that name](bug-L47-null-column-erases-field.md)
 - [L48: a payload line was imported as a row after two objects on one line](bug-L48-joined-objects-payload-line.md)
+- [L49: purges evicted the keys of administrative requests](bug-L49-purges-evict-request-keys.md)
+- [L50: a truncated first row discarded the checkpoint of a piped import](bug-L50-truncated-first-row.md)
+- [L51: during an upgrade, a restart in the middle of `recover` destroyed the recovered replica](bug-L51-restart-destroys-recovered-replica.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -244,6 +248,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H39: `backup` and `export` need the metadata group (open)](bug-H39-backup-needs-metadata-majority.md)
 - [H40: a replacement refused its invitation if `--join` had a host name of a stopped member](bug-H40-seed-names-block-replacement.md)
 - [H41: an emptied, upgraded node refused the invitation of its 0.3.0 cluster](bug-H41-old-inviter-refused.md)
+- [H42: with a paused node, purge requests blocked other metadata updates](bug-H42-queued-metadata-updates.md)
+- [H43: a waiting backfill did not start again after deletes](bug-H43-backfill-waits-after-deletes.md)
+- [H44: during an upgrade, a shard that was once recovered never completed a removal](bug-H44-removal-never-ends.md)
+- [H45: a replacement refused its invitation if a stopped member advertised a host name](bug-H45-advertised-names-block-replacement.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R5: a pause during a sweep stopped reclamation for twice its length](bug-R5-pause-suspends-sweep.md)
@@ -266,12 +274,14 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R25: `statistics.mean` refused a number that keeps its digits](bug-R25-exact-float-breaks-statistics.md)
 - [R26: Python refused an unread embedding after `astype`](bug-R26-converted-mark-refused.md)
 - [R27: Python took an empty matrix for an unread embedding](bug-R27-empty-matrix-acknowledged.md)
+- [R28: after a restart, puts with unchanged embeddings were refused](bug-R28-repeated-embeddings-refused.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
 - [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
 - [T0: CI failed on a busy machine](bug-T0-ci-fails-on-a-busy-machine.md)
+- [T1: tests that failed now and then on a busy machine](bug-T1-intermittent-tests.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
