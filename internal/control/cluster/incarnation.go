@@ -41,6 +41,9 @@ func (m *Manager) GetPublicID() string {
 	if state == nil || m.lastLeaderContact.Load() == nil && m.needsIncarnation(state) {
 		return ""
 	}
+	if state.Version < m.minPublicVersion.Load() {
+		return ""
+	}
 	return fmt.Sprintf("%016x-%016x", state.ClusterID, state.getIncarnationID())
 }
 
@@ -83,6 +86,9 @@ func (m *Manager) getAnonymousClient(address string) peerpb.ClusterClient {
 func (m *Manager) enterIncarnationLocked(state *State) error {
 	m.config.Logger.Info("the cluster has moved or was copied, and has a new incarnation",
 		"incarnation_id", fmt.Sprintf("%016x", state.getIncarnationID()))
+	if m.isDetached() {
+		m.minPublicVersion.Store(state.Version)
+	}
 	if err := m.storeIncarnationAddress(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -232,8 +233,8 @@ func TestOlderCopyNeverDialsAnOriginalThatJoinedLater(t *testing.T) {
 	})
 }
 
+// This test is not parallel, because the failpoint hook is global.
 func TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove(t *testing.T) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterOfVersion(t, statemachine.Version4)
 		c.crashAll()
@@ -247,7 +248,13 @@ func TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove(t *testing.T) {
 		}
 		encoded, err := encodeState(state)
 		require.NoError(t, err)
-		require.NoError(t, node.adoptState(encoded))
+		removeHook := failpoint.SetHook(func(name string) {
+			assert.Empty(t, node.GetPublicID(), "the node reports its original's ID at %s", name)
+		})
+		err = node.adoptState(encoded)
+		removeHook()
+		require.NoError(t, err)
+		require.NotEmpty(t, node.GetPublicID())
 		for _, address := range []string{"n1:2", "n1:2", "n1:3"} {
 			node.crash()
 			node.self.PeerAddress = address

@@ -104,6 +104,8 @@ type Manager struct {
 	resolvedSeeds atomic.Pointer[[]string]
 	// formerAddresses is nil if this node never changed its peer address.
 	formerAddresses atomic.Pointer[formerAddresses]
+	// minPublicVersion makes GetPublicID skip the former incarnation while the first state of a new one is stored.
+	minPublicVersion atomic.Uint64
 
 	// leaderHint is the node last known to lead the metadata group.
 	leaderHint atomic.Uint64
