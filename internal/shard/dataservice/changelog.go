@@ -68,7 +68,7 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 	}
 	keyRange := c.request.GetRange().ToRange()
 	// After the barrier, the replica has applied every split that a recovery has not undone.
-	if state != nil && state.Range != keyRange && state.Range.Covers(keyRange) && c.request.AfterSequence != nil {
+	if state != nil && state.Range != keyRange && state.Range.Covers(keyRange) {
 		return apierror.New(apierror.CursorExpired, "the cursor follows a split that a recovery has lost")
 	}
 	if state == nil || state.Range != keyRange {
