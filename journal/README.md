@@ -279,6 +279,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R27: Python took an empty matrix for an unread embedding](bug-R27-empty-matrix-acknowledged.md)
 - [R28: after a restart, puts with unchanged embeddings were refused](bug-R28-repeated-embeddings-refused.md)
 - [R29: `import --resume` refuses a new stream of one row (open)](bug-R29-one-row-stream-is-refused.md)
+- [R30: a truncated invalid first row discards a pipe's checkpoint (open)](bug-R30-truncated-invalid-row.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
