@@ -28,7 +28,6 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// initialSilenceTimeout is how long that endpoint may send no response at all.
 	initialSilenceTimeout = time.Second
-	maxSilenceTimeout     = 2 * probeTimeout
 )
 
 var (

@@ -93,9 +93,6 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 	remote := rpc[Request, Response]{method: method, request: guardFilter(request), kind: policy.kind}
 	retries := retrier{client: c}
 	silenceTimeout := initialSilenceTimeout
-	if policy.isAtMostOnce {
-		silenceTimeout = maxSilenceTimeout // No retry follows an abandoned attempt.
-	}
 	var target *endpoint
 	var failure *Error
 	mayBeApplied := false
@@ -107,7 +104,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 			result = remote.sendMonitored(ctx, target, silenceTimeout)
 			if time.Since(attemptStart) >= silenceTimeout {
 				// A growing timeout lets the call finish on a slow network or a starved node.
-				silenceTimeout = min(2*silenceTimeout, maxSilenceTimeout)
+				silenceTimeout = min(2*silenceTimeout, 2*probeTimeout)
 			}
 		} else {
 			result = remote.sendHedged(ctx, c.pool, target)

@@ -253,7 +253,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H44: during an upgrade, a shard that was once recovered never completed a removal](bug-H44-removal-never-ends.md)
 - [H45: a replacement refused its invitation if a stopped member advertised a host name](bug-H45-advertised-names-block-replacement.md)
 - [H46: a backfill keeps waiting although its index fits (open)](bug-H46-backfill-waits-although-it-fits.md)
-- [H47: `purge` times out behind two silent endpoints (open)](bug-H47-purge-waits-for-silent-endpoints.md)
+- [H47: `purge` times out behind two silent endpoints](bug-H47-purge-waits-for-silent-endpoints.md)
 - [H48: a kill during a move causes a second incarnation at a later failover (open)](bug-H48-second-incarnation-after-kill.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)

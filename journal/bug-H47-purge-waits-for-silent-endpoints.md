@@ -1,4 +1,4 @@
-# H47: `purge` times out behind two silent endpoints (open)
+# H47: `purge` times out behind two silent endpoints
 
 **Found by** a model tester of the fixes. The longer silence timeout of `CreatePurge` ([T1](bug-T1-intermittent-tests.md)) caused it.
 
@@ -7,8 +7,8 @@ With one paused node, a command took up to 5.8 s instead of 1.9 s.
 
 **Cause.** The 10 s silence timeout also applies while the connection is being opened, when nothing has been sent and a retry is safe.
 
-**Fix.** None. Keep the 1 s timeout until the call has a stream.
+**Fix.** That change was undone. A longer timeout should start only once the call has a stream.
 
-**Test.** `test/knownbugs/scripts/h47_purge_waits_for_silent_endpoints.py`, as an expected failure.
+**Test.** None in the project, because the code is that of 0.4.0 again.
 
-**Cost.** None, since nothing was changed.
+**Cost.** A purge whose endpoint is silent for 1 s ends with `OUTCOME_UNKNOWN`, as in 0.4.0.
