@@ -15,8 +15,7 @@ finer query alone cannot help at every weight. The coordinator knew nothing of e
   it assumes aligned errors. Without that, k = 1 had a recall of 0.20 at 384 dimensions.
 - At its limit of about 2,000 reads it repeats the search as an exact one, unless the errors of all those reads support the result.
 
-After 128 consecutive records at one exact distance, the margin is ignored. Otherwise every search near a shared placeholder embedding would read all its
-copies. So a rare record that differs from such copies by less than a step can still be missed.
+At first the margin was ignored after 128 consecutive records at one exact distance, which left [W23](bug-W23-ties-hide-rare-components.md).
 
 **Test.** `TestRecallWithUnequalScales` and `TestGroupsAreExactWithUnequalScales` fail without the fix. `TestOnlyUnrankedSearchesBecomeExact` bounds the reads of other searches.
 

@@ -196,8 +196,7 @@ func (c *collector) takeCandidates(ctx context.Context, count int) ([]record.Key
 // isNearTie reports whether the first batch should include candidate, which follows its first resultLimit.
 func (c *collector) isNearTie(candidate rank) bool {
 	last := c.takenCandidates[c.resultLimit-1]
-	return vector.IsNearTie(last.distance, candidate.distance) ||
-		c.distanceErrors.isWithinMargin(last, candidate, 1)
+	return vector.IsNearTie(last.distance, candidate.distance) || isWithinMargin(last, candidate, 1)
 }
 
 // validateCandidates reads keys from the nodes that proposed them, and keeps the

@@ -20,8 +20,6 @@ const (
 	// A node's error margin grows with the candidates read, up to maxMarginFactor: the more lie within it, the
 	// likelier is a larger error among those that follow.
 	maxMarginFactor = 2
-	// After maxTieCount consecutive records at one exact distance, the following candidates count as their duplicates.
-	maxTieCount = 128
 	// Errors beyond maxMarginFactor indicate aligned rounding if one in maxReadsPerLargeError records has one.
 	// Rarer ones are those of stale embeddings.
 	maxReadsPerLargeError = 32
@@ -38,9 +36,6 @@ type distanceErrors struct {
 	highest float64
 	// largeErrorCount records were more than maxMarginFactor margins nearer than their candidates.
 	largeErrorCount int
-	// The last tieCount records had the exact distance tiedDistance.
-	tieCount     int
-	tiedDistance float32
 }
 
 func newDistanceErrors() distanceErrors {
@@ -58,16 +53,11 @@ func (e *distanceErrors) addRecord(candidate rank, distance float32) {
 	if candidate.errorMargin > 0 && value < -maxMarginFactor*float64(candidate.errorMargin) {
 		e.largeErrorCount++
 	}
-	if distance != e.tiedDistance {
-		e.tieCount, e.tiedDistance = 0, distance
-	}
-	e.tieCount++
 }
 
 // isWithinMargin reports whether rounding may have put a record that is nearer than last behind the candidate next.
-func (e *distanceErrors) isWithinMargin(last, next rank, marginFactor float64) bool {
-	return e.tieCount < maxTieCount && next.errorMargin > 0 &&
-		float64(next.distance)-float64(last.distance) < marginFactor*float64(next.errorMargin)
+func isWithinMargin(last, next rank, marginFactor float64) bool {
+	return next.errorMargin > 0 && float64(next.distance)-float64(last.distance) < marginFactor*float64(next.errorMargin)
 }
 
 // isResultFinal reads on while the node's error margin, or the errors seen so far, could put an unread candidate
@@ -89,8 +79,9 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 			progress.readCount >= maxReadCount, nil
 	case seen.count < maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf):
 		return false, nil
-	case excess <= seen.lowest-max(0, seen.highest-seen.lowest):
-		// So many errors describe the codes better than the node's margin does.
+	case excess <= seen.lowest-max(0, seen.highest-seen.lowest) && !isWithinMargin(last, frontier, 1):
+		// So many errors rule out aligned rounding. Within one margin, they say nothing about a rare record whose code
+		// has lost a single component.
 		return true, nil
 	default:
 		return false, errUnranked
@@ -99,7 +90,7 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 
 // mayMisorder is isWithinMargin with the factor that the errors seen so far call for.
 func (r *searchRanking) mayMisorder(last, next rank, seen *distanceErrors) bool {
-	return seen.isWithinMargin(last, next, r.computeMarginFactor(last, next, seen))
+	return isWithinMargin(last, next, r.computeMarginFactor(last, next, seen))
 }
 
 // computeMarginFactor returns the multiple of the error margin by which frontier must follow last. The margin assumes

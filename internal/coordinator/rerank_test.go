@@ -32,7 +32,8 @@ func TestOnlyUnrankedSearchesBecomeExact(t *testing.T) {
 	}{
 		"ordinary":   {func(i int) float32 { return float32(10 + i) }, 0.01, 0, 10, false},
 		"stale":      {func(i int) float32 { return float32(10 + i) }, 0.01, 20, 112, false},
-		"duplicates": {func(i int) float32 { return float32(10 + min(i, 5)) }, 0, 0, 300, false},
+		"duplicates": {func(i int) float32 { return float32(10 + max(min(i, 5), i-150)) }, 0, 0, 300, false},
+		"all tied":   {func(i int) float32 { return float32(10 + min(i, 5)) }, 0, 0, 15_000, true},
 		"noisy":      {func(i int) float32 { return float32(1000 + i) }, 20, 0, 300, false},
 		"unranked":   {func(i int) float32 { return 1000 + float32(i)/1000 }, 20, 0, 15_000, true},
 	} {
@@ -55,7 +56,8 @@ func TestOnlyUnrankedSearchesBecomeExact(t *testing.T) {
 					require.Equal(t, ids[test.staleCount:][:min(k, 5)], found[:min(k, 5)])
 					readCount, hasExactScan := f.takeSearchCost()
 					require.LessOrEqual(t, readCount, test.maxReadCount)
-					require.Equal(t, test.isExact, hasExactScan)
+					// With k = 1, the result ends before the ties.
+					require.Equal(t, test.isExact && (k > 1 || test.noise > 0), hasExactScan)
 				}
 			})
 		})

@@ -2,6 +2,7 @@ package conformance_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -37,6 +38,32 @@ func newFlag(value, recordShare float64) pointTransform {
 	}
 }
 
+// newRareTag returns a transform whose component 0 is 1 in tagShare of the points, and otherwise 0. The codes round it
+// to 0. Component 1 is equal in all points, and placeholderShare of them are equal in every component.
+func newRareTag(tagShare, placeholderShare float64) pointTransform {
+	return func(random *rand.Rand, _ float64, point []float64) {
+		isPlaceholder := random.Float64() < placeholderShare
+		for i := range point {
+			if isPlaceholder {
+				point[i] = float64(i%5 - 2)
+			}
+			point[i] *= 300
+		}
+		point[0], point[1] = 0, 500
+		if !isPlaceholder && random.Float64() < tagShare {
+			point[0] = 1
+		}
+	}
+}
+
+// newTagQuery returns a transform that weights component 0 by 1, component 1 by bias, and scales the others.
+func newTagQuery(bias, scale float64) pointTransform {
+	return func(random *rand.Rand, progress float64, point []float64) {
+		newScaling(scale, 1, 1)(random, progress, point)
+		point[0], point[1] = 1, bias
+	}
+}
+
 func addTimestamp(_ *rand.Rand, progress float64, point []float64) {
 	point[0] = 1.8e9 + 30_000*progress
 }
@@ -55,6 +82,12 @@ var scaleCases = []struct {
 	{distribution{"weighted_flag", vector.Dot, 64, newFlag(1, 0.5)}, newFlag(1000, 1)},
 	{distribution{"dominant_flag", vector.Dot, 64, newFlag(1, 0.5)}, newFlag(1e5, 1)},
 	{distribution{"rare_small_flag", vector.Dot, 64, newFlag(0.005, 0.01)}, newFlag(1e4, 1)},
+	{distribution{"rare_tag", vector.Dot, 64, newRareTag(0.003, 0)}, newTagQuery(0, 0)},
+	{distribution{"rare_tag", vector.Cosine, 64, newRareTag(0.003, 0)}, newTagQuery(0, 0)},
+	{distribution{"rarer_tag", vector.Dot, 64, newRareTag(0.0003, 0)}, newTagQuery(0, 0)},
+	{distribution{"rarer_tag_with_bias", vector.Dot, 64, newRareTag(0.0003, 0)}, newTagQuery(1, 0)},
+	{distribution{"rarer_tag_with_noise", vector.Dot, 64, newRareTag(0.0003, 0)}, newTagQuery(0, 1e-6)},
+	{distribution{"tag_among_placeholders", vector.Dot, 64, newRareTag(0.1, 0.99)}, newTagQuery(0, 0)},
 	{distribution{"unused_dimension", vector.Dot, 64, newFlag(0, 0)}, newFlag(2025, 1)},
 	{distribution{"unused_dimension", vector.Cosine, 64, newFlag(0, 0)}, newFlag(2025, 1)},
 	{distribution{"unused_dimension", vector.L2, 64, newFlag(0, 0)}, newFlag(2025, 1)},
@@ -133,4 +166,27 @@ func TestGroupsAreExactWithUnequalScales(t *testing.T) {
 		request["exact"] = true
 		require.Equal(t, c.requireSuccess("POST /v1/search", request).Records, found)
 	}
+}
+
+// The near duplicates are indexed apart from the copies and from each other, so no center resolves them.
+func TestSearchFindsNearDuplicatesAmongCopies(t *testing.T) {
+	t.Parallel()
+	const recordCount, nearInterval = 8000, 200
+	setPlaceholder := func(firstComponent float64, point []float64) {
+		for i := range point {
+			point[i] = float64(300 * (i%5 - 2))
+		}
+		point[0] = firstComponent
+	}
+	records := distribution{"copies", vector.L2, 64, func(_ *rand.Rand, progress float64, point []float64) {
+		if index := int(math.Round(progress * recordCount)); index > 10*nearInterval {
+			setPlaceholder(0, point)
+		} else if index%nearInterval == nearInterval/2 {
+			setPlaceholder(0.5, point)
+		}
+	}}
+	queries := records
+	queries.transform = func(_ *rand.Rand, _ float64, point []float64) { setPlaceholder(300, point) }
+	c, embeddings := records.loadCluster(t, recordCount)
+	require.GreaterOrEqual(t, c.measureClassRecall(queries, embeddings, searchClass{k: 10, percent: 100}, 1), 0.95)
 }
