@@ -8,7 +8,8 @@
 
 **Fix.** The checkpoint stores the first id. `--resume` refuses a stream whose only row lacks a line end, and has that id or a prefix of it.
 
-**What remains.** If the earlier import also had only one row without a line end, that row can be applied again.
+If the earlier import also had only one row without a line end, a different row starts a new import. That is no repeat: `m0,1500`, `m0,15` and `m0,1500`
+are byte for byte three valid jobs, and the last must replace what the second wrote.
 
 **Test.** `TestTruncatedFirstRowKeepsTheCheckpoint`.
 

@@ -35,8 +35,9 @@ type batch struct {
 	fraction   float64
 	// mayBeTruncated is that of the batch's only row.
 	mayBeTruncated bool
-	// firstDigest is that of the input's first row. Only the first batch has it.
+	// firstDigest and firstID are those of the input's first row. Only the first batch has them. An invalid row has no id.
 	firstDigest []byte
+	firstID     string
 	// sentAt precedes every attempt, of any run, whose outcome is unknown.
 	sentAt time.Time
 
@@ -110,6 +111,9 @@ func (r *batchReader) readBatch() *batch {
 		r.digest.Write(r.encoded)
 		if r.rowCount+result.rowCount == 1 {
 			result.firstDigest = r.digest.Sum(nil)
+			if row.Err == nil {
+				result.firstID = row.Operation.Id
+			}
 		}
 		if row.Err != nil {
 			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})

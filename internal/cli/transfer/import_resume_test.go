@@ -43,8 +43,9 @@ func (c priceCluster) Read(_ context.Context, request *lagboundv1.ReadRequest) (
 type resumeFixture struct {
 	ImportConfig
 	*fakeCluster
-	t    *testing.T
-	rows string
+	t      *testing.T
+	rows   string
+	format rowformat.Format
 }
 
 func newResumeFixture(t *testing.T) *resumeFixture {
@@ -53,7 +54,7 @@ func newResumeFixture(t *testing.T) *resumeFixture {
 		rows = fmt.Appendf(rows, "m%d,%d\n", index, importedPrice)
 	}
 	cluster := &fakeCluster{prices: map[string]int64{}}
-	return &resumeFixture{t: t, rows: string(rows), fakeCluster: cluster, ImportConfig: ImportConfig{
+	return &resumeFixture{t: t, rows: string(rows), format: rowformat.CSV, fakeCluster: cluster, ImportConfig: ImportConfig{
 		Cluster: priceCluster{cluster}, Schema: newSchema(t), CheckpointPath: filepath.Join(t.TempDir(), "checkpoint"),
 		Resume: true, Concurrency: 2, MaxRejections: 1, OnRejection: func(Rejection) {}, OnProgress: func(int64, float64) {},
 	}}
@@ -61,7 +62,7 @@ func newResumeFixture(t *testing.T) *resumeFixture {
 
 func (f *resumeFixture) runImport() (summary ImportSummary, err error) {
 	config := f.ImportConfig
-	config.Input, err = OpenInput(strings.NewReader(f.rows), rowformat.CSV, rowformat.ReadOptions{Schema: f.Schema})
+	config.Input, err = OpenInput(strings.NewReader(f.rows), f.format, rowformat.ReadOptions{Schema: f.Schema})
 	require.NoError(f.t, err)
 	return Import(f.t.Context(), config)
 }

@@ -43,7 +43,7 @@ type importState struct {
 	// FirstDigest is that of the first row, and IsComplete says that no row follows Finished.
 	FirstDigest []byte `json:"first_digest"`
 	IsComplete  bool   `json:"complete"`
-	// FirstID is the id of the first valid row, if the first batch has one.
+	// FirstID is the id of the first row, or empty if that is invalid.
 	FirstID string `json:"first_id,omitempty"`
 }
 
@@ -112,10 +112,7 @@ func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error
 		err = i.startNewRun()
 	}
 	if i.state.Finished.RowCount == 0 || i.state.FirstDigest == nil {
-		i.state.FirstDigest = first.firstDigest
-		if len(first.updates) > 0 {
-			i.state.FirstID = first.updates[0].operation.Id
-		}
+		i.state.FirstDigest, i.state.FirstID = first.firstDigest, first.firstID
 	}
 	return err
 }
@@ -125,7 +122,7 @@ func (s *importState) mayBeFirstRowPrefix(first *batch) bool {
 	if !first.mayBeTruncated {
 		return false
 	}
-	return len(first.updates) == 0 || s.Finished.RowCount > 0 && strings.HasPrefix(s.FirstID, first.updates[0].operation.Id)
+	return first.firstID == "" || s.Finished.RowCount > 0 && (s.FirstID == "" || strings.HasPrefix(s.FirstID, first.firstID))
 }
 
 func (i *importer) checkSameCluster(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -114,4 +115,36 @@ func TestTruncatedFirstRowKeepsTheCheckpoint(t *testing.T) {
 	_, err = f.runImport()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, f.prices["other"])
+}
+
+func TestTruncatedInvalidFirstRowKeepsTheCheckpoint(t *testing.T) {
+	f := newResumeFixture(t)
+	allRows := strings.Replace(f.rows, "id,price\n", "id,price\nx,15.99\n", 1)
+	f.rows, _, _ = strings.Cut(allRows, "m2000,")
+	_, err := f.runImport()
+	require.NoError(t, err)
+
+	f.rows = "id,price\nx,15"
+	_, err = f.runImport()
+	require.ErrorIs(t, err, ErrNotResumable)
+
+	f.rows = allRows
+	summary, err := f.runImport()
+	require.NoError(t, err)
+	require.EqualValues(t, 2001, summary.ResumedCount)
+}
+
+func TestWholeJSONRowWithoutLineEndStartsANewImport(t *testing.T) {
+	f := newResumeFixture(t)
+	f.format = rowformat.JSONLines
+	f.rows = `{"id":"m10","price":1}` + "\n"
+	_, err := f.runImport()
+	require.NoError(t, err)
+
+	for price, id := range []string{"m10", "m1"} {
+		f.rows = fmt.Sprintf(`{"id":%q,"price":%d}`, id, price+2)
+		_, err = f.runImport()
+		require.NoError(t, err)
+		require.EqualValues(t, price+2, f.prices[id])
+	}
 }

@@ -23,6 +23,8 @@ type Input struct {
 	parts []partFile
 	// stream is nil unless the source is a stream.
 	stream *countingReader
+	// hasDelimitedRows says that no prefix of a valid row is valid.
+	hasDelimitedRows bool
 }
 
 type countingReader struct {
@@ -71,7 +73,7 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 	var err error
 	switch {
 	case format == rowformat.JSONLines:
-		input.rows = rowformat.NewJSONLinesReader(counter, options)
+		input.rows, input.hasDelimitedRows = rowformat.NewJSONLinesReader(counter, options), true
 	case format == rowformat.CSV:
 		input.rows, err = rowformat.NewCSVReader(counter, options)
 	case isFile:

@@ -21,7 +21,7 @@ func (r *batchReader) peekRow() inputRow {
 	for len(r.queuedRows) == 0 || len(r.queuedRows) == 1 && r.queuedRows[0].readError == nil && r.input.hasEndedInsideLine() {
 		row, err := r.input.rows.ReadRow()
 		if len(r.queuedRows) == 1 {
-			r.queuedRows[0].mayBeTruncated = errors.Is(err, io.EOF)
+			r.queuedRows[0].mayBeTruncated = errors.Is(err, io.EOF) && (r.queuedRows[0].Err != nil || !r.input.hasDelimitedRows)
 		}
 		r.queuedRows = append(r.queuedRows, inputRow{Row: row, readError: err})
 	}

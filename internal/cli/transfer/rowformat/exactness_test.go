@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -253,5 +254,30 @@ func TestNullMemberIsDistinguishedFromItsPrefixedField(t *testing.T) {
 		records, err := readRecords(JSONLines, data, options)
 		require.NoError(t, err, data)
 		require.EqualValues(t, 2, records[0].Fields["price"].GetInt64(), data)
+	}
+}
+
+// Each edit replaces or deletes one byte, or cuts off the rest of a line or of the file. An emptied line before an
+// object is left out, because that file has only whole and truncated rows.
+func TestNoEditMakesAPayloadLineARow(t *testing.T) {
+	const inner, nextRows = `{"id":"other","price":1}`, "{\"id\":\"b\"}\n{\"id\":\"c\"}\n"
+	for _, payload := range []string{"[\n" + inner + "\n]", "{\"k\":\n" + inner + "\n}", "[1,\n" + inner + "\n,\n2]"} {
+		row := `{"id":"a","payload":` + payload + "}\n"
+		data := `{"id":"first"}` + "\n" + row + nextRows
+		for index := range len(data) - len(nextRows) {
+			edits := []string{data[:index], data[:index] + data[index+strings.Index(data[index:], "\n"):]}
+			for _, replacement := range []string{"", `"`, "x", ",", "}", "]", "{", "[", "\n"} {
+				edits = append(edits, data[:index]+replacement+data[index+1:])
+			}
+			for _, edited := range edits {
+				if strings.Contains(edited, "\n\n{") {
+					continue
+				}
+				reader := NewJSONLinesReader(strings.NewReader(edited), newOptions(t, record.DefaultFieldTypes))
+				for row, err := reader.ReadRow(); err == nil; row, err = reader.ReadRow() {
+					assert.False(t, row.Err == nil && row.Operation.Id == "other", "%q", edited)
+				}
+			}
+		}
 	}
 }

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
+
+var rowStartPattern = regexp.MustCompile(`^\s*\{\s*"`)
 
 // jsonSplitter divides text into lines, and joins those of one JSON value.
 type jsonSplitter struct {
@@ -75,6 +78,8 @@ func (s *jsonSplitter) joinLines(firstLine []byte) ([]byte, error) {
 	case errors.Is(err, io.ErrUnexpectedEOF) || source.nonBlankCount > 2 || bytes.HasPrefix(lines[0], pagePrefix):
 		return nil, fmt.Errorf("line %d starts an object that is still unclosed or malformed at line %d",
 			firstNumber, s.lineNumber)
+	case source.nonBlankCount == 2 && !rowStartPattern.Match(source.lines[len(source.lines)-1]):
+		return nil, s.newNestedLineError(firstNumber)
 	}
 	s.unreadLines, s.lineNumber = append(source.lines[1:], s.unreadLines...), firstNumber
 	return nil, nil
@@ -95,12 +100,16 @@ func (s *jsonSplitter) checkTopLevel(lineNumber int64) error {
 			continue
 		}
 		if bytes.ContainsAny(text[:1], ",]}") {
-			return fmt.Errorf("line %d is part of a malformed object that continues at line %d", lineNumber, s.lineNumber)
+			return s.newNestedLineError(lineNumber)
 		}
 		s.unreadLines, s.mayBeInValue = slices.Insert(s.unreadLines, 0, slices.Clone(line)), false
 		s.lineNumber--
 	}
 	return nil
+}
+
+func (s *jsonSplitter) newNestedLineError(lineNumber int64) error {
+	return fmt.Errorf("line %d is part of a malformed object that continues at line %d", lineNumber, s.lineNumber)
 }
 
 // continuationReader takes a further line only when it has returned all of the previous one.
