@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"sync"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
@@ -13,7 +15,42 @@ var repeatablePolicy = callPolicy{isLongRunning: true, kind: mutationCall}
 // fails with NotFound if the snapshot is lost, and the caller then starts that
 // key range again.
 func (c *Client) ReadBackup(ctx context.Context, request *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
-	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.ReadBackup, request)
+	// Another endpoint may be cut off from the snapshot's node, and would report the snapshot as lost.
+	policy := callPolicy{isLongRunning: true}
+	policy.findEndpoint = func(*router) *endpoint { return c.backupEndpoints.findEndpoint(request.GetCursor()) }
+	response, target, err := callEndpoints(ctx, c, policy, lagboundv1.LagboundClient.ReadBackup, request)
+	if err == nil {
+		c.backupEndpoints.addCursor(response.GetNextCursor(), target)
+	}
+	return response, err
+}
+
+// maxCursorCount is the size of one generation of cursorEndpoints.
+const maxCursorCount = 4096
+
+// cursorEndpoints holds the endpoint that returned each recent cursor.
+type cursorEndpoints struct {
+	mutex             sync.Mutex
+	current, previous map[string]*endpoint
+}
+
+func (c *cursorEndpoints) addCursor(cursor string, target *endpoint) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == nil || len(c.current) == maxCursorCount {
+		c.current, c.previous = map[string]*endpoint{}, c.current
+	}
+	c.current[cursor] = target
+}
+
+// findEndpoint returns nil if cursor is empty or unknown.
+func (c *cursorEndpoints) findEndpoint(cursor string) *endpoint {
+	if cursor == "" {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(c.current[cursor], c.previous[cursor])
 }
 
 // BeginRestore reserves an empty cluster for one backup.

@@ -65,6 +65,8 @@ type Client struct {
 	config Config
 	pool   *endpointPool
 	router *router
+
+	backupEndpoints cursorEndpoints
 }
 
 // New returns a client. It connects on first use, so it succeeds while the

@@ -82,6 +82,14 @@ func (c *Client) routeAttempt(policy callPolicy, previous *endpoint) *endpoint {
 
 // call sends request until it succeeds, fails permanently or times out.
 func call[Request, Response any](ctx context.Context, c *Client, policy callPolicy, method method[Request, Response], request Request) (Response, error) {
+	response, _, err := callEndpoints(ctx, c, policy, method, request)
+	return response, err
+}
+
+// callEndpoints is call, and also returns the endpoint of the last attempt that was not a hedge.
+func callEndpoints[Request, Response any](
+	ctx context.Context, c *Client, policy callPolicy, method method[Request, Response], request Request,
+) (Response, *endpoint, error) {
 	if !policy.isLongRunning {
 		var cancel context.CancelFunc
 		ctx, cancel = c.applyDefaultTimeout(ctx)
@@ -110,7 +118,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 			result = remote.sendHedged(ctx, c.pool, target)
 		}
 		if result.failure == nil {
-			return result.response, nil
+			return result.response, target, nil
 		}
 		mayBeApplied = mayBeApplied || policy.kind == mutationCall && result.failure.Code == OutcomeUnknown
 		failure = selectFailure(ctx, failure, result.failure)
@@ -119,7 +127,7 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 			if mayBeApplied {
 				failure = failure.markUnknown()
 			}
-			return result.response, failure
+			return result.response, target, failure
 		}
 	}
 }

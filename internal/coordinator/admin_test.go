@@ -103,6 +103,17 @@ func TestVerifyRetriesLostChecksumUnderNewID(t *testing.T) {
 	})
 }
 
+func TestVerifyPassesABrokenLink(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.transports[1].SetAddress(3, "unreachable:1")
+		response, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.True(t, response.Consistent)
+	})
+}
+
 func TestVerifyFailsIfReplicaIsUnreachable(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -50,6 +50,11 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 }
 
 func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, firstHash uint64) (cursor request.BackupCursor, err error) {
+	ctx, stop, err := c.router.GuardIsolation(ctx)
+	if err != nil {
+		return cursor, err
+	}
+	defer stop()
 	message := &peerpb.OpenSnapshotRequest{Range: peerpb.NewRange(record.Range{First: firstHash, Last: shard.Range.Last})}
 	failures := c.router.CallAnyReplica(ctx, shard, snapshotOpenTimeout, func(ctx context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
 		response, err := peerpb.NewBackupClient(c.router.GetConnection(node)).OpenSnapshot(ctx, message)
@@ -57,7 +62,7 @@ func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, fi
 		return response.GetRefusal(), err
 	})
 	if failures != nil {
-		return cursor, routing.NewShardError(shard.ID, failures[0])
+		return cursor, routing.NewShardError(shard.ID, routing.AddIsolationCause(ctx, failures[0]))
 	}
 	return cursor, nil
 }

@@ -43,6 +43,10 @@ func (*stubNode) GetSilence() time.Duration { return 0 }
 func (*stubNode) GetAddress(transport.NodeID) string                                  { return "" }
 func (*stubNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 
+func (*stubNode) FindRelay(context.Context, transport.NodeID, []transport.NodeID) transport.NodeID {
+	return 0
+}
+
 func (n *stubNode) Search(context.Context, *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
 	return &n.search, nil
 }

@@ -35,7 +35,9 @@ func TestIsolatedNodeNamesTheCauseAndKeepsTheOutcomeUnknown(t *testing.T) {
 			_, err := service.Delete(t.Context(), &lagboundv1.DeleteRequest{Id: f.findIDs(1, 1)[0]})
 			require.Contains(t, requireCode(t, expected, err).Message, "no other node")
 		}
-		_, err := service.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+		_, err := service.ReadBackup(t.Context(), &lagboundv1.ReadBackupRequest{})
+		require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "no other node")
+		_, err = service.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
 		require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, "no other node")
 	})
 }

@@ -187,8 +187,8 @@ func (c *Coordinator) stepRestore(ctx context.Context, keyRange record.Range, te
 		if len(records) > 0 && len(message.Operations) == 0 {
 			return true, nil, nil
 		}
-		leader := c.router.GetTable().FindShard(shardRange.First).Leader
-		response, err := peerpb.NewBackupClient(c.router.GetConnection(leader)).Restore(ctx, message)
+		leader := c.router.GetLeaderConnection(c.router.GetTable().FindShard(shardRange.First))
+		response, err := peerpb.NewBackupClient(leader).Restore(ctx, message)
 		if err != nil || response.Refusal != nil {
 			return false, response.GetRefusal(), err
 		}

@@ -61,6 +61,16 @@ func newRestoreFixture(t *testing.T, entryVersion uint32) *fixture {
 	return f
 }
 
+func TestRestorePassesABrokenLinkToALeader(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRestoreFixture(t, statemachine.Version4)
+		f.transports[1].SetAddress(3, "unreachable:1")
+		_, err := f.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b1"})
+		require.NoError(t, err)
+	})
+}
+
 func (f *fixture) requireBegin(isDone, isResumed bool, expectedBackupID string) {
 	f.t.Helper()
 	response, err := f.BeginRestore(f.t.Context(),

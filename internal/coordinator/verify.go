@@ -102,14 +102,13 @@ func (c *Coordinator) startChecksums(
 // verifyNode waits for as long as node responds to probes, since the duration
 // grows with its data.
 func (c *Coordinator) verifyNode(ctx context.Context, node transport.NodeID, message *peerpb.VerifyRequest) (*peerpb.VerifyResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		c.router.WaitUntilUnresponsive(ctx, node, maxProbeFailures)
-		cancel()
-	}()
 	name := c.router.GetTable().GetNodeName(node)
-	response, err := c.router.GetClient(node).Verify(ctx, message)
+	var response *peerpb.VerifyResponse
+	send := func(ctx context.Context, client peerpb.DataClient) (err error) {
+		response, err = client.Verify(ctx, message)
+		return err
+	}
+	err := c.router.CallWhileResponsive(ctx, node, maxProbeFailures, send)
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, "node %s: %s", name, apierror.From(err, apierror.Unavailable).Message)
 	}

@@ -102,6 +102,18 @@ def test_lost_response_is_settled_by_retry(client: Client, proxy: FaultProxy) ->
     assert proxy.faults == ["forward"]
 
 
+def test_pages_of_a_snapshot_use_the_endpoint_that_opened_it(
+    cluster: Cluster, proxy: FaultProxy
+) -> None:
+    with Client([proxy.address, cluster.http_addresses[0]]) as mixed:
+        for _ in range(2):
+            proxy.client_ports.clear()
+            page = mixed.read_backup()
+            open_count = len(proxy.client_ports)
+            mixed.read_backup(cursor=page.next_cursor)
+            assert len(proxy.client_ports) == 2 * open_count
+
+
 def test_repeated_call_may_omit_and_reorder_ids(client: Client) -> None:
     ids = [f"m{index}" for index in range(1500)] + ["m0", "m1499", "m0"]
     operations = [lagbound.Put(id, fields={"price": index}) for index, id in enumerate(ids)]

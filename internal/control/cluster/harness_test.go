@@ -44,6 +44,8 @@ type testCluster struct {
 	lookupHost   func(context.Context, string) ([]string, error)
 	// listeners maps a logical address to its *bufconn.Listener.
 	listeners sync.Map
+	// brokenLinks holds the pairs of source and destination addresses whose new connections time out.
+	brokenLinks sync.Map
 }
 
 type testNode struct {
@@ -177,8 +179,16 @@ func (n *testNode) start() *testNode {
 	t := n.cluster.t
 	listener := bufconn.Listen(connectionBufferBytes)
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.self.Name)
+	sourceAddress := n.self.PeerAddress
 	peers := transport.New(transport.Config{
-		NodeID: n.self.ID, Listener: listener, AdvertiseAddress: n.self.PeerAddress, Logger: logger, Dial: n.cluster.dial,
+		NodeID: n.self.ID, Listener: listener, AdvertiseAddress: n.self.PeerAddress, Logger: logger,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if _, isBroken := n.cluster.brokenLinks.Load([2]string{sourceAddress, address}); isBroken {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return n.cluster.dial(ctx, address)
+		},
 	})
 	data, failures := &fakeData{fs: n.fs, shards: map[uint64]*fakeShard{}}, make(chan error, 2)
 	peers.RegisterService(&peerpb.Data_ServiceDesc, data)

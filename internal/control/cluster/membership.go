@@ -243,7 +243,7 @@ func (m *Manager) runDescriptorLoop() {
 func (m *Manager) updateInBackground(purpose string, mutate func(*State) error) {
 	ctx, cancel := context.WithTimeout(m.lifetime, updateTimeout)
 	defer cancel()
-	if _, err := m.Update(ctx, mutate); err != nil && m.lifetime.Err() == nil {
+	if _, err := m.commitAndPublish(ctx, mutate); err != nil && m.lifetime.Err() == nil {
 		m.config.Logger.Warn("cannot "+purpose, "error", err)
 	}
 }

@@ -65,9 +65,12 @@ func (m *Manager) startPublishing(node transport.NodeID) {
 	m.loops.Go(func() {
 		for isDone := false; !isDone; {
 			state := m.localCopy.current.Load()
-			isDelivered := m.publishState(m.getClient(node), state)
+			ctx, cancel := context.WithTimeout(m.lifetime, updateTimeout)
+			_, err := m.publishToMember(ctx, node, state)
+			cancel()
+			m.logPublishFailure(state, err)
 			p.mutex.Lock()
-			if isDone = !isDelivered || state == m.localCopy.current.Load(); isDone {
+			if isDone = err != nil || state == m.localCopy.current.Load(); isDone {
 				delete(p.inFlight, node)
 			}
 			p.mutex.Unlock()
@@ -75,14 +78,26 @@ func (m *Manager) startPublishing(node transport.NodeID) {
 	})
 }
 
-func (m *Manager) publishState(client peerpb.ClusterClient, state *encodedState) (isDelivered bool) {
+func (m *Manager) publishState(client peerpb.ClusterClient, state *encodedState) {
 	ctx, cancel := context.WithTimeout(m.lifetime, updateTimeout)
 	defer cancel()
 	_, err := client.Publish(ctx, newPublishRequest(state))
+	m.logPublishFailure(state, err)
+}
+
+func (m *Manager) publishToMember(
+	ctx context.Context, node transport.NodeID, state *encodedState,
+) (*peerpb.PublishResponse, error) {
+	send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PublishResponse, error) {
+		return client.Publish(ctx, newPublishRequest(state))
+	}
+	return callWithRelay(ctx, m, node, send)
+}
+
+func (m *Manager) logPublishFailure(state *encodedState, err error) {
 	if err != nil {
 		m.config.Logger.Debug("a node did not take the cluster state", "version", state.Version, "error", err)
 	}
-	return err == nil
 }
 
 // PublishAndWait sends the local copy to every node, and returns those that have not
@@ -93,11 +108,9 @@ func (m *Manager) PublishAndWait(ctx context.Context) (unconfirmed []Node) {
 		if id == m.config.Self.ID {
 			return &peerpb.PublishResponse{}, nil
 		}
-		return m.getClient(id).Publish(ctx, newPublishRequest(state))
+		return m.publishToMember(ctx, id, state)
 	})
-	if err != nil {
-		m.config.Logger.Debug("a node did not take the new state in time", "version", state.Version, "error", err)
-	}
+	m.logPublishFailure(state, err)
 	return slices.DeleteFunc(slices.Clone(state.Nodes), func(node Node) bool { return responses[node.ID] != nil })
 }
 

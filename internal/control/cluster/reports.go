@@ -43,7 +43,7 @@ func (m *Manager) refreshIfStale(ctx context.Context, responses map[transport.No
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	response, err := m.callExchange(ctx, leader, &peerpb.ExchangeRequest{StateVersion: version})
+	response, _, err := m.callExchange(ctx, leader, &peerpb.ExchangeRequest{StateVersion: version})
 	if err == nil && len(response.State) > 0 {
 		err = m.adoptBytes(response.State)
 	}
@@ -158,10 +158,17 @@ func (m *Manager) pollNodes(ctx context.Context, ids []transport.NodeID, asLeade
 		request.Leader = uint64(m.config.Self.ID)
 	}
 	responses, err := callInParallel(ctx, pollTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
-		if id == m.config.Self.ID {
-			return m.servePoll(ctx, request)
+		send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PollResponse, error) {
+			return client.Poll(ctx, request)
 		}
-		return m.getClient(id).Poll(ctx, request)
+		switch {
+		case id == m.config.Self.ID:
+			return m.servePoll(ctx, request)
+		case asLeader:
+			// Raft has no relay, so a node that answers only through one must not count as live in the placement.
+			return send(ctx, m.getClient(id))
+		}
+		return callWithRelay(ctx, m, id, send)
 	})
 	if err != nil {
 		m.config.Logger.Debug("a node did not answer a poll", "error", err)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -19,6 +20,7 @@ import (
 const (
 	exchangeRetryInterval = 50 * time.Millisecond
 	maxConflictBackoff    = 100 * time.Millisecond
+	leaderSearchTimeout   = 3 * time.Second
 )
 
 func newUninitializedError() error {
@@ -41,7 +43,18 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 // returned unchanged. The returned state may include later updates. A new schema
 // version, restore state or request ID is on every responsive node when Update returns.
 func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
-	result, mustPublish, err := m.commitUpdate(m.discardUnorderedHistory(ctx), mutate)
+	ctx = m.discardUnorderedHistory(ctx)
+	// A node without a path to a leader refuses early, so that the caller has time to try another.
+	searchContext, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
+	defer cancel()
+	if _, err := m.Refresh(searchContext); err != nil {
+		return nil, err
+	}
+	return m.commitAndPublish(ctx, mutate)
+}
+
+func (m *Manager) commitAndPublish(ctx context.Context, mutate func(*State) error) (*State, error) {
+	result, mustPublish, err := m.commitUpdate(ctx, mutate)
 	if mustPublish {
 		m.PublishAndWait(ctx)
 	}
@@ -106,8 +119,8 @@ func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.Exchan
 			if ctx.Err() != nil {
 				break
 			}
-			response, err := m.callExchange(ctx, node, request)
-			if len(request.State) > 0 && (response.GetServed() || (err != nil && !transport.WasNotSent(err))) {
+			response, mayBeServed, err := m.callExchange(ctx, node, request)
+			if len(request.State) > 0 && mayBeServed {
 				code = apierror.OutcomeUnknown
 			}
 			if err != nil {
@@ -152,13 +165,26 @@ func (m *Manager) listLeaderCandidates() []transport.NodeID {
 	return candidates
 }
 
-func (m *Manager) callExchange(ctx context.Context, node transport.NodeID, request *peerpb.ExchangeRequest) (*peerpb.ExchangeResponse, error) {
+// callExchange also reports whether node has, or may have, served the request on any path.
+func (m *Manager) callExchange(
+	ctx context.Context, node transport.NodeID, request *peerpb.ExchangeRequest,
+) (*peerpb.ExchangeResponse, bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if node == m.config.Self.ID {
-		return m.serveExchange(ctx, request)
+		response, err := m.serveExchange(ctx, request)
+		return response, err != nil || response.Served, err
 	}
-	return m.getClient(node).Exchange(ctx, request)
+	var mayBeServed atomic.Bool
+	send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.ExchangeResponse, error) {
+		response, err := client.Exchange(ctx, request)
+		if response.GetServed() || err != nil && !transport.WasNotSent(err) {
+			mayBeServed.Store(true)
+		}
+		return response, err
+	}
+	response, err := callWithRelay(ctx, m, node, send)
+	return response, mayBeServed.Load(), err
 }
 
 func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeRequest) (*peerpb.ExchangeResponse, error) {

@@ -12,6 +12,8 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
+const maxReplicaProbeFailures = 2
+
 // GetConnection returns a connection to the peer services of node, which may be
 // this node.
 func (r *Router) GetConnection(node transport.NodeID) grpc.ClientConnInterface {
@@ -19,7 +21,8 @@ func (r *Router) GetConnection(node transport.NodeID) grpc.ClientConnInterface {
 }
 
 // CallAnyReplica calls the nodes of shard one at a time, until one serves the
-// call. It starts with this node and ends with the suspects. Each call has timeout.
+// call. It starts with this node and ends with the suspects. Each call has timeout,
+// and ends sooner if its node answers no probe.
 // It returns nil on success, and otherwise the failure of every node.
 func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, timeout time.Duration, call func(context.Context, transport.NodeID) (*peerpb.Refusal, error)) []*apierror.Error {
 	getRank := func(node transport.NodeID) int {
@@ -40,7 +43,12 @@ func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, timeout time.
 	var failures []*apierror.Error
 	for _, node := range nodes {
 		callContext, cancel := context.WithTimeout(ctx, timeout)
+		timer := time.AfterFunc(probeTimeout, func() {
+			r.WaitUntilUnresponsive(callContext, node, maxReplicaProbeFailures)
+			cancel()
+		})
 		refusal, err := call(callContext, node)
+		timer.Stop()
 		cancel()
 		if err == nil && refusal == nil {
 			return nil

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -114,8 +115,40 @@ func (r *Router) RefreshShard(shard *Shard) {
 // WaitUntilUnresponsive returns once node has failed maxFailures consecutive
 // probes, or ctx has ended. It bounds calls whose duration cannot be predicted.
 func (r *Router) WaitUntilUnresponsive(ctx context.Context, node transport.NodeID, maxFailures int) {
+	waitForProbeFailures(ctx, maxFailures, func() bool { return r.fetchReport(ctx, node) })
+}
+
+// CallWhileResponsive runs send, through another member if node answers only there. Its
+// context ends once node has failed maxFailures consecutive probes on that path.
+func (r *Router) CallWhileResponsive(
+	ctx context.Context, node transport.NodeID, maxFailures int, send func(context.Context, peerpb.DataClient) error,
+) error {
+	client, relay := r.GetClient(node), transport.NodeID(0)
+	if node != r.self {
+		var members []transport.NodeID
+		for _, member := range r.GetTable().State.Nodes {
+			members = append(members, member.ID)
+		}
+		if relay = r.transport.FindRelay(ctx, node, members); relay != 0 {
+			client = peerpb.NewDataClient(r.transport.GetRelayedConnection(relay, node))
+		}
+	}
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		waitForProbeFailures(callContext, maxFailures, func() bool { return r.probeLeader(callContext, node, relay != 0, client) })
+		cancel()
+	}()
+	err := send(callContext, client)
+	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
+		return apierror.New(apierror.Unavailable, "it answered none of %d probes", maxFailures)
+	}
+	return err
+}
+
+func waitForProbeFailures(ctx context.Context, maxFailures int, probe func() bool) {
 	for failureCount := 0; ctx.Err() == nil; concurrent.Sleep(ctx, suspectInterval) {
-		if r.fetchReport(ctx, node) {
+		if probe() {
 			failureCount = 0
 		} else if failureCount++; failureCount == maxFailures {
 			return

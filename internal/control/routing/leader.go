@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -88,6 +89,14 @@ func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(cont
 	}
 	cause.Message = "the call to node " + r.GetTable().GetNodeName(node) + " failed: " + cause.Message
 	return &cause
+}
+
+// GetLeaderConnection returns the path of CallLeader to the leader of shard, for a service other than Data.
+func (r *Router) GetLeaderConnection(shard *Shard) grpc.ClientConnInterface {
+	if relay := r.findRelay(shard); relay != 0 {
+		return r.transport.GetRelayedConnection(relay, shard.Leader)
+	}
+	return r.transport.GetConnection(shard.Leader)
 }
 
 // findRelay returns a voter that may reach the shard's leader if this node

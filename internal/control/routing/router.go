@@ -23,6 +23,7 @@ type Transport interface {
 	GetAddress(transport.NodeID) string
 	GetConnection(transport.NodeID) grpc.ClientConnInterface
 	GetRelayedConnection(relay, node transport.NodeID) grpc.ClientConnInterface
+	FindRelay(ctx context.Context, node transport.NodeID, members []transport.NodeID) transport.NodeID
 	TryStartCall(
 		ctx context.Context, node transport.NodeID, method string, request any, completion transport.Completion,
 	) (transport.Call, bool)

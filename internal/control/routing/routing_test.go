@@ -34,6 +34,10 @@ func (firstNode) GetSilence() time.Duration { return 0 }
 func (firstNode) GetAddress(transport.NodeID) string                                  { return "" }
 func (firstNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 
+func (firstNode) FindRelay(context.Context, transport.NodeID, []transport.NodeID) transport.NodeID {
+	return 0
+}
+
 // newRingState puts shard i on nodes i, i+1 and i+2.
 func newRingState(nodeCount int) *cluster.State {
 	state := &cluster.State{}

@@ -24,7 +24,7 @@ func (t *Transport) ProbeIfSilent(node NodeID, timeout time.Duration) bool {
 	t.tasks.Start(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		_ = t.GetConnection(node).Invoke(ctx, probeMethod, new(encodedMessage), new(encodedMessage)) // readResponse records any response.
+		sendProbe(ctx, t.GetConnection(node)) // readResponse records any response.
 	})
 	return true
 }

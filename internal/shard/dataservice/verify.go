@@ -48,7 +48,12 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		}
 	}
 	errs := make([]error, len(replicas))
-	concurrent.RunParallel(len(replicas), func(i int) { _, errs[i] = replicas[i].WaitForIndex(ctx, true, 0) })
+	concurrent.RunParallel(len(replicas), func(i int) {
+		// The barrier names the cause if the replica is cut off from its leader.
+		if _, errs[i] = replicas[i].ReadBarrier(ctx); errs[i] == nil {
+			_, errs[i] = replicas[i].WaitForIndex(ctx, true, 0)
+		}
+	})
 	if err := errors.Join(errs...); err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}

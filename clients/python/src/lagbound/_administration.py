@@ -6,14 +6,18 @@ from urllib.parse import quote
 
 from lagbound._backup import BackupPage, batch_records, parse_backup_page
 from lagbound._results import Expiry, Schema, Status, Verification
-from lagbound._transport import Policy, Transport
+from lagbound._transport import Affinity, Policy, Transport
 from lagbound._values import encode_members
+
+_MAX_CURSOR_COUNT = 4096
 
 
 class Administration:
     """The base of `Client`. Every method but `get_status` needs an admin token."""
 
     _transport: Transport
+    _backup_affinities: dict[str | None, Affinity]
+    """The endpoint that returned each unread cursor."""
 
     def _post(self, path: str, policy: Policy = Policy.READ, **members: object) -> dict[str, Any]:
         return self._transport.send("POST", path, encode_members(**members), policy)
@@ -75,7 +79,15 @@ class Administration:
         It raises NotFoundError if the snapshot is lost. Open it again, and discard its pages.
         """
         body = encode_members(first_hash=first_hash, cursor=cursor)
-        page = self._transport.send("POST", "/v1/backup/read", body, parse=parse_backup_page)
+        # Another endpoint may be cut off from the snapshot's node, and would report it as lost.
+        affinity = self._backup_affinities.pop(cursor, Affinity())
+        page = self._transport.send(
+            "POST", "/v1/backup/read", body, parse=parse_backup_page, affinity=affinity
+        )
+        if len(self._backup_affinities) >= _MAX_CURSOR_COUNT:
+            self._backup_affinities.clear()
+        if page["next_cursor"]:
+            self._backup_affinities[page["next_cursor"]] = affinity
         return BackupPage(
             page["records"], page["next_cursor"] or None, page["last_hash"], page["max_version"]
         )

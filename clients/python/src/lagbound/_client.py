@@ -73,6 +73,7 @@ class Client(Administration):
             raise ValueError(f"the timeouts are {timeouts}, expected positive seconds")
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._transport = Transport(addresses, token, ca_file, timeouts, insecure)
+        self._backup_affinities = {}
 
     def close(self) -> None:
         """Close the connections."""

@@ -58,6 +58,13 @@ class Timeouts:
     connect: float
 
 
+@dataclass(slots=True)
+class Affinity:
+    """The endpoint of the last attempt, which the next one uses too while it is healthy."""
+
+    endpoint: Endpoint | None = None
+
+
 def _decode_response(
     url: str, status: int, data: bytes, is_mutation: bool, parse: Parser
 ) -> dict[str, Any]:
@@ -111,11 +118,13 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.close()
 
-    def _select_endpoint(self) -> Endpoint:
+    def _select_endpoint(self, affinity: Affinity | None) -> Endpoint:
         threshold = time.monotonic() - _DOWN_INTERVAL
         healthy = [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
         if not healthy:
             return min(self._endpoints, key=lambda endpoint: endpoint.failed_at)
+        if affinity and affinity.endpoint in healthy:
+            return affinity.endpoint
         return healthy[next(self._rotation) % len(healthy)]
 
     def send_once(
@@ -129,9 +138,12 @@ class Transport:
         *,
         wait: float = 0.0,
         parse: Parser = decode_json,
+        affinity: Affinity | None = None,
     ) -> dict[str, Any]:
         """Make one attempt, and raise LagboundError if it fails."""
-        endpoint = self._select_endpoint()
+        endpoint = self._select_endpoint(affinity)
+        if affinity:
+            affinity.endpoint = endpoint
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
         all_headers = {**self._headers, **self._binding.headers, **(headers or {})}
         request = (method, path, body, all_headers)
@@ -165,6 +177,7 @@ class Transport:
         *,
         wait: float = 0.0,
         parse: Parser = decode_json,
+        affinity: Affinity | None = None,
     ) -> dict[str, Any]:
         """Send a request until it succeeds, fails permanently or times out.
 
@@ -181,7 +194,7 @@ class Transport:
                 is_single = policy is Policy.AT_MOST_ONCE
                 limit = self.timeouts.total if is_single else timeout
                 return self.send_once(
-                    method, path, body, policy, limit, headers, wait=wait, parse=parse
+                    method, path, body, policy, limit, headers, wait=wait, parse=parse, affinity=affinity
                 )
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after
