@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -45,6 +46,8 @@ type rpc[Request, Response any] struct {
 	kind    callKind
 	// findRetryable returns a retryable failure inside a response. It may be nil.
 	findRetryable func(Response) *Error
+	// isAtMostOnce means that an attempt is not abandoned once it may have been sent, because no other could follow.
+	isAtMostOnce bool
 }
 
 // outcome is the result of one attempt.
@@ -56,7 +59,7 @@ type outcome[Response any] struct {
 }
 
 // send makes one gRPC call and updates the health of target.
-func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) outcome[Response] {
+func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, options ...grpc.CallOption) outcome[Response] {
 	connection := target.startCall(r.kind)
 	if connection == nil {
 		failure := newError(Overloaded, "endpoint %s has %d reads of this client in progress, which is the limit",
@@ -69,7 +72,7 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	var receiver peer.Peer
 	var trailer metadata.MD
 	service := lagboundv1.NewLagboundClient(connection)
-	response, err := r.method(service, ctx, r.request, grpc.Peer(&receiver), grpc.Trailer(&trailer))
+	response, err := r.method(service, ctx, r.request, append(options, grpc.Peer(&receiver), grpc.Trailer(&trailer))...)
 	var failure *Error
 	if err != nil {
 		failure = findServerError(err)
@@ -98,6 +101,11 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 func (r *rpc[Request, Response]) sendMonitored(ctx context.Context, target *endpoint, silenceTimeout time.Duration) outcome[Response] {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var gate sendGate
+	var options []grpc.CallOption
+	if r.isAtMostOnce {
+		options = append(options, grpc.PerRPCCredentials(&gate))
+	}
 	timer := time.AfterFunc(probeInterval, func() {
 		// Counting intervals instead of reading the clock excludes pauses of this process.
 		for silence := probeInterval; silence < silenceTimeout; silence += probeInterval {
@@ -111,10 +119,37 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context, target *endp
 			}
 		}
 		target.markDown()
-		cancel(errEndpointSilent)
+		gate.abandonIfUnsent(func() { cancel(errEndpointSilent) })
 	})
 	defer timer.Stop()
-	return r.send(ctx, target)
+	return r.send(ctx, target, options...)
+}
+
+// sendGate orders the sending of a call and its abandonment. It is a credentials.PerRPCCredentials,
+// which gRPC consults once the call has a connection, and before it opens the stream.
+type sendGate struct {
+	mutex  sync.Mutex
+	isSent bool
+}
+
+func (g *sendGate) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if ctx.Err() != nil {
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	g.isSent = true
+	return map[string]string{}, nil
+}
+
+func (*sendGate) RequireTransportSecurity() bool { return false }
+
+func (g *sendGate) abandonIfUnsent(cancel func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isSent {
+		cancel()
+	}
 }
 
 // sendHedged makes one call. While it is slow, other endpoints get the same

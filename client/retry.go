@@ -99,6 +99,7 @@ func callEndpoints[Request, Response any](
 		ctx = addIdempotencyKey(ctx)
 	}
 	remote := rpc[Request, Response]{method: method, request: guardFilter(request), kind: policy.kind}
+	remote.isAtMostOnce = policy.isAtMostOnce
 	retries := retrier{client: c}
 	silenceTimeout := initialSilenceTimeout
 	var target *endpoint

@@ -1,4 +1,4 @@
-# H48: a kill during a move causes a second incarnation at a later failover (open)
+# H48: a kill during a move causes a second incarnation at a later failover
 
 **Found by** a model tester of the fixes. It confirms the suspect that [T1](bug-T1-intermittent-tests.md) names.
 
@@ -7,8 +7,9 @@ An import that had started after the move made no progress for 25 s, with 2 of 3
 
 **Cause.** `adoptState` stores the state before `former-addresses`. After a kill between them, `loadFormerAddresses` takes the empty recorded address for another move, and the node stays detached.
 
-**Fix.** None. The former addresses could name their incarnation, and be ignored in a later one.
+**Fix.** Before it stores the state, the node adds the new incarnation's ID and its own address to `former-addresses`. A start that finds
+that incarnation in the state finishes the step. Reversing the two writes would let a copy lose its former addresses, and dial the originals.
 
-**Test.** `test/knownbugs/scripts/h48_second_incarnation_after_kill.py`, as an expected failure.
+**Test.** `TestEnteringAnIncarnationIsAtomic` crashes at each file operation, for a node that has moved and one that has not. It failed before the fix.
 
-**Cost.** None, since nothing was changed.
+**Cost.** One more synced write for each incarnation.

@@ -9,9 +9,12 @@ waited until it was done, and wrote 200 matching records. The first node resumed
 
 **Fix.** A purge is such a request, and its filter is the subject. It gets `UNAVAILABLE` if a purge with the same filter has overtaken it.
 
-**What remains.** Like a write with an unknown outcome, a purge that is not repeated with the same filter may still start late.
+A purge request that may have waited through a pause of over 500 ms is refused too, which covers one that is not repeated with the same filter.
 
-**Test.** `TestAbandonedPurgeDoesNotStartAfterItsRepeat`.
+**What remains.** Like a write with an unknown outcome, a request that the network delays may still start late. A node cannot see that delay.
+
+**Tests.** `TestAbandonedPurgeDoesNotStartAfterItsRepeat` and `TestAbandonedPurgeDoesNotStartAfterAPause`.
 
 **Cost.** The fix needs every node upgraded. A silent node delays the creation of a purge by 500 ms. Of two concurrent purges with one filter, one may get a retryable error.
+For 2 s after a pause, a node refuses purges on the connections that it had by then.
 The first version of this fix caused H42 and L49.

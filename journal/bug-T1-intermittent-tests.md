@@ -8,7 +8,7 @@ Counts are failed runs of a whole package, under uneven load. [flaky-tests.md](f
 | symptom | cause and fix | test, which fails without the fix |
 |---|---|---|
 | `address already in use` for a port that had just been allocated | The check listened on the port, and a child process that was forked meanwhile held that socket until its exec. The check now only binds, under `syscall.ForkLock`. | `TestAllocatedPortsAreFreeWhileProcessesStart`: 195 of 196 runs before, 0 of 27 after |
-| `purge` ended with `OUTCOME_UNKNOWN`, once in `TestReadsAreRefusedDuringARestore`. | The Go client abandoned `CreatePurge` after 1 s of silence, although it never retries it. A longer wait caused H47, and was undone, so this can still occur. | None |
+| `purge` ended with `OUTCOME_UNKNOWN`, once in `TestReadsAreRefusedDuringARestore`. | The Go client abandoned `CreatePurge` after 1 s of silence, although it never retries it. It now waits once the call is sent: see H47. | `TestCreatePurgeOutlastsAShortPauseOfItsEndpoint` |
 | A moved cluster refused its client after a restart, once in `TestMovedClusterServesAndRestartsWithAMinorityDown`. | A node that restarted before a new incarnation had recorded its address took that for another move, and began a second incarnation. It now stores the address at which it entered the first. | `TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove` |
 | That test then failed in 1 of 77 runs, with a client that was bound to the original cluster's ID. | While a moved node stored its new incarnation, it reported the former one. It now reports none. That was not the whole cause: the test still failed in 5 of 90 starved runs, and then in none of 698. The cause that remains is H48, a kill between storing the incarnation and storing that address. | The same |
 | A successful `recover` reported outdated metadata, once in `TestRecoverFromALaggingSurvivorRetiresNodesThatReturn`. | The client's first attempt retired the lost nodes while its second was inspecting the survivors. That error is now retryable. | `TestRecoveryThatAnEarlierAttemptOvertakesIsRetryable` |

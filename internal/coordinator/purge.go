@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/purge"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
@@ -45,6 +46,11 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 			return nil, err
 		}
 		return &lagboundv1.CreatePurgeResponse{Count: count}, nil
+	}
+	// The client may have given up during the pause, and have written matching records since.
+	if !inflight.FindRecentPause(ctx).IsZero() {
+		return nil, apierror.New(apierror.Unavailable,
+			"this node was paused, so the purge request may be outdated; send it again if it still applies")
 	}
 	// The idempotency key is ignored, because the metadata does not keep the purge ID for a repeated attempt.
 	subject := cluster.PurgeSubjectPrefix + string(filter.Encode())

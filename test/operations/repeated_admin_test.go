@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -109,4 +110,17 @@ func TestAbandonedPurgeDoesNotStartAfterItsRepeat(t *testing.T) {
 	require.NoError(t, paused.Signal(syscall.SIGCONT))
 	require.Equal(t, http.StatusServiceUnavailable, abandoned.readStatus())
 	require.NotEqual(t, repeated, createPurge(paused))
+}
+
+func TestAbandonedPurgeDoesNotStartAfterAPause(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	paused := c.nodes[0]
+	pauseAndWait(t, paused)
+	abandoned := dialHTTP(t, paused)
+	abandoned.sendRequest(http.MethodPost, "/v1/purges", "", `{"filter":{"seller":"a"}}`)
+	time.Sleep(time.Second) // The least duration of the pause.
+	require.NoError(t, paused.Signal(syscall.SIGCONT))
+	require.Equal(t, http.StatusServiceUnavailable, abandoned.readStatus())
+	requireSuccess(t, "purge", "--filter", `{"seller":"a"}`, "--endpoints", paused.GRPCAddress)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
@@ -61,6 +62,8 @@ type testNode struct {
 	stop     func()
 
 	wasMemberOf func(*State) bool
+	// beforeFileOperation, if set at start, precedes each of the Manager's file operations.
+	beforeFileOperation func()
 }
 
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
@@ -193,8 +196,12 @@ func (n *testNode) start() *testNode {
 	data, failures := &fakeData{fs: n.fs, shards: map[uint64]*fakeShard{}}, make(chan error, 2)
 	peers.RegisterService(&peerpb.Data_ServiceDesc, data)
 	var deliveredVersion atomic.Uint64
+	var fileSystem vfs.FS = n.fs
+	if hook := n.beforeFileOperation; hook != nil {
+		fileSystem = errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(errorfs.Op) error { hook(); return nil }))
+	}
 	manager, err := Open(Config{
-		FS: n.fs, Directory: "/cluster", Self: n.self, Join: n.join, Transport: peers, Logger: logger, LocalData: data,
+		FS: fileSystem, Directory: "/cluster", Self: n.self, Join: n.join, Transport: peers, Logger: logger, LocalData: data,
 		OnState: func(state *State) error {
 			assert.Greater(t, state.Version, deliveredVersion.Swap(state.Version))
 			return nil

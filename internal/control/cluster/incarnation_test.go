@@ -233,6 +233,49 @@ func TestOlderCopyNeverDialsAnOriginalThatJoinedLater(t *testing.T) {
 	})
 }
 
+func (n *testNode) newIncarnationState() *encodedState {
+	state := n.GetState().Clone()
+	state.Version++
+	state.Incarnations = []Incarnation{{ID: 7, FirstVersion: state.Version}}
+	for i := range state.Nodes {
+		state.Nodes[i].clearAddresses()
+	}
+	encoded, err := encodeState(state)
+	require.NoError(n.cluster.t, err)
+	return encoded
+}
+
+func TestEnteringAnIncarnationIsAtomic(t *testing.T) {
+	t.Parallel()
+	for _, address := range []string{"n1:1", "n1:2"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterOfVersion(t, statemachine.Version4)
+			c.crashAll()
+			node := c.nodes[0]
+			var crashedDisks []*vfs.MemFS
+			node.beforeFileOperation = func() { crashedDisks = append(crashedDisks, node.fs.CrashClone(vfs.CrashCloneCfg{})) }
+			node.self.PeerAddress, node.join = address, nil
+			node.start()
+			synctest.Wait()
+			crashedDisks = nil
+			require.NoError(t, node.adoptState(node.newIncarnationState()))
+			node.crash()
+			node.beforeFileOperation = nil
+			require.NotEmpty(t, crashedDisks)
+			for index, disk := range crashedDisks {
+				node.fs = disk
+				hasEntered := len(node.start().GetState().Incarnations) > 0
+				require.Equal(t, address != "n1:1" && !hasEntered, node.isDetached(), "crash at operation %d", index)
+				node.crash()
+				node.self.PeerAddress = "n1:3"
+				require.True(t, node.start().isDetached(), "move after a crash at operation %d", index)
+				node.crash()
+				node.self.PeerAddress = address
+			}
+		})
+	}
+}
+
 // This test is not parallel, because the failpoint hook is global.
 func TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -240,18 +283,11 @@ func TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove(t *testing.T) {
 		c.crashAll()
 		node := c.nodes[0]
 		node.self.PeerAddress, node.join = "n1:2", nil
-		state := node.start().GetState().Clone()
-		state.Version++
-		state.Incarnations = []Incarnation{{ID: 7, FirstVersion: state.Version}}
-		for i := range state.Nodes {
-			state.Nodes[i].clearAddresses()
-		}
-		encoded, err := encodeState(state)
-		require.NoError(t, err)
+		encoded := node.start().newIncarnationState()
 		removeHook := failpoint.SetHook(func(name string) {
 			assert.Empty(t, node.GetPublicID(), "the node reports its original's ID at %s", name)
 		})
-		err = node.adoptState(encoded)
+		err := node.adoptState(encoded)
 		removeHook()
 		require.NoError(t, err)
 		require.NotEmpty(t, node.GetPublicID())

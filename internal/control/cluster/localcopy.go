@@ -160,11 +160,15 @@ func (m *Manager) adoptState(state *encodedState) error {
 		}
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
+	isNewIncarnation := previous != nil && state.descendsFrom(previous)
 	err := m.extendFormerAddresses(state.State)
+	if err == nil && isNewIncarnation {
+		err = m.storePendingIncarnation(state.State)
+	}
 	if err == nil {
 		err = m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: local.file.Bootstrapped})
 	}
-	if err == nil && previous != nil && state.descendsFrom(previous) {
+	if err == nil && isNewIncarnation {
 		err = m.enterIncarnationLocked(state.State)
 	}
 	if err == nil {

@@ -3,9 +3,11 @@ package cluster
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -20,19 +22,32 @@ var formerAddressesFormat = safefile.Format{Name: "former-addresses", Version: 1
 // ends the need for them, because its state has none of them.
 type formerAddresses map[transport.NodeID]string
 
-// incarnationAddressKey is the key, in the file alone, of the address at which this node entered its incarnation.
-const incarnationAddressKey transport.NodeID = 0
+// These keys are in the file alone.
+const (
+	// incarnationAddressKey has the address at which this node entered its incarnation.
+	incarnationAddressKey transport.NodeID = 0
+	// pendingIncarnationKey has the ID of an incarnation whose first state this node is about to store, and its address.
+	pendingIncarnationKey transport.NodeID = 1
+)
+
+func formatPendingIncarnation(state *State, address string) string {
+	return fmt.Sprintf("%016x %s", state.getIncarnationID(), address)
+}
 
 // loadFormerAddresses precedes the first use of the addresses in the stored state.
 func (m *Manager) loadFormerAddresses(state *State) error {
-	self, former := m.config.Self, formerAddresses{}
-	content, err := safefile.ReadBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat)
-	if err == nil {
-		err = json.Unmarshal(content, &former)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	self := m.config.Self
+	former, err := m.readFormerAddresses()
+	if err != nil {
 		return err
 	}
+	if address, hasEntered := strings.CutPrefix(former[pendingIncarnationKey], formatPendingIncarnation(state, "")); hasEntered {
+		former = formerAddresses{incarnationAddressKey: address}
+		if err := m.writeFormerAddresses(former); err != nil {
+			return err
+		}
+	}
+	delete(former, pendingIncarnationKey)
 	recorded := state.FindNode(self.ID)
 	incarnationAddress := former[incarnationAddressKey]
 	delete(former, incarnationAddressKey)
@@ -59,10 +74,33 @@ func (m *Manager) storeFormerAddresses(former formerAddresses) error {
 	return m.writeFormerAddresses(former)
 }
 
+// storePendingIncarnation precedes the storing of state, the first of a later incarnation. After a crash,
+// loadFormerAddresses then finishes storeIncarnationAddress if, and only if, state was stored.
+func (m *Manager) storePendingIncarnation(state *State) error {
+	former, err := m.readFormerAddresses()
+	if err != nil {
+		return err
+	}
+	former[pendingIncarnationKey] = formatPendingIncarnation(state, m.config.Self.PeerAddress)
+	return m.writeFormerAddresses(former)
+}
+
 // storeIncarnationAddress replaces the former addresses with this node's own.
 func (m *Manager) storeIncarnationAddress() error {
 	m.formerAddresses.Store(&formerAddresses{})
 	return m.writeFormerAddresses(formerAddresses{incarnationAddressKey: m.config.Self.PeerAddress})
+}
+
+func (m *Manager) readFormerAddresses() (formerAddresses, error) {
+	former := formerAddresses{}
+	content, err := safefile.ReadBytes(m.config.FS, m.getPath(formerAddressesFormat), formerAddressesFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		return former, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(content, &former)
+	}
+	return former, err
 }
 
 func (m *Manager) writeFormerAddresses(former formerAddresses) error {

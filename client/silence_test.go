@@ -1,0 +1,47 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/ports/porttest"
+)
+
+func TestCreatePurgeOutlastsAShortPauseOfItsEndpoint(t *testing.T) {
+	t.Parallel()
+	// The server answers no other call, health checks included.
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		ctx := stream.Context()
+		if name, _ := grpc.Method(ctx); name != lagboundv1.Lagbound_CreatePurge_FullMethodName {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		concurrent.Sleep(ctx, 2*initialSilenceTimeout)
+		return stream.SendMsg(&lagboundv1.CreatePurgeResponse{PurgeId: "7"})
+	}))
+	listener := porttest.Listen(t)
+	go server.Serve(listener) //nolint:errcheck // A failure fails the client's call.
+	t.Cleanup(server.Stop)
+	response, err := newTestClient(t, Config{}, listener.Addr().String()).CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{})
+	require.NoError(t, err)
+	require.Equal(t, "7", response.PurgeId)
+}
+
+func TestCreatePurgeLeavesEndpointsThatNeverConnect(t *testing.T) {
+	t.Parallel()
+	// These listeners accept nothing, like paused nodes. gRPC alone would wait probeTimeout for each.
+	first, second, node := porttest.Listen(t), porttest.Listen(t), (&fakeNode{}).start(t)
+	client := newTestClient(t, Config{DisableRetries: true}, first.Addr().String())
+	_, err := client.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{})
+	require.Equal(t, Unavailable, GetCode(err))
+	require.ErrorContains(t, err, errEndpointSilent.Error())
+
+	client = newTestClient(t, Config{}, first.Addr().String(), second.Addr().String(), node.address)
+	_, err = client.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{})
+	require.ErrorContains(t, err, "leadership was lost")
+	require.EqualValues(t, 1, node.callCount.Load())
+}
