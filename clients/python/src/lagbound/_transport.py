@@ -194,7 +194,15 @@ class Transport:
                 is_single = policy is Policy.AT_MOST_ONCE
                 limit = self.timeouts.total if is_single else timeout
                 return self.send_once(
-                    method, path, body, policy, limit, headers, wait=wait, parse=parse, affinity=affinity
+                    method,
+                    path,
+                    body,
+                    policy,
+                    limit,
+                    headers,
+                    wait=wait,
+                    parse=parse,
+                    affinity=affinity,
                 )
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after
