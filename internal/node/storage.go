@@ -56,8 +56,10 @@ func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
 		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.isDiskFull,
-		GetAvailableBytes: func() int64 { return n.disk.GetSpareBytes(diskspace.Maintenance) },
-		BulkFS:            n.disk.NewFailingFS(), SegmentBytes: uint64(n.disk.GetHeadroomBytes() / segmentsPerHeadroom),
+		GetSpareBytes:      func() int64 { return n.disk.GetSpareBytes(diskspace.ClientWrites) },
+		SetCheckpointBytes: n.disk.SetCheckpointBytes,
+		GetAvailableBytes:  func() int64 { return n.disk.GetSpareBytes(diskspace.Maintenance) },
+		BulkFS:             n.disk.NewFailingFS(), SegmentBytes: uint64(n.disk.GetHeadroomBytes() / segmentsPerHeadroom),
 		MemtableBytes: n.plan.Memtable, CacheBytes: n.plan.BlockCache, Logger: n.config.Logger, OnFailure: n.fail,
 	})
 	return err
@@ -68,7 +70,7 @@ func (n *node) openRaftHost() (err error) {
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
 		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
 		MaxAbsence: n.config.ReplaceAfter, IsLogTooLarge: n.isLogTooLarge,
-		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace,
+		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace, IsDiskCritical: n.disk.IsCritical,
 		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond, IsMembershipFrozen: n.isMembershipFrozen,
 	})
 	return err

@@ -45,6 +45,8 @@ const (
 	// store, up to what Snapshots must leave.
 	minReserveBytes = 16 << 20
 	reserveDivisor  = 4
+	// IsCritical is true below 1/criticalDivisor of the reserve.
+	criticalDivisor = 8
 	// ChangeFeed and AbsentMemberLog may each take 1/retentionDivisor of the disk.
 	retentionDivisor = 4
 	// reclaimDuration is how long garbage and retained changes are freed after a refused snapshot.
@@ -65,9 +67,12 @@ type Budget struct {
 	// usedBytes is the last argument of adjustReserve.
 	usedBytes    atomic.Int64
 	writtenBytes atomic.Int64
+	// checkpointBytes is the last argument of SetCheckpointBytes.
+	checkpointBytes atomic.Int64
 	// waiterCount is the number of file operations that wait for space.
 	waiterCount    atomic.Int32
 	exhaustedSince atomic.Pointer[time.Time]
+	isCritical     atomic.Bool
 	lastRefusal    atomic.Pointer[time.Time]
 }
 
@@ -80,10 +85,17 @@ func Open(fs vfs.FS, root string, logger *slog.Logger) *Budget {
 	return b
 }
 
-// usage counts the reserve files as available.
-type usage struct{ totalBytes, availableBytes int64 }
+// SetCheckpointBytes keeps byteCount for Maintenance alone, in addition to the headroom and the reserve. It is what
+// the store's next checkpoint has yet to write. Without that checkpoint, deletes free no space.
+func (b *Budget) SetCheckpointBytes(byteCount int64) { b.checkpointBytes.Store(byteCount) }
+
+// usage counts the reserve files as available, and checkpointBytes as used.
+type usage struct{ totalBytes, availableBytes, checkpointBytes int64 }
 
 func (u usage) getMinimumBytes(class Class) int64 {
+	if class == Maintenance {
+		return -u.checkpointBytes
+	}
 	return min(maxHeadroomBytes, u.totalBytes/headroomDivisor) * int64(class) / 100
 }
 
@@ -91,13 +103,16 @@ func (b *Budget) getReserveTarget(current usage) int64 {
 	return min(minReserveBytes+b.usedBytes.Load()/reserveDivisor, current.getMinimumBytes(Snapshots))
 }
 
-// measureUsage also updates the result of IsExhausted.
+// measureUsage also updates the results of IsExhausted and IsCritical.
 func (b *Budget) measureUsage() usage {
-	current := usage{unlimitedBytes, unlimitedBytes}
+	current := usage{unlimitedBytes, unlimitedBytes, b.checkpointBytes.Load()}
 	if reported, err := b.fs.GetDiskUsage(b.root); err == nil {
-		current = usage{int64(reported.TotalBytes), int64(reported.AvailBytes) + b.reserve.heldBytes.Load()}
+		current.totalBytes = int64(reported.TotalBytes)
+		current.availableBytes = int64(reported.AvailBytes) + b.reserve.heldBytes.Load() - current.checkpointBytes
 	}
-	if current.availableBytes >= b.getReserveTarget(current)/2 {
+	target := b.getReserveTarget(current)
+	b.isCritical.Store(current.availableBytes < target/criticalDivisor)
+	if current.availableBytes >= target/2 {
 		if b.exhaustedSince.Swap(nil) != nil {
 			b.logger.Info("the disk has space for Raft entries again", "available_bytes", current.availableBytes)
 		}
@@ -148,6 +163,10 @@ func (b *Budget) RequestSnapshotBytes(byteCount int64) error {
 // reserve is left, which checkpoints and the cleaner need. It makes no system call.
 func (b *Budget) IsExhausted() bool { return b.exhaustedSince.Load() != nil }
 
+// IsCritical reports whether the node must also refuse the entries that a new leader needs for reads. The
+// remaining space is for votes and for a restart. It makes no system call.
+func (b *Budget) IsCritical() bool { return b.isCritical.Load() }
+
 // GetExhaustedDuration returns how long IsExhausted has been true.
 func (b *Budget) GetExhaustedDuration() time.Duration {
 	if since := b.exhaustedSince.Load(); since != nil {
@@ -179,11 +198,12 @@ func (b *Budget) adjustReserve(usedBytes int64) error {
 	b.usedBytes.Store(usedBytes)
 	for {
 		current, heldBytes := b.measureUsage(), b.reserve.heldBytes.Load()
-		switch target := b.getReserveTarget(current); {
+		freeBytes := current.availableBytes + current.checkpointBytes - heldBytes
+		switch target := b.getReserveTarget(current) + current.checkpointBytes; {
 		case heldBytes > target+reserveFileBytes:
 			b.reserve.releaseFile()
 		// The space of one file stays free, or the next write would delete the new file.
-		case heldBytes+reserveFileBytes <= target && current.availableBytes-heldBytes >= 2*reserveFileBytes:
+		case heldBytes+reserveFileBytes <= target && freeBytes >= 2*reserveFileBytes:
 			if err := b.reserve.addFile(); isOutOfSpace(err) {
 				return nil
 			} else if err != nil {

@@ -186,3 +186,25 @@ func TestFileSystemWithoutUsageHasNoLimit(t *testing.T) {
 	require.False(t, budget.IsExhausted())
 	require.Zero(t, budget.GetCapacity(mebibyte))
 }
+
+func TestOnlyMaintenanceUsesTheSpaceOfTheNextCheckpoint(t *testing.T) {
+	const checkpointBytes = 200 * mebibyte
+	budget, disk := openTestBudget(t)
+	budget.SetCheckpointBytes(checkpointBytes)
+	require.EqualValues(t, 700*mebibyte, budget.GetSpareBytes(ClientWrites))
+	require.NoError(t, budget.adjustReserve(0))
+	disk.freeBytes.Store(0)
+	require.EqualValues(t, checkpointBytes+minReserveBytes, budget.GetSpareBytes(Maintenance))
+	require.False(t, budget.IsExhausted())
+
+	file := openTestFile(t, budget.NewFailingFS())
+	_, err := file.Write(make([]byte, minReserveBytes*3/4))
+	require.NoError(t, err)
+	require.Greater(t, budget.GetSpareBytes(Maintenance), int64(checkpointBytes))
+	require.True(t, budget.IsExhausted())
+	require.False(t, budget.IsCritical())
+	_, err = file.Write(make([]byte, minReserveBytes/4))
+	require.NoError(t, err)
+	require.EqualValues(t, checkpointBytes, budget.GetSpareBytes(Maintenance))
+	require.True(t, budget.IsCritical())
+}

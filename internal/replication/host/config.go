@@ -49,8 +49,10 @@ type Config struct {
 	MaxAbsence    time.Duration
 	IsLogTooLarge func(byteCount int64) bool
 	// While LacksDiskSpace, which may be nil, returns true for a group, its replica
-	// accepts no entries and avoids leadership. It must not block.
+	// accepts no new commands and avoids leadership. It must not block.
 	LacksDiskSpace func(membership.GroupID) bool
+	// IsDiskCritical, which may be nil, supplies replica.Environment.IsDiskCritical. It must not block.
+	IsDiskCritical func() bool
 	// While IsMembershipFrozen, which may be nil, returns true for a group, its leader
 	// takes no step toward its target. It must not block.
 	IsMembershipFrozen func(membership.GroupID) bool

@@ -125,6 +125,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsUnreachable:      h.isUnreachable(),
 		IsSlow:             h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
 		LacksDiskSpace:     lacksDiskSpace,
+		IsDiskCritical:     lacksDiskSpace && h.config.IsDiskCritical != nil && h.config.IsDiskCritical(),
 		LongestSyncTicks:   h.slowness.longestSyncTicks.Load(),
 		IsLogNew:           h.startup.isLogNew,
 		IsLogCopy:          h.startup.isUnconfirmedCopy.Load(),

@@ -25,7 +25,7 @@ func (h *Host) dispatchMessage(sender transport.NodeID, incoming message) {
 		return
 	}
 	event, size := replica.Received{Sender: sender, Message: incoming.Message}, incoming.GetAppendBytes()
-	if size > 0 && (h.config.LacksDiskSpace(incoming.group) || !h.unsyncedQuota.tryReserve(size, h.unsyncedQuota.limit)) {
+	if size > 0 && !h.unsyncedQuota.tryReserve(size, h.unsyncedQuota.limit) {
 		event.IsOverBudget, size = true, 0
 	}
 	g.stepReserved(event, size)

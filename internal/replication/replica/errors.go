@@ -32,5 +32,6 @@ var (
 	errRemoved           = fmt.Errorf("%w: it was removed from its group", ErrStopped)
 	errTransferring      = fmt.Errorf("%w: the leadership is being transferred", ErrDropped)
 	errMembershipChanged = fmt.Errorf("%w: the membership is changing", ErrDropped)
+	errDisksFull         = fmt.Errorf("%w: too few replicas have disk space for their Raft log", ErrDropped)
 	errOverwritten       = fmt.Errorf("%w: another leader replaced its entry", ErrDropped)
 )

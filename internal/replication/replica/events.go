@@ -27,8 +27,9 @@ type Environment struct {
 	IsUnreachable bool
 	// IsSlow means that the node is much slower than its peers, or has no disk space for entries.
 	IsSlow bool
-	// LacksDiskSpace means that the replica accepts no entries.
-	LacksDiskSpace bool
+	// LacksDiskSpace means that the replica accepts only the entries that a new leader must commit
+	// before it serves reads. With IsDiskCritical it accepts only those without data.
+	LacksDiskSpace, IsDiskCritical bool
 	// IsIndexUnavailable means that the replica answers no index query.
 	IsIndexUnavailable bool
 	// LongestSyncTicks is how long a log write now takes on the slowest of the node and its peers.

@@ -56,7 +56,7 @@ func (r *Replica) handleRaftMessage(e Received) {
 		r.election.leaderTick = r.environment.Tick
 	}
 	r.readCommitHint(m)
-	if !r.admitMessage(m, e.IsOverBudget) {
+	if !r.admitMessage(e) {
 		return
 	}
 	switch {
@@ -75,13 +75,14 @@ func (r *Replica) handleRaftMessage(e Received) {
 	r.stepRaft(m)
 }
 
-// admitMessage reports whether Raft should see m. It stops what would make the
+// admitMessage reports whether Raft should see a message. It stops what would make the
 // library panic, and answers what does not need the library.
-func (r *Replica) admitMessage(m *raftpb.Message, isOverBudget bool) bool {
+func (r *Replica) admitMessage(e Received) bool {
+	m := e.Message.Raft
 	isForThisLeader := r.isLeader() && m.GetTerm() == r.hardState.Term
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		return r.admitAppend(m, isOverBudget)
+		return r.admitAppend(m, e.IsOverBudget) && r.limitAppendToDisk(e.Message)
 	case raftpb.MsgAppResp:
 		return !isForThisLeader || max(m.GetIndex(), m.GetRejectHint()) <= r.lastIndex
 	case raftpb.MsgHeartbeat:

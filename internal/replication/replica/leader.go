@@ -70,11 +70,19 @@ func (r *Replica) tickLeader(e Tick) {
 }
 
 // hasRecentMajority reports whether a majority answered within ElectionTicks.
-func (r *Replica) hasRecentMajority() bool {
+func (r *Replica) hasRecentMajority() bool { return r.hasRecentMajorityWithout(0) }
+
+// hasRecentMajorityWithout is hasRecentMajority without the followers that have any of the excluded flags.
+func (r *Replica) hasRecentMajorityWithout(excluded Flags) bool {
 	count := 0
 	for _, member := range r.applied.Members {
-		if member.IsVoter() && (member.ReplicaID == r.id ||
-			r.countTicksSince(max(r.getFollower(member.ReplicaID).responseTick, r.leadership.firstTick)) <= ElectionTicks) {
+		if !member.IsVoter() {
+			continue
+		}
+		if member.ReplicaID == r.id {
+			count++
+		} else if f := r.getFollower(member.ReplicaID); !f.flags.Has(excluded) &&
+			r.countTicksSince(max(f.responseTick, r.leadership.firstTick)) <= ElectionTicks {
 			count++
 		}
 	}

@@ -43,6 +43,8 @@ const (
 	FlagIndexUnavailable
 	// FlagTombstoned accompanies KindNoReplica if the node can never create the addressed replica.
 	FlagTombstoned
+	// FlagAwaitingFirstCommit means that the sender leads, and serves no read until it has committed an entry of its term.
+	FlagAwaitingFirstCommit
 )
 
 // Has reports whether flag is set.

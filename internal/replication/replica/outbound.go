@@ -63,6 +63,9 @@ func (r *Replica) getFlags() (flags Flags) {
 	if r.environment.LacksDiskSpace {
 		flags |= FlagLacksDiskSpace
 	}
+	if r.isLeader() && r.hardState.Commit < r.leadership.firstIndex {
+		flags |= FlagAwaitingFirstCommit
+	}
 	if r.environment.IsIndexUnavailable {
 		flags |= FlagIndexUnavailable
 	}

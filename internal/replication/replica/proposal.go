@@ -33,6 +33,8 @@ func (r *Replica) appendProposal(e Propose) error {
 		return ErrNotLeader
 	case e.Members != nil && (r.applied.Index < r.leadership.membershipIndex || !slices.Equal(e.Members, r.applied.Members)):
 		return errMembershipChanged
+	case r.isBlockedByFullDisks():
+		return errDisksFull
 	case e.IsOverBudget:
 		return ErrBacklogFull
 	}

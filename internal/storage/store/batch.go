@@ -21,6 +21,8 @@ type Batch struct {
 	blobs        []pendingBlob
 	// blobSlots holds the segment of each frame of blobs.
 	blobSlots []datalog.Slot
+	// blobFramingBytes is the size of those frames without their blobs.
+	blobFramingBytes int64
 	// arena holds the bytes of writes and chunks.
 	arena []byte
 	// edit holds everything else, and the commit completes it.

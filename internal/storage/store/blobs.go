@@ -178,6 +178,7 @@ func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
 			continue
 		}
 		blob.pointer, metadata.blobHashes = frame.AppendBlob(blob.value), append(metadata.blobHashes, blob.hash)
+		b.blobFramingBytes -= int64(blob.pointer.Size)
 		if uint64(blob.pointer.Offset+blob.pointer.Size)%(s.config.SegmentBytes/samplesPerSegment) < uint64(blob.pointer.Size) {
 			b.edit.blobSamples = append(b.edit.blobSamples, blobSample{slot, blob.hash})
 		}
@@ -187,6 +188,7 @@ func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
 	if _, err := s.log.AppendFrame(frame); err != nil {
 		return err
 	}
+	b.blobFramingBytes += int64(len(frame.Data))
 	s.countAppended(len(frame.Data))
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 const (
 	checkpointName = "directory.checkpoint"
 	// A checkpoint is due when the main stream after it is replayFactor times its size, and all
-	// streams have grown by minReplaySegmentCount segments. On a full disk the factor is 1,
+	// streams have grown by minReplaySegmentCount segments. On a nearly full disk the factor is 1,
 	// because the segments that recovery replays cannot be cleaned.
 	replayFactor          = 8
 	minReplaySegmentCount = 2
@@ -50,7 +50,7 @@ func (s *Store) isCheckpointDue() bool {
 	}
 	replayBytes -= start.Offset
 	factor := replayFactor
-	if s.isDiskFull() {
+	if s.exceedsSpareSpace(float64(replayBytes)) {
 		factor = 1
 	}
 	s.writer.mutex.Lock()
@@ -81,6 +81,15 @@ func (s *Store) describeCurrent() (base *edit, position datalog.Position, tables
 		}
 	}
 	return base, s.current.end, slices.Clone(s.writer.installedTables)
+}
+
+// reserveCheckpointSpace takes the bytes that a running checkpoint has written.
+func (s *Store) reserveCheckpointSpace(writtenBytes int) {
+	if s.config.SetCheckpointBytes != nil {
+		s.directoryMutex.RLock()
+		defer s.directoryMutex.RUnlock()
+		s.config.SetCheckpointBytes(int64(max(keydir.EntryBytes*s.directory.GetCount()-writtenBytes, 0)))
+	}
 }
 
 func (s *Store) saveCheckpoint() error {
@@ -140,6 +149,7 @@ func (s *Store) writeCheckpoint(writer io.Writer, base *edit, position datalog.P
 		buffer = keydir.AppendEncoded(buffer[:0], entries)
 		_, err = writer.Write(buffer)
 		size, err = size+len(buffer), errors.Join(err, s.ctx.Err())
+		s.reserveCheckpointSpace(size)
 	}
 	return size, err
 }

@@ -43,9 +43,6 @@ func (s *Store) cleanSegment(segment datalog.Segment) error {
 	}
 	failpoint.Reach("store/before-retire")
 	s.log.Retire(segment.Number)
-	if s.isDiskFull() {
-		return s.Flush() // The next copy waits for the segment's removal.
-	}
 	s.RequestFlush()
 	return nil
 }
@@ -112,7 +109,11 @@ func (r *relocation) addItem(data []byte, location datalog.Location) error {
 	}
 	if r.size += len(data); stored.dependsOn(r.slot) {
 		r.batch.getWrite(stored.key).previous = stored
-		r.size += int(stored.parts[embeddingPart].pointer.Size + stored.parts[payloadPart].pointer.Size)
+		for i := range stored.parts {
+			if r.batch.relocatesBlob(&stored.parts[i]) {
+				r.size += int(stored.parts[i].pointer.Size)
+			}
+		}
 	}
 	if r.size >= relocationBytes {
 		return r.commit()

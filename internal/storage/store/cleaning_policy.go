@@ -11,10 +11,11 @@ const (
 	// The cleaner runs while the garbage that it could free in a segmentPool exceeds a share
 	// of the pool's live data, and for any segment with less than sparseRatio live. Items cost
 	// more CPU time per byte, and blobs take most of the disk: see journal/blob-streams.md.
-	mainGarbageRatio     = 0.7
-	blobGarbageRatio     = 0.24
-	diskFullGarbageRatio = 0.1
-	sparseRatio          = 0.1
+	mainGarbageRatio = 0.7
+	blobGarbageRatio = 0.24
+	sparseRatio      = 0.1
+	// shortageGarbageRatio replaces both shares while the garbage exceeds the spare disk space.
+	shortageGarbageRatio = 0.02
 
 	// The cleaner is behind while that garbage exceeds behindFactor times the share
 	// plus behindSegmentCount segments. Truncating the change logs releases
@@ -36,21 +37,22 @@ type segmentPool struct {
 	lowestRatio float64
 }
 
-func (p *segmentPool) add(segment datalog.Segment, liveBytes float64, isCleanable bool) {
+func (p *segmentPool) add(segment datalog.Segment, liveBytes, framingBytes float64, isCleanable bool) {
 	p.liveBytes += liveBytes
 	if !isCleanable {
 		return
 	}
-	p.garbageBytes += max(float64(segment.Size)-liveBytes, 0)
-	if ratio := liveBytes / float64(max(segment.Size, 1)); ratio < p.lowestRatio {
+	size := float64(segment.Size) - framingBytes
+	p.garbageBytes += max(size-liveBytes, 0)
+	if ratio := liveBytes / max(size, 1); ratio < p.lowestRatio {
 		p.sparsest, p.lowestRatio = segment, ratio
 	}
 }
 
-func (p *segmentPool) needsCleaning(isDiskFull bool) bool {
+func (p *segmentPool) needsCleaning(isShortage bool) bool {
 	allowedRatio := p.garbageRatio
-	if isDiskFull {
-		allowedRatio = diskFullGarbageRatio
+	if isShortage {
+		allowedRatio = shortageGarbageRatio
 	}
 	return p.lowestRatio < sparseRatio || p.garbageBytes > allowedRatio*p.liveBytes && p.lowestRatio < 1/(1+allowedRatio)
 }
@@ -82,27 +84,45 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 		if segment.Stream == datalog.MainStream {
 			pool = main
 		}
-		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), retained[slot] == nil && s.isCleanableLocked(segment))
+		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), float64(s.writer.usage.getFramingBytes(slot)),
+			retained[slot] == nil && s.isCleanableLocked(segment))
 	}
 	s.maintenance.recordBytes.Store(uint64(main.liveBytes+blobs.liveBytes) / uint64(max(s.directory.GetCount(), 1)))
 	return main, blobs
 }
 
-// selectSegment returns the sparsest segment of the pools that need cleaning.
-func (s *Store) selectSegment() (selected datalog.Segment, exists bool) {
+// selectSegment returns the next segment to clean, and whether the reason is a shortage of disk space.
+func (s *Store) selectSegment() (selected datalog.Segment, exists, isShortage bool) {
 	main, blobs := s.measurePools()
 	if main.isBehind(s.config.SegmentBytes) || blobs.isBehind(s.config.SegmentBytes) {
 		s.maintenance.behindSince.CompareAndSwap(nil, new(time.Now()))
 	} else {
 		s.maintenance.behindSince.Store(nil)
 	}
-	isDiskFull, lowestRatio := s.isDiskFull(), 1.0
-	for _, pool := range []*segmentPool{main, blobs} {
-		if pool.needsCleaning(isDiskFull) && pool.lowestRatio < lowestRatio {
-			selected, lowestRatio = pool.sparsest, pool.lowestRatio
+	if pool := selectPool(false, main, blobs); pool != nil && !s.isDiskFull() {
+		return pool.sparsest, true, false
+	}
+	pool := selectPool(true, main, blobs)
+	if pool == nil || !s.exceedsSpareSpace(main.garbageBytes+blobs.garbageBytes) {
+		return datalog.Segment{}, false, false
+	}
+	return pool.sparsest, s.canCopyOnFullDisk(pool.lowestRatio * float64(pool.sparsest.Size)), true
+}
+
+// selectPool returns the pool with the sparsest segment among those that need cleaning, or nil.
+func selectPool(isShortage bool, pools ...*segmentPool) (selected *segmentPool) {
+	for _, pool := range pools {
+		if pool.needsCleaning(isShortage) && (selected == nil || pool.lowestRatio < selected.lowestRatio) {
+			selected = pool
 		}
 	}
-	return selected, lowestRatio < 1 && (!isDiskFull || s.canCopyOnFullDisk(lowestRatio*float64(selected.Size)))
+	return selected
+}
+
+// exceedsSpareSpace reports whether freeing byteCount would more than double the space for writes. A write is
+// refused while some space is left, and uses none of it, so the disk may never become full.
+func (s *Store) exceedsSpareSpace(byteCount float64) bool {
+	return s.isDiskFull() || s.config.GetSpareBytes != nil && byteCount > float64(s.config.GetSpareBytes())
 }
 
 // canCopyOnFullDisk allows one segment's copy at a time, because a snapshot may keep retired

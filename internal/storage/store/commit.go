@@ -62,6 +62,9 @@ func (s *Store) commit(b *Batch, replaced *replacement) error {
 	}
 	s.publishEdit(&b.edit, end, replaced)
 	s.countAppended(len(frame.Data))
+	if b.isRelocation && len(b.blobSlots) > 0 {
+		s.writer.usage.get(b.blobSlots[0]).framingBytes += b.blobFramingBytes
+	}
 	if b.staged != nil {
 		b.staged.addEdit(&b.edit)
 	}

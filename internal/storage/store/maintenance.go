@@ -51,10 +51,13 @@ func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
 	if s.isCheckpointDue() {
 		err = s.saveCheckpoint()
 	}
+	s.reserveCheckpointSpace(0)
 	var cleanError error
-	segment, hasCleaned := s.selectSegment()
+	segment, hasCleaned, isShortage := s.selectSegment()
 	if hasCleaned {
-		cleanError = s.cleanSegment(segment)
+		if cleanError = s.cleanSegment(segment); cleanError == nil && isShortage {
+			cleanError = s.Flush() // The next copy waits for the segment's removal.
+		}
 	}
 	return hasCleaned, errors.Join(err, cleanError, s.log.RemoveRetired(s.isSegmentPinned), s.results.CompactDeleted(s.ctx))
 }

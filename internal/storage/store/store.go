@@ -56,9 +56,13 @@ type Config struct {
 	SegmentBytes uint64
 	// IsDiskFull may be nil. While it returns true, the cleaner keeps less garbage.
 	IsDiskFull func() bool
-	// GetAvailableBytes is required with IsDiskFull. The cleaner starts no copy that exceeds its result.
+	// GetSpareBytes, which may be nil, returns the space for client writes. The cleaner keeps the garbage below it.
+	GetSpareBytes func() int64
+	// GetAvailableBytes is required with either. The cleaner starts no copy that exceeds its result.
 	GetAvailableBytes func() int64
-	Logger            *slog.Logger
+	// SetCheckpointBytes, which may be nil, is told the disk space that the next checkpoint still needs.
+	SetCheckpointBytes func(int64)
+	Logger             *slog.Logger
 	// OnFailure is called when the store finds corruption or cannot continue.
 	OnFailure func(error)
 }

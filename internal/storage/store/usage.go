@@ -11,6 +11,8 @@ import (
 // an estimate after a replacement, and only guides the choice of segments.
 type segmentUsage struct {
 	itemBytes, blobBytes int64
+	// framingBytes is what the frames of relocated blobs add to them, which another copy would not free. It is not stored.
+	framingBytes int64
 	// sampleHashes holds the hashes of the segment's blobSamples, outside the replaced ranges.
 	sampleHashes []uint64
 	// lastSequences holds the segment's blobUses by shard ID.
@@ -36,6 +38,13 @@ func (u segmentUsages) get(slot datalog.Slot) *segmentUsage {
 func (u segmentUsages) getLiveBytes(slot datalog.Slot) int64 {
 	if usage := u[slot]; usage != nil {
 		return usage.itemBytes + max(usage.blobBytes, 0)
+	}
+	return 0
+}
+
+func (u segmentUsages) getFramingBytes(slot datalog.Slot) int64 {
+	if usage := u[slot]; usage != nil {
+		return usage.framingBytes
 	}
 	return 0
 }

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
+)
+
+func TestDeletesFreeSpaceOnANearlyFullDisk(t *testing.T) {
+	for name, test := range map[string]struct{ recordCount, embeddingBytes, fieldBytes int }{
+		"no blobs":                     {4000, 8, 400},
+		"large blobs":                  {2000, 32 << 10, 0},
+		"small blobs of large records": {1000, maxInlinePartBytes + 4, 31 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const deletedPercent = 8
+				var spareBytes atomic.Int64
+				spareBytes.Store(math.MaxInt64)
+				config := newTestConfig(t, vfs.NewMem())
+				config.GetSpareBytes, config.GetAvailableBytes = spareBytes.Load, func() int64 { return math.MaxInt64 }
+				opened, err := Open(config)
+				require.NoError(t, err)
+				defer opened.Close()
+				embedding := bytes.Repeat([]byte{0x3f}, test.embeddingBytes)
+				batch := opened.NewBatch()
+				for i := range test.recordCount {
+					key := newKeyWithHash(uint64(i))
+					batch.SetRecord(key, &record.Record{HasEmbedding: true, Fields: make([]byte, test.fieldBytes)})
+					if batch.SetEmbedding(key, embedding); i%25 == 24 {
+						require.NoError(t, batch.Commit())
+						batch = opened.NewBatch()
+					}
+				}
+				initialBytes := measureLog(opened)
+				for i := 0; i < test.recordCount; i += 25 {
+					for j := range 25 * deletedPercent / 100 {
+						batch.SetRecord(newKeyWithHash(uint64(i+j)), nil)
+					}
+				}
+				require.NoError(t, batch.Commit())
+				time.Sleep(time.Minute)
+				require.GreaterOrEqual(t, measureLog(opened), initialBytes, "ample space needs no cleaning")
+
+				spareBytes.Store(1)
+				time.Sleep(time.Minute)
+				require.Less(t, measureLog(opened), initialBytes*(100-deletedPercent/2)/100)
+				end := opened.log.GetEnd()
+				time.Sleep(time.Minute)
+				require.Equal(t, end, opened.log.GetEnd(), "the cleaner copies its own copies")
+			})
+		})
+	}
+}
+
+func measureLog(opened *Store) (byteCount uint64) {
+	for stream := range datalog.StreamCount {
+		byteCount += measureStream(opened, stream)
+	}
+	return byteCount
+}
+
+func TestStoreReservesSpaceForItsNextCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount = 2000
+		var reservedBytes atomic.Int64
+		config := newTestConfig(t, vfs.NewMem())
+		config.SetCheckpointBytes = reservedBytes.Store
+		opened, err := Open(config)
+		require.NoError(t, err)
+		defer opened.Close()
+		for hash := range uint64(recordCount) {
+			commitRecord(t, opened, hash, make([]byte, 8))
+		}
+		time.Sleep(time.Minute)
+		require.EqualValues(t, recordCount*keydir.EntryBytes, reservedBytes.Load())
+		require.NoError(t, opened.saveCheckpoint())
+		require.Zero(t, reservedBytes.Load(), "a written checkpoint counts as used space")
+		time.Sleep(time.Minute)
+		require.EqualValues(t, recordCount*keydir.EntryBytes, reservedBytes.Load())
+	})
+}
