@@ -46,9 +46,9 @@ type node struct {
 	// failures holds the first failure of any part.
 	failures chan error
 	// closers are called in reverse order.
-	closers    []func()
-	isDraining atomic.Bool
-	diskSample atomic.Pointer[diskSample]
+	closers               []func()
+	isDraining            atomic.Bool
+	logAndCheckpointBytes *concurrent.Sampler[uint64]
 	// appliedState is the latest argument of applyClusterState, which can run before cluster is set.
 	appliedState atomic.Pointer[cluster.State]
 
@@ -73,7 +73,8 @@ func newNode(config Config, plan memory.Plan, directory *dataDirectory, disk *di
 	return &node{
 		config: config, plan: plan, descriptors: process.NewDescriptorPlan(),
 		directory: directory, disk: disk, credentials: loaded,
-		requests: registry.NewBudget("request", plan.Requests).CreateReserves(), metrics: registry, failures: make(chan error, 1),
+		logAndCheckpointBytes: concurrent.NewSampler(diskSampleLifetime, directory.measureLogAndCheckpoint),
+		requests:              registry.NewBudget("request", plan.Requests).CreateReserves(), metrics: registry, failures: make(chan error, 1),
 		indexBudget: registry.NewBudget("index", plan.Records), scanBudget: registry.NewBudget("scan", plan.Scans), createdAt: time.Now(),
 	}
 }

@@ -13,25 +13,14 @@ import (
 
 const diskSampleLifetime = time.Second
 
-// diskSample is the size of the files outside the base store.
-type diskSample struct {
-	time       time.Time
-	byteCount  uint64
-	spareBytes int64
-}
-
 // completeReport adds what only the whole node knows.
 func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.RefusalCounts = n.metrics.GetRefusalCounts()
 	report.SlowCause = n.getSlowCause()
-	sample := n.diskSample.Load()
-	if sample == nil || time.Since(sample.time) > diskSampleLifetime {
-		sample = &diskSample{time.Now(), n.directory.measureLogAndCheckpoint(), n.disk.GetSpareBytes(diskspace.ClientWrites)}
-		n.diskSample.Store(sample)
-	}
-	report.DiskBytes += sample.byteCount
+	report.DiskBytes += n.logAndCheckpointBytes.Get()
 	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))
-	report.SpareDiskBytes, report.RecordBytes = new(uint64(max(sample.spareBytes, 0))), n.store.EstimateLiveBytes(1)
+	report.SpareDiskBytes = new(uint64(max(n.disk.GetSpareBytes(diskspace.ClientWrites), 0)))
+	report.RecordBytes = n.store.EstimateLiveBytes(1)
 	groups := []membership.GroupID{cluster.MetadataGroup}
 	for _, replica := range report.Replicas {
 		groups = append(groups, membership.GroupID(replica.GetShard().GetId()))

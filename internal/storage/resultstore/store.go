@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 )
@@ -78,6 +79,8 @@ type Store struct {
 	db        *pebble.DB
 	manifest  *manifestVerifier
 	onFailure func(error)
+	// metrics is sampled because Pebble's Metrics waits for any write of its manifest.
+	metrics *concurrent.Sampler[*pebble.Metrics]
 	// upperBound is the last argument of SetUpperBound.
 	upperBound lineage.Stamp
 
@@ -145,6 +148,7 @@ func Open(config Config) (*Store, error) {
 	}
 	return &Store{
 		db: db, manifest: manifest, onFailure: config.OnFailure, active: map[Key][]byte{}, sealed: map[Key][]byte{},
+		metrics: concurrent.NewSampler(0, db.Metrics),
 	}, nil
 }
 
@@ -279,15 +283,18 @@ func (s *Store) Flush() error {
 }
 
 // GetLoad returns the size on disk, and a debt that rises from 0 to 1 as Pebble
-// approaches a write stall.
+// approaches a write stall. It does not wait for the disk.
 func (s *Store) GetLoad() (diskBytes uint64, debt float64) {
-	metrics := s.db.Metrics()
+	metrics := s.metrics.Get()
 	debt = float64(metrics.Levels[0].Sublevels-slowSublevelCount) / (stopSublevelCount - slowSublevelCount)
 	return metrics.DiskSpaceUsage(), min(max(debt, 0), 1)
 }
 
 // Close closes the store without flushing. All readers must be closed.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() error {
+	s.metrics.Close()
+	return s.db.Close()
+}
 
 type pebbleLogger struct{ config Config }
 
