@@ -21,6 +21,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so it accepts no writes. Bring back a majority of its nodes."
+      # A shard has no series once its last replica is down.
+      - alert: LagboundShardWithoutLeader
+        expr: >
+          max by (job) (lagbound_shards)
+          unless count by (job) (count by (job, shard) (lagbound_replica_is_leader)) >= max by (job) (lagbound_shards)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Every replica of a shard is down. `lagbound status` names the shard. Bring back a majority of its nodes."
       - alert: LagboundReplicaFenced
         expr: lagbound_fenced_replicas > 0
         labels: {severity: critical}

@@ -54,3 +54,14 @@ tests:
       - {expr: &critical 'count by (alertname) (ALERTS{alertstate="firing", severity="critical"})', eval_time: 5m, exp_samples: []}
       - {expr: *critical, eval_time: 8m, exp_samples: [{labels: '{alertname="LagboundClusterDown"}', value: 1}]}
       - {expr: *critical, eval_time: 40m, exp_samples: [{labels: '{alertname="LagboundClusterDown"}', value: 1}]}
+  # Every replica of shard 2 is down from 2 m, and n1 loses its own at 6 m. A split precedes the metadata at 1 m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1x10}
+      - {series: 'lagbound_shards{job="lagbound", instance="n1"}', values: 1 1 2x8}
+      - {series: 'lagbound_replica_is_leader{job="lagbound", instance="n1", shard="1"}', values: 1x5 stale}
+      - {series: 'lagbound_replica_is_leader{job="lagbound", instance="n2", shard="2"}', values: 1 1 stale}
+    promql_expr_test:
+      - {expr: *critical, eval_time: 2m, exp_samples: []}
+      - {expr: *critical, eval_time: 3m, exp_samples: [{labels: '{alertname="LagboundShardWithoutLeader"}', value: 1}]}
+      - {expr: *critical, eval_time: 9m, exp_samples: [{labels: '{alertname="LagboundShardWithoutLeader"}', value: 1}]}

@@ -30,13 +30,16 @@ type facetTally struct {
 	// No keyword that is not in values ranks before bestUnlisted.
 	bestUnlisted valueTally
 	replyCount   int
+	// chargedBytes is the request memory of values.
+	chargedBytes int
 }
 
 // newRequest asks for at least one value beyond the limit, whose count bounds those of the omitted ones.
+// With a negative extraCount, it asks for fewer than the limit.
 func (t *facetTally) newRequest(extraCount int) *peerpb.Facet {
 	facet := &peerpb.Facet{Field: uint32(t.Field.ID), Boundaries: t.Boundaries}
 	if t.Limit > 0 {
-		facet.Limit = uint32(t.Limit + max(1, extraCount))
+		facet.Limit = uint32(max(2, t.Limit+cmp.Or(extraCount, 1)))
 	}
 	return facet
 }

@@ -44,8 +44,10 @@ func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequ
 	// As in a count, no base record is read.
 	selection.Strong = true
 	var response *lagboundv1.FacetsResponse
+	usedBytes := session.memory.usedBytes
 	missingShards, err := session.runOnAvailableShards(ctx, &selection,
 		func(ctx context.Context, assignments []routing.Assignment) (err error) {
+			session.memory.uncharge(int(session.memory.usedBytes - usedBytes))
 			counter := facetCounter{session: session, selection: &selection, assignments: assignments}
 			response, err = counter.countFacets(ctx, facets)
 			return err
@@ -65,26 +67,75 @@ type facetCounter struct {
 	assignments []routing.Assignment
 }
 
-// countFacets asks each node for its most frequent values. If those do not prove the result, it asks for many more.
-// Last, it asks for the counts of the values that may belong in the result and that some node has omitted.
+// countFacets counts as many facets together as its memory allows.
 func (c *facetCounter) countFacets(ctx context.Context, facets []request.Facet) (*lagboundv1.FacetsResponse, error) {
-	tallies := make([]*facetTally, len(facets))
-	for i, facet := range facets {
-		tallies[i] = &facetTally{Facet: facet}
+	response := &lagboundv1.FacetsResponse{Facets: make(map[string]*lagboundv1.FacetBuckets, len(facets))}
+	for len(facets) > 0 {
+		var tallies []*facetTally
+		for _, facet := range facets {
+			tallies = append(tallies, &facetTally{Facet: facet})
+		}
+		for len(tallies) > 1 && c.countExtraValues(tallies) < 0 {
+			tallies = tallies[:len(tallies)-1]
+		}
+		facets = facets[len(tallies):]
+		var err error
+		if response.Count, err = c.completeTallies(ctx, tallies); err != nil {
+			return nil, err
+		}
+		for _, tally := range tallies {
+			buckets := tally.listBuckets()
+			response.Facets[tally.Field.Name] = &lagboundv1.FacetBuckets{Buckets: buckets}
+			if !tally.isProven() {
+				response.IncompleteFacets = append(response.IncompleteFacets, tally.Field.Name)
+			}
+			c.discardValues(tally)
+			for _, bucket := range buckets {
+				if err := c.memory.charge(facetValueBytes + len(bucket.GetValue())); err != nil {
+					return nil, err
+				}
+			}
+		}
 	}
-	extraCount := min(maxExtraFacetValues, int(c.memory.budget.Limit())/4/facetValueBytes/max(1, len(c.assignments)))
+	return response, nil
+}
+
+// countExtraValues returns how many values each node may list beyond the limits of tallies, whatever their length.
+// It is negative if the limits themselves exceed the request's memory.
+func (c *facetCounter) countExtraValues(tallies []*facetTally) int {
+	count := int(c.memory.getChargeableBytes()) / (facetValueBytes + record.MaxKeywordBytes) / max(1, len(c.assignments))
+	for _, tally := range tallies {
+		count -= tally.Limit
+	}
+	// newRequest rounds up.
+	return min(maxExtraFacetValues, count-len(tallies))
+}
+
+func (c *facetCounter) discardValues(tally *facetTally) {
+	c.memory.uncharge(tally.chargedBytes)
+	tally.values, tally.chargedBytes = nil, 0
+}
+
+// completeTallies asks each node for its most frequent values. If those do not prove the result, it asks for many more.
+// Last, it asks for the counts of the values that may belong in the result and that some node has omitted.
+func (c *facetCounter) completeTallies(ctx context.Context, tallies []*facetTally) (matchCount uint64, _ error) {
+	extraCount := c.countExtraValues(tallies)
 	matchCount, err := c.runRound(ctx, tallies, func(tally *facetTally) *peerpb.Facet {
 		return tally.newRequest(min(3*tally.Limit+32, extraCount/len(tallies)))
 	})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	unproven := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool { return !tally.needsMoreValues() })
+	for _, tally := range unproven {
+		c.discardValues(tally)
+	}
+	extraCount = c.countExtraValues(unproven)
 	_, err = c.runRound(ctx, unproven, func(tally *facetTally) *peerpb.Facet {
 		return tally.newRequest(extraCount / len(unproven))
 	})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	inexact := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool {
 		return len(tally.listInexactValues()) == 0
@@ -92,20 +143,10 @@ func (c *facetCounter) countFacets(ctx context.Context, facets []request.Facet) 
 	_, err = c.runRound(ctx, inexact, func(tally *facetTally) *peerpb.Facet {
 		values := tally.listInexactValues()
 		return &peerpb.Facet{
-			Field: uint32(tally.Field.ID), Values: values[:min(len(values), tally.Limit+extraCount/len(inexact))],
+			Field: uint32(tally.Field.ID), Values: values[:min(len(values), tally.Limit+max(0, extraCount)/len(inexact))],
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	response := &lagboundv1.FacetsResponse{Count: matchCount, Facets: make(map[string]*lagboundv1.FacetBuckets, len(tallies))}
-	for _, tally := range tallies {
-		response.Facets[tally.Field.Name] = &lagboundv1.FacetBuckets{Buckets: tally.listBuckets()}
-		if !tally.isProven() {
-			response.IncompleteFacets = append(response.IncompleteFacets, tally.Field.Name)
-		}
-	}
-	return response, nil
+	return matchCount, err
 }
 
 // runRound sends one facet for each of tallies to all nodes, and adds their counts. It returns the number of matches.
@@ -120,7 +161,8 @@ func (c *facetCounter) runRound(
 		facets[i] = newFacet(tally)
 		responseBytes += facetValueBytes*int(1+facets[i].Limit) + 4*(len(facets[i].Values)+len(facets[i].Boundaries))
 	}
-	if err := c.memory.reserveHeadroom(min(responseBytes*len(c.assignments), int(c.memory.budget.Limit()/4))); err != nil {
+	headroomBytes := min(int64(responseBytes*len(c.assignments)), c.memory.budget.Limit()/4, c.memory.getChargeableBytes())
+	if err := c.memory.reserveHeadroom(int(headroomBytes)); err != nil {
 		return 0, err
 	}
 	gather := routing.Gather[*peerpb.FacetsResponse]{
@@ -146,6 +188,7 @@ func (c *facetCounter) runRound(
 			replies[i] = append(replies[i], reply)
 			for _, value := range reply.Values {
 				size += facetValueBytes + len(value)
+				tallies[i].chargedBytes += facetValueBytes + len(value)
 			}
 		}
 	}

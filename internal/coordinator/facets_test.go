@@ -175,3 +175,38 @@ func TestFacetsNeedUpgradedNodesAndSurviveRefusals(t *testing.T) {
 		require.Equal(t, 500-lostCount, response.Facets["seller"].Buckets[0].Count)
 	})
 }
+
+func TestFacetsWithLongKeywordsFitInRequestMemory(t *testing.T) {
+	const recordCount, limit = 24000, 1000
+	for name, test := range map[string]struct {
+		budgetBytes  int64
+		isIncomplete bool
+	}{"one facet at a time": {4 << 20, false}, "less than one facet": {1 << 20, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f, getKeyword := newFixture(t, 7), func(number int) string { return fmt.Sprintf("%0250d", number) }
+				// Each of the first keywords has 20 records, and each other one has one.
+				operations := make([]*lagboundv1.Operation, recordCount)
+				for i := range operations {
+					operations[i] = newListing(i, getKeyword(max(i%limit, i*(i/(20*limit)))))
+					operations[i].Fields["category"] = operations[i].Fields["seller"]
+				}
+				f.mustWrite(operations...)
+				f.upgradeNodes()
+				facet := &lagboundv1.Facet{Limit: new(uint32(limit))}
+				response, err := f.startCoordinatorWithBudget(1, test.budgetBytes).Facets(t.Context(),
+					&lagboundv1.FacetsRequest{Facets: map[string]*lagboundv1.Facet{"seller": facet, "category": facet}})
+				require.NoError(t, err)
+				require.Equal(t, test.isIncomplete, len(response.IncompleteFacets) > 0)
+				for _, field := range []string{"seller", "category"} {
+					buckets := response.Facets[field].Buckets
+					require.True(t, len(buckets) == limit || slices.Contains(response.IncompleteFacets, field), len(buckets))
+					for _, bucket := range buckets {
+						require.EqualValues(t, 20, bucket.Count)
+					}
+				}
+			})
+		})
+	}
+}

@@ -161,7 +161,11 @@ type connectedTransport struct{ *transport.Transport }
 func (connectedTransport) GetSilence() time.Duration { return 0 }
 
 func (f *fixture) startCoordinator(node transport.NodeID) *Coordinator {
-	budget := memory.NewBudget("requests", 32<<20)
+	return f.startCoordinatorWithBudget(node, 32<<20)
+}
+
+func (f *fixture) startCoordinatorWithBudget(node transport.NodeID, budgetBytes int64) *Coordinator {
+	budget := memory.NewBudget("requests", budgetBytes)
 	started := New(Config{
 		Cluster: fakeCluster{f.metadata, f.data, node}, Transport: connectedTransport{f.transports[node]},
 		LocalData: &fakeServer{data: f.data, node: node}, Budget: budget, Logger: slog.New(slog.DiscardHandler),

@@ -27,13 +27,17 @@ type reservation struct {
 	usedBytes, reservedBytes int64
 }
 
-// charge accounts for size more bytes. One request may hold three quarters of the
-// budget, which leaves room for the responses that it is waiting for.
+// getLimit returns what one request may hold. It leaves room for the responses that the request is waiting for.
+func (r *reservation) getLimit() int64 { return r.budget.Limit() / 4 * 3 }
+
+func (r *reservation) getChargeableBytes() int64 { return r.getLimit() - r.usedBytes }
+
+// charge accounts for size more bytes.
 func (r *reservation) charge(size int) error {
 	r.usedBytes += int64(size)
-	if limit := r.budget.Limit() / 4 * 3; r.usedBytes > limit {
+	if r.getChargeableBytes() < 0 {
 		return apierror.NewTooLarge("the response needs more than %d bytes, the limit for one request at "+
-			"this node's --memory-limit: ask for fewer records (ids, limit or k), omit with_embedding, or use HTTP", limit)
+			"this node's --memory-limit: ask for fewer records (ids, limit or k), omit with_embedding, or use HTTP", r.getLimit())
 	}
 	return r.reserveHeadroom(0)
 }

@@ -40,7 +40,7 @@ func (n *node) getMetricsState() (metrics.NodeState, error) {
 	report, err := n.service.GetReport(context.Background(), &peerpb.GetReportRequest{})
 	result := metrics.NodeState{Report: report, IsReady: n.checkReady() == nil, RunningPurges: map[uint64]uint64{}}
 	if state := n.cluster.GetState(); state != nil {
-		result.LagBound, result.ReplicaCount = state.LagBound, state.ReplicaCount
+		result.LagBound, result.ReplicaCount, result.ShardCount = state.LagBound, state.ReplicaCount, len(state.Shards)
 		for _, job := range state.Purges {
 			if job.State == cluster.PurgeRunning {
 				result.RunningPurges[job.ID] = job.DeletedCount

@@ -62,7 +62,8 @@ func TestMetricsFollowTheNode(t *testing.T) {
 	_, err := c.client.Get(newContext(t), &lagboundv1.GetRequest{Id: "absent"})
 	require.Equal(t, client.NotFound, client.GetCode(err))
 	waitUntil(t, func(t *assert.CollectT) {
-		values, _ := c.scrapeMetrics(t)
+		values, text := c.scrapeMetrics(t)
+		require.EqualValues(t, strings.Count(text, "lagbound_replica_is_leader{"), values["lagbound_shards"])
 		require.Subset(t, values, map[string]float64{
 			"lagbound_ready": 1, "lagbound_records": 100, "lagbound_index_lag_bound_seconds": 5, "lagbound_memory_limit_bytes": 512 << 20,
 			`lagbound_replica_serving{shard="1"}`: 1, `lagbound_replica_is_leader{shard="1"}`: 1, "lagbound_fenced_replicas": 0,

@@ -13,9 +13,10 @@ import (
 type NodeState struct {
 	Report  *peerpb.NodeReport
 	IsReady bool
-	// LagBound and ReplicaCount are zero until the node is in a cluster.
+	// LagBound, ReplicaCount and ShardCount are zero until the node is in a cluster.
 	LagBound     time.Duration
 	ReplicaCount int
+	ShardCount   int
 	// RunningPurges maps each purge's ID to its deleted count.
 	RunningPurges map[uint64]uint64
 	// LastDivergenceTime is in Unix seconds, or 0.
@@ -102,6 +103,7 @@ func (e emitter) emitNode(state NodeState) {
 	if state.LagBound > 0 {
 		e.emitGauge("index_lag_bound_seconds", "The cluster's lag bound.", state.LagBound.Seconds())
 		e.emitGauge("replication_factor", "Replicas that each shard should have.", float64(state.ReplicaCount))
+		e.emitGauge("shards", "Shards in the cluster.", float64(state.ShardCount))
 		e.emitGauge("running_purges", "Purges that are running in the cluster.", float64(len(state.RunningPurges)))
 	}
 }
