@@ -11,8 +11,19 @@ A leader also writes version 2 in an upgraded cluster, until it has polled its m
 A leader divides writes and purge batches by that limit, and merges no more. A coordinator divides them too, because its leader may run 0.3.0.
 Release 0.3.0 applies such entries unchanged. The case now peaks at 79 MiB.
 
-**Still open.** A leader that runs 0.3.0 logs a whole batch from a coordinator that runs 0.3.0, and merges concurrent writes. Every replica must apply such an entry atomically.
+**Second fix.** A leader that runs 0.3.0 still logs a whole batch from a coordinator that runs 0.3.0, and merges concurrent writes.
+An upgraded replica now commits such an entry in parts of 2 MiB of buffers, as a `store.Group`. Flushes and snapshots wait for the group's end,
+and `GetDigest` returns the state from before it. So a crash or a peer never sees a part, and no format changes. Reads may see one, which is safe
+because the entry is committed, and only single operations are atomic. A stored position inside the entry was rejected: snapshots for 0.3.0 could not carry it.
 
-**Tests.** `TestLeaderDividesAWriteWhoseEntryCannotEndEarly` and `TestBatchIsDividedOnlyWhileEntriesCannotEndEarly`.
+| peak RSS in MiB, with a limit of 128 | the two nodes of 0.3.0 | upgraded node before | upgraded node now |
+|---|---|---|---|
+| One client, batches of 1,000 patches | 413-447 | 407 | 82-83 |
+| Twelve clients, whose batches the leader merges | 1,275-1,522 | 1,144 | 84 |
 
-**Cost.** Until no node runs 0.3.0, a batch takes one commit for each part.
+What remains is the memory of the nodes that still run 0.3.0, which no newer node can change.
+
+**Tests.** `TestLeaderDividesAWriteWhoseEntryCannotEndEarly`, `TestBatchIsDividedOnlyWhileEntriesCannotEndEarly`,
+`TestOldEntryCommitsInPartsOfBoundedSize` and `TestCrashSnapshotAndDigestSeeNoPartOfAnOldEntry`.
+
+**Cost.** Until no node runs 0.3.0, a batch takes one commit for each part. A node applies one oversized entry or one purge entry of that release at a time, and flushes wait for it.

@@ -8,7 +8,7 @@ import (
 )
 
 // An entry commits atomically, and an operation of a few bytes copies all fields of its record several times.
-// To bound that memory, an entry ends early. See journal/large-records.md.
+// To bound that memory, an entry ends early, or else commits in parts. See journal/large-records.md.
 const (
 	// deferralVersion is the first entry version that ends early.
 	deferralVersion = 3

@@ -6,8 +6,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/invariant"
 )
 
-// checkInvariants compares the transaction's effects with the state that it began from.
-func (t *transaction) checkInvariants() {
+// checkEffects compares the transaction's effects with the state that it began from.
+func (t *transaction) checkEffects() {
 	previous, next := t.previous, t.state
 	if next.AppliedIndex < previous.AppliedIndex || next.Sequence < previous.Sequence || next.Version < previous.Version ||
 		next.ClockMillis < previous.ClockMillis || next.Range.First != previous.Range.First ||
@@ -29,7 +29,12 @@ func (t *transaction) checkInvariants() {
 		invariant.Failf("shard %d changed %d records, and logged %d changes",
 			next.ID, changedCount, next.Sequence-previous.Sequence)
 	}
-	if invariant.Expensive && invariant.Cluster != nil {
+}
+
+// checkInvariants requires that the transaction is between two entries.
+func (t *transaction) checkInvariants() {
+	t.checkEffects()
+	if next := t.state; invariant.Expensive && invariant.Cluster != nil {
 		replicated := *next
 		replicated.Raft = nil
 		invariant.Cluster.CheckAgreement(fmt.Sprintf("shard %d at index %d", next.ID, next.AppliedIndex), fmt.Sprint(replicated))

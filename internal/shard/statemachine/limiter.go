@@ -12,7 +12,7 @@ import (
 // Machines wait in FIFO order. It is safe for concurrent use.
 type Limiter struct {
 	transactions *semaphore.Weighted
-	// filterBytes holds the decoded filters of purges. It is acquired after transactions.
+	// filterBytes holds the decoded filters of purges. It is acquired after transactions, and after a store.Group.
 	filterBytes *semaphore.Weighted
 }
 

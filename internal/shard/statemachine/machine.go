@@ -87,6 +87,7 @@ func (m *Machine) Apply(entries []Entry, raftState []byte) ([][]Result, error) {
 	defer t.config.Limiter.transactions.Release(1)
 	t.begin()
 	defer t.closeView()
+	defer t.abortGroup()
 	results := make([][]Result, len(entries))
 	for i, entry := range entries {
 		if entry.Index <= t.state.AppliedIndex {
@@ -124,7 +125,7 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 			t.state.Weight += command.GetWeight()
 		}
 	}
-	if isExclusive || divergence.IsSampleIndex(entry.Index) {
+	if isExclusive || t.group != nil || divergence.IsSampleIndex(entry.Index) {
 		return results, t.restart()
 	}
 	return results, nil

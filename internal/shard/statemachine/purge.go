@@ -76,6 +76,12 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 	if progress.Done {
 		return Result{}, nil
 	}
+	if t.header.Version < deferralVersion {
+		// The holder of the store's group may wait for filterBytes.
+		if err := t.beginGroup(); err != nil {
+			return Result{}, err
+		}
+	}
 	filterBytes := record.EstimateDecodedFilterBytes(p.Filter.encoded)
 	acquireWeight(t.config.Limiter.filterBytes, filterBytes)
 	defer t.config.Limiter.filterBytes.Release(filterBytes)

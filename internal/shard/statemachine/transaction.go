@@ -35,6 +35,8 @@ type transaction struct {
 	// entryFieldBytes is the sum of countFieldBytes in the current entry.
 	entryFieldBytes int
 	view            *store.View
+	// group is not nil from commitPart until finish.
+	group *store.Group
 	// These are nil outside a transaction, because no budget counts what an idle shard retains.
 	batch *store.Batch
 	*transactionBuffers
@@ -61,21 +63,31 @@ func (t *transaction) begin() {
 	t.transactionBuffers = buffersPool.Get().(*transactionBuffers)
 }
 
-func (t *transaction) releaseBuffers() {
+// moveRowsToBatch empties the buffers, apart from the saved results.
+func (t *transaction) moveRowsToBatch() {
+	t.writeRows(t.batch)
+	t.batch.AppendChanges(t.state.ID, &t.changes)
 	clear(t.rows)
 	clear(t.rowIndexes)
-	clear(t.results)
-	t.rows, t.arena, t.resultBytes = t.rows[:0], t.arena[:0], 0
+	t.rows, t.arena = t.rows[:0], t.arena[:0]
 	t.changes.Reset()
+}
+
+func (t *transaction) releaseBuffers() {
+	clear(t.results)
+	t.resultBytes = 0
 	if cap(t.arena) <= 2*maxTransactionBytes {
 		buffersPool.Put(t.transactionBuffers)
 	}
 	t.batch, t.transactionBuffers = nil, nil
 }
 
-func (t *transaction) getBufferedBytes() int {
+func (t *transaction) getBufferedBytes() int { return t.getRowBytes() + t.resultBytes }
+
+// getRowBytes returns the size of what moveRowsToBatch and the batch's commit free.
+func (t *transaction) getRowBytes() int {
 	const rowBytes = 450
-	return t.batch.GetSize() + len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows) + t.resultBytes
+	return t.batch.GetSize() + len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows)
 }
 
 // getView returns a view of the store as of the previous commit.
@@ -115,6 +127,11 @@ func listKeys(commands ...Command) (keys []record.Key) {
 
 // accessRow makes the row of key available to getRow, and counts it toward the entry's limit.
 func (t *transaction) accessRow(key record.Key) error {
+	if t.header.Version < deferralVersion && t.getRowBytes() >= maxPartBytes {
+		if err := t.commitPart(); err != nil {
+			return err
+		}
+	}
 	index, isLoaded := t.rowIndexes[key]
 	if !isLoaded {
 		index = len(t.rows)
@@ -149,8 +166,7 @@ func (t *transaction) finish() error {
 	t.closeView()
 	t.checkInvariants()
 	batch := t.batch
-	t.writeRows(batch)
-	batch.AppendChanges(t.state.ID, &t.changes)
+	t.moveRowsToBatch()
 	for key, results := range t.results {
 		batch.SetResults(key.generation, key.key, results)
 	}
@@ -164,7 +180,7 @@ func (t *transaction) finish() error {
 	t.releaseBuffers()
 
 	failpoint.Reach("apply/before-commit")
-	if err := batch.Commit(); err != nil {
+	if err := t.commitLastBatch(batch); err != nil {
 		return err
 	}
 	failpoint.Reach("apply/after-commit")

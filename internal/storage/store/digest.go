@@ -53,10 +53,8 @@ func (v *version) getDigest(shardID uint64) (*ShardState, Digest, error) {
 // GetDigest returns the state and the digest of a replica as of one commit. The
 // state is nil if the node has no replica of shardID, or if it is corrupt, which stops the store.
 func (s *Store) GetDigest(shardID uint64) (*ShardState, Digest) {
-	s.directoryMutex.RLock()
-	current := s.current
-	s.directoryMutex.RUnlock()
-	state, digest, err := current.getDigest(shardID)
+	complete := s.getCompleteVersion(shardID)
+	state, digest, err := complete.getDigest(shardID)
 	if s.checkError(err) != nil {
 		return nil, Digest{}
 	}

@@ -33,6 +33,8 @@ type flusher struct {
 
 	durableMutex sync.Mutex
 	durable      *pin
+
+	group groupState
 }
 
 // Flush makes all earlier commits durable.
@@ -40,11 +42,15 @@ func (s *Store) Flush() error {
 	f := &s.flusher
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if err := s.lockOutsideGroup(); err != nil {
+		return err
+	}
 	s.writer.mutex.Lock()
 	pinned, appendedBytes := s.pinCurrent(), f.appendedBytes.Load()
 	s.checkFlushedVersion()
 	s.results.Seal()
 	s.writer.mutex.Unlock()
+	f.group.mutex.Unlock()
 	defer func() { s.pins.remove(pinned) }()
 	if err := s.syncLog(&pinned.version); err != nil {
 		return s.checkError(err)

@@ -43,6 +43,10 @@ func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
 func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 	snapshot := &Snapshot{store: s, tableID: s.tableCount.Add(1)}
 	s.ownershipMutex.Lock()
+	if err := s.lockOutsideGroup(); err != nil {
+		s.ownershipMutex.Unlock()
+		return nil, err
+	}
 	s.writer.mutex.Lock()
 	view := s.NewView()
 	state, err := view.GetState(shardID)
@@ -50,6 +54,7 @@ func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 		snapshot.State, snapshot.results = state, s.results.OpenSnapshot(listResultGroups(state))
 	}
 	s.writer.mutex.Unlock()
+	s.flusher.group.mutex.Unlock()
 	s.ownershipMutex.Unlock()
 	if state == nil {
 		return nil, errors.Join(fmt.Errorf("the node has no replica of shard %d", shardID), err, view.Close())
