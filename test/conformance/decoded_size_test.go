@@ -48,7 +48,7 @@ func TestRequestsOfManyShortValuesStayWithinTheMemoryLimit(t *testing.T) {
 			c := startCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: memoryLimit},
 				&v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions, Fields: fieldTypes}})
 			replies := c.sendConcurrently(3, test.route, test.body, generateKey)
-			c.requireMemoryWithin(memoryLimit)
+			c.requireMemoryWithinLimit()
 			for _, reply := range replies {
 				require.Equal(t, test.expectedStatus, reply.status, "%.300s", reply.body)
 				require.Contains(t, reply.body, test.expectedText)

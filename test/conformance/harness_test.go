@@ -7,15 +7,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
-	"regexp"
-	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,6 +23,7 @@ import (
 	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 const (
@@ -347,31 +344,7 @@ func (c *testClient) requireConsistent(expectedCount int) {
 		"duplicate_count": 0, "unreachable_count": 0, "diverged_replica_count": 0}`, expectedCount), c.requireSuccess("POST /v1/verify", "").body)
 }
 
-var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
-
-// requireMemoryWithin checks the kernel's figure, or the node's own where there is no /proc.
-func (c *testClient) requireMemoryWithin(limit int64) {
+func (c *testClient) requireMemoryWithinLimit() {
 	c.t.Helper()
-	for i, node := range c.GetNodes() {
-		content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.GetPID()))
-		var peak int64
-		if errors.Is(err, os.ErrNotExist) {
-			peak = c.getStatus().Nodes[i].PeakMemoryBytes
-		} else {
-			require.NoError(c.t, err)
-			peak, err = strconv.ParseInt(string(peakMemoryPattern.FindSubmatch(content)[1]), 10, 64)
-			require.NoError(c.t, err)
-			peak <<= 10
-		}
-		c.t.Logf("peak RSS of %s: %d of %d MiB", node.Name, peak>>20, limit>>20)
-		if !isRaceBuild() {
-			require.LessOrEqual(c.t, peak, limit, "peak RSS of %s", node.Name)
-		}
-	}
-}
-
-// isRaceBuild reports whether the nodes' RSS includes the race detector's shadow memory.
-func isRaceBuild() bool {
-	info, _ := debug.ReadBuildInfo()
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	clustertest.RequireMemoryWithinLimit(c.t, c.Cluster)
 }

@@ -38,5 +38,5 @@ func TestSmallChangesToLargeRecordsStayWithinTheMemoryLimit(t *testing.T) {
 	purgeID := c.requireSuccess("POST /v1/purges", `{"filter": {"price": 1}}`).PurgeID
 	c.waitUntil("the purge is done", func() bool { return c.requireSuccess("GET /v1/purges/"+purgeID, "").State == "done" })
 	c.requireConsistent(0)
-	c.requireMemoryWithin(memoryLimit)
+	c.requireMemoryWithinLimit()
 }

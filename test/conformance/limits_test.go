@@ -59,7 +59,7 @@ func TestLargestRequestsStayWithinMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, reply.Records, recordCount)
 	c.requireConsistent(recordCount)
-	c.requireMemoryWithin(512 << 20)
+	c.requireMemoryWithinLimit()
 }
 
 // requireOversizedResponsesAreRefused asks for all records over gRPC, with each type of request.
@@ -204,7 +204,7 @@ func TestFullClusterServesAndRecoversCapacity(t *testing.T) {
 			f.fillKeywords()
 			f.sendLargeRequests()
 			f.requireService()
-			c.requireMemoryWithin(*fillMemory << 20)
+			c.requireMemoryWithinLimit()
 			f.restartAndReplaceRecords(fullCount)
 		})
 	}
@@ -227,7 +227,7 @@ func (f *fillState) restartAndReplaceRecords(fullCount int) {
 	})
 	f.requireService()
 	f.requireConsistent(len(f.storedIDs))
-	f.requireMemoryWithin(*fillMemory << 20)
+	f.requireMemoryWithinLimit()
 }
 
 // deleteRecords deletes the first count of every period records, and returns their number.

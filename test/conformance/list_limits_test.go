@@ -30,7 +30,7 @@ func TestListsOfNewKeywordsStayWithinTheMemoryLimit(t *testing.T) {
 	fullCount := len(f.storedIDs)
 	f.sendLargeRequests()
 	f.requireService()
-	c.requireMemoryWithin(*fillMemory << 20)
+	c.requireMemoryWithinLimit()
 	f.restartAndReplaceRecords(fullCount)
 	require.Equal(t, 1, f.countRecords(object{"tags": object{"all": generateNewTags(1)}}))
 }

@@ -1,0 +1,193 @@
+package lag
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/driver"
+)
+
+const (
+	lagBound      = 5 * time.Second
+	probeInterval = 20 * time.Millisecond
+)
+
+var (
+	isLong = flag.Bool("long", false, "run more and longer phases, and fail if a measured lag exceeds the bound")
+	binary = flag.String("binary", "", "path of the nodes' executable, instead of this build")
+	seeds  = driver.SeedRange{First: 1, Last: 1}
+)
+
+func TestMain(m *testing.M) {
+	clustertest.RunSubcommand()
+	flag.Var(&seeds, "seeds", "a seed, or a range such as 1-50")
+	os.Exit(m.Run())
+}
+
+type run struct {
+	t        *testing.T
+	random   *rand.Rand
+	workload workload
+	// client retries, and loadClient does not.
+	client, loadClient *client.Client
+	probes             *probeSet
+}
+
+// TestAbruptChangesOfTheWorkload asserts the measured lag only with -long, because it depends on the machine's other load.
+func TestAbruptChangesOfTheWorkload(t *testing.T) {
+	seeds.RunSubtests(t, func(t *testing.T, seed uint64) {
+		r := &run{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+		r.workload = generateWorkload(r.random)
+		t.Logf("%+v", r.workload)
+		cluster := r.startCluster()
+		ctx, cancel := context.WithCancel(t.Context())
+		var searcher sync.WaitGroup
+		defer searcher.Wait()
+		defer cancel()
+		searcher.Go(func() {
+			for concurrent.Sleep(ctx, probeInterval) {
+				r.probes.searchPending(t.Context(), r.loadClient)
+			}
+		})
+
+		phaseCount, phaseDuration := 8, time.Second
+		if *isLong {
+			phaseCount, phaseDuration = 14, 4*time.Second
+		}
+		phaseNames := []string{r.runPhase(0, phase{fullPuts, 4, 100, 1000}, phaseDuration)}
+		for i := 1; i < phaseCount; i++ {
+			phaseNames = append(phaseNames, r.runPhase(i, generatePhase(r.random), phaseDuration))
+		}
+		assert.Eventually(t, func() bool { return len(r.probes.listPendingValues()) == 0 },
+			clustertest.WaitTimeout, clustertest.PollInterval, "a search returns every probe")
+		cancel()
+		searcher.Wait()
+
+		t.Logf("last error of a search: %v", r.probes.lastSearchError)
+		require.NotEmpty(t, r.probes.maxLags)
+		for _, name := range phaseNames {
+			t.Logf("%s: maximum lag %s", name, r.probes.maxLags[name].Round(time.Millisecond))
+			if *isLong {
+				assert.LessOrEqual(t, r.probes.maxLags[name], lagBound, name)
+			}
+		}
+		clustertest.RequireMemoryWithinLimit(t, cluster)
+	})
+}
+
+func (r *run) startCluster() *localcluster.Cluster {
+	cluster := clustertest.NewCluster(r.t, localcluster.Config{
+		Binary: *binary, NodeCount: 3, MemoryLimit: int64(r.workload.memoryMiB) << 20,
+	})
+	require.NoError(r.t, cluster.StartNodes())
+	_, err := cluster.Init(r.t.Context(), &lagboundv1.InitRequest{
+		Schema: r.workload.getSchema(), Shards: uint32(r.workload.shardCount), LagBoundMs: uint64(lagBound.Milliseconds()),
+	})
+	require.NoError(r.t, err)
+	config := cluster.GetClientConfig()
+	config.Timeout = clustertest.WaitTimeout
+	r.client = clustertest.NewClient(r.t, config)
+	config.DisableRetries = true
+	r.loadClient = clustertest.NewClient(r.t, config)
+	r.probes = createProbes(r.t, r.client, r.workload.getFixedEmbedding())
+	return cluster
+}
+
+// runPhase returns the name under which the lags of the phase are recorded.
+func (r *run) runPhase(index int, current phase, duration time.Duration) (name string) {
+	name = fmt.Sprintf("phase %d %+v", index, current)
+	r.startAdministration(current.kind)
+	ctx, cancel := context.WithTimeout(r.t.Context(), duration)
+	defer cancel()
+	var writers sync.WaitGroup
+	var appliedCount atomic.Int64
+	for range current.writerCount {
+		g := &generator{r.workload, current, rand.New(rand.NewPCG(r.random.Uint64(), 0))}
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				// A batch that has only deletes is admitted by other rules.
+				count, retryDelay := r.sendBatch(g.generateBatch(), current.kind != deletes, name)
+				appliedCount.Add(int64(count))
+				concurrent.Sleep(ctx, retryDelay)
+			}
+		})
+	}
+	for concurrent.Sleep(ctx, probeInterval) {
+		r.sendBatch(nil, true, name)
+	}
+	writers.Wait()
+	r.t.Logf("%s ends at %s: %d operations", name, time.Now().Format(time.TimeOnly), appliedCount.Load())
+	return name
+}
+
+// startAdministration does not wait for the work that it starts.
+func (r *run) startAdministration(kind writeKind) {
+	var err error
+	if kind == purge {
+		filter := client.Filter{"group": client.LessThan(1 + r.random.IntN(groupCount))}
+		_, err = r.client.CreatePurge(r.t.Context(), &lagboundv1.CreatePurgeRequest{Filter: filter})
+	} else if kind == rebuild {
+		field := chooseValue(r.random, "keyword_0", "keyword_list_0")
+		if r.workload.listCount == 0 {
+			field = "keyword_0"
+		}
+		_, err = r.client.DropIndex(r.t.Context(), &lagboundv1.DropIndexRequest{Field: field})
+		r.checkError(err)
+		_, err = r.client.AddIndex(r.t.Context(), &lagboundv1.AddIndexRequest{Field: field, Type: r.workload.getSchema().Fields[field]})
+	}
+	r.checkError(err)
+}
+
+// sendBatch sends operations once. With hasProbe, a probe follows them.
+func (r *run) sendBatch(operations []*lagboundv1.Operation, hasProbe bool, phaseName string) (appliedCount int, retryDelay time.Duration) {
+	var patch *lagboundv1.Operation
+	if hasProbe {
+		patch = r.probes.createPatch()
+	}
+	if patch != nil {
+		operations = append(operations, patch)
+	}
+	if len(operations) == 0 {
+		return 0, 0
+	}
+	response, err := r.loadClient.Write(r.t.Context(), &lagboundv1.WriteRequest{Operations: operations})
+	if !assert.NoError(r.t, err) {
+		return 0, probeInterval
+	}
+	if patch != nil {
+		r.probes.recordResult(patch, response.Results[len(operations)-1], phaseName)
+	}
+	for _, result := range response.Results {
+		if result.Error == nil {
+			appliedCount++
+		} else if retryDelay = probeInterval; !r.checkError(client.GetResultError(result)) {
+			break
+		}
+	}
+	return appliedCount, retryDelay
+}
+
+// checkError accepts the errors that a valid request may get from an overloaded or full cluster.
+func (r *run) checkError(err error) (isExpected bool) {
+	switch client.GetCode(err) {
+	case client.Overloaded, client.CapacityExceeded, client.NotFound, client.Unavailable, client.OutcomeUnknown:
+		return true
+	default:
+		return assert.NoError(r.t, err)
+	}
+}
