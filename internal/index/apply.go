@@ -59,6 +59,8 @@ type batch struct {
 	newSlots      []uint32
 	// vacatedSlots may have lost their last row, or never received one.
 	vacatedSlots []uint32
+	// changedFieldCount counts the fields of existing rows that the running writeRows has changed.
+	changedFieldCount int
 }
 
 // Apply applies changes in order without comparing versions, so a replay is

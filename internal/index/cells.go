@@ -232,7 +232,12 @@ func (x *Index) sampleRows() (sample []uint32) {
 }
 
 func (x *Index) createCells() error {
-	partition, err := cells.New(x.getCellConfig(), x.sampleRows())
+	// During an Apply, the graph still counts the slots of the deleted rows.
+	sample := x.sampleRows()
+	if len(sample) == 0 {
+		return nil
+	}
+	partition, err := cells.New(x.getCellConfig(), sample)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/cells"
@@ -241,4 +242,17 @@ func TestCheckStructureFindsDamagedCells(t *testing.T) {
 		_, _, corruptCount := x.CheckStructure(nil)
 		require.Positive(t, corruptCount, fmt.Sprint("damage ", i))
 	}
+}
+
+func TestBatchThatDeletesEveryEmbeddingCreatesNoCells(t *testing.T) {
+	x, catalog := newIndex(t, newConfig(t, 16, 64<<20)), newCatalog(100, 16)
+	var listings, deletes []Change
+	for number := range minCellEmbeddings + 100 {
+		listings = append(listings, catalog.generateListing(number, true))
+		deletes = append(deletes, Change{Key: listings[number].Key, Deleted: true})
+	}
+	require.NoError(t, x.Apply(listings))
+	require.NoError(t, x.dropCellsIfExhausted(memory.ErrExhausted))
+	require.NoError(t, x.Apply(deletes))
+	require.Nil(t, x.cells.partition)
 }

@@ -79,11 +79,13 @@ func (x *Index) writeRows(changes []netChange) error {
 			}
 		}
 	}
+	x.batch.changedFieldCount = 0
 	if err := x.writeSlices(changes); err != nil {
 		return err
 	}
-	// Both counts omit the replaced and deleted scalars, which can only lower the rates.
-	changedCount, busy := max(createdCount, x.CountListChanges()-previousListChangeCount), time.Since(start)
+	// Both counts omit the removed scalars, which can only lower the rates.
+	changedCount := max(createdCount+x.batch.changedFieldCount, x.CountListChanges()-previousListChangeCount)
+	busy := time.Since(start)
 	if changedCount*minSampleDivisor >= entryCount {
 		x.meters[admission.ChangedEntryWork].Record(admission.ComputeEntryWork(changedCount), busy)
 	}

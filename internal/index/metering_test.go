@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 func TestCheapChangesDoNotAffectTheRatesOfCostlyWork(t *testing.T) {
@@ -39,4 +40,17 @@ func TestLoadedIndexMeasuresGraphWorkOnRepeatedEmbeddings(t *testing.T) {
 	require.NotZero(t, sampledRate-initialRate)
 	require.NoError(t, loaded.Apply(listings))
 	require.Zero(t, loaded.GetWorkRates()[admission.GraphWork]-sampledRate, "sampling ends after one search for each slot")
+}
+
+func TestLoadedIndexMeasuresChangedScalars(t *testing.T) {
+	x := newIndex(t, newConfig(t, 4, 16<<20))
+	newChange := func(value int64) []Change {
+		return []Change{{Key: record.NewKey("a"), Fields: record.Fields{}.Append(priceField, record.NewInt64(value))}}
+	}
+	require.NoError(t, x.Apply(newChange(1)))
+	loaded := loadCheckpoint(t, newConfig(t, 4, 16<<20), writeCheckpoint(t, x, func() {}))
+	initialRate := loaded.GetWorkRates()[admission.ChangedEntryWork]
+
+	require.NoError(t, loaded.Apply(newChange(2)))
+	require.NotZero(t, loaded.GetWorkRates()[admission.ChangedEntryWork]-initialRate)
 }

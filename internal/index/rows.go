@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
@@ -158,6 +159,7 @@ func (x *Index) writeRow(net netChange) error {
 	if err != nil {
 		return err
 	}
+	x.batch.changedFieldCount += bits.OnesCount64(uint64(changedFields))
 	if hasNewSlot := net.lastEmbedding >= 0 && x.moveRow(net.row, net.slot); hasNewSlot || changedFields != 0 {
 		x.edits.add(net.row)
 		x.updateRowInCells(net.row, changedFields, hasNewSlot)
