@@ -17,7 +17,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K23 | `verify` skips the index rows of a child that splits off during it, and passes 1 in 256 rows that differ only in version. | stated |
 | K25 | After a suspend that stops the monotonic clock, a replica answers bounded queries from an index that is older than the bound. | suspected |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
-| K32 | When records exceed the memory limit, purges are accepted and wait without end, and the change log grows. It also grows while index checkpoints fail. | stated |
 | K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |
 | K36 | `verify` did not finish on 60 and 200 nodes. Whether it hung is unknown: see H21. | observed |
 | K39 | One client's legal large filter, or a connection flood, makes other clients' reads fail. | stated |
@@ -26,5 +25,4 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K42 | Some memory has no budget: gRPC buffers before admission, decoded requests, peers' responses, graph traversals, and scans above their whole budget. B8 to B12 were a part of it. | suspected |
 | K44 | A batch of existing keywords gets `CAPACITY_EXCEEDED` as if they were new. | stated |
 | K45 | The backup of a full 0.3.0 cluster does not fit in 0.4.0 with the same memory. | stated |
-| K46 | A restarted node defers tombstone sweeps for all its shards while any one has no leader. | suspected |
 | K48 | A JSON Lines export changes line breaks in a payload. One operation with invalid UTF-8 fails a whole batch. Other documents disagree too. | stated |

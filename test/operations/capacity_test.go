@@ -2,7 +2,9 @@ package operations
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,17 +22,21 @@ import (
 func TestDeletesRecoverFromALowerMemoryLimit(t *testing.T) {
 	// A checkpoint of 4,150 records fits the lower limit, and the replay after it does not.
 	for _, checkpointedCount := range []int{0, 4150} {
-		t.Run(fmt.Sprint("checkpointed-", checkpointedCount), func(t *testing.T) { checkRecoveryByDeletes(t, checkpointedCount) })
+		t.Run(fmt.Sprint("checkpointed-", checkpointedCount), func(t *testing.T) { checkRecoveryByDeletes(t, checkpointedCount, false) })
 	}
 }
 
-func checkRecoveryByDeletes(t *testing.T, checkpointedCount int) {
+func TestPurgeRecoversFromALowerMemoryLimit(t *testing.T) { checkRecoveryByDeletes(t, 0, true) }
+
+func checkRecoveryByDeletes(t *testing.T, checkpointedCount int, usesPurge bool) {
 	// Long distinct keywords make few records exceed the smallest limit.
 	const fieldCount, recordCount, keptCount, batchSize = 12, 7_000, 3_000, 50
 	schema := &lagboundv1.Schema{Dimensions: 2, Fields: map[string]string{}}
 	for i := range fieldCount {
 		schema.Fields[fmt.Sprint("field", i)] = "keyword"
 	}
+	keywordNames := slices.Collect(maps.Keys(schema.Fields))
+	schema.Fields["number"] = "int64"
 	c := newCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 256 << 20})
 	require.NoError(t, c.StartNodes())
 	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Shards: 1, Schema: schema})
@@ -41,8 +47,8 @@ func checkRecoveryByDeletes(t *testing.T, checkpointedCount int) {
 			for i := range batchSize {
 				operation := &lagboundv1.Operation{Op: kind, Id: fmt.Sprint(first + i)}
 				if kind == lagboundv1.OperationKind_OPERATION_KIND_PUT {
-					operation.Embedding, operation.Fields = []float32{1, float32(i)}, client.Fields{}
-					for name := range schema.GetFields() {
+					operation.Embedding, operation.Fields = []float32{1, float32(i)}, client.Fields{"number": client.Int64(int64(first + i))}
+					for _, name := range keywordNames {
 						operation.Fields[name] = client.Keyword(fmt.Sprintf("%-250s", operation.GetId()))
 					}
 				}
@@ -86,7 +92,18 @@ func checkRecoveryByDeletes(t *testing.T, checkpointedCount int) {
 		})
 	}
 
-	writeRange(lagboundv1.OperationKind_OPERATION_KIND_DELETE, keptCount, recordCount)
+	if usesPurge {
+		_, err = c.client.CreatePurge(newContext(t), &lagboundv1.CreatePurgeRequest{Filter: client.Filter{"number": client.AtLeast(keptCount)}})
+		require.NoError(t, err)
+		waitUntil(t, func(t *assert.CollectT) {
+			status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})
+			require.NoError(t, err)
+			require.Len(t, status.GetPurges(), 1)
+			require.EqualValues(t, recordCount-keptCount, status.GetPurges()[0].GetDeletedCount())
+		})
+	} else {
+		writeRange(lagboundv1.OperationKind_OPERATION_KIND_DELETE, keptCount, recordCount)
+	}
 	c.requireHealthy(keptCount)
 	// Status asks the nodes, but the leader takes the record limit from reports, which may be this old.
 	time.Sleep(admission.ReportLifetime)

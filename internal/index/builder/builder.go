@@ -44,7 +44,7 @@ type Config struct {
 	Logger         *slog.Logger
 	Retention      Retention
 	// CatchUpWorkers, if higher, replaces Index.Workers until the replicas are ready
-	// and IsCaughtUp, unless it is nil, reports true.
+	// and IsCaughtUp, unless it is nil, reports true, or the index has no backlog for catchUpIdleTimeout.
 	CatchUpWorkers int
 	IsCaughtUp     func() bool
 	// Preload, if not nil, is from StartPreload with the same file and Index.

@@ -1,7 +1,9 @@
 package builder_test
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -11,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 )
@@ -227,4 +231,32 @@ func (n *testNode) requireIndexedWithoutReset(epoch uint64) {
 		return progress.Lag == 0 || progress.Epoch != epoch
 	}, waitTimeout, time.Millisecond)
 	require.Equal(n.t, epoch, n.feeds[0].GetProgress().Epoch)
+}
+
+// The shard refuses deletes until then.
+func TestFullIndexIsReportedBeforeThePassEnds(t *testing.T) {
+	fs := vfs.NewMem()
+	node := startNode(t, fs)
+	defer node.close()
+	node.applyInBatches(newKeywordPuts(40_000))
+	node.builder.Close()
+
+	var log bytes.Buffer // Only the builder's turns use it.
+	node.builder = builder.New(builder.Config{
+		FS: fs, CheckpointPath: checkpointPath, Store: node.store, CheckpointInterval: time.Hour,
+		Logger: slog.New(slog.NewTextHandler(&log, nil)),
+		Index:  index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 4<<20), Workers: 1},
+	})
+	feed, logs := node.builder.Attach(node.state), make(chan string, 1)
+	sendLog := sync.OnceFunc(func() { logs <- log.String() })
+	defer failpoint.SetHook(func(name string) {
+		if name == "builder/after-reconcile" && feed.GetProgress().IndexFull {
+			sendLog()
+		} else if name == "builder/after-reconcile" {
+			time.Sleep(100 * time.Millisecond) // A turn of a catch-up ends after a few slices.
+		}
+	})()
+	node.builder.Start()
+	require.Eventually(t, func() bool { return len(logs) > 0 }, waitTimeout, time.Millisecond)
+	require.NotContains(t, <-logs, "do not fit in the index")
 }

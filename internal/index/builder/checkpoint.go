@@ -27,6 +27,8 @@ const (
 	checkpointShareDivisor = 3
 	// A checkpoint that shows no activity for sliceTimeout is complete, or waits for the disk.
 	sliceTimeout = 3 * time.Millisecond
+	// After maxCheckpointFailures consecutive failures, the change logs are no longer kept for the durable checkpoint.
+	maxCheckpointFailures = 3
 )
 
 var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
@@ -34,7 +36,7 @@ var errCheckpointInvalidated = errors.New("a replica was reset during the checkp
 // saveCheckpoints writes a checkpoint whenever one is due, until the run ends.
 func (r *run) saveCheckpoints() error {
 	config := r.builder.config
-	previous := time.Now()
+	previous, failureCount := time.Now(), 0
 	for concurrent.WaitForTick(r.ctx, config.CheckpointInterval/checksPerInterval) {
 		r.turn.Lock()
 		busyTime, isCatchingUp := r.busyTime, r.catchUp.isActive
@@ -46,7 +48,11 @@ func (r *run) saveCheckpoints() error {
 		}
 		err := r.saveCheckpoint(r.ctx)
 		previous = time.Now()
-		// The change log is kept until a checkpoint succeeds, so a failure loses nothing.
+		if failureCount++; err == nil {
+			failureCount = 0
+		} else if failureCount >= maxCheckpointFailures && r.ctx.Err() == nil {
+			err = errors.Join(err, r.releaseChanges())
+		}
 		// The next attempt is never urgent, because it may fill the disk again, or pause the compaction that aborted it.
 		if err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
 			if !errors.Is(err, index.ErrCheckpointAborted) {
@@ -56,6 +62,15 @@ func (r *run) saveCheckpoints() error {
 		}
 	}
 	return nil
+}
+
+// releaseChanges truncates the change logs without regard to the durable checkpoint, until the next one.
+// A restart from it may then find a gap, and reconciles the index with the base store.
+func (r *run) releaseChanges() error {
+	r.truncation.Lock()
+	defer r.truncation.Unlock()
+	r.savedWatermarks = nil
+	return r.truncateChangeLogsLocked()
 }
 
 // needsRefresh reports whether the logs hold garbage that a checkpoint would compact, even without changes.

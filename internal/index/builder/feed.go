@@ -45,7 +45,7 @@ type Feed struct {
 	// epoch rises whenever the index stops holding the range.
 	epoch      uint64
 	isDetached bool
-	// isIndexFull is set from a reconciliation that ran out of memory until one completes
+	// isIndexFull is set from any feed's reconciliation that ran out of memory until this feed's completes,
 	// or a checkpoint replaces it.
 	isIndexFull bool
 	// isDiverged is set from DiscardCheckpointIfDiverged until Reset.

@@ -22,7 +22,7 @@ const (
 )
 
 // ErrIndexFull reports that a replica answers no index query for lack of memory.
-var ErrIndexFull = errors.New("the records exceed the index memory that --memory-limit allows; delete records by id, or raise the limit")
+var ErrIndexFull = errors.New("the records exceed the index memory that --memory-limit allows; delete records, or raise the limit")
 
 // reconciliation is a pass that makes the index equal to the base store in one
 // range. Rows that already match cost no graph work. Only the index's writer
@@ -88,7 +88,7 @@ func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err erro
 	}
 	if result.isFinal && pass.exhaustion != nil {
 		r.builder.config.Logger.Error("the records of a replica do not fit in the index; "+
-			"delete records by id, or raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
+			"delete records, or raise --memory-limit", "range", pass.keyRange, "error", pass.exhaustion)
 		*pass = reconciliation{keyRange: pass.keyRange, retryAt: time.Now().Add(exhaustedRetryDelay)}
 		result.isFinal = false
 	}
@@ -134,10 +134,20 @@ func (r *run) reconcileFeed(feed *Feed, from position) error {
 	switch {
 	case isDone && err == nil:
 		feed.update(from, feed.finishReconciliationLocked)
-	case from.reconciliation.retryAt.After(time.Now()):
-		feed.update(from, func() { feed.isIndexFull = true })
+	case from.reconciliation.exhaustion != nil || from.reconciliation.retryAt.After(time.Now()):
+		r.builder.markIndexFull()
 	}
 	return err
+}
+
+// markIndexFull marks every feed that awaits a reconciliation, so that its shard accepts deletes
+// before the passes over all records have failed.
+func (b *Builder) markIndexFull() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, feed := range b.feeds {
+		feed.isIndexFull = feed.isIndexFull || feed.reconciliation != nil
+	}
 }
 
 func (f *Feed) finishReconciliationLocked() {

@@ -1,8 +1,10 @@
 package builder_test
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 // Each attempt on a nearly full disk takes the space that the Raft log needs.
@@ -51,4 +54,68 @@ func TestFailedCheckpointIsRetriedAfterTheInterval(t *testing.T) {
 	require.Eventually(t, func() bool { return len(attemptTimes) == 2 }, waitTimeout, time.Millisecond)
 	first, second := <-attemptTimes, <-attemptTimes
 	require.GreaterOrEqual(t, second.Sub(first), interval)
+}
+
+// restartBuilder replaces the node's builder. It sets the fields of config that every test has alike.
+func (n *testNode) restartBuilder(config builder.Config) {
+	n.builder.Close()
+	config.CheckpointPath, config.Store, config.Logger = checkpointPath, n.store, newErrorLogger(n.t)
+	config.Index = index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 1}
+	n.builder = builder.New(config)
+	n.feeds[0] = n.builder.Attach(n.state)
+	n.builder.Start()
+	n.waitUntilIndexed()
+}
+
+func (n *testNode) hasChangesAfter(sequence uint64) bool {
+	return !errors.Is(n.store.WithView(func(view *store.View) error {
+		_, err := view.ScanChanges(n.state, sequence, func(*store.Change) bool { return false })
+		return err
+	}), store.ErrChangesMissing)
+}
+
+func TestFailingCheckpointsDoNotRetainTheChangeLog(t *testing.T) {
+	fs, entries := vfs.NewMem(), machinetest.GenerateLog(t, 3, 200, 500)
+	node := startNode(t, fs)
+	defer node.close()
+	node.apply(entries[:100])
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	savedSequence := node.state.Sequence
+
+	var failureCount atomic.Int64
+	node.restartBuilder(builder.Config{
+		CheckpointInterval: 50 * time.Millisecond,
+		FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpCreate {
+				return nil
+			}
+			failureCount.Add(1)
+			return errorfs.ErrInjected
+		})),
+	})
+	node.apply(entries[100:])
+	require.Eventually(t, func() bool { return !node.hasChangesAfter(savedSequence) }, waitTimeout, time.Millisecond)
+	require.Positive(t, failureCount.Load())
+
+	node.restartBuilder(builder.Config{FS: fs, CheckpointInterval: time.Hour})
+	node.requireConsistent()
+}
+
+func TestFullIndexDoesNotRetainTheChangeLog(t *testing.T) {
+	fs, puts := vfs.NewMem(), newKeywordPuts(20_000)
+	node := startNode(t, fs)
+	node.applyInBatches(puts)
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	node.close()
+
+	node = startNodeWithBudget(t, fs, builder.Retention{}, 4<<20)
+	defer node.close()
+	require.Eventually(t, func() bool { return node.feeds[0].GetProgress().IndexFull }, waitTimeout, time.Millisecond)
+	sequence := node.state.Sequence
+	node.applyInBatches(puts[:1000])
+	require.Eventually(t, func() bool {
+		return node.builder.SaveCheckpoint(t.Context()) == nil && !node.hasChangesAfter(sequence)
+	}, waitTimeout, 100*time.Millisecond)
 }

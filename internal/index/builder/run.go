@@ -49,7 +49,7 @@ type run struct {
 	checkpointMutex sync.Mutex
 	// isCopying is set whenever a checkpoint asks for a turn or ends one.
 	isCopying atomic.Bool
-	// truncation guards savedWatermarks, which are those of the durable checkpoint.
+	// truncation guards savedWatermarks, which are those of the durable checkpoint, or nil after releaseChanges.
 	truncation      sync.Mutex
 	savedWatermarks []watermark
 }
@@ -192,7 +192,7 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err := errors.Join(r.suspendBackfillIfFull(), r.updateCatchUp()); err != nil {
+	if err := errors.Join(r.suspendBackfillIfFull(), r.updateCatchUp(isBacklogged)); err != nil {
 		return false, err
 	}
 	hasSwept := r.advanceSweep(time.Since(start), isBacklogged || r.catchUp.isActive)

@@ -75,22 +75,29 @@ func (r *run) prefetchChanges() {
 	}
 }
 
+// catchUpIdleTimeout ends a catch-up that has had no backlog for that long. A replica without a leader never catches up.
+const catchUpIdleTimeout = 5 * time.Second
+
 // catchUp lasts from a moment at which no feed is ready until all are, and
 // Config.IsCaughtUp agrees. The node answers few queries meanwhile, so the index
 // gets every processor and defers sweeps.
 type catchUp struct {
-	isActive bool
-	start    time.Time
+	isActive             bool
+	start, lastBacklogAt time.Time
 }
 
-func (r *run) updateCatchUp() error {
+func (r *run) updateCatchUp(isBacklogged bool) error {
 	c, config := &r.catchUp, &r.builder.config
 	readyCount, recoveringCount := r.builder.countFeeds()
+	if isBacklogged || recoveringCount > 0 {
+		c.lastBacklogAt = time.Now()
+	}
 	switch {
 	case !c.isActive && readyCount == 0 && recoveringCount > 0:
-		*c = catchUp{isActive: true, start: time.Now()}
+		c.isActive, c.start = true, time.Now()
 		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
-	case c.isActive && recoveringCount == 0 && (config.IsCaughtUp == nil || config.IsCaughtUp()):
+	case c.isActive && recoveringCount == 0 &&
+		(config.IsCaughtUp == nil || config.IsCaughtUp() || time.Since(c.lastBacklogAt) >= catchUpIdleTimeout):
 		c.isActive, r.batch, r.readAhead = false, batch{}, readAhead{}
 		config.Logger.Info("the index caught up", "duration", time.Since(c.start))
 		return r.index.SetWorkerCount(config.Index.Workers)

@@ -2,6 +2,7 @@ package builder_test
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
@@ -62,4 +64,22 @@ func TestRestartReplaysABacklogOfSeveralLargeBatches(t *testing.T) {
 	defer node.close()
 	require.Greater(t, node.state.Sequence-savedSequence, uint64(2*largestBatchChanges))
 	node.requireConsistent()
+}
+
+func TestReplicaThatNeverCatchesUpDoesNotDeferSweeps(t *testing.T) {
+	t.Parallel()
+	const recordCount = 2000
+	node := startNode(t, vfs.NewMem())
+	defer node.close()
+	var puts []record.Operation
+	for number := range recordCount {
+		put := machinetest.NewOperation(record.Put, fmt.Sprint(number))
+		put.Embedding = put.Embedding.AppendValues([]float32{100, float32(number % 50), float32(number / 50), 0, 0, 0, 0, 0})
+		puts = append(puts, put)
+	}
+	node.applyInBatches(puts)
+	node.restartBuilder(builder.Config{FS: vfs.NewMem(), CheckpointInterval: time.Hour, IsCaughtUp: func() bool { return false }})
+	node.applyInBatches(newDeletes(0, recordCount/20))
+	node.waitUntilIndexed()
+	require.Eventually(t, func() bool { return node.builder.GetIndexStats().TombstoneCount == 0 }, waitTimeout, time.Millisecond)
 }

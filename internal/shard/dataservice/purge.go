@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
@@ -70,8 +71,12 @@ func (p *purgeStep) run(ctx context.Context) *peerpb.Refusal {
 		if !p.request.GetCancel() {
 			keys, refusal = p.listMatches(ctx, progress.Cursor)
 		}
+		isLastPage := len(keys) < purgePageSize
+		if refusal != nil && p.replica.GetIndexStatus().IndexFull {
+			keys, isLastPage, refusal = p.scanStore(ctx, progress.Cursor)
+		}
 		if refusal == nil {
-			refusal = p.deleteKeys(ctx, keys)
+			refusal = p.deleteKeys(ctx, keys, isLastPage)
 		}
 		if refusal != nil {
 			return refusal
@@ -115,10 +120,39 @@ func (p *purgeStep) decodeMatches(response *peerpb.QueryResponse, err error) (ke
 	return keys, nil
 }
 
-// deleteKeys proposes one page in batches, until the step's deadline. A page
-// that is not full ends the purge.
-func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key) *peerpb.Refusal {
-	isLastPage := len(keys) < purgePageSize
+// scanStore replaces listMatches while the records exceed the index, which only deletes can end. It reads one page
+// of records. The page's last key is listed even if it does not match, to advance the cursor; apply does not delete it.
+func (p *purgeStep) scanStore(ctx context.Context, after record.Key) (keys []record.Key, isLastPage bool, _ *peerpb.Refusal) {
+	keyRange := p.request.GetRange().ToRange()
+	if _, err := p.replica.ReadBarrier(ctx); err != nil {
+		return nil, false, p.service.refuse(keyRange, err)
+	}
+	release, err := p.service.reserveFilter(ctx, p.request.GetFilter())
+	if err != nil {
+		return nil, false, p.service.refuse(keyRange, err)
+	}
+	defer release()
+	filter, err := record.DecodeFilter(p.request.GetFilter())
+	if err != nil {
+		return nil, false, p.service.refuse(keyRange, err)
+	}
+	recordCount := 0
+	err = p.service.config.Store.WithView(func(view *store.View) error {
+		return view.ScanRecords(keyRange, after, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+			if recordCount++; recordCount == purgePageSize || filter.Matches(key, stored.Fields) {
+				keys = append(keys, key)
+			}
+			return recordCount < purgePageSize, nil
+		})
+	})
+	if err != nil {
+		return nil, false, p.service.refuse(keyRange, err)
+	}
+	return keys, recordCount < purgePageSize, nil
+}
+
+// deleteKeys proposes one page in batches, until the step's deadline. The last page ends the purge.
+func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key, isLastPage bool) *peerpb.Refusal {
 	for {
 		count := min(len(keys), purgeBatchSize, p.replica.GetOperationLimit())
 		command := &statemachine.Purge{ID: p.request.GetPurgeId(), Filter: p.filter, Keys: keys[:count], Done: isLastPage && count == len(keys)}
