@@ -7,18 +7,22 @@ without them, with one replica, and with three of which one lagged and one was d
 
 **Cause.** Only a later frame proved that a frame had been synced. An invalid last frame counted as a torn write.
 
-**Fix.** After each sync, and before any acknowledgment, the writer appends a 28-byte sync marker, which the next frame overwrites.
-An invalid frame before a marker is `ErrCorrupt`, so the node sets its data aside, or exits if it has the only copy. The marker is
-not synced. It survives any crash of the process, and the frame that stores the commit index, two ticks later, is a durable proof.
+**Fix.** After the sync of a frame, and before any acknowledgment, the writer stores the frame's end in a 28-byte sync marker at the
+start of the segment, and syncs again. An invalid or missing frame before that offset is `ErrCorrupt`, so the node sets its data
+aside, or exits if it has the only copy. A frame after it was never acknowledged, so a power loss still needs no other node.
+The marker shares a sector with the magic string, so damage that erases both the marker and a frame is detected too.
 
-**What remains.** A power loss within those ticks can discard the marker. If the medium also damages that very frame, the disk
-equals one with a torn write. The node logs a warning, and the first peer that has seen the frame's stamp stops it. Two options
-would close that, and were rejected by reasoning:
+**What failed.** The first fix appended an unsynced marker to the frame. A power loss could discard it, and damage to that frame then
+looked like a torn write. Syncing it there is not enough: one bad sector holds both, and the next frame overwrites it. Waiting for all
+voters after each torn frame would keep an intact majority down after an ordinary power loss.
 
-- A second sync before each acknowledgment doubles the disk's part of every commit.
-- Waiting for all voters after each torn frame would keep an intact majority down after an ordinary power loss.
+**Tests.** `TestDamageToTheLastAcknowledgedFrameIsDetectedAfterAPowerLoss` flips, zeroes and cuts at each byte, and fails without the second
+sync. `TestTornFrameIsNoDamage` cuts an unacknowledged frame at each byte. `TestEveryDamagedByteOfSyncedDataIsDetected` now skips no byte.
 
-**Tests.** `TestDamageToTheLastSyncedFrameIsDetectedAfterAKill` failed before the fix. `TestTornFrameOrSyncMarkerIsNoDamage` cuts
-the file at each byte. `TestEveryDamagedByteOfSyncedDataIsDetected` covers the same bytes as before, and skips the marker.
+**Cost.** Two syncs per group commit, and segments have version 2. Three runs each, on a busy machine with ext4 on a virtual disk:
 
-**Cost.** One more write to the page cache per group commit. Segments have version 2, so 0.4.0 refuses the directory.
+| | one sync | two syncs |
+|---|---|---|
+| commit of a 1,000-byte entry | 0.44-0.58 ms | 0.79-0.91 ms |
+| median single put, 3 nodes, HTTP | 3.4-3.7 ms | 3.8-4.6 ms |
+| changes/s of 8 writers with batches of 100 | 34,500-37,000 | 27,700-36,400 |

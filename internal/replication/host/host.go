@@ -106,7 +106,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	if h.log.HasDiscardedFrame() {
-		config.Logger.Warn("discarded the last frame of the Raft log, which is incomplete and has no sync marker")
+		config.Logger.Warn("discarded the last frame of the Raft log, which is incomplete and was never acknowledged")
 	}
 	h.startup.isLogNew = h.log.GetStamp().Counter == 1
 	h.startup.confirmedBy.Store(&map[transport.NodeID]bool{})

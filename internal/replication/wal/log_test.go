@@ -173,11 +173,7 @@ func TestEveryDamagedByteOfSyncedDataIsDetected(t *testing.T) {
 	for _, segment := range log.segments {
 		path := log.getPath(formatSegmentName(segment.number))
 		content := readFile(t, fs, path)
-		end := int(segment.size) // A sync marker follows, which is not synced itself.
-		if segment.number == 2 {
-			end -= frameHeaderBytes // The trailing frame is empty.
-		}
-		for offset := range end {
+		for offset := range len(content) {
 			damaged, modified := fs.CrashClone(vfs.CrashCloneCfg{}), bytes.Clone(content)
 			modified[offset] ^= 0x10
 			writeFile(t, damaged, path, modified)

@@ -25,7 +25,7 @@ func (l *Log) replaySegments() error {
 	if err != nil {
 		return err
 	}
-	if err := l.loadCheckpoint(reader.payload, newest.number); err != nil {
+	if err := l.loadCheckpoint(reader.payload, newest.number, reader.offset); err != nil {
 		return err
 	}
 	if err := l.replayNewestSegment(reader); err != nil {
@@ -80,7 +80,7 @@ func (l *Log) persistLastFrame(reader *frameReader) error {
 	return safefile.SyncDirectory(l.config.FS, l.config.Directory)
 }
 
-func (l *Log) loadCheckpoint(payload []byte, number uint32) error {
+func (l *Log) loadCheckpoint(payload []byte, number uint32, endOffset int64) error {
 	reader := new(wire.NewDecoder(payload))
 	l.stamps.readCheckpoint(reader)
 	storedNumber := reader.ReadUvarint()
@@ -111,7 +111,7 @@ func (l *Log) loadCheckpoint(payload []byte, number uint32) error {
 		}
 	}
 	// From version 2 on, records of the groups' histories follow.
-	return l.applyRecords(reader.Remaining(), number, int64(segmentHeaderBytes+frameHeaderBytes+len(payload)-len(reader.Remaining())))
+	return l.applyRecords(reader.Remaining(), number, endOffset-int64(len(reader.Remaining())))
 }
 
 // locateEntries fills the position tables from a segment that precedes the

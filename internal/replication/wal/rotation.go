@@ -27,7 +27,7 @@ func (l *Log) getPath(name string) string { return l.config.FS.PathJoin(l.config
 // its checkpoint is durable.
 func (l *Log) rotateSegment() error {
 	l.rotationsSinceTrim++
-	next := &segment{number: 1, size: int64(segmentHeaderBytes)}
+	next := &segment{number: 1, size: int64(firstFrameOffset)}
 	if len(l.segments) > 0 {
 		next.number += l.segments[len(l.segments)-1].number
 	}
@@ -96,7 +96,8 @@ func (l *Log) createSegmentFile(next *segment) (err error) {
 	safefile.EvictCleanPages(file, 0)
 	// Not every file system can preallocate, and a full disk fails a later write.
 	_ = file.Preallocate(0, l.getSegmentBytes())
-	_, err = file.Write(append([]byte(segmentMagic), formatVersion, ^byte(formatVersion)))
+	header := append([]byte(segmentMagic), formatVersion, ^byte(formatVersion))
+	_, err = file.Write(append(header, l.writer.encodeSyncMarker(0)...))
 	return err
 }
 

@@ -27,8 +27,12 @@ const (
 	// A frame header holds the segment's salt (8 bytes), the sync counter (8),
 	// the payload's size (4) and checksum (4), and its own checksum (4). The
 	// random salt tells frames from entry data and from a recycled file's
-	// previous content. A sync marker is a header with the salt's complement and no payload.
+	// previous content.
 	frameHeaderBytes = 28
+	// The sync marker lies between the segment's header and its first frame. It is a frame header
+	// with the salt's complement, and with the end of the synced frames as its counter. Salts are
+	// odd, which tells it from the first frame of a segment that has no marker.
+	firstFrameOffset = segmentHeaderBytes + frameHeaderBytes
 	scanBufferBytes  = 256 << 10
 	pageBytes        = 4 << 10
 )
@@ -84,14 +88,30 @@ func putFrameHeader(frame []byte, salt, counter uint64) {
 	binary.LittleEndian.PutUint32(frame[24:], crc32.Checksum(frame[:24], castagnoli))
 }
 
-// writeFrame completes the header of frame, appends it to the file and syncs. It then appends a sync
-// marker, which proves that a damaged frame is no torn one. The next frame overwrites the marker.
+// commitFrame makes frame durable, and then the proof that it was. Without the second sync, damage
+// to an acknowledged frame could not be told from a write that a power loss tore.
+func (w *segmentWriter) commitFrame(frame []byte, counter uint64) error {
+	if err := w.writeFrame(frame, counter); err != nil {
+		return err
+	}
+	if _, err := w.file.WriteAt(w.encodeSyncMarker(w.segment.size), int64(segmentHeaderBytes)); err != nil {
+		return err
+	}
+	return w.file.SyncData()
+}
+
+func (w *segmentWriter) encodeSyncMarker(syncedSize int64) []byte {
+	putFrameHeader(w.syncMarker[:], ^w.salt, uint64(syncedSize))
+	return w.syncMarker[:]
+}
+
+// writeFrame completes the header of frame, appends it to the file and syncs.
 func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
 	putFrameHeader(frame, w.salt, counter)
 	end := w.segment.size + int64(len(frame))
 	if w.isRecycled {
-		// The kernel would read the rest of a page that the frame or its marker covers only in part.
-		frame = append(frame, make([]byte, frameHeaderBytes+(-(end+frameHeaderBytes)&(pageBytes-1)))...)
+		// The kernel would read the rest of a page that the frame covers only in part.
+		frame = append(frame, make([]byte, -end&(pageBytes-1))...)
 	}
 	if _, err := w.file.WriteAt(frame, w.segment.size); err != nil {
 		return err
@@ -101,12 +121,7 @@ func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
 		w.buffer = frame
 	}
 	failpoint.Reach("wal/before-sync")
-	if err := w.file.SyncData(); err != nil {
-		return err
-	}
-	putFrameHeader(w.syncMarker[:], ^w.salt, counter)
-	_, err := w.file.WriteAt(w.syncMarker[:], end)
-	return err
+	return w.file.SyncData()
 }
 
 func isValidHeader(header []byte) bool {
@@ -123,6 +138,8 @@ type frameReader struct {
 	source   *bufio.Reader
 	fileSize int64
 	salt     []byte
+	// syncedSize is the sync marker's, or zero.
+	syncedSize int64
 	// The last frame read extends from frameOffset to offset, and has payload and counter.
 	frameOffset, offset int64
 	payload             []byte
@@ -131,7 +148,7 @@ type frameReader struct {
 
 // newFrameReader returns a reader whose current frame is the checkpoint.
 func newFrameReader(s *segment) (*frameReader, error) {
-	header := make([]byte, segmentHeaderBytes)
+	header := make([]byte, firstFrameOffset)
 	if err := s.readAt(header, 0); err != nil {
 		return nil, err
 	}
@@ -147,6 +164,13 @@ func newFrameReader(s *segment) (*frameReader, error) {
 		return nil, err
 	}
 	r := &frameReader{segment: s, fileSize: info.Size(), offset: int64(segmentHeaderBytes)}
+	if marker := header[segmentHeaderBytes:]; marker[0]&1 == 0 {
+		if !isValidHeader(marker) {
+			return nil, fmt.Errorf("%w: segment %d has an invalid sync marker", ErrCorrupt, s.number)
+		}
+		r.salt = binary.LittleEndian.AppendUint64(nil, ^binary.LittleEndian.Uint64(marker))
+		r.offset, r.syncedSize = int64(firstFrameOffset), int64(binary.LittleEndian.Uint64(marker[8:]))
+	}
 	r.source = bufio.NewReaderSize(io.NewSectionReader(s.file, r.offset, r.fileSize-r.offset), scanBufferBytes)
 	return r, r.readSyncedFrame()
 }
@@ -202,9 +226,14 @@ func (r *frameReader) readSyncedFrame() error {
 	return err
 }
 
-// checkTornTail returns ErrCorrupt if a frame or a sync marker follows the invalid frame.
-// Either is written only after the previous frame is synced, so that one cannot be torn.
+// checkTornTail returns ErrCorrupt if the sync marker covers the invalid frame. In a segment without
+// that marker, a frame or a marker after it is the proof: either was written only after its sync.
 func (r *frameReader) checkTornTail() (isTorn bool, err error) {
+	errDamaged := fmt.Errorf("%w: the frame at offset %d of segment %d was synced, and is damaged",
+		ErrCorrupt, r.offset, r.segment.number)
+	if r.offset < r.syncedSize {
+		return false, errDamaged
+	}
 	buffer := make([]byte, scanBufferBytes+frameHeaderBytes)
 	markerSalt := binary.LittleEndian.AppendUint64(nil, ^binary.LittleEndian.Uint64(r.salt))
 	for offset := r.offset; offset < r.fileSize; offset += scanBufferBytes {
@@ -214,8 +243,7 @@ func (r *frameReader) checkTornTail() (isTorn bool, err error) {
 		}
 		isTorn = isTorn || bytes.HasPrefix(chunk, r.salt)
 		if containsHeader(chunk[1:], r.salt) || containsHeader(chunk[1:], markerSalt) {
-			return false, fmt.Errorf("%w: the frame at offset %d of segment %d was synced, and is damaged",
-				ErrCorrupt, r.offset, r.segment.number)
+			return false, errDamaged
 		}
 	}
 	return isTorn, nil

@@ -22,8 +22,6 @@ func (l *Log) runWriter() {
 		clear(writes)
 	}
 	if l.err == nil {
-		// A trailing frame proves that the frame before it was synced.
-		l.err = l.writer.writeFrame(l.writer.beginFrame(), l.GetStamp().Counter)
 		return
 	}
 	l.err = fmt.Errorf("write the Raft log in %s: %w", l.config.Directory, l.err)
@@ -44,7 +42,7 @@ func estimateFrameBytes(writes []Write) int {
 	return size
 }
 
-// commitWrites stores writes as one frame with one sync.
+// commitWrites stores writes as one frame.
 func (l *Log) commitWrites(writes []Write) error {
 	frame := slices.Grow(l.writer.beginFrame(), estimateFrameBytes(writes))
 	for i := range writes {
@@ -63,7 +61,7 @@ func (l *Log) commitWrites(writes []Write) error {
 		if err := l.applyRecords(frame[frameHeaderBytes:], current.number, current.size+frameHeaderBytes); err != nil {
 			return err
 		}
-		if err := l.writer.writeFrame(frame, counter); err != nil {
+		if err := l.writer.commitFrame(frame, counter); err != nil {
 			return err
 		}
 		l.stamps.setCounter(counter)
