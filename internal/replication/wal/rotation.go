@@ -59,15 +59,16 @@ func (l *Log) rotateSegment() error {
 	l.readMutex.Unlock()
 	for _, old := range previous {
 		if !slices.Contains(needed, old) {
-			err = errors.Join(err, old.file.Close(), l.removeFile(formatSegmentName(old.number)))
+			err = errors.Join(err, old.file.Close(), l.removeFile(old))
 		}
 	}
 	return err
 }
 
-func (l *Log) removeFile(name string) error {
+func (l *Log) removeFile(old *segment) error {
+	name := formatSegmentName(old.number)
 	failpoint.Reach("wal/before-remove")
-	if l.writer.spareName == "" {
+	if l.writer.spareName == "" && !old.isLegacy {
 		l.writer.spareName = name
 		return nil
 	}
@@ -76,7 +77,7 @@ func (l *Log) removeFile(name string) error {
 
 func (l *Log) createSegmentFile(next *segment) (err error) {
 	previous := l.writer
-	l.writer = segmentWriter{segment: next, salt: rand.Uint64() | 1}
+	l.writer = segmentWriter{segment: next, salt: rand.Uint64() | 1, preallocatedBytes: l.getSegmentBytes()}
 	if previous.file != nil {
 		if err := previous.file.Close(); err != nil {
 			return err
@@ -95,7 +96,7 @@ func (l *Log) createSegmentFile(next *segment) (err error) {
 	// The previous content may be cached in large folios, each of which a small frame would dirty whole.
 	safefile.EvictCleanPages(file, 0)
 	// Not every file system can preallocate, and a full disk fails a later write.
-	_ = file.Preallocate(0, l.getSegmentBytes())
+	_ = file.Preallocate(0, l.writer.preallocatedBytes)
 	header := append([]byte(segmentMagic), formatVersion, ^byte(formatVersion))
 	_, err = file.Write(append(header, l.writer.encodeSyncMarker(0)...))
 	return err

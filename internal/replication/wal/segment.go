@@ -45,6 +45,8 @@ type segment struct {
 	// size is the end of the last intact frame.
 	size int64
 	file vfs.File
+	// isLegacy means that an earlier release wrote the file, which may have allocated far more than its size.
+	isLegacy bool
 }
 
 func (s *segment) readAt(data []byte, offset int64) error {
@@ -64,8 +66,10 @@ type segmentWriter struct {
 	file       vfs.File
 	salt       uint64
 	entryCount int
-	buffer     []byte
-	syncMarker [frameHeaderBytes]byte
+	// preallocatedBytes is what createSegmentFile allocated.
+	preallocatedBytes int64
+	buffer            []byte
+	syncMarker        [frameHeaderBytes]byte
 	// spareName is an obsolete segment's file, kept because overwriting it
 	// needs no file system metadata in each sync.
 	spareName string
@@ -112,6 +116,10 @@ func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
 	if w.isRecycled {
 		// The kernel would read the rest of a page that the frame covers only in part.
 		frame = append(frame, make([]byte, -end&(pageBytes-1))...)
+	}
+	if end > w.preallocatedBytes {
+		// XFS would allocate more than the segment's size for this write, and never free it.
+		_ = w.file.Preallocate(w.segment.size, int64(len(frame)))
 	}
 	if _, err := w.file.WriteAt(frame, w.segment.size); err != nil {
 		return err
@@ -164,7 +172,9 @@ func newFrameReader(s *segment) (*frameReader, error) {
 		return nil, err
 	}
 	r := &frameReader{segment: s, fileSize: info.Size(), offset: int64(segmentHeaderBytes)}
-	if marker := header[segmentHeaderBytes:]; marker[0]&1 == 0 {
+	if marker := header[segmentHeaderBytes:]; marker[0]&1 != 0 {
+		s.isLegacy = true
+	} else {
 		if !isValidHeader(marker) {
 			return nil, fmt.Errorf("%w: segment %d has an invalid sync marker", ErrCorrupt, s.number)
 		}
