@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.lock.Close()
 
+	config.FS = safefile.NewDamageReportingFS(config.FS, config.DataDirectory)
 	disk := diskspace.Open(config.FS, config.DataDirectory, config.Logger)
 	config.FS = disk.NewWaitingFS(ctx)
 	directory.fs = config.FS
@@ -153,7 +155,7 @@ func (n *node) hasOnlyCopy(failure error) bool {
 	if err != nil {
 		n.config.Logger.Warn("could not read the cluster's replica count", "error", err)
 	}
-	if state == nil {
+	if state = cmp.Or(state, n.appliedState.Load()); state == nil {
 		return false
 	}
 	// A recovery can leave a shard with one voter. On a stale disk, the recorded voters are outdated.

@@ -133,6 +133,29 @@ func TestScanOfADamagedValueFailsTheStore(t *testing.T) {
 	require.NoError(t, s.Close())
 }
 
+func TestUnreadableTableInACompactionFailsTheStore(t *testing.T) {
+	var isUnreadable atomic.Bool
+	config := newConfig(safefile.NewDamageReportingFS(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableSuffix) && isUnreadable.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})), "/"))
+	var failure atomic.Pointer[error]
+	config.OnFailure = func(err error) { failure.Store(&err) }
+	s, err := Open(config)
+	require.NoError(t, err)
+	isUnreadable.Store(true)
+	for range 8 {
+		require.NoError(t, s.Restore(Key{1}, []byte{1}))
+		require.NoError(t, s.Flush())
+	}
+	require.Eventually(t, func() bool { return failure.Load() != nil }, time.Minute, time.Millisecond)
+	require.ErrorIs(t, *failure.Load(), safefile.ErrCorrupt)
+	isUnreadable.Store(false)
+	require.NoError(t, s.Close())
+}
+
 func TestFailedDirectorySyncDoesNotPanic(t *testing.T) {
 	for allowedCount := int32(0); ; allowedCount++ {
 		var syncCount atomic.Int32

@@ -123,6 +123,10 @@ func Open(config Config) (*Store, error) {
 			ManifestCreated: manifest.handleCreation,
 			BackgroundError: func(err error) {
 				filesystem.hasBackgroundError.Store(true)
+				if errors.Is(err, safefile.ErrCorrupt) {
+					config.OnFailure(err)
+					return
+				}
 				config.Logger.Error("background work on the saved results failed, and will be retried", "error", err)
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {

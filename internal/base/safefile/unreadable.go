@@ -1,0 +1,95 @@
+package safefile
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	readRetryCount = 2
+	readRetryDelay = 100 * time.Millisecond
+	probeName      = "write-probe"
+)
+
+// NewDamageReportingFS returns a file system whose reads match ErrCorrupt if they keep failing with
+// EIO, which is how a drive reports a damaged sector. A volume that is unavailable also fails with
+// EIO, but is intact. So a failure counts only if a file in probeDirectory could just be synced.
+func NewDamageReportingFS(fs vfs.FS, probeDirectory string) vfs.FS {
+	return &damageReportingFS{FS: fs, probePath: fs.PathJoin(probeDirectory, probeName)}
+}
+
+type damageReportingFS struct {
+	vfs.FS
+	probePath  string
+	probeMutex sync.Mutex
+}
+
+func (f *damageReportingFS) Unwrap() vfs.FS { return f.FS }
+
+func (f *damageReportingFS) isVolumeAvailable() bool {
+	f.probeMutex.Lock()
+	defer f.probeMutex.Unlock()
+	file, err := f.FS.Create(f.probePath, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close(), f.Remove(f.probePath))
+	}
+	return err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func readWithRetries[T any](f *damageReportingFS, read func() (T, error)) (T, error) {
+	for retryCount := 0; ; retryCount++ {
+		result, err := read()
+		if err == nil || !errors.Is(err, syscall.EIO) {
+			return result, err
+		}
+		if retryCount == readRetryCount {
+			return result, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		time.Sleep(readRetryDelay)
+		if !f.isVolumeAvailable() {
+			return result, err
+		}
+	}
+}
+
+func (f *damageReportingFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &damageReportingFile{file, f}, nil
+}
+
+func (f *damageReportingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(readWithRetries(f, func() (vfs.File, error) { return f.FS.Open(name, options...) }))
+}
+
+func (f *damageReportingFS) List(directory string) ([]string, error) {
+	return readWithRetries(f, func() ([]string, error) { return f.FS.List(directory) })
+}
+
+func (f *damageReportingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.wrapFile(f.FS.Create(name, category))
+}
+
+func (f *damageReportingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
+}
+
+type damageReportingFile struct {
+	vfs.File
+	fs *damageReportingFS
+}
+
+// Read relies on read(2), which does not advance the offset if it fails.
+func (f *damageReportingFile) Read(data []byte) (int, error) {
+	return readWithRetries(f.fs, func() (int, error) { return f.File.Read(data) })
+}
+
+func (f *damageReportingFile) ReadAt(data []byte, offset int64) (int, error) {
+	return readWithRetries(f.fs, func() (int, error) { return f.File.ReadAt(data, offset) })
+}

@@ -1,0 +1,47 @@
+package safefile
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
+	for name, test := range map[string]struct {
+		failureCount   int
+		syncError      error
+		expectedError  error
+		expectedDamage bool
+	}{
+		"transient error":    {readRetryCount, nil, nil, false},
+		"bad sector":         {100, nil, syscall.EIO, true},
+		"on a full disk":     {100, syscall.ENOSPC, syscall.EIO, true},
+		"unavailable volume": {100, syscall.EIO, syscall.EIO, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			base, format := vfs.NewMem(), Format{Name: "test", Version: 1}
+			require.NoError(t, WriteBytes(base, "/file", format, []byte("content")))
+			fs := NewDamageReportingFS(errorfs.Wrap(base, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				switch {
+				case operation.Kind == errorfs.OpFileRead && test.failureCount > 0:
+					test.failureCount--
+					return syscall.EIO
+				case operation.Kind == errorfs.OpFileSync:
+					return test.syncError
+				}
+				return nil
+			})), "/")
+			_, err := ReadBytes(fs, "/file", format)
+			require.ErrorIs(t, err, test.expectedError)
+			require.Equal(t, test.expectedDamage, errors.Is(err, ErrCorrupt))
+			names, err := fs.List("/")
+			require.NoError(t, err)
+			require.Equal(t, []string{"file"}, names)
+		})
+	}
+}
