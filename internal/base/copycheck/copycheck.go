@@ -61,7 +61,7 @@ func (d Directory) IsCopy() (bool, error) {
 	content, err := safefile.ReadBytes(d.FS, d.getPath(markerName), markerFormat)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return d.hasBackdatedFile(0, nil)
+		return d.hasBackdatedFile(0, nil, false)
 	case errors.Is(err, safefile.ErrCorrupt):
 		return true, nil
 	case err != nil:
@@ -77,16 +77,29 @@ func (d Directory) IsCopy() (bool, error) {
 		return true, nil
 	case err != nil:
 		return false, err
-	case !maps.Equal(stored.Files, actual):
+	}
+	// A recursive chown or chmod changes nothing but the change time, also of the anchor.
+	anchor := actual[stored.Anchor]
+	anchor.ChangeTime = stored.Files[stored.Anchor].ChangeTime
+	hasNewAttributes := !stored.IsSealed && anchor != actual[stored.Anchor] && d.hasSentinel(stored.Anchor)
+	if hasNewAttributes {
+		actual[stored.Anchor] = anchor
+	}
+	if !maps.Equal(stored.Files, actual) {
 		return true, nil
 	}
 	if isOtherVolume, err := d.isOnAnotherVolume(stored.Anchor); isOtherVolume || err != nil || stored.IsSealed {
 		return isOtherVolume, err
 	}
-	return d.hasBackdatedFile(actual[stored.Anchor].ModificationTime, stored.Seen)
+	return d.hasBackdatedFile(anchor.ModificationTime, stored.Seen, hasNewAttributes)
 }
 
-// Mark makes all earlier copies recognizable. The owner may write after it.
+func (d Directory) hasSentinel(name string) bool {
+	exists, _ := findSentinel(d.FS, d.getPath(name))
+	return exists
+}
+
+// Mark makes all earlier copies recognizable. The owner may write after it, and calls AddSentinel for each new file.
 func (d Directory) Mark() error { return d.writeMarker(false) }
 
 // Seal is Mark for an owner that has stopped writing. A later chown or chmod does
@@ -98,6 +111,7 @@ func (d Directory) writeMarker(isSealed bool) error {
 	if err := d.writeAnchor(next.Anchor); err != nil {
 		return err
 	}
+	AddSentinel(d.FS, d.getPath(next.Anchor))
 	identities, err := d.collectIdentities(next)
 	if err != nil {
 		return err
@@ -120,6 +134,10 @@ func (d Directory) writeMarker(isSealed bool) error {
 	}
 	if err := safefile.WriteBytes(d.FS, d.getPath(markerName), markerFormat, content); err != nil {
 		return err
+	}
+	// A sentinel counts as a write, so it must follow the marker that allows writes.
+	for name := range next.Seen {
+		AddSentinel(d.FS, d.getPath(name))
 	}
 	names, err := d.FS.List(d.Path)
 	for _, name := range names {
@@ -170,7 +188,8 @@ func (d Directory) collectIdentities(m marker) (map[string]FileIdentity, error) 
 //
 // A wall clock that steps back has the same effect. So a file is exempt if a write was its last
 // change, or if the times that no tool can set are out of order. A time is exempt if the owner has seen it.
-func (d Directory) hasBackdatedFile(markTime int64, seen map[string]FileIdentity) (bool, error) {
+// With hasNewAttributes, so is the change time of a file that has its sentinel.
+func (d Directory) hasBackdatedFile(markTime int64, seen map[string]FileIdentity, hasNewAttributes bool) (bool, error) {
 	directory, err := getFileIdentity(d.FS, d.Path)
 	if err != nil {
 		return false, err
@@ -181,7 +200,7 @@ func (d Directory) hasBackdatedFile(markTime int64, seen map[string]FileIdentity
 	for _, identity := range seen {
 		isSeen[identity.BirthTime], isSeen[identity.ChangeTime] = true, true
 	}
-	for _, identity := range identities {
+	for name, identity := range identities {
 		latest.ModificationTime = max(latest.ModificationTime, identity.ModificationTime)
 		hasClockStepped := max(identity.BirthTime, markTime)-directory.ChangeTime > int64(maxRenameSkew) ||
 			identity.BirthTime > identity.ChangeTime
@@ -191,7 +210,7 @@ func (d Directory) hasBackdatedFile(markTime int64, seen map[string]FileIdentity
 		if !isSeen[identity.BirthTime] {
 			latest.BirthTime = max(latest.BirthTime, identity.BirthTime)
 		}
-		if !isSeen[identity.ChangeTime] {
+		if !isSeen[identity.ChangeTime] && (!hasNewAttributes || !d.hasSentinel(name)) {
 			latest.ChangeTime = max(latest.ChangeTime, identity.ChangeTime)
 		}
 	}

@@ -45,6 +45,8 @@ func TestRestoredCopyIsRecognized(t *testing.T) {
 		"existing files with times":  "cp -a copy/. data",
 		"only the log, as rsync can": "cp -p copy/log data/log",
 		"only the log, by a rename":  "cp -p copy/log data/new && mv data/new data/log",
+		"only the log, without O_TRUNC": "dd if=copy/log of=data/log conv=notrunc && " +
+			"truncate -r copy/log data/log && touch -r copy/log data/log",
 	} {
 		for history, test := range map[string]struct{ isSealedAtCopy, isSealedAtRestore bool }{
 			"running, then crashed": {false, false}, "running, then stopped": {false, true},
@@ -66,6 +68,8 @@ func TestRestoredCopyIsRecognized(t *testing.T) {
 				}
 				requireIsCopy(t, d, false)
 				runShell(t, d, script)
+				requireIsCopy(t, d, true)
+				runShell(t, d, "chmod -R g+rw data")
 				requireIsCopy(t, d, true)
 				require.NoError(t, d.Mark())
 				requireIsCopy(t, d, false)
@@ -96,6 +100,14 @@ func TestChangedModeOfASealedDirectoryMattersOnlyWithoutBirthTimes(t *testing.T)
 	identity, err := getFileIdentity(d.FS, d.Path)
 	require.NoError(t, err)
 	requireIsCopy(t, d, identity.BirthTime == 0)
+}
+
+func TestChangedModeAfterACrashMattersOnlyWithoutSentinels(t *testing.T) {
+	d := newDirectory(t)
+	runShell(t, d, "echo second >> data/log")
+	runShell(t, d, "chmod -R g+rw data")
+	_, isSupported := findSentinel(d.FS, d.getPath("log"))
+	requireIsCopy(t, d, !isSupported)
 }
 
 func TestDamagedMarkerCountsAsACopy(t *testing.T) {

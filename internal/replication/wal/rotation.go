@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lagbound/lagbound/internal/base/copycheck"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
@@ -97,6 +98,7 @@ func (l *Log) createSegmentFile(next *segment) (err error) {
 	safefile.EvictCleanPages(file, 0)
 	// Not every file system can preallocate, and a full disk fails a later write.
 	_ = file.Preallocate(0, l.writer.preallocatedBytes)
+	copycheck.AddSentinel(l.config.FS, l.getPath(temporaryName))
 	header := append([]byte(segmentMagic), formatVersion, ^byte(formatVersion))
 	_, err = file.Write(append(header, l.writer.encodeSyncMarker(0)...))
 	return err
