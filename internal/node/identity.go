@@ -146,9 +146,23 @@ func (d *dataDirectory) hasRetiredDataOf(state *cluster.State) bool {
 	return state.FindNode(id) != nil || state.HasDeparted(id)
 }
 
+// hasRetiredStore reports whether an earlier identity still has its store. Unless state is nil, it must have replaced that identity.
+func (d *dataDirectory) hasRetiredStore(state *cluster.State) bool {
+	names, _ := d.fs.List(d.root)
+	return slices.ContainsFunc(names, func(name string) bool {
+		if !strings.HasPrefix(name, retiredPrefix) {
+			return false
+		}
+		path := d.fs.PathJoin(d.root, name)
+		_, err := d.fs.Stat(d.fs.PathJoin(path, storeName))
+		return err == nil && (state == nil || d.wasReplacedIn(state, path))
+	})
+}
+
 // pruneRetired deletes the data of the earlier identities that state has replaced,
 // except for the newest one's Raft log, which is the evidence if a restored disk ever voted.
-func (d *dataDirectory) pruneRetired(state *cluster.State) error {
+// extraNames are further parts of the newest one to delete.
+func (d *dataDirectory) pruneRetired(state *cluster.State, extraNames ...string) error {
 	names, err := d.fs.List(d.root)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return !strings.HasPrefix(name, retiredPrefix) || !d.wasReplacedIn(state, d.fs.PathJoin(d.root, name))
@@ -159,7 +173,8 @@ func (d *dataDirectory) pruneRetired(state *cluster.State) error {
 		if i < len(names)-1 {
 			err = errors.Join(err, d.fs.RemoveAll(path))
 		} else {
-			for _, pruned := range []string{storeName, checkpointName, segmentsName, spareCheckpointName} {
+			// The store is last, so that hasRetiredStore is true after a crash.
+			for _, pruned := range append(extraNames, checkpointName, segmentsName, spareCheckpointName, storeName) {
 				err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(path, pruned)))
 			}
 		}

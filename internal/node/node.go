@@ -140,6 +140,7 @@ func (n *node) start(ctx context.Context, sockets listeners) error {
 	go n.runMonitor(monitorContext)
 	tasks := concurrent.NewGroup()
 	tasks.Start(n.maintainReserve)
+	tasks.Start(n.reclaimRetiredSpace)
 	n.closers = append(n.closers, tasks.Stop)
 	n.config.Logger.Info("started", "version", n.config.Version, "name", n.config.Name, "node_id", nodeID, "memory_limit_bytes", n.plan.Limit,
 		"http", self.http, "grpc", self.grpc, "peer", self.peer, "tls", n.credentials.identity != nil, "tokens", n.credentials.tokens != nil)

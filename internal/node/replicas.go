@@ -116,7 +116,11 @@ func (n *node) pruneRetiredData(state *cluster.State) {
 			return
 		}
 	}
-	if err := n.directory.pruneRetired(state); err != nil {
+	n.pruneRetired(state)
+}
+
+func (n *node) pruneRetired(state *cluster.State, extraNames ...string) {
+	if err := n.directory.pruneRetired(state, extraNames...); err != nil {
 		n.config.Logger.Warn("could not delete retired data", "error", err)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
 func (n *testNode) waitForLogSegments(description string, isExpected func(segmentCount int) bool) {
@@ -58,4 +60,25 @@ func TestLostReplicasSplitAndMoveOnce(t *testing.T) {
 		nodeCounts[node.countLogMessages("installed a snapshot")]++
 	}
 	require.Equal(t, map[int]int{0: 11, 1: 4}, nodeCounts, "nodes by the number of snapshots that they installed")
+}
+
+func TestRetiredDataMakesRoomForItsRepair(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 5409})
+	c.StartWorkload()
+	c.RequireProgress(nodes)
+	damaged := nodes[0]
+	damaged.kill()
+	c.editFile(damaged.getPath("store", "log", "manifest"), func([]byte) []byte { return []byte("damaged") })
+	damaged.inject(faultinject.Faults{IsDiskReportedFull: true})
+	damaged.start()
+	c.WaitUntil("the retired store is deleted while no snapshot fits", func(context.Context) error {
+		identities, _ := filepath.Glob(filepath.Join(damaged.DataDirectory, "retired-*", "identity"))
+		stores, _ := filepath.Glob(filepath.Join(damaged.DataDirectory, "retired-*", "store"))
+		if len(identities) != 1 || len(stores) != 0 {
+			return fmt.Errorf("the retired identities are %v, and the retired stores %v", identities, stores)
+		}
+		return nil
+	})
+	damaged.heal()
+	c.Converge()
 }
