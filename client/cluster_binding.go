@@ -87,6 +87,15 @@ func (b *clusterBinding) hasClusterMovedLocked(actualID string) bool {
 		!slices.ContainsFunc(b.configuredAddresses, func(address string) bool { return b.confirmedIDs[address] != actualID })
 }
 
+// explainFailure adds to the error of an unreachable endpoint why the client uses no other.
+func (b *clusterBinding) explainFailure(err error) error {
+	if status.Code(err) != codes.Unavailable || !b.hasOtherIDs.Load() {
+		return err
+	}
+	return status.Errorf(codes.Unavailable, "%s; another endpoint is not in cluster %q: if that has moved, "+
+		"start the node of this endpoint, or create a new client", status.Convert(err).Message(), b.getClusterID())
+}
+
 // newInterceptor names the cluster in each call to target, and turns a response from elsewhere into a failure.
 func (b *clusterBinding) newInterceptor(target *endpoint) grpc.UnaryClientInterceptor {
 	return func(
@@ -101,7 +110,7 @@ func (b *clusterBinding) newInterceptor(target *endpoint) grpc.UnaryClientInterc
 		var refusal *Error
 		if err != nil {
 			if refusal = findServerError(err); refusal == nil {
-				return err
+				return b.explainFailure(err)
 			}
 		}
 		actualID := strings.Join(trailer[lagboundv1.ClusterHeader], ",")

@@ -44,6 +44,21 @@ func TestRoutedAddressMustStayInTheCluster(t *testing.T) {
 	}
 }
 
+func TestDownEndpointThatBlocksAMoveIsExplained(t *testing.T) {
+	store := newFakeStore()
+	moved, down := (&fakeNode{store: store}).start(t), (&fakeNode{store: store}).start(t)
+	down.server.Stop()
+	client := newTestClient(t, Config{DisableRetries: true, DisableRouting: true}, moved.address, down.address)
+	_, err := client.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+	require.NoError(t, err)
+	client.pool.rotation.Store(1)
+	moved.clusterID.Store(new("a-2"))
+	for _, expected := range []string{`expected "a-1"`, "start the node of this endpoint"} {
+		_, err = client.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func TestBindingFollowsOnlyAMoveOfEveryEndpoint(t *testing.T) {
 	binding := clusterBinding{configuredAddresses: []string{"first", "second"}}
 	for index, step := range []struct {

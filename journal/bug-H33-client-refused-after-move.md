@@ -6,8 +6,18 @@
 
 **Cause.** A moved cluster has a new incarnation, as a copy does. A client follows it only when every endpoint reports it, because a silent endpoint may be the original.
 
-**Fix.** None. Following a majority of the endpoints would let a client write to a copy again, which is L4, and worse.
+**Fix.** None is safe. A client is idle in both of these runs, and its third endpoint is silent at the end:
 
-**Test.** `test/knownbugs/scripts/h33_client_refused_after_move.py`, as an expected failure.
+1. The cluster stops. The volumes of n0 and n1 are attached to nodes with new peer addresses and the same client addresses.
+2. The cluster stops, and those two volumes are copied block by block. The originals start again, and move one at a time to new addresses,
+   so they keep their incarnation. The copies then start as in the first run, while n2 is paused or restarting.
+
+The nodes at the first two endpoints have the same disks and addresses in both runs, and reach no other node. So they send the client the same
+messages, whatever the protocol. A client that follows them in the first run also does in the second, where it acknowledges writes that the
+running original never gets. That is L4. The present client waits for n2 there, and continues with the original.
+
+Both clients now name this cause in the error of the endpoint that is down, which used to be only a refused connection.
+
+**Tests.** `test/knownbugs/scripts/h33_client_refused_after_move.py`, as an expected failure. `TestDownEndpointThatBlocksAMoveIsExplained` covers the error.
 
 **Cost.** This is a cost of the fix of L4.

@@ -1,4 +1,4 @@
-# H39: `backup` and `export` need the metadata group (open)
+# H39: `backup` and `export` needed the metadata group
 
 **Found by** a model tester of the fixes of restore and recovery.
 
@@ -6,8 +6,17 @@
 
 **Cause.** Since the fix of L9, they read the schema and the expiry schedule linearizably.
 
-**Fix.** None. A reachable node's copy may hold a schedule that was cleared, and restoring that deletes records, which is worse. An export to JSON Lines may not need the schema; that was not tried.
+**Fix.** After 10 s without the metadata group, the three commands continue on one node's copy, and do nothing that a stale copy could make wrong.
 
-**Test.** `test/knownbugs/scripts/h39_backup_without_metadata.py`, as an expected failure.
+| command | with an unconfirmed copy |
+|---|---|
+| `export` | It already failed at a record with a field that its schema lacks. |
+| `import` | A column that is not exactly a known field stops it with `UNAVAILABLE`, and rejects no row. |
+| `backup` | It asks the group again after the last record. If that fails too, the manifest says so, and `restore` refuses to set its schedule. |
 
-**Cost.** This is a cost of the fix of L9.
+No backup can have the current schedule then: the nodes that it cannot reach are a majority, and may have acknowledged an `expiry clear`.
+
+**Tests.** `TestTransfersNeedNoMetadataMajority` failed before the fix. `TestUnconfirmedMetadataIsReplacedOnceTheGroupAnswers` covers the second attempt.
+
+**Cost.** Without the group, `import` and `export` start 10 s late, and `backup` also waits for one `--timeout` at its end. Such a backup has
+manifest version 3, which 0.4.0 refuses. Its `restore` needs `--no-expiry` if it holds a schedule, and only warns if it holds none.

@@ -13,4 +13,4 @@ the Go client asks for an unknown purge, which makes that node refresh its metad
 
 **Test.** `TestCommandsDoNotActOnAStaleSchema` and `TestBackupHasCurrentMetadata` failed before the fix.
 
-**Cost.** These commands need a majority of the metadata group when they start. Commands of earlier releases keep the bug.
+**Cost.** These commands need a majority of the metadata group when they start, except for those of [H39](bug-H39-backup-needs-metadata-majority.md). Commands of earlier releases keep the bug.

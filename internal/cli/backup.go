@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/backup"
 )
 
@@ -33,6 +34,13 @@ func (f *backupFlags) printResult(streams *streams, manifest *backup.Manifest, t
 		fmt.Sprintf("%s Backup ID: %s. Records: %d.", text, escapeText(manifest.BackupID), manifest.RecordCount))
 }
 
+func warnOfUnconfirmedMetadata(streams *streams, manifest *backup.Manifest) {
+	if manifest.IsMetadataUnconfirmed {
+		fmt.Fprintln(streams.stderr, "Warning: the metadata group was unavailable during the backup. Its records are complete, "+
+			"but its indexes and expiry schedule are one node's copy, and may be out of date.")
+	}
+}
+
 type backupCommand struct {
 	Location string `arg:"" help:"A directory, or s3://BUCKET/PREFIX with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 	backupFlags
@@ -48,9 +56,14 @@ func (c *backupCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	defer config.Client.Close()
 	config.OnProgress = newRecordReporter(streams, "Copied")
+	config.FetchStatus = func(ctx context.Context) (*lagboundv1.StatusResponse, bool, error) {
+		status, err := c.fetchStatus(ctx, config.Client)
+		return status.StatusResponse, status.refreshError == nil, err
+	}
 	manifest, err := backup.Create(ctx, config)
 	if err != nil {
 		return err
 	}
+	warnOfUnconfirmedMetadata(streams, manifest)
 	return c.printResult(streams, manifest, fmt.Sprintf("Wrote the backup to %s.", config.Storage))
 }

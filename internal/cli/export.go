@@ -42,7 +42,7 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 	if err := c.overrideFilter(streams, &config.Filter); err != nil {
 		return err
 	}
-	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, status *lagboundv1.StatusResponse) (err error) {
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, status clusterStatus) (err error) {
 		if id := status.GetRestoringBackupId(); id != "" {
 			return apierror.New(apierror.Unavailable, "the export would be incomplete: backup %s is being restored; finish `lagbound restore` first", id)
 		}

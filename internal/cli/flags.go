@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/proto"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
@@ -55,6 +57,28 @@ func callCluster[Request, Response any](ctx context.Context, flags *clientFlags,
 		defer cancel()
 	}
 	return method(connection, ctx, request)
+}
+
+// metadataTimeout is how long a command that can run on a node's copy of the metadata waits for the metadata group.
+const metadataTimeout = 10 * time.Second
+
+// clusterStatus is a status, and whether its metadata is current.
+type clusterStatus struct {
+	*lagboundv1.StatusResponse
+	// refreshError, if not nil, is why the metadata is one node's copy, which may be out of date.
+	refreshError error
+}
+
+// fetchStatus returns a linearizable status, or else that of any node.
+func (f *clientFlags) fetchStatus(ctx context.Context, connection *client.Client) (clusterStatus, error) {
+	refreshContext, cancel := context.WithTimeout(ctx, min(cmp.Or(f.Timeout, metadataTimeout), metadataTimeout))
+	defer cancel()
+	status, refreshError := connection.Status(refreshContext, &lagboundv1.StatusRequest{Linearizable: true})
+	if client.GetCode(refreshError) != client.Unavailable || ctx.Err() != nil {
+		return clusterStatus{StatusResponse: status}, refreshError
+	}
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+	return clusterStatus{status, refreshError}, err
 }
 
 // printResponse prints response with --json, and otherwise text.

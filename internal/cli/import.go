@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"time"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer"
@@ -59,11 +58,11 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr, isStream); err != nil {
 		return err
 	}
-	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, _ *lagboundv1.StatusResponse) (err error) {
+	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, status clusterStatus) (err error) {
 		config.Cluster, config.Schema = connection, schema
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
-			ListSeparator: c.ListSeparator,
+			ListSeparator: c.ListSeparator, SchemaError: status.refreshError,
 		}
 		if isDirectory {
 			config.Input, err = transfer.OpenParquetDirectory(c.File, options)

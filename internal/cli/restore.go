@@ -39,6 +39,11 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
+	warnOfUnconfirmedMetadata(streams, manifest)
+	if manifest.IsMetadataUnconfirmed && manifest.Expiry != nil && !c.NoExpiry && !c.VerifyOnly {
+		return newInvalidArgument("the backup's expiry schedule on %q may have been cleared before the backup: "+
+			"pass --no-expiry, and run `lagbound expiry set` afterwards if it still applies", manifest.Expiry.Field)
+	}
 	// A damaged part is found before the cluster is reserved for this backup.
 	config.OnProgress = newRecordReporter(streams, "Verified")
 	if err := backup.Verify(ctx, config, manifest); err != nil {

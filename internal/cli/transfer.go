@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer"
@@ -37,13 +36,13 @@ func (f *transferFlags) selectFormat(path string) (rowformat.Format, error) {
 }
 
 // withCluster connects, fetches the status and its schema, calls run and closes the connection.
-func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema, *lagboundv1.StatusResponse) error) error {
+func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema, clusterStatus) error) error {
 	connection, err := f.connect()
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	status, err := f.fetchStatus(ctx, connection)
 	if err != nil {
 		return err
 	}

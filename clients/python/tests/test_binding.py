@@ -26,7 +26,9 @@ def test_writes_go_to_one_cluster(
 def test_binding_follows_only_a_move_of_every_endpoint() -> None:
     binding = ClusterBinding(["first", "second"])
     assert binding.accept_cluster_id("first", "a-1")
+    assert not binding.describe_other_cluster()
     assert not binding.accept_cluster_id("first", "b-1")
+    assert "not in cluster a-1" in binding.describe_other_cluster()
     assert not binding.accept_cluster_id("second", "b-1")
     assert not binding.accept_cluster_id("first", "a-2")
     # "first" may have returned to a-1 meanwhile, so it must answer again.

@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 )
 
@@ -18,6 +20,8 @@ type Config struct {
 	PartBytes int
 	// RenewalInterval overrides how often a snapshot is read while a part is written.
 	RenewalInterval time.Duration
+	// FetchStatus, if set, replaces the first linearizable Status call of Create. Its metadata may be unconfirmed.
+	FetchStatus func(context.Context) (status *lagboundv1.StatusResponse, isConfirmed bool, err error)
 	// OnProgress, if set, is called concurrently with the number of records done.
 	OnProgress func(doneCount, totalCount uint64)
 }

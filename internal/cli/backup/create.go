@@ -49,7 +49,7 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := checkNoManifest(ctx, config.Storage); err != nil {
 		return nil, err
 	}
-	status, err := config.Client.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	status, isConfirmed, err := config.fetchFirstStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -71,9 +71,39 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if !isConfirmed {
+		if err := w.confirmMetadata(ctx); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(w.manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
 	w.manifest.FinishedAt = time.Now().UTC()
 	return w.manifest, writeManifest(ctx, config.Storage, w.manifest)
+}
+
+func (c *Config) fetchFirstStatus(ctx context.Context) (_ *lagboundv1.StatusResponse, isConfirmed bool, _ error) {
+	if c.FetchStatus != nil {
+		return c.FetchStatus(ctx)
+	}
+	status, err := c.Client.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	return status, true, err
+}
+
+// confirmMetadata replaces the manifest's metadata with the current one, or else marks it as unconfirmed.
+func (w *writer) confirmMetadata(ctx context.Context) error {
+	manifest := w.manifest
+	status, err := w.config.Client.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	switch {
+	case err == nil:
+		current := newManifest(status)
+		manifest.FormatVersion, manifest.Fields = current.FormatVersion, current.Fields
+		manifest.UnindexedFields, manifest.Expiry = current.UnindexedFields, current.Expiry
+	case client.GetCode(err) == client.Unavailable && ctx.Err() == nil:
+		manifest.FormatVersion, manifest.IsMetadataUnconfirmed = formatVersion, true
+	default:
+		return err
+	}
+	return nil
 }
 
 func newManifest(status *lagboundv1.StatusResponse) *Manifest {
@@ -83,7 +113,7 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: schema.GetFields(), LagBoundMs: status.GetLagBoundMs(),
 	}
 	if expiry := status.GetExpiry(); expiry != nil {
-		manifest.FormatVersion = formatVersion
+		manifest.FormatVersion = expiryFormatVersion
 		manifest.Expiry = &Expiry{
 			Field: expiry.GetField(), IntervalSeconds: expiry.GetIntervalSeconds(), DailyAt: expiry.GetDailyAt(),
 		}

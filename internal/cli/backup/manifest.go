@@ -27,8 +27,10 @@ import (
 
 const (
 	manifestName = "manifest.json"
-	// formatVersion 2 adds the expiry schedule. A manifest without one is written as version 1.
-	formatVersion = 2
+	// A manifest is written with the lowest version that has its fields.
+	expiryFormatVersion = 2
+	// formatVersion 3 adds IsMetadataUnconfirmed.
+	formatVersion = 3
 	// maxObjectBytes bounds what is read of a part or a manifest.
 	maxObjectBytes = 256 << 20
 )
@@ -51,6 +53,8 @@ type Manifest struct {
 	UnindexedFields []string `json:"unindexed_fields,omitempty"`
 	LagBoundMs      uint64   `json:"lag_bound_ms"`
 	Expiry          *Expiry  `json:"expiry,omitempty"`
+	// IsMetadataUnconfirmed means that UnindexedFields and Expiry may be out of date, and Fields may lack unused ones.
+	IsMetadataUnconfirmed bool `json:"metadata_unconfirmed,omitempty"`
 
 	// MaxVersion is at or above every version given out, also to deletes.
 	MaxVersion  uint64 `json:"max_version"`

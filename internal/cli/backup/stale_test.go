@@ -40,3 +40,18 @@ func TestBackupHasCurrentMetadata(t *testing.T) {
 		require.Nil(t, manifest.Expiry, "supportsLinearizable is %t", supportsLinearizable)
 	}
 }
+
+func TestUnconfirmedMetadataIsReplacedOnceTheGroupAnswers(t *testing.T) {
+	service := &staleService{supportsLinearizable: true}
+	service.onPage = func(string) error { return nil }
+	config := newTestConfig(t, service, func(string, []byte) error { return nil })
+	config.FetchStatus = func(ctx context.Context) (*lagboundv1.StatusResponse, bool, error) {
+		status, err := service.Status(ctx, &lagboundv1.StatusRequest{})
+		return status, false, err
+	}
+	manifest, err := Create(t.Context(), config)
+	require.NoError(t, err)
+	require.Nil(t, manifest.Expiry)
+	require.False(t, manifest.IsMetadataUnconfirmed)
+	require.Equal(t, 1, manifest.FormatVersion)
+}

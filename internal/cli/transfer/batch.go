@@ -12,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
@@ -97,6 +98,9 @@ func (r *batchReader) readBatch() *batch {
 			break
 		}
 		row := r.peekRow()
+		if errors.Is(row.Err, rowformat.ErrUnconfirmedSchema) {
+			row.readError = row.Err
+		}
 		if r.err = row.readError; r.err != nil || row.mayBeTruncated && result.rowCount > 0 {
 			break
 		}

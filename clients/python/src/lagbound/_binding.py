@@ -18,6 +18,16 @@ class ClusterBinding:
         self._confirmed_ids = self._cluster_ids.copy()
         """The IDs that were reported at or after the last change of `_cluster_ids`."""
 
+    def describe_other_cluster(self) -> str:
+        """Return what the error of an unreachable endpoint adds if another has left the cluster."""
+        bound_id = self.headers.get(CLUSTER_HEADER)
+        if set(self._cluster_ids.values()) <= {"", bound_id}:
+            return ""
+        return (
+            f"; another endpoint is not in cluster {bound_id}: if that has moved, "
+            "start the node of this endpoint, or create a new client"
+        )
+
     def accept_cluster_id(self, url: str, actual_id: str | None) -> bool:
         """Report whether a response from `url` with `actual_id` is from the client's cluster."""
         if not actual_id:  # From a proxy, or a node before release 0.5.0.

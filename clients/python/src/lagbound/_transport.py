@@ -157,7 +157,8 @@ class Transport:
             endpoint.failed_at = time.monotonic()
             is_unknown = is_mutation and connection is not None
             error_class = OutcomeUnknownError if is_unknown else UnavailableError
-            raise error_class(f"endpoint {endpoint.url}: {error}") from error
+            hint = self._binding.describe_other_cluster()
+            raise error_class(f"endpoint {endpoint.url}: {error}{hint}") from error
         self._has_responded = True
         # Status 503 is the node's own refusal, which names both clusters.
         if not self._binding.accept_cluster_id(endpoint.url, cluster_id) and status != 503:

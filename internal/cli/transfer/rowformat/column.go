@@ -1,6 +1,7 @@
 package rowformat
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -74,6 +75,9 @@ func findColumn(names []string, name string) int {
 	})
 }
 
+// ErrUnconfirmedSchema reports a column that is valid or not depending on a schema that is unavailable.
+var ErrUnconfirmedSchema = errors.New("a column is no field of the known schema, which may be out of date")
+
 // resolveColumn returns the destination of the column called name.
 func (o *ReadOptions) resolveColumn(name string) (column, error) {
 	return o.resolveColumnWith(findColumn, name)
@@ -104,6 +108,10 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 	fieldName := strings.TrimPrefix(strings.TrimSpace(name), fieldPrefix)
 	if field, found := o.Schema.FindField(fieldName); found {
 		return newFieldColumn(field), nil
+	}
+	// The current schema may have this name, which takes precedence over an inexact match.
+	if o.SchemaError != nil {
+		return column{}, fmt.Errorf("%w: %w", ErrUnconfirmedSchema, o.SchemaError)
 	}
 	var matches []record.Field
 	names := []string{"id", "embedding", "payload"}

@@ -76,7 +76,9 @@ type Writer interface {
 // ReadOptions says how columns map to records.
 type ReadOptions struct {
 	Schema *record.Schema
-	Mode   Mode
+	// SchemaError, if not nil, is why Schema may lack declared fields.
+	SchemaError error
+	Mode        Mode
 	// IgnoredColumns are dropped.
 	IgnoredColumns []string
 	// PayloadColumns become the members of a JSON object that is the payload.
