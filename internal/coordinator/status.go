@@ -113,7 +113,7 @@ func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.No
 		State:            lagboundv1.NodeState_NODE_STATE_LIVE,
 		MemoryLimitBytes: cmp.Or(report.GetMemoryLimitBytes(), uint64(member.MemoryLimit)),
 		MemoryBytes:      report.GetMemoryBytes(), PeakMemoryBytes: report.GetPeakMemoryBytes(), CpuSeconds: report.GetCpuSeconds(),
-		RecordCapacity: report.GetRecordCapacity(), TombstoneCount: report.GetTombstoneCount(), DiskBytes: report.GetDiskBytes(),
+		RecordCapacity: report.EstimateCapacity(report), TombstoneCount: report.GetTombstoneCount(), DiskBytes: report.GetDiskBytes(),
 		RefusalCounts: report.GetRefusalCounts(), WrittenBytes: report.GetWrittenBytes(),
 		DiskCapacityBytes: report.GetDiskCapacityBytes(),
 	}

@@ -35,6 +35,9 @@ type Stats struct {
 	KeywordBytesAvailable int64
 	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new keywords.
 	KeywordReserveBytes int64
+	// UsedKeywordBytes is the size of the present keywords and lists. RowBytes is what
+	// RecordCapacity allows for each further row, apart from those.
+	UsedKeywordBytes, RowBytes int64
 }
 
 // GetValueCost returns the share of Stats.KeywordBytesAvailable that value takes if all its keywords are new.
@@ -51,6 +54,7 @@ func (x *Index) GetStats() Stats {
 		}
 		_, freeBytes := x.table.GetKeywordBytes()
 		stats.LacksCells = !x.cells.isComplete && graph.LiveCount >= minCellEmbeddings
+		stats.UsedKeywordBytes, stats.RowBytes = x.table.GetUsedKeywordBytes(), x.estimateRowBytes()
 		stats.SpareSlotCount = x.countSpareSlots(graph)
 		stats.KeywordBytesAvailable = freeBytes + x.computeUnassignedBytes(graph)
 		return nil
@@ -130,6 +134,16 @@ func (x *Index) countSpareSlots(graph hnsw.Stats) int {
 // estimateBytes returns the bytes charged for recordCount records, apart from keywords and cells.
 func (x *Index) estimateBytes(recordCount int, graph hnsw.Stats) int64 {
 	return x.estimateArrayBytes(max(recordCount, x.table.GetRowLimit()), max(addTombstoneSlack(recordCount), graph.SlotCount))
+}
+
+// estimateRowBytes returns the mean size of many rows, because arrays grow in steps.
+func (x *Index) estimateRowBytes() int64 {
+	count := x.getMaxSlots()/2 + 1
+	size := x.estimateCompactBytes(2*count) - x.estimateCompactBytes(count)
+	if !x.areCellsOptional() {
+		size += x.estimateCellBytes(2*count) - x.estimateCellBytes(count)
+	}
+	return max(size/int64(count), minRowBytes)
 }
 
 // estimateCompactBytes is estimateBytes after a compaction.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -21,10 +22,12 @@ func convertIDs[To, From ~uint64](ids []From) (converted []To) {
 // the nodes without a report. If it is nil, every node counts as live.
 func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, getDowntime func(transport.NodeID) time.Duration) *placement.Cluster {
 	model := &placement.Cluster{ReplicaCount: state.ReplicaCount, InitialNodeCount: state.InitialNodeCount}
+	sample := findFullestReport(state, reports)
 	for _, node := range state.Nodes {
 		report := reports[node.ID]
 		modelNode := placement.Node{
-			ID: placement.NodeID(node.ID), Name: node.Name, Zone: node.Zone, Capacity: getCapacity(state, reports, node),
+			ID: placement.NodeID(node.ID), Name: node.Name, Zone: node.Zone,
+			Weight: computeWeight(node), Capacity: getCapacity(state, reports, node, sample),
 			Full: report.GetDiskFull() || report.GetKeywordsFull(), Decommissioning: node.Decommissioning, Copyset: node.Copyset,
 			SpareDiskBytes: report.GetSpareDiskBytes(), HasDiskReport: report != nil && report.SpareDiskBytes != nil,
 		}
@@ -61,15 +64,33 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 	return model
 }
 
-// getCapacity returns node's reported record capacity. Without one it scales
+// computeWeight returns the bytes that node's memory limit leaves for records.
+func computeWeight(node Node) uint64 {
+	// NewPlan fails only below MinLimit.
+	plan, _ := memory.NewPlan(max(node.MemoryLimit, memory.MinLimit))
+	return uint64(plan.Records)
+}
+
+// findFullestReport returns the report that measures the keywords of the most records, or nil. Keys are hashed,
+// so its records are a random sample, and further ones bring no more new keywords than its mean.
+func findFullestReport(state *State, reports map[transport.NodeID]*peerpb.NodeReport) (fullest *peerpb.NodeReport) {
+	for _, node := range state.Nodes {
+		if report := reports[node.ID]; report.GetIndexedRecordCount() > fullest.GetIndexedRecordCount() {
+			fullest = report
+		}
+	}
+	return fullest
+}
+
+// getCapacity returns node's capacity for records like those of sample. Without a reported capacity it scales
 // that of the node with the nearest memory limit, or returns the memory limit.
-func getCapacity(state *State, reports map[transport.NodeID]*peerpb.NodeReport, node Node) uint64 {
-	if capacity := reports[node.ID].GetRecordCapacity(); capacity > 0 {
+func getCapacity(state *State, reports map[transport.NodeID]*peerpb.NodeReport, node Node, sample *peerpb.NodeReport) uint64 {
+	if capacity := reports[node.ID].EstimateCapacity(sample); capacity > 0 {
 		return capacity
 	}
 	estimate, smallestDistance := float64(node.MemoryLimit), int64(-1)
 	for _, other := range state.Nodes {
-		capacity := reports[other.ID].GetRecordCapacity()
+		capacity := reports[other.ID].EstimateCapacity(sample)
 		distance := max(other.MemoryLimit-node.MemoryLimit, node.MemoryLimit-other.MemoryLimit)
 		if capacity > 0 && other.MemoryLimit > 0 && (smallestDistance < 0 || distance < smallestDistance) {
 			estimate, smallestDistance = float64(capacity)*(float64(node.MemoryLimit)/float64(other.MemoryLimit)), distance

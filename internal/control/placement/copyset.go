@@ -10,7 +10,7 @@ import (
 type copyset struct {
 	label int
 	nodes []*Node
-	// capacity is the number of records that it can hold fully replicated.
+	// capacity is what it can hold fully replicated, in units of Node.Weight.
 	capacity float64
 	shards   []*Shard
 	fraction float64
@@ -112,7 +112,7 @@ func (p *planner) canAdd(set *copyset, node *Node) bool {
 }
 
 // fillCopysets brings every copyset to ReplicaCount nodes, and returns the rest
-// of pool. Nodes of similar capacity go together, because a copyset holds only
+// of pool. Nodes of similar Weight go together, because a copyset holds only
 // as much as its smallest node.
 func (p *planner) fillCopysets(pool []*Node) []*Node {
 	sets := p.listCopysets()
@@ -120,7 +120,7 @@ func (p *planner) fillCopysets(pool []*Node) []*Node {
 		for len(set.nodes) < p.ReplicaCount {
 			zoneSizes := countByZone(pool)
 			slices.SortStableFunc(pool, func(a, b *Node) int {
-				return cmp.Or(cmp.Compare(zoneSizes[b.Zone], zoneSizes[a.Zone]), cmp.Compare(b.Capacity, a.Capacity))
+				return cmp.Or(cmp.Compare(zoneSizes[b.Zone], zoneSizes[a.Zone]), cmp.Compare(b.Weight, a.Weight))
 			})
 			index := slices.IndexFunc(pool, func(node *Node) bool { return p.canAdd(set, node) })
 			if index >= 0 {
@@ -170,12 +170,12 @@ func (p *planner) attachLeftoverNodes(nodes []*Node) {
 	}
 }
 
-// computeCapacity finds by bisection the most records that set can hold, given
+// computeCapacity finds by bisection the largest weight that set can hold, given
 // that a node holds each record once and a zone at most zoneLimit times.
 func (p *planner) computeCapacity(set *copyset) float64 {
 	var low, high float64
 	for _, node := range set.nodes {
-		high += float64(node.Capacity)
+		high += float64(node.Weight)
 	}
 	zones := slices.Sorted(maps.Keys(countByZone(set.nodes)))
 	for range 48 {
@@ -184,7 +184,7 @@ func (p *planner) computeCapacity(set *copyset) float64 {
 			var zoneCapacity float64
 			for _, node := range set.nodes {
 				if node.Zone == zone {
-					zoneCapacity += min(float64(node.Capacity), middle)
+					zoneCapacity += min(float64(node.Weight), middle)
 				}
 			}
 			replicaCapacity += min(zoneCapacity, float64(p.zoneLimit)*middle)

@@ -75,19 +75,12 @@ func (p *planner) findBalancingMove(shard *Shard, isAway bool) (bestSource, best
 				continue
 			}
 			gain := p.getLoad(source, 0) / p.getLoad(destination, shard.Fraction)
-			isLasting := hysteresis*gain*estimateCapacityShare(source, destination) > 1
-			if (isRequired || (!isAway && isLasting)) && compareLoads(gain, bestGain) > 0 {
+			if (isRequired || (!isAway && hysteresis*gain > 1)) && compareLoads(gain, bestGain) > 0 {
 				bestSource, bestDestination, bestGain = source, destination, gain
 			}
 		}
 	}
 	return bestSource, bestDestination
-}
-
-// estimateCapacityShare returns the share of its capacity that destination keeps with the records of source.
-// If those records are why source has less, a move would be reversed at once.
-func estimateCapacityShare(source, destination *Node) float64 {
-	return min(max(float64(source.Capacity)/float64(destination.Capacity), minCapacityShare), 1)
 }
 
 // balanceLeaders gives every shard a preferred leader in its Target, and evens

@@ -7,7 +7,8 @@
 // leftover nodes), and each shard converges to the nodes of one copyset.
 //
 // Keys are hashed, so a shard's share of the key space measures its load without
-// noise. Balancing uses that share; record counts and sizes only decide what fits.
+// noise. Balancing uses that share and Node.Weight, which no move changes. Record
+// counts and sizes only decide what fits.
 package placement
 
 import (
@@ -28,8 +29,6 @@ const (
 	// source's load. Every such move lowers the sorted list of loads, so
 	// balancing terminates.
 	hysteresis = 0.97
-	// Keywords and lists can lower a node's capacity to this share while it takes records.
-	minCapacityShare = 0.8
 )
 
 // NodeID identifies a node. It is never 0.
@@ -40,7 +39,9 @@ type Node struct {
 	ID   NodeID
 	Name string
 	Zone string
-	// Capacity is the number of records that the node can index. It is positive.
+	// Weight determines the node's share of the replicas. It is positive, and does not depend on the records.
+	Weight uint64
+	// Capacity is the number of records of the cluster's mean size that the node can index. It is positive.
 	Capacity uint64
 	// Downtime is how long the node has been unreachable, or 0 if it is live.
 	Downtime time.Duration

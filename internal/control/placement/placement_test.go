@@ -68,18 +68,17 @@ func TestClusterGrowsOneNodeAtATime(t *testing.T) {
 }
 
 func TestBalancingEndsIfRecordsLowerTheCapacity(t *testing.T) {
-	s := newSimulation(t, 1, nil, 4, 3).initialize(1, 200_000)
-	for range 200 {
-		for i := range s.Nodes {
-			node := &s.Nodes[i]
-			node.Capacity = testCapacity
-			if s.Shards[0].hasReplica(node.ID) {
-				node.Capacity = 0.85 * testCapacity
+	for _, layout := range []struct{ nodeCount, shardCount int }{{4, 1}, {6, 3}, {6, 7}} {
+		s := newSimulation(t, 1, nil, layout.nodeCount, 3).initialize(layout.shardCount, 150_000)
+		for range 200 {
+			p := newPlanner(&s.Cluster)
+			for _, node := range p.eligible {
+				node.Capacity = uint64(testCapacity * (1 - p.usage[node.ID].fraction/2))
 			}
+			s.step()
 		}
-		s.step()
+		require.Zero(t, s.moveCount, "%+v", layout)
 	}
-	require.Zero(t, s.moveCount)
 }
 
 func TestBalancingWaitsForStableMembership(t *testing.T) {
@@ -155,7 +154,7 @@ func TestShardThatFitsNowhereSplitsAndIsRepaired(t *testing.T) {
 func TestLoadFollowsCapacity(t *testing.T) {
 	s := newSimulation(t, 1, nil, 6, 3)
 	for i := 0; i < 6; i += 2 {
-		s.Nodes[i].Capacity *= 2
+		s.Nodes[i].Weight, s.Nodes[i].Capacity = 2*testCapacity, 2*testCapacity
 	}
 	s.initialize(6, 1_500_000).converge()
 	require.InDelta(t, 1, s.getImbalance(), 1e-6)
@@ -240,7 +239,9 @@ func (s *simulation) injectEvent(zones []string) {
 	switch node := &s.Nodes[s.random.IntN(len(s.Nodes))]; s.random.IntN(6) {
 	case 0:
 		s.addNodes(1+s.random.IntN(3), zones)
-		s.Nodes[len(s.Nodes)-1].Capacity += s.random.Uint64N(testCapacity)
+		added := &s.Nodes[len(s.Nodes)-1]
+		added.Capacity += s.random.Uint64N(testCapacity)
+		added.Weight = added.Capacity
 	case 1:
 		node.Downtime = time.Second
 	case 2:

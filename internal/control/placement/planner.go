@@ -115,10 +115,10 @@ func (p *planner) countInZone(ids []NodeID, zone string) int {
 	return countMatches(ids, func(id NodeID) bool { return p.nodesByID[id] != nil && p.nodesByID[id].Zone == zone })
 }
 
-// getLoad returns node's share of the key space per record of capacity, after
+// getLoad returns node's share of the key space per unit of Weight, after
 // adding extraFraction.
 func (p *planner) getLoad(node *Node, extraFraction float64) float64 {
-	return (p.usage[node.ID].fraction + extraFraction) / float64(node.Capacity)
+	return (p.usage[node.ID].fraction + extraFraction) / float64(node.Weight)
 }
 
 // getFreeRecordCount returns how many more records a move may bring to node.

@@ -12,7 +12,7 @@ import (
 func newLargeSimulation(t *testing.T, zones []string, nodeCount int) *simulation {
 	s := newSimulation(t, 1, zones, nodeCount, 3)
 	for i := range s.Nodes {
-		s.Nodes[i].Capacity = 36_000_000
+		s.Nodes[i].Weight, s.Nodes[i].Capacity = 36_000_000, 36_000_000
 	}
 	return s.initialize(nodeCount, float64(nodeCount)*20_000_000/3)
 }
@@ -47,7 +47,7 @@ func TestLargeLostNodeIsSpreadOverManyNodesAndMovedOnce(t *testing.T) {
 
 		s.addNodes(1, nil)
 		successor := &s.Nodes[60]
-		successor.Zone, successor.Capacity = lost.Zone, lost.Capacity
+		successor.Zone, successor.Weight, successor.Capacity = lost.Zone, lost.Weight, lost.Capacity
 		require.Equal(t, 12, s.converge())
 		require.Len(t, s.listShardsOn(successor.ID), 12)
 		s.requireCopysets()
@@ -77,7 +77,7 @@ func TestRepairSplitsOnlyForMoreDestinations(t *testing.T) {
 	s = newLargeSimulation(t, nil, 60)
 	s.Nodes[0].Downtime = time.Hour
 	s.addNodes(1, nil)
-	s.Nodes[60].Capacity = s.Nodes[0].Capacity
+	s.Nodes[60].Weight, s.Nodes[60].Capacity = s.Nodes[0].Weight, s.Nodes[0].Capacity
 	require.Equal(t, 3, s.converge())
 	require.Len(t, s.listShardsOn(s.Nodes[60].ID), 3)
 }

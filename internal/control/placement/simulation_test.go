@@ -40,7 +40,7 @@ func newSimulation(t *testing.T, seed uint64, zones []string, nodeCount, replica
 func (s *simulation) addNodes(nodeCount int, zones []string) {
 	for range nodeCount {
 		s.lastNodeID++
-		node := Node{ID: s.lastNodeID, Name: fmt.Sprintf("n%d", s.lastNodeID), Capacity: testCapacity}
+		node := Node{ID: s.lastNodeID, Name: fmt.Sprintf("n%d", s.lastNodeID), Weight: testCapacity, Capacity: testCapacity}
 		if len(zones) > 0 {
 			node.Zone = zones[int(s.lastNodeID)%len(zones)]
 		}

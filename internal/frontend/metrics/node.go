@@ -95,7 +95,7 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitFlag("slow", "1 while the node is much slower than its peers.", report.GetSlowCause() != "")
 	e.emitFlag("keywords_full", "1 while too little index memory is left for new keyword values.", report.GetKeywordsFull())
 	e.emitGauge("records", "Records in the node's replicas.", float64(recordCount))
-	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.GetRecordCapacity()))
+	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.EstimateCapacity(report)))
 	e.emitGauge("tombstones", "Deleted graph slots that are not yet reclaimed.", float64(report.GetTombstoneCount()))
 	e.emitGauge("fenced_replicas", "Replicas that stopped because a leader contradicted their committed log.", float64(len(report.GetFencedGroups())))
 	e.emitGauge("last_divergence_timestamp_seconds",

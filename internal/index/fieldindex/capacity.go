@@ -56,8 +56,27 @@ func GetValueCost(value record.Value) (cost int) {
 
 // GetListCost returns the bytes that a list of elementCount keywords takes outside the dictionary.
 func GetListCost(elementCount int) int {
+	return int(computeListBytes(countBlocks(elementCount), elementCount))
+}
+
+func computeListBytes(blockCount, elementCount int) int64 {
 	entryBytes := (getSize[leaf]()+getSize[page]()/minPageCount)/minLeafCount + 1
-	return countBlocks(elementCount)*int(getSize[listBlock]()) + elementCount*int(entryBytes)
+	return int64(blockCount)*getSize[listBlock]() + int64(elementCount)*entryBytes
+}
+
+// GetUsedKeywordBytes returns the costs of the distinct keywords and of the lists. Unlike GetKeywordBytes,
+// it has no part that is independent of the rows.
+func (t *Table) GetUsedKeywordBytes() int64 {
+	size := int64(max(t.cells.GetUsedCount()-1, 0)) * cellBytes // One cell is noKeyword.
+	for _, c := range t.columns {
+		if c.dictionary != nil {
+			size += int64(c.dictionary.keywordCount) * bucketBytes
+		}
+		if s := c.lists; s != nil {
+			size += computeListBytes(s.blocks.GetUsedCount(), s.elementCount)
+		}
+	}
+	return size
 }
 
 // measureBytes returns an upper bound on what the pool charges that grows in proportion to neededCount blocks rather

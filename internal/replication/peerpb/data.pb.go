@@ -2505,18 +2505,24 @@ func (x *ReplicaReport) GetDisputed() bool {
 }
 
 type NodeReport struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Node              uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
-	Replicas          []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	MemoryBytes       uint64                 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	PeakMemoryBytes   uint64                 `protobuf:"varint,4,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
-	MemoryLimitBytes  uint64                 `protobuf:"varint,5,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
-	CpuSeconds        float64                `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	RecordCapacity    uint64                 `protobuf:"varint,7,opt,name=record_capacity,json=recordCapacity,proto3" json:"record_capacity,omitempty"`
-	TombstoneCount    uint64                 `protobuf:"varint,8,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
-	DiskBytes         uint64                 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	DiskCapacityBytes uint64                 `protobuf:"varint,31,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
-	WrittenBytes      uint64                 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Node             uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
+	Replicas         []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	MemoryBytes      uint64                 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	PeakMemoryBytes  uint64                 `protobuf:"varint,4,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	MemoryLimitBytes uint64                 `protobuf:"varint,5,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	CpuSeconds       float64                `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	// The records that fit if further ones bring no keyword or list.
+	RecordCapacity uint64 `protobuf:"varint,7,opt,name=record_capacity,json=recordCapacity,proto3" json:"record_capacity,omitempty"`
+	// The records in the index, the bytes of their keywords and lists, and the bytes
+	// of one more record apart from those. Releases before 0.5.0 send none.
+	IndexedRecordCount uint64 `protobuf:"varint,90,opt,name=indexed_record_count,json=indexedRecordCount,proto3" json:"indexed_record_count,omitempty"`
+	UsedKeywordBytes   uint64 `protobuf:"varint,91,opt,name=used_keyword_bytes,json=usedKeywordBytes,proto3" json:"used_keyword_bytes,omitempty"`
+	RowBytes           uint64 `protobuf:"varint,92,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	TombstoneCount     uint64 `protobuf:"varint,8,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
+	DiskBytes          uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	DiskCapacityBytes  uint64 `protobuf:"varint,31,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	WrittenBytes       uint64 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	// How long the node's reads wait for apply and for other scans. Leaders limit writes by them.
 	ApplyDelayUs int64 `protobuf:"varint,52,opt,name=apply_delay_us,json=applyDelayUs,proto3" json:"apply_delay_us,omitempty"`
 	ScanDelayUs  int64 `protobuf:"varint,53,opt,name=scan_delay_us,json=scanDelayUs,proto3" json:"scan_delay_us,omitempty"`
@@ -2621,6 +2627,27 @@ func (x *NodeReport) GetCpuSeconds() float64 {
 func (x *NodeReport) GetRecordCapacity() uint64 {
 	if x != nil {
 		return x.RecordCapacity
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIndexedRecordCount() uint64 {
+	if x != nil {
+		return x.IndexedRecordCount
+	}
+	return 0
+}
+
+func (x *NodeReport) GetUsedKeywordBytes() uint64 {
+	if x != nil {
+		return x.UsedKeywordBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
 	}
 	return 0
 }
@@ -2946,7 +2973,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\fwork_windows\x18\x16 \x03(\x04R\vworkWindows\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\xbb\b\n" +
+	"\f_disk_window\"\xb8\t\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2956,7 +2983,10 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\x12memory_limit_bytes\x18\x05 \x01(\x04R\x10memoryLimitBytes\x12\x1f\n" +
 	"\vcpu_seconds\x18\x06 \x01(\x01R\n" +
 	"cpuSeconds\x12'\n" +
-	"\x0frecord_capacity\x18\a \x01(\x04R\x0erecordCapacity\x12'\n" +
+	"\x0frecord_capacity\x18\a \x01(\x04R\x0erecordCapacity\x120\n" +
+	"\x14indexed_record_count\x18Z \x01(\x04R\x12indexedRecordCount\x12,\n" +
+	"\x12used_keyword_bytes\x18[ \x01(\x04R\x10usedKeywordBytes\x12\x1b\n" +
+	"\trow_bytes\x18\\ \x01(\x04R\browBytes\x12'\n" +
 	"\x0ftombstone_count\x18\b \x01(\x04R\x0etombstoneCount\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12.\n" +

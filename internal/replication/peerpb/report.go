@@ -1,5 +1,7 @@
 package peerpb
 
+import "cmp"
+
 // FindReplica returns the report's replica of a shard, or nil. The report may be nil.
 func (x *NodeReport) FindReplica(shardID uint64) *ReplicaReport {
 	for _, replica := range x.GetReplicas() {
@@ -8,4 +10,24 @@ func (x *NodeReport) FindReplica(shardID uint64) *ReplicaReport {
 		}
 	}
 	return nil
+}
+
+// EstimateCapacity returns the number of records that fit in the node's index, if each further one has the mean
+// keyword bytes of the records that sample reports. Either report may be nil.
+func (x *NodeReport) EstimateCapacity(sample *NodeReport) uint64 {
+	recordCount := x.GetIndexedRecordCount()
+	if x.GetRowBytes() == 0 {
+		for _, replica := range x.GetReplicas() {
+			if replica.GetServing() {
+				recordCount += replica.GetRecordCount()
+			}
+		}
+	}
+	if x.GetRecordCapacity() <= recordCount || sample.GetIndexedRecordCount() == 0 {
+		return x.GetRecordCapacity()
+	}
+	rowBytes := float64(cmp.Or(x.GetRowBytes(), sample.GetRowBytes()))
+	freeBytes := float64(x.GetRecordCapacity()-recordCount) * rowBytes
+	meanKeywordBytes := float64(sample.GetUsedKeywordBytes()) / float64(sample.GetIndexedRecordCount())
+	return recordCount + uint64(freeBytes/(rowBytes+meanKeywordBytes))
 }

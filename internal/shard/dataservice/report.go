@@ -71,6 +71,8 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	stats, diskWindow := data.Builder.GetIndexStats(), max(s.config.GetDiskWindow(), 0)
 	report.DiskFull = diskWindow == 0
 	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
+	report.IndexedRecordCount, report.RowBytes = uint64(stats.RowCount), uint64(stats.RowBytes)
+	report.UsedKeywordBytes = uint64(stats.UsedKeywordBytes)
 	// Fewer writes would not shorten a stall that has another cause than busy processors, such as a disk flush.
 	report.ApplyDelayUs = min(data.Replicas.GetApplyDelay(), s.schedulerDelay.GetP99()).Microseconds()
 	report.ScanDelayUs = s.scans.delay.GetDelay(time.Now()).Microseconds()
