@@ -15,7 +15,7 @@ and a probe passes only through that member. The calls of `restore` and `verify`
 The leader's own polls stay direct. Raft has no relay, so a node that counted as live through one could keep replicas that receive nothing.
 
 `verify` cannot check a replica that is cut off from its shard's leader. It had not hung: it fails after 46 s of attempts. It now names that cause,
-and not a recovering index. That a `decommission` waits for such a replica is H28.
+and not a recovering index. That a `decommission` waited for such a replica is [H28](bug-H28-broken-link-stops-moves.md).
 
 **Tests.** `TestMetadataCallsPassABrokenLinkToTheLeader`, `TestUpdateWithoutAPathToTheLeaderIsRefusedBeforeItsDeadline`,
 `TestRestorePassesABrokenLinkToALeader` and `TestVerifyPassesABrokenLink` failed before the fix.

@@ -55,6 +55,9 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 			}
 		}
 		for _, replica := range replicas {
+			if replica.IndexFull || replica.Shard.Leader == 0 && !modelShard.IsLeaderless {
+				modelShard.Blocked = append(modelShard.Blocked, placement.NodeID(replica.node))
+			}
 			if replica.Diverged {
 				modelShard.Diverged = append(modelShard.Diverged, placement.NodeID(replica.node))
 			}

@@ -144,7 +144,7 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 	}
 	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
 		warnings = append(warnings, fmt.Sprintf(
-			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.GetRecordCapacity()))
+			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.EstimateCapacity(report)))
 	}
 	if report.GetDiskFull() {
 		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))

@@ -31,7 +31,8 @@ func (c *Cluster) PlaceMetadata(current []NodeID) []NodeID {
 			return cmp.Or(
 				compareBools(!p.isEligible(a.ID), !p.isEligible(b.ID)),
 				cmp.Compare(p.countInZone(voters, a.Zone), p.countInZone(voters, b.Zone)),
-				compareBools(!slices.Contains(current, a.ID), !slices.Contains(current, b.ID)))
+				compareBools(!slices.Contains(current, a.ID), !slices.Contains(current, b.ID)),
+				compareBools(!a.isLive(), !b.isLive()))
 		})
 		voters = append(voters, best.ID)
 		candidates = listMatches(candidates, func(node *Node) bool { return node != best })

@@ -37,14 +37,15 @@ func (p *planner) moveReplica(shard *Shard, source NodeID, destination *Node) {
 	}
 }
 
-// balanceReplicas moves one replica of each settled shard that can improve.
-// Waiting until all replicas serve keeps a majority of indexes available.
+// balanceReplicas moves one replica of each shard that can improve and is not moving.
+// Waiting until the previous replica serves keeps a majority of indexes available.
 func (p *planner) balanceReplicas() {
 	// Shards that have begun to change copysets finish before others begin.
 	for _, phase := range []struct{ isScattered, isAway bool }{{true, true}, {false, true}, {false, false}} {
 		for i := range p.Shards {
 			shard := &p.Shards[i]
-			if shard.Splitting || !shard.isSettled(0) || slices.ContainsFunc(shard.Target, func(id NodeID) bool { return !p.isEligible(id) }) {
+			if shard.Splitting || p.isMoving(shard) || !p.hasQuorum(shard) ||
+				slices.ContainsFunc(shard.Target, func(id NodeID) bool { return !p.isEligible(id) }) {
 				continue
 			}
 			if p.isVacant[shard.Copyset] {
@@ -64,10 +65,13 @@ func (p *planner) balanceReplicas() {
 
 // findBalancingMove returns the best move that spreads shard over more zones,
 // or else brings it into its copyset, or else evens out that copyset's nodes.
-// No move concentrates the shard in a zone.
+// No move concentrates the shard in a zone, or takes a serving replica while another does not serve.
 func (p *planner) findBalancingMove(shard *Shard, isAway bool) (bestSource, bestDestination *Node) {
-	bestGain := 0.0
-	for _, id := range shard.Target {
+	bestGain, sources := 0.0, shard.listNonServing()
+	if len(sources) == 0 {
+		sources = shard.Target
+	}
+	for _, id := range sources {
 		source, remaining := p.nodesByID[id], excludeNode(shard.Target, id)
 		isRequired := source.Copyset != shard.Copyset || p.countInZone(shard.Target, source.Zone) > p.zoneLimit
 		for _, destination := range p.copysets[shard.Copyset].nodes {

@@ -70,6 +70,9 @@ type Shard struct {
 	Voters, Learners, Serving []NodeID
 	// The replicas on the Fenced nodes do not vote. Those on the Diverged nodes vote, but have wrong records.
 	Fenced, Diverged []NodeID
+	// The replicas on the Blocked nodes will not serve however long a move waits:
+	// they do not hear from the leader, or their records exceed the index memory.
+	Blocked []NodeID
 	// IsLeaderless means that no live node claims to lead the shard.
 	IsLeaderless bool
 
@@ -90,13 +93,19 @@ func (s *Shard) hasReplica(node NodeID) bool {
 	return slices.Contains(s.Target, node) || slices.Contains(s.Voters, node) || slices.Contains(s.Learners, node)
 }
 
-// isSettled reports whether the configuration equals the target, and every
-// replica serves, except perhaps the one on exempt.
-func (s *Shard) isSettled(exempt NodeID) bool {
-	return len(s.Learners) == 0 && len(s.Voters) == len(s.Target) && !slices.ContainsFunc(s.Target, func(node NodeID) bool {
-		return !slices.Contains(s.Voters, node) || (node != exempt && !slices.Contains(s.Serving, node))
-	})
+// hasReachedTarget reports whether the configuration equals the target.
+func (s *Shard) hasReachedTarget() bool {
+	return len(s.Learners) == 0 && len(s.Voters) == len(s.Target) &&
+		!slices.ContainsFunc(s.Target, func(node NodeID) bool { return !slices.Contains(s.Voters, node) })
 }
+
+// listNonServing returns the nodes of the target whose replica does not serve.
+func (s *Shard) listNonServing() []NodeID {
+	return listMatches(s.Target, func(node NodeID) bool { return !slices.Contains(s.Serving, node) })
+}
+
+// isSettled reports whether the configuration equals the target, and every replica serves.
+func (s *Shard) isSettled() bool { return s.hasReachedTarget() && len(s.listNonServing()) == 0 }
 
 // Cluster is the input of every decision. Plan updates it in place.
 type Cluster struct {

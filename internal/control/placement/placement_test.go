@@ -103,7 +103,7 @@ func TestLostNodeIsReplacedAfterReplaceAfter(t *testing.T) {
 		require.Equal(t, 20, s.countCoveringNodes())
 		for _, shard := range s.Shards {
 			require.NotContains(t, shard.Voters, s.Nodes[7].ID)
-			require.True(t, shard.isSettled(0))
+			require.True(t, shard.isSettled())
 		}
 		s.Nodes[7].Downtime = 0
 		s.logSummary("return", s.converge())

@@ -60,7 +60,7 @@ func newPlanner(cluster *Cluster) *planner {
 }
 
 func (p *planner) addUsage(shard *Shard) {
-	isMoving := !shard.isSettled(0) && p.canProgress(shard)
+	isMoving := p.isMoving(shard) && p.canProgress(shard)
 	for _, id := range listHolders(shard) {
 		nodeUsage := p.usage[id]
 		if nodeUsage == nil {
@@ -79,10 +79,19 @@ func (p *planner) addUsage(shard *Shard) {
 	}
 }
 
+// isMoving reports whether shard has yet to reach its Target, or has a replica that stays and is expected to serve.
+func (p *planner) isMoving(shard *Shard) bool {
+	return !shard.hasReachedTarget() || slices.ContainsFunc(shard.listNonServing(), func(id NodeID) bool {
+		return p.nodesByID[id].isLive() && !p.nodesByID[id].Decommissioning && !slices.Contains(shard.Blocked, id)
+	})
+}
+
 // canProgress reports whether shard can reach its Target with the live nodes.
 // Other shards do not count as moves, so that they cannot block repairs.
 func (p *planner) canProgress(shard *Shard) bool {
-	return p.countLive(shard.Target) == len(shard.Target) && p.hasQuorum(shard)
+	return p.hasQuorum(shard) && !slices.ContainsFunc(shard.Target, func(id NodeID) bool {
+		return !p.nodesByID[id].isLive() && !slices.Contains(shard.Voters, id)
+	})
 }
 
 func listHolders(shard *Shard) []NodeID {
@@ -94,10 +103,6 @@ func listHolders(shard *Shard) []NodeID {
 func (p *planner) isEligible(id NodeID) bool {
 	node := p.nodesByID[id]
 	return node != nil && !node.Decommissioning && (node.isLive() || node.Downtime < p.ReplaceAfter)
-}
-
-func (p *planner) countLive(ids []NodeID) int {
-	return countMatches(ids, func(id NodeID) bool { return p.nodesByID[id].isLive() })
 }
 
 // countLiveVoters counts shard's voters on live nodes, other than the fenced ones and excluded.

@@ -11,11 +11,11 @@ import (
 // is re-created, so that more nodes index the records. See journal/repair.md.
 const maxRepairRecordCount = 2 << 20
 
-// findLeavingNode returns a node of shard's Target that is not eligible and whose
-// liveness is isLive. It returns 0 if there is none, or if shard cannot change its members.
-func (p *planner) findLeavingNode(shard *Shard, isLive bool) NodeID {
+// findLostNode returns a node of shard's Target that is neither eligible nor live.
+// It returns 0 if there is none, or if shard cannot change its members.
+func (p *planner) findLostNode(shard *Shard) NodeID {
 	for _, id := range shard.Target {
-		if !p.isEligible(id) && p.nodesByID[id].isLive() == isLive && p.hasQuorum(shard) {
+		if !p.isEligible(id) && !p.nodesByID[id].isLive() && p.hasQuorum(shard) {
 			return id
 		}
 	}
@@ -27,7 +27,7 @@ func (p *planner) findLeavingNode(shard *Shard, isLive bool) NodeID {
 func (p *planner) repairShards() (blocked []*Shard) {
 	for i := range p.Shards {
 		shard := &p.Shards[i]
-		source := p.findLeavingNode(shard, false)
+		source := p.findLostNode(shard)
 		if source == 0 {
 			continue
 		}
@@ -53,7 +53,7 @@ func (p *planner) shouldSplitForRepair(shard *Shard, source NodeID, destination 
 	}
 	lostCount := p.countPendingSplits()
 	for i := range p.Shards {
-		if p.findLeavingNode(&p.Shards[i], false) != 0 {
+		if p.findLostNode(&p.Shards[i]) != 0 {
 			lostCount++
 		}
 	}
@@ -72,15 +72,18 @@ func (p *planner) shouldSplitForRepair(shard *Shard, source NodeID, destination 
 func (p *planner) drainNodes() (blocked []*Shard) {
 	for i := range p.Shards {
 		shard := &p.Shards[i]
-		source := p.findLeavingNode(shard, true)
-		if source == 0 {
+		// A replica that does not serve goes first. A voter outside the Target waits for its successor.
+		leaving := listMatches(slices.Concat(shard.listNonServing(), shard.Target, shard.Voters), func(id NodeID) bool {
+			return p.nodesByID[id].isLive() && p.nodesByID[id].Decommissioning
+		})
+		if len(leaving) == 0 || !p.hasQuorum(shard) {
 			continue
 		}
 		stalled := p.findStalledNode(shard)
-		if stalled == 0 && !shard.isSettled(source) {
+		if stalled == 0 && p.isMoving(shard) {
 			continue
 		}
-		source = cmp.Or(stalled, source)
+		source := cmp.Or(stalled, leaving[0])
 		switch destination := p.findReplacement(shard, source); {
 		case destination == nil:
 			blocked = append(blocked, shard)
@@ -92,12 +95,16 @@ func (p *planner) drainNodes() (blocked []*Shard) {
 	return blocked
 }
 
-// findStalledNode returns a node of shard's Target that is no voter yet, and has no room for its replica, or 0.
+// findStalledNode returns a node of shard's Target that is no voter yet, and is down or has no room for its replica, or 0.
 // A drain replaces that node as a repair does, because it may never receive its replica.
 func (p *planner) findStalledNode(shard *Shard) NodeID {
 	for _, id := range shard.Target {
-		if node := p.nodesByID[id]; node.isLive() && !slices.Contains(shard.Voters, id) &&
-			(node.Full || node.HasDiskReport && node.SpareDiskBytes < shard.LiveBytes) {
+		if slices.Contains(shard.Voters, id) {
+			continue
+		}
+		// One missed poll must not abort a transfer.
+		if node := p.nodesByID[id]; !node.isLive() && p.Stable ||
+			node.isLive() && (node.Full || node.HasDiskReport && node.SpareDiskBytes < shard.LiveBytes) {
 			return id
 		}
 	}

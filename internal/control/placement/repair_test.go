@@ -137,3 +137,59 @@ func TestDecommissionDoesNotWaitForAReplicaOnAFullNode(t *testing.T) {
 		})
 	}
 }
+
+// stopServing makes the replicas on the node with the given id stop serving for good.
+func (s *simulation) stopServing(id NodeID) {
+	s.nonServingNode = id
+	for i := range s.Shards {
+		s.Shards[i].Serving = excludeNode(s.Shards[i].Serving, id)
+	}
+}
+
+func TestDecommissionDoesNotWaitForADownNode(t *testing.T) {
+	s := newSimulation(t, 1, nil, 5, 3).initialize(10, 1000)
+	s.ReplaceAfter, s.findNode(2).Downtime = time.Hour, time.Minute
+	s.stopServing(2)
+	replicaCount := len(s.listShardsOn(2))
+	require.NoError(t, s.CheckDecommission(1))
+	s.findNode(1).Decommissioning = true
+	s.converge()
+	require.Empty(t, s.listShardsOn(1))
+	require.Len(t, s.listShardsOn(2), replicaCount)
+	require.Equal(t, []NodeID{3, 4, 5}, s.PlaceMetadata([]NodeID{1, 2, 3, 4, 5}))
+}
+
+func TestDecommissionReplacesADestinationThatGoesDown(t *testing.T) {
+	s := newSimulation(t, 1, nil, 3, 3).initialize(1, 1000)
+	s.addNodes(2, nil)
+	s.ReplaceAfter, s.findNode(1).Decommissioning = time.Hour, true
+	s.Plan()
+	s.findNode(s.Shards[0].Target[2]).Downtime = time.Minute
+	s.converge()
+	require.Empty(t, s.listShardsOn(1))
+}
+
+func TestNodeWhoseReplicasDoNotServeIsDecommissioned(t *testing.T) {
+	s := newSimulation(t, 1, nil, 5, 3).initialize(10, 1000)
+	s.stopServing(1)
+	s.findNode(1).Decommissioning, s.findNode(2).Decommissioning = true, true
+	s.converge()
+	s.requireCopysets()
+}
+
+func TestBlockedReplicasDoNotStopGrowth(t *testing.T) {
+	for _, isBlocked := range []bool{true, false} {
+		s := newSimulation(t, 1, nil, 3, 3).initialize(6, 1000)
+		s.stopServing(2)
+		for i := range s.Shards {
+			if isBlocked {
+				s.Shards[i].Blocked = []NodeID{2}
+			}
+		}
+		s.addNodes(3, nil)
+		s.converge()
+		for id := NodeID(4); id <= 6; id++ {
+			require.Equal(t, isBlocked, len(s.listShardsOn(id)) == 3, "a move waits only for a replica that is indexing")
+		}
+	}
+}

@@ -27,6 +27,8 @@ type simulation struct {
 	moveCount   int
 	// movedFraction sums the key space of all moved replicas.
 	movedFraction float64
+	// The replicas on nonServingNode never serve.
+	nonServingNode NodeID
 }
 
 func newSimulation(t *testing.T, seed uint64, zones []string, nodeCount, replicaCount int) *simulation {
@@ -131,7 +133,7 @@ func (s *simulation) advanceShard(p *planner, shard Shard) Shard {
 	case len(shard.Voters) > len(shard.Target) && len(surplus) > 0:
 		shard.Voters, shard.Serving = excludeNode(shard.Voters, surplus[0]), excludeNode(shard.Serving, surplus[0])
 	default:
-		shard.Serving = listMatches(shard.Voters, isLive)
+		shard.Serving = listMatches(shard.Voters, func(id NodeID) bool { return isLive(id) && id != s.nonServingNode })
 	}
 	return shard
 }
@@ -156,7 +158,13 @@ func (s *simulation) checkDecisions(before *Cluster) {
 		}
 		removed := listMatches(previous.Target, func(id NodeID) bool { return !slices.Contains(shard.Target, id) })[0]
 		if p.nodesByID[removed].isLive() {
-			require.True(s.t, previous.isSettled(removed), "shard %d gives up a live replica while another does not serve", shard.ID)
+			require.True(s.t, previous.hasReachedTarget(), "shard %d gives up a live replica during a move", shard.ID)
+			for _, id := range excludeNode(previous.listNonServing(), removed) {
+				isDrain, isServing := p.nodesByID[removed].Decommissioning, slices.Contains(previous.Serving, removed)
+				isUnavailable := !p.nodesByID[id].isLive() || slices.Contains(previous.Blocked, id)
+				require.True(s.t, isUnavailable && (isDrain || !isServing) || p.nodesByID[id].Decommissioning && !isServing,
+					"shard %d gives up a live replica while that on node %d does not serve", shard.ID, id)
+			}
 			require.LessOrEqual(s.t, p.usage[destination.ID].moveCount, maxMovesPerNode)
 		}
 		require.LessOrEqual(s.t, p.usage[destination.ID].transferCount, maxMovesPerNode)
@@ -206,7 +214,7 @@ func (s *simulation) requireCopysets() {
 	p := newPlanner(&s.Cluster)
 	for i := range s.Shards {
 		shard := &s.Shards[i]
-		require.True(s.t, shard.isSettled(0), "shard %+v", shard)
+		require.True(s.t, shard.isSettled(), "shard %+v", shard)
 		require.Contains(s.t, shard.Target, shard.PreferredLeader)
 		for _, id := range shard.Target {
 			require.True(s.t, p.isEligible(id), "shard %d is on node %d", shard.ID, id)

@@ -47,7 +47,7 @@ func (p *planner) splitOversizedShards(blocked []*Shard) {
 	}
 	maxRecordCount := failpoint.Vary(int64(shardSizeLimit*smallestCapacity), 200)
 	for i := range p.Shards {
-		if shard := &p.Shards[i]; int64(shard.RecordCount) > maxRecordCount && shard.isSettled(0) {
+		if shard := &p.Shards[i]; int64(shard.RecordCount) > maxRecordCount && shard.isSettled() {
 			p.startSplit(shard)
 		}
 	}
@@ -70,7 +70,7 @@ func (p *planner) sumRoom(shard *Shard, isExcluded func(NodeID) bool) (freeRecor
 func (p *planner) splitForGrowth() bool {
 	if len(p.eligible) > p.InitialNodeCount {
 		for _, shard := range p.findGrowthSplits() {
-			if shard.isSettled(0) {
+			if shard.isSettled() {
 				p.startSplit(shard)
 			}
 		}

@@ -23,11 +23,12 @@ func (x *NodeReport) EstimateCapacity(sample *NodeReport) uint64 {
 			}
 		}
 	}
-	if x.GetRecordCapacity() <= recordCount || sample.GetIndexedRecordCount() == 0 {
+	if x.GetRecordCapacity() == 0 || sample.GetIndexedRecordCount() == 0 {
 		return x.GetRecordCapacity()
 	}
 	rowBytes := float64(cmp.Or(x.GetRowBytes(), sample.GetRowBytes()))
-	freeBytes := float64(x.GetRecordCapacity()-recordCount) * rowBytes
+	// freeBytes is negative if the records exceed the capacity.
+	freeBytes := (float64(x.GetRecordCapacity()) - float64(recordCount)) * rowBytes
 	meanKeywordBytes := float64(sample.GetUsedKeywordBytes()) / float64(sample.GetIndexedRecordCount())
-	return recordCount + uint64(freeBytes/(rowBytes+meanKeywordBytes))
+	return uint64(float64(recordCount) + freeBytes/(rowBytes+meanKeywordBytes))
 }
